@@ -12,4 +12,7 @@ next outage every node gave the weights to anyone.
 **The cost.** One bystander's proxy can close a public release for the rest of an outage, as `TestABystandersProxyClosesNothing` shows. Not reporting a bare 403 cured that, and was
 undone: a tester showed that a hub which refuses in that way was then forgotten again. A site's only gateway gets the same answer in both cases, so access fails closed.
 
+A second machine's opinion does not help: any yes of the hub reopens the repository already, and in an outage nobody can get one. Nor does asking the same machine for some other page, since
+a mirror that has been closed to all anonymous callers refuses that too, and its refusal has to count.
+
 **The test.** `TestARefusalThatWasSoughtForOthersIsRemembered`.

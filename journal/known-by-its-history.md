@@ -22,5 +22,5 @@ node is silent, and one more lookup. A forced push costs the site one sample of 
 **The tests.** `TestWithoutIdentifiersARepositoryIsKnownByItsHistory` and `TestAnEarlierCommitThatFailsHoldsUpNoPull`.
  [A copy of the history](a-history-without-its-files.md) has its own.
 
-**Still open,** as the recorded check found. A refusal of the token itself, during the check for the last commit, also begins a new realm. It should end that caller's
-lookup instead, but a mirror's bare 404 may mean either. No fix has been tried. `TestATokenThatIsDroppedDuringTheCheckOfHistoryCostsNoSample` shows it.
+The recorded check found that a refusal of the token itself, during the check for the last commit, also began a new realm. A mirror's bare 404 may mean either, so the hub
+is now asked for the new commit again. If it refuses that too, the caller's lookup ends, and no realm begins. `TestATokenThatIsDroppedDuringTheCheckOfHistoryCostsNoSample` shows it.

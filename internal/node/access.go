@@ -78,6 +78,8 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 		q.Refusal = wire.RevisionRefused
 	case errcode.Is(err, errcode.Invalid) && q.Valid():
 		q.Refusal = wire.Unusable
+	case target.Origin() == source.S3Origin && refusalIn(err, token) == wire.TokenInvalid:
+		q.Refusal = wire.TokenInvalid
 	case errcode.Is(err, errcode.Denied) && (q.Credential != catalog.Credential{} || !target.Confined):
 		// A confined caller may have been refused by this node, which says nothing about other callers without a token.
 		q.Refusal = wire.TokenRefused
@@ -123,7 +125,7 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 		}
 	}
 	if err == nil && !remembered {
-		if listing, err = n.withRealm(ctx, listing, token, waiting); err != nil {
+		if listing, err = n.withRealm(ctx, listing, token, waiting); err != nil && !revokes(err, token) {
 			return listing, false, err
 		}
 	}

@@ -365,7 +365,28 @@ func (g *gate) refused(q wire.Question) {
 		former.Target = source.Target{Repo: name, Revision: q.Target.Revision}
 		g.closeTo(former)
 	}
+	if q.Target.URL != "" && q.Credential != (catalog.Credential{}) {
+		for _, url := range g.catalog.URLs(func(url string) bool { return url != q.Target.URL && overlap(url, q.Target.URL) }) {
+			other := q
+			other.Target = source.Target{URL: url}
+			if _, had := g.catalog.Recall(other.Target, q.Credential); had {
+				g.closeTo(other)
+			}
+		}
+	}
 	g.closeTo(q)
+}
+
+// overlap reports whether two addresses may have a file in common: a prefix and what is below it, or a URL with and without
+// its digest.
+func overlap(a, b string) bool {
+	if !strings.HasPrefix(a, "s3://") {
+		a, _, _ = strings.Cut(a, "#")
+		b, _, _ = strings.Cut(b, "#")
+		return a == b
+	}
+	a, b = strings.TrimSuffix(a, "/")+"/", strings.TrimSuffix(b, "/")+"/"
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
 }
 
 // otherNames returns the names that a repository has had besides a target's, as far as the hub's identifier shows.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -23,6 +24,9 @@ const byHistory = "~"
 
 // lineagePatience is how long the hub has to show that it has that commit. A mirror may fail for one that it has lost.
 const lineagePatience = 10 * time.Second
+
+// errTokenOrCommit says that the hub has refused the earlier commit in words that it also has for a token without access.
+var errTokenOrCommit = errors.New("the hub may have refused the token, and not the commit")
 
 // realms has the realms that this node has lately worked out, by commit.
 type realms = ttlcache.Cache[source.Target, string]
@@ -46,10 +50,15 @@ func (n *Node) withRealm(ctx context.Context, l source.Listing, token string, wa
 		l.Realm = known.Value()
 		return l, nil
 	}
-	if l.Realm, err = n.findRealm(ctx, l, token, waiting); err != nil {
+	l.Realm, err = n.findRealm(ctx, l, token, waiting)
+	if errors.Is(err, errTokenOrCommit) { // It holds for this caller alone, if that still has access.
+		_, _, err = n.lookUp(ctx, n.question(l.Target(), token), token, waiting)
+	} else if err == nil {
+		n.gate.realms.Set(l.Target(), l.Realm, ttlcache.DefaultTTL)
+	}
+	if err != nil {
 		return source.Listing{}, err
 	}
-	n.gate.realms.Set(l.Target(), l.Realm, ttlcache.DefaultTTL)
 	return l, nil
 }
 
@@ -78,7 +87,9 @@ func (n *Node) findRealm(ctx context.Context, l source.Listing, token string, wa
 	patient, cancel := context.WithTimeout(ctx, lineagePatience)
 	defer cancel()
 	_, _, err = n.lookUp(patient, n.question(last.Target(), token), token, waiting)
-	if err != nil && ctx.Err() == nil {
+	if revokes(err, token) {
+		return byHistory + source.RealmOf(l.Commit), errTokenOrCommit
+	} else if err != nil && ctx.Err() == nil {
 		return byHistory + source.RealmOf(l.Commit), nil
 	}
 	return last.Realm, err

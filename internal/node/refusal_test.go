@@ -248,9 +248,7 @@ func TestATokenThatIsDroppedDuringTheCheckOfHistoryCostsNoSample(t *testing.T) {
 		return refused
 	})
 	_, _, _ = n.Resolve(t.Context(), must(source.ParseTarget(model)), "dropped", func(string) {})
-	var bug error
 	if must(n.tryPull(t.Context(), model, "guest")).listing.Realm != earlier.Realm {
-		bug = errors.New("the repository counts as a new one, so its unchanged files are sampled")
+		t.Error("the repository counts as a new one, so its unchanged files are sampled")
 	}
-	knownissue.Expect(t, bug)
 }

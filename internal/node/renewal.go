@@ -168,10 +168,10 @@ func (p *pull) excusable() bool {
 	})
 }
 
-// noteRefusal reports it if the hub has refused the pull's own token a private file, just as if it had refused a lookup.
+// noteRefusal reports it if the hub or a store has refused the pull's own token a private file, just as if it had refused a lookup.
 func (p *pull) noteRefusal(ctx context.Context, x *want) {
 	var own *errcode.Error
-	if !p.listing.Private || p.listing.Origin() != source.HubOrigin ||
+	if origin := p.listing.Origin(); !p.listing.Private || origin != source.HubOrigin && origin != source.S3Origin ||
 		p.node.loop.Call(func() { own = x.route.problem }) != nil || own == nil || own.Local || !revokes(own, p.token) {
 		return
 	}

@@ -58,6 +58,41 @@ func TestEachCallerProvesItsAccess(t *testing.T) {
 	}
 }
 
+func TestAStoresRefusalCountsHoweverItCame(t *testing.T) {
+	const object = "s3://" + bucket + "/p/model.bin"
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("p/model.bin", mib, plain)}
+	s.put("other.bin", mib, plain)
+	refusals := map[string]struct {
+		target, code string
+		onlyReads    bool
+	}{
+		"ann": {"s3://" + bucket + "/p/", "AccessDenied", false},
+		"bob": {"s3://" + bucket + "/elsewhere", "InvalidAccessKeyId", false},
+		"cai": {"s3://" + bucket + "/other.bin", "InvalidAccessKeyId", true},
+	}
+	s.addUsers("ann", "bob", "cai")
+	s.allow(map[string]string{"ann": "*", "bob": "*", "cai": "*"})
+	n := s.Serve(1)[0]
+	for user, r := range refusals {
+		s.inject(nil)
+		s.pull(s.as(n.User, user), n, object).ends(0, want)
+		s.inject(func(w http.ResponseWriter, request *http.Request) bool {
+			return (!r.onlyReads || isRead(request)) && refuse(w, http.StatusForbidden, r.code)
+		})
+		s.pull(s.as(n.User, user), n, r.target).ends(denied, nil)
+	}
+	s.inject(outage)
+	time.Sleep(answerLife)
+	var pulls []pull
+	for user := range refusals {
+		pulls = append(pulls, s.pull(s.as(n.User, user), n, object, "--timeout", "10s"))
+	}
+	for _, p := range pulls {
+		p.ends(timedOut, nil)
+	}
+}
+
 func TestAPullFromPeersEndsWithItsAccess(t *testing.T) {
 	s := startStore(cluster.New(t, 0))
 	s.put("model.bin", 256*mib, plain)

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // maxEdited bounds the answers of the hub that are read into memory to be changed. A page of a tree is far smaller.
@@ -86,6 +88,7 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 				}
 			}
 			x.adaptHeaders(p, resp)
+			x.noteRefusal(p, resp)
 			return nil
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) { failure = err },
@@ -123,6 +126,23 @@ func (x *exchange) tryRelay(p place, hooks ...func(*http.Response) error) bool {
 		return nil
 	}
 	return x.relay(p, slices.Insert(hooks, 0, answered)...) == nil
+}
+
+// noteRefusal has the node look a repository up if the hub has just refused to show some of it. Otherwise the fleet would
+// not hear that the caller has lost access, and an outage would let it back in.
+func (x *exchange) noteRefusal(p place, resp *http.Response) {
+	code := resp.Header.Get("X-Error-Code")
+	refused := resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden ||
+		resp.StatusCode == http.StatusNotFound && (code == "" || code == "RepoNotFound")
+	lookedUp := p.asksListing(x.r.Method) && !x.unlistable.has(p.repo)
+	if !refused || lookedUp || x.node == nil || !reads(x.r.Method) || p.verb == "" {
+		return
+	}
+	if target, err := parseTarget(p.repo, source.DefaultRevision); err == nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(x.r.Context()), x.timing.detail)
+		defer cancel()
+		_, _, _ = x.node.ResolveAfresh(ctx, target, x.token())
+	}
 }
 
 // adaptHeaders makes the hub's answer fit to come from this address.

@@ -222,3 +222,17 @@ func TestTheHubsDescriptionOutlastsAnOutage(t *testing.T) {
 		t.Errorf("llama.cpp got %s", r.body)
 	}
 }
+
+func TestARefusalThatIsOnlyRelayedIsRemembered(t *testing.T) {
+	const file = "GET /org/private/resolve/main/config.json"
+	w := newWorld(t, func(_ *hub.Config, timing *timing) { timing.detail = time.Minute })
+	w.expectRefusal(w.do(file, goodToken), 200, "")
+	w.restart()
+	w.hub.SetAccess("org/private", hub.Private)
+	w.answer("/api/models/org/private/refs", http.StatusUnauthorized)
+	w.do("GET /api/models/org/private/refs", goodToken)
+	w.inject(hub.Fault{Kind: hub.Outage})
+	w.timing.lookup = 8 * time.Second // Memory answers after three.
+	w.restart()
+	w.expectRefusal(w.do(file, goodToken), 503, "")
+}

@@ -54,6 +54,11 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 	denied := func(advice string) *errcode.Error {
 		return r.Fail(errcode.Denied, "%s denies access (%s); %s", host, reason, advice)
 	}
+	invalid := func(advice string) *errcode.Error {
+		err := denied(advice)
+		err.BadToken = why.Code != "SignatureDoesNotMatch" // A proxy may have spoilt just this request.
+		return err
+	}
 	switch why.Code {
 	case "NoSuchBucket":
 		return r.Fail(errcode.RepoNotFound, "%s has no such bucket; check its name and AWS_ENDPOINT_URL", host)
@@ -66,9 +71,9 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 	case "RequestTimeout":
 		return r.Garbled("%s", reason)
 	case "ExpiredToken", "InvalidToken", "TokenRefreshRequired":
-		return denied("the AWS credentials have expired, so log in again")
+		return invalid("the AWS credentials have expired, so log in again")
 	case "InvalidAccessKeyId", "SignatureDoesNotMatch":
-		return denied("check the AWS credentials, and that AWS_ENDPOINT_URL names the store that issued them")
+		return invalid("check the AWS credentials, and that AWS_ENDPOINT_URL names the store that issued them")
 	case "InvalidObjectState":
 		return denied("the object is archived, so restore it first")
 	}

@@ -56,18 +56,18 @@ func (r record) address() address {
 // summary is the part of a record that stays in memory: enough to choose which
 // records to read, at four bytes a file.
 type summary struct {
-	private     string // the repository, if the listing is private
-	repo, realm string
-	commit      string
-	sum         manifest.Hash // of the file list
-	taken       time.Time
-	revisions   map[string]time.Time
-	prefixes    []uint32 // of every identifier within the record
+	private          string // the repository, if the listing is private
+	repo, url, realm string
+	commit           string
+	sum              manifest.Hash // of the file list
+	taken            time.Time
+	revisions        map[string]time.Time
+	prefixes         []uint32 // of every identifier within the record
 }
 
 func summarise(r record) summary {
 	s := summary{commit: r.Listing.Commit, sum: r.Listing.Sum(), taken: r.Listing.Taken, revisions: r.Revisions}
-	s.repo, s.realm = r.Listing.Repo, r.Listing.Realm
+	s.repo, s.url, s.realm = r.Listing.Repo, r.Listing.URL, r.Listing.Realm
 	if r.Listing.Private {
 		s.private = r.Listing.Repo
 	}

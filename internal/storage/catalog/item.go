@@ -111,6 +111,17 @@ func (c *Catalog) NamesOf(realm string) (names []string) {
 	return names
 }
 
+// URLs returns the addresses that have a listing, and that accept picks.
+func (c *Catalog) URLs(accept func(url string) bool) (urls []string) {
+	c.matching(func(s summary) bool {
+		if s.url != "" && accept(s.url) && !slices.Contains(urls, s.url) {
+			urls = append(urls, s.url)
+		}
+		return false
+	})
+	return urls
+}
+
 func (c *Catalog) everything() []match { return c.matching(func(summary) bool { return true }) }
 
 func (c *Catalog) matching(accept func(summary) bool) []match {

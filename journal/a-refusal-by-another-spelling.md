@@ -1,0 +1,14 @@
+# A refusal by another spelling
+
+Found by: a tester of the clients, on real daemons.
+
+**How it showed.** A store refused a deleted key. In an outage, that key got the files by another spelling of the prefix, or by the same if the refusal had met a download.
+
+**The cause.** A refusal was kept by the address's text, was never taken for that of the key itself, and was reported from a download only for the hub.
+
+**The fix.** A key that the store calls invalid or expired is closed everywhere, as the hub's tokens are. Any other refusal also closes the remembered prefixes above and below it, and a URL
+with or without its digest. A download's refusal is reported too.
+
+**The cost.** A key that may read an object, and is refused its prefix, waits for that object in an outage, unless it has pulled it since.
+
+**The test.** `TestAStoresRefusalCountsHoweverItCame`.

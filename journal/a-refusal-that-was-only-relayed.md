@@ -1,0 +1,13 @@
+# A refusal that was only relayed
+
+Found by: a tester of the clients, on real daemons.
+
+**How it showed.** The hub refused a revoked token's request for `refs`, with which llama.cpp starts. In the next outage the same client got the weights.
+
+**The cause.** The endpoint passed the refusal on without a lookup, so the fleet never heard of it.
+
+**The fix.** After a relayed read of a repository gets 401, 403 or a 404 that may mean the repository, the node looks that up with the same token.
+
+**The cost.** One more lookup for each such refusal, for which the client waits, five seconds at most.
+
+**The test.** `TestARefusalThatIsOnlyRelayedIsRemembered`.
