@@ -39,5 +39,14 @@ func (f freshness) accepts(answer *wire.Answer) bool {
 		age(answer.Asked) > staleOnArrival:
 		return false
 	}
-	return source.Elapsed(answer.Asked, f.since) <= allowed
+	return lead(answer, f.since) <= allowed
+}
+
+// lead returns how long before some time an answer was asked for, or zero if it was after that. The monotonic clock settles
+// which, or a wall clock that was set back in between would make every later answer look old.
+func lead(answer *wire.Answer, since time.Time) time.Duration {
+	if answer.Asked.After(since) {
+		return 0
+	}
+	return source.Elapsed(answer.Asked, since)
 }

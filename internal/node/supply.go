@@ -64,7 +64,7 @@ func (n *Node) wholeInFleet(ctx context.Context, q wire.Question, token string, 
 		answer, err := n.awaitAnswer(ctx, q, token, waiting)
 		if err != nil || answer.Listing == nil {
 			return nil
-		} else if source.Elapsed(answer.Asked, since) > 0 {
+		} else if lead(answer, since) > 0 {
 			continue
 		}
 		whole := map[manifest.Hash]bool{}
