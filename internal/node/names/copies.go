@@ -471,8 +471,8 @@ func (c *copies) report(wanted []uint64) wire.Keeper {
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyRefused})
 	}
 	c.mu.Unlock()
-	for _, key := range wanted {
-		if b, ok := s.binding(key); ok && !said[key] && s.cached(b) {
+	for _, key := range s.finds.among(wanted) {
+		if !said[key] {
 			node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyCached})
 		}
 	}

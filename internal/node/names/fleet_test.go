@@ -33,6 +33,8 @@ type machine struct {
 	secure   func(ctx context.Context, files []source.Entry, moved func()) error
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
+	// searchTime is how long it takes to look for a list of files.
+	searchTime time.Duration
 	// zone is the part of the network that it is in. Nothing passes between two zones.
 	zone int
 	// closed is set if it cannot be called, and can only call.
@@ -197,8 +199,11 @@ func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()
 	}
 	return func() bool { return true }, nil
 }
-func (m *machine) Has([]source.Entry) bool                 { return m.cache != nil }
-func (m *machine) Files(wire.Binding) []source.Entry       { return m.cache }
+func (m *machine) Has([]source.Entry) bool { return m.cache != nil }
+func (m *machine) Files(wire.Binding) []source.Entry {
+	time.Sleep(m.searchTime)
+	return m.cache
+}
 func (*machine) Discard(context.Context, wire.Binding)     {}
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
 func (m *machine) Capacity() int64                         { return m.room }

@@ -16,6 +16,7 @@
 //	repair.go     replacing lost copies, and trimming spare ones
 //	search.go     finding a list of files, or the rest of a short identifier
 //	copies.go     a keeper's own copies
+//	cached.go     finding the releases without a keeper in this node's cache
 //	resolve.go    what a name means
 //	publish.go    publish and unpublish
 //	recruit.go    getting other nodes to keep a release, for a publish or a drain
@@ -107,6 +108,7 @@ type Service struct {
 	folder *published.Folder
 	calls  *caller
 	copies *copies
+	finds  finds
 
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
@@ -146,6 +148,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 	s := &Service{
 		cfg: cfg, host: host, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
 		listed: map[string]time.Time{}, skipped: map[wire.Addr]time.Time{},
+		finds: finds{wake: make(chan struct{}, 1), byKey: map[uint64]find{}},
 	}
 	bindings, err := s.folder.Bindings()
 	if err != nil {
@@ -198,6 +201,7 @@ func (s *Service) Run(ctx context.Context) {
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
 		s.spawn(s.copies.maintain)
+		s.spawn(s.searchCache)
 	}
 	<-s.ctx.Done()
 	s.mu.Lock() // No worker starts after this.

@@ -301,3 +301,22 @@ func TestAnAbandonedPublishDoesNotFailTheNextForLackOfRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestASiteGoesOnPublishingWhileItLooksForManyReleasesOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.searchTime = memberTimeout / 10
+		}
+		f.boot(site...)
+		for i := range 20 { // Their keepers are out of reach.
+			b := release
+			b.Tag, b.Sequence, b.Generation = "step-"+strconv.Itoa(i), 1, 2
+			b.Sum[0]++
+			site[0].learn(b)
+		}
+		time.Sleep(time.Minute)
+		f.mustPublish(site[1], "v1")
+	})
+}
