@@ -68,10 +68,12 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	for _, r := range n.openFiles.store.SealedFiles(0) {
 		had[r.Root] = true
 	}
+	evictFirst := sync.OnceValue(func() error { return admitted.evictFirst(ctx) })
 	for _, f := range files {
 		var record storage.Record
+		var release func()
 		err := f.use(func(f Addition) (err error) {
-			record, err = n.addFile(ctx, f)
+			record, release, err = n.addFile(ctx, f, admitted.Evicts(), evictFirst)
 			return err
 		})
 		had[record.Root] = had[record.Root] && !n.gate.cameByAdd(record.Key)
@@ -81,10 +83,9 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		if err != nil {
 			return id, fmt.Errorf("%s: %w", f.Path, err)
 		}
-		entry := source.Entry{Path: f.Path, Key: record.Key, Root: record.Root}
-		defer jobHost{n}.Reserve([]source.Entry{entry})() // The later files must not push it out.
+		defer release()
 		admitted.Stored(record.Key.Size)
-		listing.Files = append(listing.Files, entry)
+		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
 		id, ids[f.Path] = record.ID, record.ID
 	}
 	if err := n.checkOriginals(ctx, files, listing.Files); err != nil {
@@ -155,14 +156,14 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 		return admission{}, err
 	}
 	promise, err := n.collector.PromiseQuota(ctx, keys, addedMeanwhile)
-	a := admission{Promise: promise, collector: n.collector}
+	a := admission{Promise: promise, collector: n.collector, files: files, keys: keys}
 	if !errcode.Is(err, errcode.NoSpace) {
 		return a, err
 	}
 	if err := hashKeys(ctx, files, keys); err != nil {
 		return a, err
 	}
-	if !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
+	if a.hashed = true; !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
 		return admission{Promise: promise}, nil
 	}
 	// Another addition may be of the same files, which shows only once it has stored them.
@@ -255,9 +256,26 @@ type admission struct {
 	*gc.Promise
 	// collector is nil if they need no room.
 	collector *gc.Collector
+	files     []Addition
+	// keys are only guessed unless hashed is set.
+	keys   []source.Key
+	hashed bool
 }
 
-// makeRoom is called once the files are stored and reserved.
+// evictFirst is called before the files are stored, so that the store never passes its quota.
+func (a admission) evictFirst(ctx context.Context) error {
+	if !a.Evicts() {
+		return nil
+	}
+	if !a.hashed {
+		if err := hashKeys(ctx, a.files, a.keys); err != nil {
+			return err
+		}
+	}
+	return a.MakeRoom(ctx, a.keys)
+}
+
+// makeRoom is called once the files are stored and reserved. A pull may have taken the room meanwhile.
 func (a admission) makeRoom(ctx context.Context, stored []source.Entry) error {
 	if a.End(); a.collector == nil {
 		return nil
@@ -343,30 +361,28 @@ func (n *Node) bareClaims(files []source.Entry) map[source.Key][]access.Owner {
 	return claims
 }
 
-func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) {
+// addFile is storeReserved for an addition. No room is made for one that is not what its URL has.
+func (n *Node) addFile(ctx context.Context, f Addition, overQuota bool, evictFirst func() error) (_ storage.Record, release func(), _ error) {
 	keys, err := n.keysAt(ctx, f)
+	if err == nil && overQuota {
+		err = storage.CheckKeys(ctx, f.File, keys)
+	}
+	if err == nil {
+		err = evictFirst()
+	}
 	if err != nil {
-		return storage.Record{}, err
+		return storage.Record{}, nil, err
 	}
 	if f.Private {
 		ctx = n.gate.importing(ctx, access.Added)
 	}
-	info, err := f.File.Stat()
-	if err != nil {
-		return storage.Record{}, vfs.Problem(err)
-	}
-	var records []storage.Record
-	err = n.collector.WithRoomFor(ctx, info.Size(), func() (err error) {
-		records, err = n.openFiles.store.ImportFile(ctx, f.File, keys...)
-		if errcode.Is(err, errcode.NoSpace) && len(keys) > 0 { // No room is made for a file that will be refused.
-			return cmp.Or(storage.CheckKeys(ctx, f.File, info.Size(), keys), err)
+	return n.storeReserved(ctx, f, func() ([]storage.Record, error) {
+		records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
+		if errcode.Is(err, errcode.NoSpace) {
+			err = cmp.Or(storage.CheckKeys(ctx, f.File, keys), err)
 		}
-		return err
+		return records, err
 	})
-	if err != nil {
-		return storage.Record{}, err
-	}
-	return records[0], n.loop.Call(func() { n.openFiles.imported(records) })
 }
 
 // keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about

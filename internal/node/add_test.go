@@ -69,3 +69,19 @@ func TestAdditionsThatOverlapMustFitInTheQuotaTogether(t *testing.T) {
 		t.Errorf("a later one ended with %v", err)
 	}
 }
+
+func TestAnAdditionEvictsBeforeItPassesTheQuota(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	addition := func(name string, size int) node.Addition {
+		path := n.write(name, bytes.Repeat([]byte(name), size)).Name()
+		return node.Addition{Path: name, Open: func() (*os.File, error) {
+			if stored := must(n.Usage()).Bytes; stored > 100 {
+				t.Errorf("the store has %d bytes", stored)
+			}
+			return os.Open(path)
+		}}
+	}
+	must(n.Add(t.Context(), []node.Addition{addition("o", 90)}, false))
+	must(n.Add(t.Context(), []node.Addition{addition("a", 40), addition("b", 40)}, true))
+}

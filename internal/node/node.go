@@ -188,6 +188,7 @@ func Open(cfg Config) (_ *Node, err error) {
 			err = errors.Join(err, files.Close())
 		}
 	}()
+	closeSecrets(cfg)
 	listings, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
 	if err != nil {
 		return nil, err
@@ -250,7 +251,7 @@ func (n *Node) openCollector(files *storage.Store, listings *catalog.Catalog) {
 	files.Kept = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
-		Published: n.names,
+		Published: n.names, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector

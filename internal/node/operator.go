@@ -27,6 +27,19 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 	return report, err
 }
 
+// meaning reads a name in a request as a pull would.
+func (n *Node) meaning(name string) (m inventory.Meaning) {
+	address, err := source.ParseAddress(name)
+	if address = address.OnHub(n.Hub()); err != nil || address.Origin() != source.HubOrigin {
+		return m
+	}
+	m.Names, m.Part = []string{address.Repo + "@" + address.Revision}, address.Path != ""
+	for _, b := range n.names.Meant(address.Target) {
+		m.Names = append(m.Names, b.Name+"@"+b.Commit())
+	}
+	return m
+}
+
 // Holds returns the folders that the node keeps for its users.
 func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 

@@ -97,13 +97,18 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err := n.checkRoom(ctx, files, true, secondKeeper); err != nil {
 		return names.Outcome{}, err
 	}
+	if err := admitted.evictFirst(ctx); err != nil {
+		return names.Outcome{}, err
+	}
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
 		var record storage.Record
 		var release func()
 		err := f.use(func(f Addition) (err error) {
-			record, release, err = n.storeReserved(ctx, f)
+			record, release, err = n.storeReserved(ctx, f, func() ([]storage.Record, error) {
+				return n.openFiles.store.CopyFile(ctx, f.File)
+			})
 			return err
 		})
 		if err != nil {
@@ -183,14 +188,15 @@ func (n *Node) checkQuota(files []source.Entry) error {
 }
 
 // storeReserved adds a file, making room for it if need be, and keeps it from eviction until release is called.
-func (n *Node) storeReserved(ctx context.Context, f Addition) (record storage.Record, release func(), err error) {
+func (n *Node) storeReserved(ctx context.Context, f Addition, store func() ([]storage.Record, error),
+) (record storage.Record, release func(), err error) {
 	info, err := f.File.Stat()
 	if err != nil {
 		return record, nil, errcode.New(errcode.Disk, "%v", err)
 	}
 	for {
 		err = n.collector.WithRoomFor(ctx, info.Size(), func() error {
-			records, err := n.openFiles.store.CopyFile(ctx, f.File)
+			records, err := store()
 			if err != nil {
 				return err
 			}

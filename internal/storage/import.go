@@ -217,12 +217,16 @@ func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 }
 
 // CheckKeys fails as ImportFile would, if a file does not match its extra keys.
-func CheckKeys(ctx context.Context, data io.ReaderAt, size int64, extra []source.Key) error {
-	sum := sha256.New()
+func CheckKeys(ctx context.Context, data *os.File, extra []source.Key) error {
+	info, err := data.Stat()
+	if err != nil || len(extra) == 0 {
+		return vfs.Problem(err)
+	}
+	sum, size := sha256.New(), info.Size()
 	if err := stream(ctx, sum, data, 0, size); err != nil {
 		return classify(err)
 	}
-	_, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: manifest.Hash(sum.Sum(nil)), Size: size}, extra)
+	_, err = importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: manifest.Hash(sum.Sum(nil)), Size: size}, extra)
 	return classify(err)
 }
 

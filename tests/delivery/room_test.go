@@ -324,3 +324,22 @@ func TestAnAdditionEvictsForTheDiskButNotInVain(t *testing.T) {
 	root.Run(0, "kettle", "unpin", "org/old")
 	root.Run(0, "kettle", "pull", root.Run(0, "kettle", "add", "all/a").Stdout, "--to", "got")
 }
+
+func TestADiskThatIsOutOfInodesEvicts(t *testing.T) {
+	repos := make([]hub.Repo, 8)
+	for i := range repos {
+		repos[i].Name = fmt.Sprint("org/m", i)
+		for j := range 20 {
+			repos[i].Files = append(repos[i].Files, hub.File{Path: fmt.Sprint(j), Size: 50})
+		}
+	}
+	c := cluster.New(t, 0, repos...)
+	c.User(aliceUID) // skips the test without root
+	root := c.Me()
+	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=64m,nr_inodes=380"))
+	t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
+	m := machine{c, root.Serve()}
+	for _, repo := range repos {
+		m.Holds(m.user(0).Run(0, "kettle", "pull", repo.Name).Stdout, repo.Name)
+	}
+}

@@ -120,3 +120,29 @@ func TestGCKeepsAFileWhoseLedgerHasDecayed(t *testing.T) {
 	f.kettle(0, n, "gc", "--unused-for", "1h")
 	f.expect(n, id, "one")
 }
+
+func TestTheStoreKnowsEveryNameByWhichItHasPulled(t *testing.T) {
+	f := start(t, 2, 0)
+	f.publish(f.here[0], "one", "team/policy@v1")
+	n := f.here[1]
+	f.Hub.PutBare(hub.BareFile{Path: "signed.bin", Size: 100})
+	signed := f.Hub.BareURL(cluster.Site, "signed.bin") + "?X-Amz-Credential=me&X-Amz-Signature=s3cret"
+	for name, removal := range map[string]int{
+		"https://huggingface.co/org/model": 0, "hf://org/model/w.bin": invalid, signed: 0, "Team/Policy@latest": invalid,
+		f.Hub.URL(cluster.Site) + "/org/model/resolve/main/w.bin": invalid,
+	} {
+		f.kettle(0, n, "pull", name, "--to", f.Me().Home)
+		f.kettle(0, n, "pin", name)
+		f.kettle(0, n, "unpin", name)
+		f.kettle(removal, n, "rm", name)
+	}
+	if said := f.kettle(notFound, n, "ls", signed).Stderr; strings.Contains(said, "s3cret") {
+		t.Error(said)
+	}
+	f.kettle(0, n, "pin", "team/policy@v1")
+	f.kettle(0, n, "unpublish", "team/policy@v1")
+	f.kettle(0, n, "unpin", "team/policy@v1")
+	if slices.ContainsFunc(f.releases(n), func(r inventory.Summary) bool { return r.Pinned }) {
+		t.Error("the unpublished release is still pinned")
+	}
+}

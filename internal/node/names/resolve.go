@@ -195,6 +195,18 @@ func (s *Service) catchUp(ctx context.Context, ask wire.NameSync, waiting func(r
 	}
 }
 
+// Meant returns the bindings that a target means by this node's table, or meant until they were unpublished.
+func (s *Service) Meant(target source.Target) (bindings []wire.Binding) {
+	s.read(func(t *registry.Table) {
+		if b, err := t.Resolve(target); err == nil {
+			bindings = []wire.Binding{b}
+		} else {
+			bindings = t.Tagged(target.Repo, target.Revision)
+		}
+	})
+	return bindings
+}
+
 // Titles returns the names under which a list of files is published, or else those under which it was.
 func (s *Service) Titles(sum manifest.Hash) (titles []inventory.Title) {
 	var bindings []wire.Binding

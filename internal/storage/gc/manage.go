@@ -125,6 +125,12 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 		c.snapshot.Add(h.Release)
 	}
 	c.snapshot.FindTwins()
+	if c.cfg.Meaning != nil {
+		c.snapshot.Meanings = map[string]inventory.Meaning{}
+		for _, name := range c.request.Names {
+			c.snapshot.Meanings[name] = c.cfg.Meaning(name)
+		}
+	}
 	c.chosen, err = c.snapshot.Select(c.request.Names, caller.Operator)
 	c.report.Releases = c.snapshot.Summarise(c.chosen)
 	return err
@@ -197,7 +203,7 @@ func (c *chore) removeChosen(ctx context.Context) error {
 				"only `kettle unpublish` removes it", r.Name, strings.Join(r.Revisions, ","))
 		}
 		if !slices.ContainsFunc(c.request.Names, func(name string) bool { return c.snapshot.Names(r, name) }) {
-			return errcode.New(errcode.Invalid, "that identifier is of only some files of %s@%.12s; name that to remove them all", r.Name, r.Version)
+			return errcode.New(errcode.Invalid, "that means only some files of %s@%.12s; name that to remove them all", r.Name, r.Version)
 		}
 		if r.Pinned {
 			return errcode.New(errcode.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)

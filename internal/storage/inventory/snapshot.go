@@ -71,6 +71,16 @@ type Snapshot struct {
 	Deliveries []Delivery
 	// Caller is the user to whom the snapshot is shown.
 	Caller Caller
+	// Meanings has what else some names may mean, as a pull would read them.
+	Meanings map[string]Meaning
+}
+
+// Meaning is what a name stands for, if it is the hub's URL of something, or a word that only the table of tags can resolve.
+type Meaning struct {
+	// Names each have the form NAME@REVISION.
+	Names []string
+	// Part is set if only a file or a folder of the release is meant.
+	Part bool
 }
 
 // Add takes in a release, merging it with an earlier value of the same.
@@ -147,7 +157,7 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 		matches := func(r Release) bool { return s.Names(r, name) }
 		if !slices.ContainsFunc(visible, matches) {
 			matches = func(r Release) bool {
-				return slices.ContainsFunc(r.Parts, func(id manifest.Hash) bool { return starts(id.String(), name) })
+				return s.means(r, name) || slices.ContainsFunc(r.Parts, func(id manifest.Hash) bool { return starts(id.String(), name) })
 			}
 		}
 		if !slices.ContainsFunc(visible, matches) {
@@ -172,6 +182,14 @@ func starts(hash, prefix string) bool {
 
 // Names reports whether a name means the whole of a release.
 func (s *Snapshot) Names(r Release, name string) bool {
+	return s.spells(r, name) || !s.Meanings[name].Part && s.means(r, name)
+}
+
+func (s *Snapshot) means(r Release, name string) bool {
+	return slices.ContainsFunc(s.Meanings[name].Names, func(other string) bool { return s.spells(r, other) })
+}
+
+func (s *Snapshot) spells(r Release, name string) bool {
 	name = strings.TrimPrefix(name, "hf://")
 	if revision, ok := strings.CutPrefix(name, r.Name+"@"); ok {
 		return slices.Contains(r.Revisions, revision) || starts(r.Version, revision)
