@@ -380,6 +380,12 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 		if published.Describes(item.Files, b) {
 			files = item.Files
 		}
+		for i := 0; files == nil && b.File != "" && i < len(item.Files); i++ { // Its content may be here under another name.
+			e := item.Files[i]
+			if renamed := []source.Entry{{Path: b.File, Key: e.Key, Root: e.Root}}; published.Describes(renamed, b) {
+				files = renamed
+			}
+		}
 		return files != nil
 	})
 	return files

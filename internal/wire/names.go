@@ -12,6 +12,9 @@ import (
 // NameBuckets is how many parts a table of bindings has. Two nodes exchange only the parts in which they differ.
 const NameBuckets = 64
 
+// MaxFileName bounds Binding.File.
+const MaxFileName = 255
+
 // Binding ties a published name and tag to some content.
 type Binding struct {
 	Name string        `cbor:"1,keyasint" json:"name"`
@@ -30,6 +33,8 @@ type Binding struct {
 	// Folder is set if ID is that of one file, and so says nothing of its name. It is the identifier of a folder that has
 	// only this file.
 	Folder manifest.Hash `cbor:"8,keyasint,omitzero" json:"folder,omitzero"`
+	// File is then the name of that file, unless it is longer than MaxFileName. With it, any copy of the content will do.
+	File string `cbor:"20,keyasint,omitzero" json:"file,omitempty"`
 	// Tentative is set until a majority of some site has been seen to have the binding, and no other of its tag.
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
@@ -246,7 +251,7 @@ func (e Electorate) valid() bool {
 
 func (b Binding) valid() bool {
 	_, err := source.ParsePublished(b.String())
-	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount
+	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
 }
 
 func (s NameState) valid() bool {

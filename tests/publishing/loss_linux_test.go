@@ -238,3 +238,20 @@ func TestAKeeperThatHasLostItsLedgerStillHasItsGoodPieces(t *testing.T) {
 		})
 	}
 }
+
+func TestAMachineThatAddedTheFileUnderAnotherNameBecomesAKeeper(t *testing.T) {
+	f := start(t, 3, 0)
+	weights := checkpoint("one")[weightsPath]
+	dir := f.write(map[string][]byte{"published.bin": weights, "added.bin": weights})
+	id := f.kettle(0, f.here[0], "publish", filepath.Join(dir, "published.bin"), "team/policy@v1").Stdout
+	commit := f.here[0].Run(0, "kettle", "hash", f.write(map[string][]byte{"published.bin": weights})).Stdout
+	keepers := f.awaitTwo(commit, f.here)
+	adder := without(f.here, keepers...)[0]
+	f.kettle(0, adder, "add", filepath.Join(dir, "added.bin"))
+	for _, n := range keepers {
+		f.wipe(n)
+	}
+	keepers[0].Boot()
+	f.kettle(0, adder, "pull", id, "--to", f.Me().Home)
+	f.awaitTwo(commit, f.here)
+}

@@ -109,10 +109,10 @@ func Choose(files []File, need Room) (chosen []File, lacking Room) {
 		switch {
 		case len(chosen) > 0 && !f.ID.IsZero() && f.ID == chosen[len(chosen)-1].ID:
 			chosen = append(chosen, f)
-			need.Disk, need.Inodes = need.Disk-f.Frees, need.Inodes-1
+			need.Disk, need.Inodes = need.Disk-f.Frees, max(need.Inodes-1, 0)
 		case f.helps(need):
 			chosen = append(chosen, f)
-			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees, Inodes: need.Inodes - f.inodes()}
+			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees, Inodes: max(need.Inodes-f.inodes(), 0)}
 		}
 	}
 	return chosen, need

@@ -59,7 +59,9 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	listing := source.Listing{Files: files}
 	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: listing.Sum()}
 	if folder, err := listing.ReleaseID(); err == nil && folder != id {
-		proposal.Folder = folder
+		if proposal.Folder = folder; len(files[0].Path) <= wire.MaxFileName {
+			proposal.File = files[0].Path
+		}
 	}
 	p := &publication{s.newRecruiter(proposal, files, waiting)}
 	defer s.copies.withdraw(registry.Key(proposal))

@@ -18,16 +18,32 @@ const format = 1
 // errNewerFormat marks a sound record that a later version wrote.
 var errNewerFormat = errors.New("the record has a newer format")
 
-// encode returns a record's file: a line with the SHA-256 of the rest, then JSON.
+// encode returns a record's file: a line with the SHA-256 of the rest, then JSON. An addition's cannot be learnt again, so
+// its file has all that twice.
 func encode(r record) []byte {
 	text, _ := json.Marshal(r) // check has ruled out every failure
-	return fmt.Appendf(nil, "%x\n%s", sha256.Sum256(text), text)
+	file := fmt.Appendf(nil, "%x\n%s", sha256.Sum256(text), text)
+	if r.Added {
+		return bytes.Repeat(file, 2)
+	}
+	return file
 }
 
-func decode(file []byte) (record, error) {
+func decode(file []byte) (r record, err error) {
+	for _, part := range [][]byte{file, file[:len(file)/2], file[len(file)/2:]} {
+		if r, err = decodeOnce(part); !errors.Is(err, errChecksum) {
+			break
+		}
+	}
+	return r, err
+}
+
+var errChecksum = errors.New("the checksum is wrong")
+
+func decodeOnce(file []byte) (record, error) {
 	sum, text, _ := bytes.Cut(file, []byte("\n"))
 	if string(sum) != manifest.Hash(sha256.Sum256(text)).String() {
-		return record{}, errors.New("the checksum is wrong")
+		return record{}, errChecksum
 	}
 	var r record
 	err := json.Unmarshal(text, &r)

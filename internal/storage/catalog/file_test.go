@@ -57,6 +57,20 @@ func TestEveryFlipAndCutIsNoticed(t *testing.T) {
 	}
 }
 
+func TestAnAdditionsRecordOutlivesAnyFlip(t *testing.T) {
+	r, err := newRecord(source.Target{}, nobody, listing(1, 10), nil)
+	must(t, err)
+	r.Added = true
+	file := encode(r)
+	for i := range file {
+		file[i] ^= 1
+		if got, err := decode(file); err != nil || !same(got, r) {
+			t.Fatalf("after a flip at %d: %v", i, err)
+		}
+		file[i] ^= 1
+	}
+}
+
 func TestDamagedRecordIsRemovedAndLearntAgain(t *testing.T) {
 	other, err := newRecord(branch, nobody, listing(2, 10), nil)
 	must(t, err)

@@ -134,8 +134,8 @@ func (c *chore) savePins(pins []pin, pinned bool) error {
 }
 
 // needs returns the files that a pin needs. A release that was pulled only in part, on purpose, needs just those that
-// were asked for.
-func (c *chore) needs(p pin) map[source.Key]bool {
+// were asked for and, if withBegun is set, those that the store has anything of.
+func (c *chore) needs(p pin, withBegun bool) map[source.Key]bool {
 	chosen := map[source.Key]bool{}
 	for _, listing := range p.Listings {
 		for _, e := range listing.Chosen() {
@@ -144,7 +144,7 @@ func (c *chore) needs(p pin) map[source.Key]bool {
 	}
 	needed := map[source.Key]bool{}
 	for key := range p.Paths {
-		if _, begun := c.snapshot.Files[key]; key.Size > 0 && p.Name != lostPins && (begun || chosen[key] || len(chosen) == 0) {
+		if _, begun := c.snapshot.Files[key]; key.Size > 0 && p.Name != lostPins && (begun && withBegun || chosen[key] || len(chosen) == 0) {
 			needed[key] = true
 		}
 	}
@@ -160,7 +160,7 @@ func (c *chore) lacking(p pin) string {
 		return "the list of files"
 	}
 	var missing []string
-	for key := range c.needs(p) {
+	for key := range c.needs(p, true) {
 		if !c.snapshot.Files[key].Sealed {
 			missing = append(missing, p.Paths[key])
 		}

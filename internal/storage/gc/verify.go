@@ -14,7 +14,7 @@ import (
 func (c *chore) verify(ctx context.Context) error {
 	needed := map[source.Key]bool{}
 	for _, p := range c.pinned {
-		maps.Copy(needed, c.needs(p))
+		maps.Copy(needed, c.needs(p, false)) // A download that began later is no part of the pin.
 	}
 	maps.Copy(needed, inventory.Keys(slices.DeleteFunc(slices.Clone(c.chosen), func(r inventory.Release) bool { return !r.Promised })))
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {

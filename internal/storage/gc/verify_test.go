@@ -25,6 +25,19 @@ func TestVerifyNamesAPinnedFileThatIsNoLongerWhole(t *testing.T) {
 	})
 }
 
+func TestVerifyPassesOverADownloadThatBeganAfterThePin(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("chosen")
+		m.list("org/model", "chosen", "later")
+		m.delivered("chosen")
+		m.run(inventory.Pin, "org/model")
+		m.begin("later")
+		if damaged := m.run(inventory.Verify).Damaged; len(damaged) > 0 {
+			t.Errorf("the damaged files are %q", damaged)
+		}
+	})
+}
+
 func TestAFileThatIsRemovedAndPulledAgainDuringAVerifyIsNotCalledDamaged(t *testing.T) {
 	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
 		m.store("file")

@@ -57,7 +57,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	if i := t.findPublish(key, b.Nonce); i >= 0 {
 		old = in.publishes[key][i]
 		b.Name = min(b.Name, old.Name) // They differ at most in case.
-		b.Generation = max(b.Generation, old.Generation)
+		b.Generation, b.File = max(b.Generation, old.Generation), max(b.File, old.File)
 		b = firstBound(b, old)
 		in.digest ^= hashPublish(key, old)
 		in.publishes[key][i] = b
