@@ -134,8 +134,7 @@ func (x *exchange) noteRefusal(p place, resp *http.Response) {
 	code := resp.Header.Get("X-Error-Code")
 	refused := resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden ||
 		resp.StatusCode == http.StatusNotFound && (code == "" || code == "RepoNotFound")
-	lookedUp := p.asksListing(x.r.Method) && !x.unlistable.has(p.repo)
-	if !refused || lookedUp || x.node == nil || !reads(x.r.Method) || p.verb == "" {
+	if !refused || x.node == nil || !reads(x.r.Method) || p.verb == "" || p.asksListing(x.r.Method) && !x.unlistable.has(p.repo) {
 		return
 	}
 	if target, err := parseTarget(p.repo, source.DefaultRevision); err == nil {
