@@ -137,8 +137,11 @@ func (r *Roster) resignIfDue(now time.Time) {
 // mayDepart reports whether it is clear who will be left to vote, after a goodbye that was said at some time. The earlier
 // changes must be confirmed, since the leaver is about to stop counting toward that.
 func (r *Roster) mayDepart(now time.Time, leaver *Entry, said time.Time) bool {
-	if !leaver.hasVote() || !r.hasMajority || now.Sub(said) >= goodbyeWait {
+	if !leaver.hasVote() || now.Sub(said) >= goodbyeWait {
 		return true
+	}
+	if !r.hasMajority { // A new coordinator may need the leaver to make one, while the others are on their way.
+		return leaver.Addr == r.cfg.Self || now.Sub(r.began) >= goodbyeWait
 	}
 	var voters, heard, unsure int
 	for _, m := range r.members {

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -149,4 +150,53 @@ func (h *history) wait(d time.Duration) error {
 		}
 	}
 	return nil
+}
+
+// One machine may be lost for good, and within a moment or two the others begin to stop and start in good order.
+func TestNoRandomRestartBesideALossStallsASite(t *testing.T) {
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		h := newHistory(seed)
+		h.restart(h.rand.Perm(len(h.nodes))...)
+		h.pass(5 * time.Second)
+		lost := h.rand.IntN(len(h.nodes))
+		if h.rand.IntN(2) == 0 {
+			h.split(lost)
+		}
+		h.kill(lost)
+		h.note("lose %d", lost)
+		err := h.wait(time.Duration(h.rand.IntN(30)) * tick)
+		for rounds := 1 + h.rand.IntN(4); rounds > 0 && err == nil; rounds-- {
+			some := slices.DeleteFunc(h.rand.Perm(len(h.nodes))[:1+h.rand.IntN(len(h.nodes))], func(i int) bool { return i == lost })
+			staysOff := rounds == 1 && len(some) < len(h.nodes)-1 && h.rand.IntN(2) == 0
+			err = h.cycle(some, !staysOff)
+		}
+		if err = errors.Join(err, h.wait(12*time.Second)); slices.ContainsFunc(h.nodes, func(n *node) bool { return !n.exited && !n.Majority() }) {
+			err = errors.New("there is no majority")
+		}
+		if err != nil {
+			t.Errorf("seed %d: %v, after %s", seed, err, strings.Join(h.log, "; "))
+		}
+	}
+}
+
+// cycle stops some nodes in quick succession, and may start them again.
+func (h *history) cycle(nodes []int, again bool) (err error) {
+	gap := time.Duration(h.rand.IntN(1+h.rand.IntN(10))) * tick
+	for _, i := range nodes {
+		h.note("stop %d", i)
+		h.nodes[i].Leave(h.now)
+		h.nodes[i].stopBy = h.now.Add(4 * time.Second)
+		err = errors.Join(err, h.wait(gap))
+	}
+	for slices.ContainsFunc(nodes, func(i int) bool { return !h.nodes[i].exited }) {
+		err = errors.Join(err, h.wait(tick))
+	}
+	for _, i := range nodes {
+		if again {
+			h.note("start %d", i)
+			h.restart(i)
+			err = errors.Join(err, h.wait(gap))
+		}
+	}
+	return errors.Join(err, h.wait(time.Second+h.pause()))
 }

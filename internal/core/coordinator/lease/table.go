@@ -245,6 +245,9 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	if ret.Bytes == 0 && ret.Problem == nil && l.askedBack() && !l.lapsed {
 		ret.Problem = errcode.New(errcode.Unavailable,
 			"the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
+		if l.imports() {
+			ret.Problem = errcode.New(errcode.Unavailable, "%s in site %q did not deliver", l.From, l.Site)
+		}
 	}
 	ret.Bytes = min(ret.Bytes, l.Bytes())
 	ret.Wasted = min(ret.Wasted, l.Bytes()+wire.InFlight)
