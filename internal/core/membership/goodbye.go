@@ -81,10 +81,9 @@ func (r *Roster) leave(now time.Time) {
 }
 
 func (r *Roster) answerGoodbyes(now time.Time) {
-	for _, m := range slices.Collect(r.all) {
-		if !m.goodbye.IsZero() {
-			r.answerGoodbye(now, m)
-		}
+	waiting := slices.DeleteFunc(slices.Collect(r.all), func(m *Entry) bool { return m.goodbye.IsZero() })
+	for _, m := range waiting[:min(len(waiting), maxGoodbyes)] {
+		r.answerGoodbye(now, m)
 	}
 	if !r.leaving.IsZero() {
 		r.resignIfDue(now)

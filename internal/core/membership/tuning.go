@@ -43,6 +43,8 @@ const (
 	maxTombstones = 16
 	// smallSite is the most members that are all sent a change of votes at once, and not in their next heartbeats.
 	smallSite = 8
+	// maxGoodbyes is how many goodbyes one tick looks at, since each takes several passes over the roster.
+	maxGoodbyes = 256
 	// strayPatience is how many times Config.DeadAfter a member that answers probes has to join. Its link may be slow.
 	strayPatience = 3
 	// maxDoublings limits how many silent candidates a search waits for at once: 1 at first, and 64 in the end.
