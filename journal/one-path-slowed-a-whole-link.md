@@ -11,6 +11,10 @@ release with the least left, which was the stuck one. Suppliers were chosen with
 **Fix.** Each pair of a member and a supplier backs off by itself, and is a last resort for ten seconds after a failure. A supplier that has
 just failed others is chosen last. A pull whose every path fails says so.
 
+At first that stalled pulls beside a healthy hub, as a tester of the fix found. Some pair was always out of its backoff, and took the last pieces before the origin was offered them. It kept them
+from a third site too. A link with a failed path now gets only what the other sources leave, and members that have failed take turns after those that have not:
+`TestImportsThatFailKeepNothingFromTheOrigin` and `TestTheOnlyMemberWithARouteGetsItsTurn`.
+
 **Cost.** When no member can reach a site whose coordinator answers, every pair is tried, where one was before.
 
 **Tests.** `TestAMemberThatCannotReachAnotherSiteHoldsUpNoNeighbour` and `TestASupplierThatFailsIsLeftAlone`. On real daemons the

@@ -29,12 +29,12 @@ func (p *plan) reachable(name string) bool {
 	return slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool { return s.Name == name && s.Reachable() })
 }
 
-// grantImports fills the links from other sites, a lease from each in turn.
-func (p *plan) grantImports() {
+// grantImports fills the links from some other sites, a lease from each in turn.
+func (p *plan) grantImports(sites federation.Sites) {
 	for granted, searched := true, 0; granted && searched < maxImportSearch; {
 		granted = false
-		searched += len(p.needs) * len(p.cfg.Sites)
-		for _, site := range p.cfg.Sites {
+		searched += len(p.needs) * len(sites)
+		for _, site := range sites {
 			granted = p.grantImport(site) || granted
 		}
 	}
@@ -74,9 +74,10 @@ func (p *plan) grantImport(site *federation.Site) bool {
 		return !s.Held.Test(first)
 	})
 	_, best := p.obtainable(site.Name, n, theirs, n.Run(int(first), 1))
-	to := p.chooseImporter(n, coded, func(h *availability.Holding) bool {
+	able := func(h *availability.Holding) bool {
 		return filling(h) && (len(link.paths) == 0 || len(p.within(best, site.Name, h.Member, suppliers)) > 0)
-	})
+	}
+	to := p.chooseImporter(n, coded, link.paths.leastTroubled(n.tally.Wanters, coded, able))
 	supplier := p.chooseSupplier(link, to, p.within(best, site.Name, to, suppliers), coded)
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
 	w.From = supplier.Addr

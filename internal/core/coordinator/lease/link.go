@@ -56,6 +56,8 @@ type importLink struct {
 	// health is that of all its paths together.
 	health uplink.Health
 	paths  paths
+	// failed is when an import last did.
+	failed time.Time
 	turns  turns
 	// shunned is until when the site is distrusted, because it sent wrong pieces.
 	shunned time.Time

@@ -18,7 +18,7 @@ import (
 // and the rest of the link goes on.
 
 // forgetPathAfter is how long a failure is remembered if nothing has tried the path since.
-const forgetPathAfter = time.Minute
+const forgetPathAfter = 10 * time.Minute
 
 // path is a member of this site, and a supplier in another.
 type path struct{ importer, supplier wire.Addr }
@@ -45,18 +45,19 @@ const (
 func (l *lease) path() path { return path{l.to.Addr, l.From} }
 
 // record learns from how an import ended.
-func (ps paths) record(now time.Time, l *lease, ret wire.Return) {
+func (l *importLink) record(now time.Time, ended *lease, ret wire.Return) {
+	of := ended.path()
 	if ret.Problem == nil {
 		if ret.Bytes > 0 {
-			delete(ps, l.path())
+			delete(l.paths, of)
 		}
 		return
 	}
-	if ps[l.path()] == nil {
-		ps[l.path()] = &trouble{}
+	if l.paths[of] == nil {
+		l.paths[of] = &trouble{}
 	}
-	ps[l.path()].Record(now, l.granted, l.Lease, ret)
-	ps[l.path()].last = now
+	l.paths[of].Record(now, ended.granted, ended.Lease, ret)
+	l.paths[of].last, l.failed = now, now
 }
 
 func (ps paths) expire(now time.Time) {
@@ -73,6 +74,40 @@ func (ps paths) failedLately(now time.Time, supplier wire.Addr) bool {
 		}
 	}
 	return false
+}
+
+// leastTroubled narrows a choice of importers to those whose last import arrived or that have had no failure, or else to the one
+// that failed longest ago. Otherwise many members without a route could take turns at the last piece for ever.
+func (ps paths) leastTroubled(wanters []*availability.Holding, s *savings, able func(*availability.Holding) bool) func(*availability.Holding) bool {
+	if len(ps) == 0 {
+		return able
+	}
+	failed := map[wire.Addr]time.Time{}
+	for of, t := range ps {
+		if !s.importers[of.importer].partner.IsValid() && t.last.After(failed[of.importer]) {
+			failed[of.importer] = t.last
+		}
+	}
+	longestAgo := slices.MinFunc(slices.DeleteFunc(slices.Clone(wanters), func(h *availability.Holding) bool { return !able(h) }),
+		func(a, b *availability.Holding) int { return failed[a.Member.Addr].Compare(failed[b.Member.Addr]) })
+	return func(h *availability.Holding) bool {
+		return failed[h.Member.Addr].Equal(failed[longestAgo.Member.Addr]) && able(h)
+	}
+}
+
+// sitesByTrouble returns the sites to which no path is in trouble, and the others with the last to have failed last.
+func (p *plan) sitesByTrouble() (healthy, troubled federation.Sites) {
+	for _, site := range p.cfg.Sites {
+		if len(p.importLink(site.Name).paths) == 0 {
+			healthy = append(healthy, site)
+		} else {
+			troubled = append(troubled, site)
+		}
+	}
+	slices.SortStableFunc(troubled, func(a, b *federation.Site) int {
+		return p.importLink(a.Name).failed.Compare(p.importLink(b.Name).failed)
+	})
+	return healthy, troubled
 }
 
 func (p *plan) standing(site string, of path) standing {

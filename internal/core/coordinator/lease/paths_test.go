@@ -5,13 +5,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
 // failImports has the first site's imports fail if they match. Nothing arrives under them.
 func failImports(p pair, d time.Duration, match func(*member, *wire.Lease) bool) (failed int) {
+	return failImportsAfter(tick, p, d, match)
+}
+
+// failImportsAfter is the same for imports that may take so long to fail.
+func failImportsAfter(wait time.Duration, p pair, d time.Duration, match func(*member, *wire.Lease) bool) (failed int) {
 	s := p[0]
 	owners := map[wire.LeaseID]*member{}
 	s.stalls = func(l *wire.Lease) bool {
@@ -24,8 +32,8 @@ func failImports(p pair, d time.Duration, match func(*member, *wire.Lease) bool)
 		}
 		return false
 	}
-	for range d / tick {
-		p.pass(tick)
+	for range d / wait {
+		p.pass(wait)
 		for id, m := range owners {
 			s.Return(s.now, m.Member, wire.Return{ID: id, Problem: errcode.New(errcode.Unavailable, "it did not deliver")})
 		}
@@ -63,5 +71,40 @@ func TestASupplierThatFailsIsLeftAlone(t *testing.T) {
 	lost := p[1].members[0].Addr
 	if failed := failImports(p, 9*time.Second, func(_ *member, l *wire.Lease) bool { return l.From == lost }); failed > 3 {
 		t.Errorf("it was asked %d times", failed)
+	}
+}
+
+// crowded returns two sites, of which the second holds a file that the first's many members want.
+func crowded(file source.Key) pair {
+	p := newPair(1 << 30)
+	for n := range 30 {
+		m := &member{Member: p[0].Tracker.Member(wiretest.Addr(100 + n)), held: map[source.Key]*bitset.BitSet{}, wants: map[source.Key]wire.Want{}}
+		p[0].Tracker.SetPresent(m.Member, true)
+		p[0].members = append(p[0].members, m)
+	}
+	for _, m := range p[1].members {
+		p[1].hold(m, file, 0, file.Layout().Pieces())
+	}
+	p[0].want(file, p[0].members...)
+	return p
+}
+
+// Some pair is always out of its backoff, and must not take the last pieces from an idle origin again and again.
+func TestImportsThatFailKeepNothingFromTheOrigin(t *testing.T) {
+	p := crowded(key)
+	failImportsAfter(time.Second, p, 30*time.Second, func(*member, *wire.Lease) bool { return true })
+	if held := p[0].members[0].held[key]; !held.All() {
+		t.Errorf("%d of %d pieces are in", held.Count(), pieces)
+	}
+}
+
+func TestTheOnlyMemberWithARouteGetsItsTurn(t *testing.T) {
+	small := wiretest.Key(2, 1)
+	p := crowded(small)
+	p[0].failure = errcode.New(errcode.Unavailable, "down")
+	routed := p[0].members[len(p[0].members)-1]
+	failImportsAfter(time.Second, p, time.Minute, func(m *member, _ *wire.Lease) bool { return m != routed })
+	if !routed.held[small].All() {
+		t.Error("the file has not come")
 	}
 }

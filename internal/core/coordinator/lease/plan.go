@@ -92,8 +92,11 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	p.review()
 	p.tendCaches()
 	if s.Blocked == "" {
-		p.grantImports()
+		// A link that has been failing gets only what the other sources leave, or it could keep the last pieces from them for ever.
+		healthy, troubled := p.sitesByTrouble()
+		p.grantImports(healthy)
 		p.grantOrigin()
+		p.grantImports(troubled)
 	}
 	for _, n := range p.needs {
 		p.arrangeAudit(n)

@@ -263,7 +263,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	}
 	if l.imports() {
 		t.importLink(l.Site).health.Record(now, l.granted, l.Lease, ret)
-		t.importLink(l.Site).paths.record(now, l, ret)
+		t.importLink(l.Site).record(now, l, ret)
 		t.imported(l, ret)
 	} else {
 		t.fetched(now, l, ret)
