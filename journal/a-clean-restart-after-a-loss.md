@@ -17,7 +17,9 @@ roster took the silent machine's vote. The survivor then had one vote of two, an
 polls the members, and drops from the electorate those that do not answer. That needs a majority, and they vote again once they answer. To drop silent voters at all times was
 rejected: a short cut, followed by one crash, would then stop a site of three.
 
-**The cost.** Up to a second of the two that a daemon has for its goodbye on names, if a member is silent. Each stop costs one poll of the members.
+A tester of that showed that the lost machine may be the registrar. So a daemon that had a majority a moment ago waits for the next one (`TestARestartJustAfterTheCoordinatorIsLostKeepsTheMajority`).
+
+**The cost.** A daemon with a namespace stops up to a second later if a member is silent, and up to three if its coordinator is. Each stop costs one poll of the members.
 
 **Tests.** `TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine`, `TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost` and
 `TestASiteRecoversByItself`, "from a clean restart just after a machine was lost".

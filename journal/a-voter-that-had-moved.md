@@ -10,6 +10,9 @@ Found by: the recorded check of the promises.
 
 **The fix.** The step that admits a run drops the silent voter that its disk last voted as.
 
+A tester found a shorter wait of the kind. When two machines of three had moved, the count waited `--dead-after` for the old address of the second. It now passes over an address whose disk is
+known to be back (`TestASiteDoesNotWaitForTheOldAddressOfAMachineThatIsBack`).
+
 **The cost.** None.
 
 **Test.** `TestASiteOutlastsACrashJustAfterAMachineHasMoved`.

@@ -182,3 +182,19 @@ func TestWhatACopyOfADiskSaysOfThoseThatAreAwayIsMarked(t *testing.T) {
 	net.pass(settle)
 	net.wantAway(t, "once it is back")
 }
+
+func TestAMachineThatMissesTheLastEditionBeforeAPowerCutIsNotAwayAtANewAddress(t *testing.T) {
+	net := withSpareAddress()
+	net.split(3)
+	net.nodes[1].Session().Send(&wire.Report{Added: true}) // It misses this edition before anybody misses it.
+	net.pass(10 * tick)
+	net.kill(0, 1, 2, 3)
+	net.split()
+	net.start(0, 1, 2, 4)
+	net.pass(2 * splitWait)
+	var bug error
+	if got, list := net.away(t); len(got) > 0 {
+		bug = fmt.Errorf("away are %+v", list)
+	}
+	knownissue.Expect(t, bug)
+}

@@ -83,6 +83,7 @@ type summary struct {
 	edition wire.Edition
 	guess   bool
 	stopped bool
+	moving  bool // The record has the node under its old address.
 }
 
 func (m *memory) load(record Record) {
@@ -142,6 +143,7 @@ func stamp(l *line, edition wire.Edition, term uint64) uint64 {
 func (e *Election) Unsaved() (record Record, changed bool) {
 	latest := e.knownLine()
 	current := summary{digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying}
+	current.moving = e.memory.self != e.cfg.Self && e.formerly().IsValid()
 	dead := e.memory.tombstones
 	if e.roster != nil {
 		dead = e.roster.tombstones

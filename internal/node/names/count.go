@@ -27,6 +27,9 @@ type headCount struct {
 // paused, cut off or switched off, the others may have published through another registrar.
 func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameReply {
 	if ask.Leaving {
+		if !r.hasSiteMajority() {
+			return wire.NameReply{Unanswered: []string{r.cfg.Site}}
+		}
 		r.settleVotes(ctx)
 		return wire.NameReply{}
 	}
@@ -100,7 +103,7 @@ func (r *registrar) countHeads() (count headCount, again bool) {
 	before := r.answers(members)
 	call := r.callRoll(members)
 	if !call.until(call.hasMajority) {
-		heard, everyone := r.heardFrom(members)
+		heard, everyone := r.heardFrom(r.withoutVacated(members))
 		if !everyone || !r.hasSiteMajority() || r.ctx.Err() != nil {
 			return count, false
 		}
@@ -176,6 +179,16 @@ func (r *registrar) answers(members []*poller) []wire.Voter {
 		}
 	}
 	return runs
+}
+
+// withoutVacated leaves out the addresses that the roster still has, although their machines are back at others.
+func (r *registrar) withoutVacated(members []*poller) []*poller {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(members), func(p *poller) bool {
+		machine, _ := r.site.Away.Find(p.seeds[0])
+		return machine.Retired
+	})
 }
 
 // heardFrom is answers, with the members that cannot save, and those that cannot be called and have called by themselves.

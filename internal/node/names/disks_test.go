@@ -277,3 +277,20 @@ func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {
 		f.mustPublish(moved, "v2")
 	})
 }
+
+func TestASiteDoesNotWaitForTheOldAddressOfAMachineThatIsBack(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		moved := f.addSite("here", 2)
+		f.move(1, site[1:]...)
+		f.kill(site[1:]...)
+		moved[0].config.Data, moved[1].config.Data = site[1].config.Data, site[2].config.Data
+		f.start(moved...)
+		up := []*machine{site[0], moved[0], moved[1]}
+		seen := Site{Coordinator: site[0].config.Self, Majority: true, Roster: addrsOf(append(up, site[2]))}
+		seen.Away.Add(wire.Absentee{Addr: site[2].config.Self, Vanished: true, Retired: true})
+		for _, m := range up {
+			m.Observe(seen)
+		}
+		f.mustPublish(moved[1], "v2")
+	})
+}

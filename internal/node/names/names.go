@@ -132,6 +132,8 @@ type Service struct {
 	// line is the site's line of succession, with the coordinator first. It is empty while there is no coordinator.
 	line []wire.Addr
 	site Site
+	// lostMajority is when site.Majority last became false.
+	lostMajority time.Time
 	// term ends when the coordinator changes.
 	term    context.Context
 	endTerm context.CancelFunc
@@ -235,6 +237,9 @@ func (s *Service) Observe(site Site) {
 		s.endTerm()
 		s.term, s.endTerm = context.WithCancel(s.ctx)
 		clear(s.skipped)
+	}
+	if s.site.Majority && !site.Majority {
+		s.lostMajority = time.Now()
 	}
 	s.line = line
 	s.site = site

@@ -25,6 +25,8 @@ const (
 	headCountLife = retryPatience / 2
 	// leaveTime is how long a node that is stopping looks for a member to hand its table to.
 	leaveTime = memberTimeout
+	// takeoverTime is how long it first waits for a lost coordinator to be replaced.
+	takeoverTime = 3 * time.Second
 	// skipTime is how long a member that did not answer is passed over as the registrar.
 	skipTime = 10 * time.Second
 	// maxHops ends a request that goes round between nodes which disagree on the registrar.

@@ -118,11 +118,9 @@ func (s *Service) Leave() {
 	if !s.inUse() {
 		return
 	}
+	s.giveNotice()
 	ctx, cancel := context.WithTimeout(s.ctx, leaveTime)
 	defer cancel()
-	notice, cancelNotice := context.WithTimeout(ctx, leaveTime/2)
-	_, _ = s.refresh(notice, wire.NameSync{Reach: wire.ReachSite, Leaving: true}, 0) // The handover does not depend on it.
-	cancelNotice()
 	s.setLeft(true)
 	s.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(s.site.Roster), func(a wire.Addr) bool { return a == s.cfg.Self })
@@ -147,6 +145,25 @@ func (s *Service) Leave() {
 	}
 	calls.Wait()
 	s.setLeft(taken.Load())
+}
+
+// giveNotice has the registrar prepare for this node's leaving. The lost voter may be the registrar itself, so a node that
+// had a majority a moment ago waits for the next.
+func (s *Service) giveNotice() {
+	s.mu.Lock()
+	patience := leaveTime / 2
+	if s.site.Majority || time.Since(s.lostMajority) < takeoverTime {
+		patience = takeoverTime
+	}
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	for {
+		reply, err := s.refresh(ctx, wire.NameSync{Reach: wire.ReachSite, Leaving: true}, 0)
+		if err == nil && len(reply.Unanswered) == 0 || patience < takeoverTime || !pause(ctx, retryPause, nil) {
+			return
+		}
+	}
 }
 
 func (s *Service) setLeft(left bool) {

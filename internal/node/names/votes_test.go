@@ -630,3 +630,20 @@ func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheElectorate(t *testing.T) {
 		f.mustPublish(site[2], "v2")
 	})
 }
+
+func TestARestartJustAfterTheCoordinatorIsLostKeepsTheMajority(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.move(1, site[0])
+		rest := site[1:]
+		services := []*Service{rest[0].Service, rest[1].Service}
+		time.AfterFunc(3*leaveTime/4, func() {
+			for _, s := range services {
+				s.Observe(Site{Coordinator: rest[0].config.Self, Majority: true, Roster: addrsOf(site)})
+			}
+		})
+		f.stop(rest[0])
+		f.start(rest[0])
+		f.agree(rest, rest[1], rest[0])
+		f.mustPublish(rest[0], "v2")
+	})
+}
