@@ -11,6 +11,8 @@ Only then does the command end.
 
 **What is left.** An eviction does not wait, so a pause within its round trip has the old effect. So has a removal on a machine that is cut off, and is then paused.
 The pull names the machine and the way out. `TestAPausedMemberIsNotCreditedWithAFileThatItHasJustEvicted` is expected to fail.
+The only cure is to announce an eviction, wait for the replicas, and then delete. That was worked through and not built: a machine that is cut off could then free no room, which
+would stall plain use to close a window of one round trip.
 
 **Cost.** A new message. `rm` and `gc` take two round trips longer, and up to 5 s on a machine that has no coordinator.
 

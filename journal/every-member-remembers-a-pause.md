@@ -12,9 +12,8 @@ it named one holder of each file.
 them when it ends, in place of each node's guess. Each change makes a new edition of the roster, so that a node which has missed one is not
 believed.
 
-**Cost.** A write on every machine when a holder is paused or wakes, twice a second at most. The record takes 12 bytes a file. One version
-may cost the coordinator 4 MiB, so 10,000 files are told to the first 34 members only, and a majority without any of those still forgets
-them.
+**Cost.** A write on every machine when a holder is paused or wakes, twice a second at most. The record takes 12 bytes a file, and up to 1
+MiB a second of the coordinator's uplink. So 10,000 files reach 600 members in a minute, and until then only the first in line know of them.
 
 **Tests.** `TestAPausedHolderIsRememberedWhileTheCoordinatorAndItsReplicasAreAway`, `TestAPausedHolderIsRememberedThroughACrashInTwoSteps`
-and `TestTheSecondOfTwoPausedHoldersIsRemembered`.
+and `TestTheSecondOfTwoPausedHoldersIsRemembered`. `TestALongRecordOfAPauseReachesEveryMemberInTurn` covers the pace.

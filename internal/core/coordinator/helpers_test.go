@@ -29,6 +29,7 @@ var (
 type testSite struct {
 	*coordinator.Coordinator
 	election *membership.Election
+	dialer   *wiretest.Dialer
 	now      time.Time
 	// members are in order of succession. The first is the coordinator's own node.
 	members []*member
@@ -63,6 +64,7 @@ func joinedSite(members int) *testSite {
 	}
 	slices.SortFunc(addrs, func(a, b wire.Addr) int { return cmp.Compare(membership.Rank(a), membership.Rank(b)) })
 	dialer := &wiretest.Dialer{}
+	o.dialer = dialer
 	o.election = membership.NewElection(o.now, membership.Config{
 		Self: addrs[0], Name: "a",
 		DeadAfter: membership.DefaultDeadAfter, SplitWait: membership.DefaultSplitWait, RestartGrace: membership.DefaultRestartGrace,

@@ -17,15 +17,16 @@ import (
 const (
 	// pauseRecordEvery is the least time between two versions of the record, since each is a write on every machine.
 	pauseRecordEvery = 500 * time.Millisecond
-	// pauseRecordBytes is about the most that one version may cost the coordinator's uplink. A record that is too long for the
-	// whole site goes to the head of the line.
-	pauseRecordBytes = 4 << 20
+	// pauseRecordRate is how many bytes a second the record may take of the coordinator's uplink, beyond the head of the line.
+	pauseRecordRate = 1 << 20
 )
 
 // pauseRecord is the record, and who has it.
 type pauseRecord struct {
 	latest *wire.ReplicateBudget // or nil
 	made   time.Time
+	// due is when the rate allows the next member to be sent it.
+	due time.Time
 	// kept has the record that each session's member keeps, if it keeps any.
 	kept map[wire.Link]*wire.ReplicateBudget
 }
@@ -63,13 +64,17 @@ func (c *Coordinator) reviewPaused(now time.Time) {
 		return
 	}
 	present, _ := c.roster.Size()
-	keepers := max(replicaCount+1, pauseRecordBytes/(1+recordBytes(p.latest)))
+	if earliest := now.Add(-pauseRecordEvery); p.due.Before(earliest) {
+		p.due = earliest
+	}
 	for i, m := range c.roster.Present(present) {
-		switch keeps := p.latest != nil && (i < keepers || m.Addr == c.cfg.Self); {
-		case keeps && p.kept[m.Link] != p.latest:
+		switch {
+		case p.kept[m.Link] == p.latest:
+		case p.latest != nil && (i <= replicaCount || m.Addr == c.cfg.Self || !now.Before(p.due)):
 			p.kept[m.Link] = p.latest
+			p.due = p.due.Add(time.Duration(recordBytes(p.latest)) * time.Second / pauseRecordRate)
 			m.Link.Send(p.latest)
-		case !keeps && p.kept[m.Link] != nil:
+		case p.kept[m.Link] != nil: // It must not keep an old one while it waits for its turn.
 			delete(p.kept, m.Link)
 			m.Link.Send(&wire.ReplicateBudget{Saved: true})
 		}
@@ -78,9 +83,6 @@ func (c *Coordinator) reviewPaused(now time.Time) {
 
 func recordBytes(record *wire.ReplicateBudget) (n int) {
 	const keyBytes, wordBytes = 50, 8
-	if record == nil {
-		return 0
-	}
 	for _, a := range record.Accounts {
 		n += keyBytes + wordBytes*len(a.Held)
 	}
