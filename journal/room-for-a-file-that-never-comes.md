@@ -15,6 +15,11 @@ old, and came from the holder's memory and not its disk. Two patches for the roo
 the identifier says which files it has whole on its disk, and the coordinator merges the replies. The eviction goes ahead once every chosen file is somewhere. Until then the
 pull waits and says why, as it would with room to spare. Files with an origin or with keepers need no such question, and neither does evicting what the site has elsewhere.
 
+**What testers then found.** With several files, the second one's search for room saw the wants that the first one's refusal had withdrawn, took the files for certain, and
+evicted. Now nothing is evicted unless the pull still wants the file once the choice has been made (`TestAPullOfManyLostFilesEvictsNothing`). And two full nodes that pulled each
+other's addition both heard that it was whole, and both evicted. A node now says that it lacks what it would evict, from before it asks, so at least one of them waits
+(`TestFullNodesThatPullEachOthersAdditionDoNotLoseBoth`). Having the holder reserve what it had vouched for was the other way, but that would have held up its own next `add`.
+
 **Cost.** A lookup by identifier looks at each file on the disk. A pull that evicts a last copy makes one more lookup, and one every two seconds while it waits.
 A holder that has the files only as part of other releases is not found, so such a pull waits until room is made by hand.
 

@@ -59,7 +59,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		return id, err
 	}
 	defer admitted.End()
-	if err := n.checkRoom(ctx, files, false, func([]source.Key, bool) error { return nil }); err != nil {
+	if err := n.checkRoom(ctx, admitted, false, func([]source.Key) error { return nil }); err != nil {
 		return id, err
 	}
 	listing := source.Listing{Taken: time.Now()}
@@ -164,7 +164,7 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 		return a, err
 	}
 	if a.hashed = true; !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
-		return admission{Promise: promise}, nil
+		return admission{Promise: promise, files: files}, nil
 	}
 	// Another addition may be of the same files, which shows only once it has stored them.
 	for end := time.Now().Add(promisePatience); ; time.Sleep(progressPause) {
@@ -176,13 +176,15 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 	}
 }
 
-// checkRoom fails if storing some files would evict others, and the disk then be too small all the same. Kept says that each
-// needs an inode of its own. It also fails if also does, which is told whether the disk calls for an eviction.
-func (n *Node) checkRoom(ctx context.Context, files []Addition, kept bool, also func(keys []source.Key, evicts bool) error) error {
+// checkRoom fails if storing some files would evict others, and is already known to be in vain: the disk is too small all
+// the same, a file is being written to, or also fails. Kept says that each needs an inode of its own.
+func (n *Node) checkRoom(ctx context.Context, a admission, kept bool, also func(keys []source.Key) error) error {
+	files := a.files
 	keys, err := guessKeys(files)
 	if err != nil {
 		return err
 	}
+	quiet := sync.OnceValue(func() error { return checkQuiet(ctx, files) })
 	var shared []bool // whether each file can be taken in with no copy
 	check := func() error {
 		copied := slices.Clone(keys)
@@ -192,10 +194,13 @@ func (n *Node) checkRoom(ctx context.Context, files []Addition, kept bool, also 
 			}
 		}
 		evicts, err := n.collector.CheckDiskFor(ctx, slices.DeleteFunc(copied, func(key source.Key) bool { return !key.Valid() }), kept)
-		if err != nil {
+		if err != nil || !evicts && !a.Evicts() {
 			return err
 		}
-		return also(keys, evicts)
+		if err := quiet(); err != nil {
+			return err
+		}
+		return also(keys)
 	}
 	if err := check(); !errcode.Is(err, errcode.NoSpace) {
 		return err
@@ -217,6 +222,42 @@ func (n *Node) checkRoom(ctx context.Context, files []Addition, kept bool, also 
 		return err
 	}
 	return check()
+}
+
+// checkQuiet fails if a file that has just been written to is written to again within quietTime.
+func checkQuiet(ctx context.Context, files []Addition) error {
+	const quietTime = time.Second
+	modified := func(f Addition) (at time.Time, err error) {
+		err = f.use(func(f Addition) error {
+			info, err := vfs.Describe(f.File)
+			at = info.Modified
+			return vfs.Problem(err)
+		})
+		return at, err
+	}
+	recent, wait := map[int]time.Time{}, time.Duration(0)
+	for i, f := range files {
+		if at, err := modified(f); err != nil {
+			return err
+		} else if ago := time.Since(at); ago < quietTime {
+			recent[i], wait = at, max(wait, quietTime-max(ago, 0))
+		}
+	}
+	if err := sleep(ctx, wait); err != nil {
+		return err
+	}
+	for i, before := range recent {
+		if at, err := modified(files[i]); err != nil {
+			return err
+		} else if !at.Equal(before) {
+			return errChanged(files[i].Path)
+		}
+	}
+	return nil
+}
+
+func errChanged(path string) error {
+	return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", path)
 }
 
 // guessKeys returns a key of the right size for each file, as if it were new.

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -84,4 +86,19 @@ func TestAnAdditionEvictsBeforeItPassesTheQuota(t *testing.T) {
 	}
 	must(n.Add(t.Context(), []node.Addition{addition("o", 90)}, false))
 	must(n.Add(t.Context(), []node.Addition{addition("a", 40), addition("b", 40)}, true))
+}
+
+func TestAFileThatIsStillBeingWrittenEvictsNothing(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	must(n.Add(t.Context(), []node.Addition{{Path: "old", File: n.write("old", make([]byte, 90))}}, false))
+	log, written := n.write("log", make([]byte, 40)).Name(), time.Now().Add(time.Hour)
+	open := func() (*os.File, error) {
+		written = written.Add(time.Second)
+		return must(os.Open(log)), errors.Join(os.WriteFile(log, fmt.Appendf(nil, "%40d", written.Unix()), 0), os.Chtimes(log, written, written))
+	}
+	_, err := n.Add(t.Context(), []node.Addition{{Path: "log", Open: open}}, false)
+	if stored := must(n.Usage()).Bytes; !errcode.Is(err, errcode.Changed) || stored != 90 {
+		t.Errorf("it ended with %v, and the store has %d bytes", err, stored)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jellydator/ttlcache/v3"
@@ -30,7 +31,10 @@ type gate struct {
 	catalog *catalog.Catalog
 	// pins returns the pinned releases. It is set last, since the garbage collector keeps them.
 	pins func() ([]inventory.Release, error)
-	log  *slog.Logger
+	// evicting counts the pulls that may be about to evict the files which are atStake; see supply.go. That is set last too.
+	evicting atomic.Int32
+	atStake  func(source.Key) bool
+	log      *slog.Logger
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent
@@ -224,7 +228,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		}
 	}
 	if (!q.Target.ID.IsZero() || q.Refusal != 0) && memory.Listing != nil {
-		memory.Lacks = wire.LacksOf(memory.Listing.Files, func(e source.Entry) bool { return g.lacks(e) || g.store.Vanished(e.Key) })
+		memory.Lacks = wire.LacksOf(memory.Listing.Files, func(e source.Entry) bool {
+			return g.lacks(e) || g.store.Vanished(e.Key) || g.evicting.Load() > 0 && g.atStake(e.Key)
+		})
 	}
 	if q.Target.Origin() != source.NoOrigin && q.Refusal == 0 {
 		repo := ledgerName(q.Target)

@@ -256,7 +256,7 @@ func (n *Node) openCollector(files *storage.Store, listings *catalog.Catalog) {
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
 	n.wants.onHold = n.collector.Holds().Has
-	n.gate.pins = n.collector.Pins
+	n.gate.pins, n.gate.atStake = n.collector.Pins, n.collector.AtStake
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {

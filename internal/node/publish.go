@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -88,13 +89,14 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	defer admitted.End()
-	secondKeeper := func(keys []source.Key, evicts bool) error {
-		if !evicts && !admitted.Evicts() {
-			return nil
+	tagFits := sync.OnceValue(func() error { return n.checkTag(ctx, target, files) })
+	err = n.checkRoom(ctx, admitted, true, func(keys []source.Key) error {
+		if err := tagFits(); err != nil {
+			return err
 		}
 		return n.names.CheckRoom(ctx, keys, waiting)
-	}
-	if err := n.checkRoom(ctx, files, true, secondKeeper); err != nil {
+	})
+	if err != nil {
 		return names.Outcome{}, err
 	}
 	if err := admitted.evictFirst(ctx); err != nil {
@@ -137,6 +139,21 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
 }
 
+// checkTag fails if this node knows a tag to be bound to other files.
+func (n *Node) checkTag(ctx context.Context, target source.Target, files []Addition) error {
+	return n.names.CheckTag(target, func() (sum manifest.Hash, _ error) {
+		keys, err := guessKeys(files)
+		if err == nil {
+			err = hashKeys(ctx, files, keys)
+		}
+		var listing source.Listing
+		for i, key := range keys {
+			listing.Files = append(listing.Files, source.Entry{Path: files[i].Path, Key: key})
+		}
+		return listing.Sum(), err
+	})
+}
+
 // checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
 // through a mapping need not move a file's times.
 func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
@@ -159,7 +176,7 @@ func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.E
 	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
 		return vfs.Problem(fmt.Errorf("checking %s: %w", stored.Path, err))
 	}
-	return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", stored.Path)
+	return errChanged(stored.Path)
 }
 
 // checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files

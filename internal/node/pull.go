@@ -107,6 +107,8 @@ func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing so
 
 // await delivers each file as it is granted, and shows the progress of the rest.
 func (p *pull) await(ctx context.Context) error {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for len(p.wants) > 0 {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 // An identifier outlives its files, which may have neither an origin nor keepers. So before a pull of such files evicts a
 // last copy, the fleet is asked afresh, and each must be whole on some machine that answers. Until then the pull waits, as
 // it would if it had the room.
+//
+// Two nodes may each be about to evict what the other is asking for. So from before it asks, a node says that it lacks what it
+// would evict, and at least one of the two hears that.
 
 const (
 	// supplyPause is the time between two such questions, and supplyPatience that between two looks for other room.
@@ -38,6 +42,7 @@ func (n *Node) needsPeers(l source.Listing, e source.Entry) bool {
 func (n *Node) awaitSupply(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string,
 	update func(status.File),
 ) bool {
+	whilePulling := ctx
 	ctx, cancel := context.WithTimeout(ctx, supplyPatience)
 	defer cancel()
 	for {
@@ -46,13 +51,16 @@ func (n *Node) awaitSupply(ctx context.Context, target source.Target, l source.L
 			return true
 		}
 		tell := func(reason string) { update(status.File{Path: missing[0].Path, Key: missing[0].Key, Waiting: reason}) }
+		n.gate.evicting.Add(1)
 		whole := n.wholeInFleet(ctx, n.question(target, token), token, tell)
 		i := slices.IndexFunc(missing, func(e source.Entry) bool { return !whole[e.Root] })
 		if i < 0 {
+			context.AfterFunc(whilePulling, func() { n.gate.evicting.Add(-1) })
 			return true
 		}
+		n.gate.evicting.Add(-1)
 		update(status.File{Path: missing[i].Path, Key: missing[i].Key, Waiting: noSupply})
-		if sleep(ctx, supplyPause) != nil {
+		if sleep(ctx, supplyPause/2+rand.N(supplyPause)) != nil { // Two that have heard each other must fall out of step.
 			return false
 		}
 	}

@@ -52,7 +52,14 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 	}
 	temp := s.tempPath()
 	defer func() { _ = s.unlink(temp) }()
-	if err := s.duplicate(ctx, temp, src, before.Size(), mayLink); err != nil {
+	err = s.duplicate(ctx, temp, src, before.Size(), mayLink)
+	if errcode.Is(err, errcode.NoSpace) {
+		if stored := s.linkStored(ctx, src, before.Size()); stored != "" {
+			_ = s.unlink(temp)
+			temp, err = stored, nil
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	records, err := s.ingest(ctx, temp, extra, func() bool {
@@ -63,6 +70,17 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 		err = s.protectOriginal(records[0].Key, src)
 	}
 	return records, classify(err)
+}
+
+// linkStored returns a temporary link to a stored file with the bytes of src, which then need no room, or "" if there is none.
+func (s *Store) linkStored(ctx context.Context, src io.ReaderAt, size int64) string {
+	sum := sha256.New()
+	if stream(ctx, sum, src, 0, size) != nil {
+		return ""
+	}
+	key := contentKey(manifest.Hash(sum.Sum(nil)), size)
+	twin, _ := s.linkTwin(ctx, key.Digest, src, size, s.Pinned(key))
+	return twin
 }
 
 // checkEnd fails if a file goes on past its size. Some filesystems report too little, and a copy would be cut short.

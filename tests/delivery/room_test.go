@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -342,4 +343,69 @@ func TestADiskThatIsOutOfInodesEvicts(t *testing.T) {
 	for _, repo := range repos {
 		m.Holds(m.user(0).Run(0, "kettle", "pull", repo.Name).Stdout, repo.Name)
 	}
+}
+
+func TestAPullOfManyLostFilesEvictsNothing(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	me = me.With("KETTLE_DATA=" + me.Serve("--quota", "6MiB").Data)
+	me.Run(0, "sh", "-c", "mkdir lost; for i in $(seq 20); do head -c 200K /dev/urandom >lost/$i; done; head -c 6M /dev/urandom >last")
+	lost := me.Run(0, "kettle", "add", "lost").Stdout
+	last := me.Run(0, "kettle", "add", "last").Stdout
+	finish := startUntilItSays(c, me, "last copy", "pull", lost, "--to", "got")
+	for range 3 {
+		me.Run(5, "kettle", "pull", lost, "--to", "also", "--timeout", "1s")
+	}
+	me.Run(0, "kettle", "pin", last) // That fails unless it is whole.
+	me.Run(0, "kettle", "unpin", last)
+	holder := c.Me().Serve()
+	c.Settle()
+	me.Run(0, "kettle", "add", "--data", holder.Data, "lost")
+	finish()
+}
+
+func TestFullNodesThatPullEachOthersAdditionDoNotLoseBoth(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	nodes := []*cluster.Node{c.Me().Serve("--quota", "4MiB"), c.Me().Serve("--quota", "4MiB")}
+	c.Settle()
+	for range 3 {
+		var ids [2]string
+		for i, n := range nodes {
+			me.Run(0, "sh", "-c", "head -c 3M /dev/urandom >weights; touch -d yesterday weights")
+			ids[i] = me.Run(0, "kettle", "add", "--data", n.Data, "weights").Stdout
+		}
+		ctx, cancel := context.WithTimeout(c.Context(), cluster.Patience)
+		ended := make(chan error, len(nodes))
+		for i, n := range nodes {
+			pull := me.Command("kettle", "pull", "--data", n.Data, ids[1-i], "--to", c.Me().Home)
+			c.Must(pull.Start())
+			context.AfterFunc(ctx, func() { _ = pull.Process.Kill() })
+			go func() { ended <- pull.Wait() }()
+		}
+		err := <-ended
+		cancel()
+		if <-ended; err != nil {
+			t.Fatalf("neither pull has succeeded: %v", err)
+		}
+	}
+}
+
+func TestAnAdditionThatIsStoredOrWillBeRefusedEvictsNothing(t *testing.T) {
+	c := cluster.New(t, 0)
+	c.User(aliceUID) // skips the test without root
+	disk, me := c.Me(), c.Me()
+	c.Must(unix.Mount("tmpfs", disk.Home, "tmpfs", 0, "size=24m"))
+	t.Cleanup(func() { _ = unix.Unmount(disk.Home, unix.MNT_DETACH) })
+	flags := []string{"--namespace", "team", "--bootstrap-expect", "2", "--log-level", "warn"}
+	me = me.With("KETTLE_DATA=" + disk.Serve(flags...).Data)
+	c.Me().Serve(flags...)
+	c.Settle()
+	me.Run(0, "sh", "-c", "echo 1 >small; for name in sole again other; do head -c 9M /dev/urandom >$name; done")
+	me.Run(0, "kettle", "publish", "small", "team/model@1")
+	sole := me.Run(0, "kettle", "add", "sole").Stdout
+	me.Run(0, "kettle", "add", "again")
+	me.Run(0, "kettle", "add", "again")
+	me.Run(2, "kettle", "publish", "other", "team/model@1")
+	me.Run(0, "kettle", "pin", sole) // That fails unless it is whole.
 }

@@ -48,6 +48,23 @@ func (s *Service) Admit(ctx context.Context, name string, waiting func(reason st
 	}
 }
 
+// CheckTag fails as Publish would, if a tag is bound to other files than those with a [source.Listing.Sum]. It asks for that only
+// if the tag is bound.
+func (s *Service) CheckTag(target source.Target, sum func() (manifest.Hash, error)) error {
+	var tagged []wire.Binding
+	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
+	if len(tagged) == 0 {
+		return nil
+	}
+	ours, err := sum()
+	if err == nil && !slices.ContainsFunc(tagged, func(b wire.Binding) bool { return b.Sum == ours }) {
+		s.read(func(t *registry.Table) {
+			_, err = t.Bind(wire.Binding{Name: target.Repo, Tag: target.Revision, Sum: ours})
+		})
+	}
+	return err
+}
+
 // Publish binds a tag to files that are in this node's store. It returns once two machines have them and the binding
 // on their disks, and a majority of the site has the binding.
 //

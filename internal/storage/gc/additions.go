@@ -56,22 +56,17 @@ func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
 	return g.fitQuota(ctx, keys, nil, true)
 }
 
-// CheckDiskFor fails unless eviction could make the room on the disk to copy some files in, one by one. Kept says that each
+// CheckDiskFor fails unless eviction could make the room on the disk to copy some files in. Kept says that each
 // needs an inode of its own. It evicts nothing, and reports whether that will be needed.
 func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key, kept bool) (evicts bool, _ error) {
 	const ledgers = 2 * blockSize
-	var bytes, most int64
-	counted := map[source.Key]bool{}
-	for _, key := range keys {
-		size := blocksOf([]source.Key{key})
-		most = max(most, bytes+size) // The copy of a file that is stored already goes at once.
-		if !counted[key] && (!g.cfg.Store.Has(key) || kept && g.cfg.Store.Exposed(key)) {
-			bytes += size + ledgers
+	var bytes int64
+	for key := range setOf(keys) {
+		if !g.cfg.Store.Has(key) || kept && g.cfg.Store.Exposed(key) {
+			bytes += blocksOf([]source.Key{key}) + ledgers
 		}
-		counted[key] = true
 	}
-	most = max(most, bytes)
-	if short, err := g.shortage(); err != nil || most == 0 || short.Disk+most <= 0 {
+	if short, err := g.shortage(); err != nil || bytes == 0 || short.Disk+bytes <= 0 {
 		return false, err
 	}
 	return true, g.onDuty(ctx, func() error {
@@ -87,8 +82,8 @@ func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key, kept bo
 			return err
 		}
 		refusal := errcode.New(errcode.NoSpace, "the disk that holds %s must take %s more, beside any --keep-free",
-			g.cfg.Data, humanize.IBytes(uint64(most)))
-		if soon, err := g.checkRoom(files, traded, peak{keys, evict.Room{Disk: short.Disk + most}}, refusal); !soon {
+			g.cfg.Data, humanize.IBytes(uint64(bytes)))
+		if soon, err := g.checkRoom(files, traded, peak{keys, evict.Room{Disk: short.Disk + bytes}}, refusal); !soon {
 			return err
 		}
 		return nil

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/jellydator/ttlcache/v3"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -34,6 +35,8 @@ const (
 	roomPatience = 30 * time.Second
 	roomPause    = 100 * time.Millisecond
 	roomTries    = 10
+	// stakeLife outlasts a pull's question to the fleet, and the eviction that follows.
+	stakeLife = time.Minute
 	// freeingTime is how long a filesystem gets to count a removed file's blocks as free.
 	freeingTime = 2 * time.Second
 	// A Surplus is sent again after keepPause, keepTries times: enough for a failover.
@@ -81,7 +84,8 @@ type Collector struct {
 	evicted, evictedLastCopy atomic.Int64 // bytes
 	quota, keepFree          atomic.Int64 // the limits in force
 	promised                 atomic.Int64 // bytes of the quota; see Promise
-	verifying                sync.Map     // has the *chore of each verification under way
+	atStake                  *ttlcache.Cache[source.Key, struct{}]
+	verifying                sync.Map // has the *chore of each verification under way
 }
 
 // New returns a collector, and holds its store to the limits.
@@ -90,7 +94,7 @@ func New(cfg Config, host Host) *Collector {
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data, cfg.Catalog),
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries"), running: map[source.Key]int{}},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
-		pinsChanged: make(chan struct{}, 1),
+		pinsChanged: make(chan struct{}, 1), atStake: ttlcache.New[source.Key, struct{}](),
 	}
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
@@ -237,46 +241,61 @@ func (g *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
 // returns refusal with the reason added. It sets soon if there will be room once peers have finished reading some
 // files.
 func (g *Collector) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
-	keys, later, err := g.host.Companions(key)
-	if err != nil {
-		return false, err
+	// Its pull may end at any moment, or withdraw its wants to make them again. Its files are then no longer in use or in
+	// doubt, and its hold or its reservation has ended too, so that all which was learnt before is void.
+	var keys, later []source.Key
+	stillWanted := func() (err error) {
+		if keys, later, err = g.host.Companions(key); err != nil || len(keys) > 0 {
+			return err
+		}
+		stale := errcode.From(refusal)
+		stale.Unsupplied = true // A pull that has asked for it since will ask again.
+		return stale
 	}
-	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
-		return false, refusal
+	if err := stillWanted(); err != nil {
+		return false, err
 	}
 	if err := g.tidy(ctx); err != nil {
 		return false, err
 	}
-	peaks, err := g.peaks(keys, later)
+	window, rest := keys, later
+	peaks, err := g.peaks(window, rest)
 	if err != nil {
 		return false, err
 	}
-	// If it has failed meanwhile, its hold or its reservation has ended too, and the peaks are too low.
-	if still, _, err := g.host.Companions(key); err != nil || len(still) == 0 {
-		return false, cmp.Or(err, refusal)
+	chosen, need, soon, err := g.chooseFor(ctx, window, rest, peaks, refusal)
+	if err = cmp.Or(stillWanted(), err); err != nil {
+		return soon, err
 	}
-	return g.evictFor(ctx, keys, later, peaks, refusal)
+	return false, g.evict(ctx, chosen, need)
 }
 
 // WithRoomFor calls store, which adds a file of some size, and again after making room if it failed for lack of that.
 func (g *Collector) WithRoomFor(ctx context.Context, size int64, store func() error) error {
 	defer offer(g.nudge, struct{}{})
-	refusal := store()
-	if !errcode.Is(refusal, errcode.NoSpace) {
-		return refusal
-	}
-	unhashed := source.Key{Kind: source.SHA256, Size: size}
-	err := g.onDuty(ctx, func() error {
-		if err := g.tidy(ctx); err != nil {
+	unhashed := []source.Key{{Kind: source.SHA256, Size: size}}
+	for tries := 0; ; tries++ { // A pull may take the room before store does.
+		refusal := store()
+		if !errcode.Is(refusal, errcode.NoSpace) || tries == roomTries {
+			return refusal
+		}
+		err := g.onDuty(ctx, func() error {
+			if err := g.tidy(ctx); err != nil {
+				return err
+			}
+			chosen, need, _, err := g.chooseFor(ctx, unhashed, nil, nil, refusal)
+			if err == nil && len(chosen) == 0 && tries > 0 {
+				err = refusal
+			}
+			if err != nil {
+				return err
+			}
+			return g.evict(ctx, chosen, need)
+		})
+		if err != nil {
 			return err
 		}
-		_, err := g.evictFor(ctx, []source.Key{unhashed}, nil, nil, refusal)
-		return err
-	})
-	if err != nil {
-		return err
 	}
-	return store()
 }
 
 // tidy takes back the room that nobody needs any more, so that a shortage is not overrated.
@@ -285,19 +304,21 @@ func (g *Collector) tidy(ctx context.Context) error {
 	return g.host.CloseAbandoned(ctx)
 }
 
-// evictFor is makeRoom, given all the files that need the room now, and those that their pull will ask for later.
-func (g *Collector) evictFor(ctx context.Context, keys, later []source.Key, peaks []peak, refusal error) (soon bool, _ error) {
-	need, err := g.shortage(keys...)
+// chooseFor returns what makeRoom should evict, given all the files that need the room now, and those that their pull will ask
+// for later.
+func (g *Collector) chooseFor(ctx context.Context, keys, later []source.Key, peaks []peak, refusal error,
+) (chosen []evict.File, need evict.Room, soon bool, err error) {
+	need, err = g.shortage(keys...)
 	if err != nil || !need.Any() {
-		return false, err
+		return nil, need, false, err
 	}
 	files, traded, err := g.survey()
 	if err != nil {
-		return false, err
+		return nil, need, false, err
 	}
 	for _, p := range append(peaks, peak{keys, need}) {
 		if soon, err := g.checkRoom(files, traded, p, refusal); err != nil {
-			return soon, err
+			return nil, need, soon, err
 		}
 	}
 	// Each eviction looks at every stored file, so this one makes room for the next window too if it can.
@@ -308,24 +329,36 @@ func (g *Collector) evictFor(ctx context.Context, keys, later []source.Key, peak
 		}
 	}
 	files = sparing(files, setOf(keys)) // Some may have been delivered already.
-	chosen, err := g.choose(ctx, files, need)
+	chosen, err = g.choose(ctx, files, need)
 	if err != nil && !errors.Is(err, errNoCoordinator) {
-		return false, err
+		return nil, need, false, err
 	}
 	if mayBeLast(chosen, err) {
 		if uses, err := g.host.Uses(keys); err != nil {
-			return false, err
+			return nil, need, false, err
 		} else if slices.ContainsFunc(uses, func(u Use) bool { return u.Unsupplied }) {
-			return false, errUnsupplied
+			return nil, need, false, g.holdBack(chosen)
 		}
 	}
-	return false, g.evict(ctx, chosen, need)
+	return chosen, need, false, nil
 }
 
 // mayBeLast reports whether what choose has returned may include the site's last copy of a file.
 func mayBeLast(chosen []evict.File, err error) bool {
 	return err != nil || slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept })
 }
+
+// holdBack notes the files that would have been evicted, had it been certain that others can come.
+func (g *Collector) holdBack(chosen []evict.File) error {
+	g.atStake.DeleteExpired()
+	for _, f := range chosen {
+		g.atStake.Set(f.Key, struct{}{}, stakeLife)
+	}
+	return errUnsupplied
+}
+
+// AtStake reports whether a pull has lately waited to evict a file.
+func (g *Collector) AtStake(key source.Key) bool { return g.atStake.Has(key) }
 
 var errUnsupplied = &errcode.Error{
 	Kind: errcode.NoSpace, Unsupplied: true, Message: "making room would evict a last copy, for files that may never come",

@@ -190,7 +190,7 @@ func (g *Collector) evictForCopies(ctx context.Context, keys []source.Key, bytes
 		return err
 	}
 	if !supplied && mayBeLast(chosen, err) {
-		return errUnsupplied
+		return g.holdBack(chosen)
 	}
 	return g.evict(ctx, chosen, need)
 }
