@@ -303,7 +303,8 @@ type admission struct {
 	hashed bool
 }
 
-// evictFirst is called before the files are stored, so that the store never passes its quota.
+// evictFirst is called before the files are stored, so that they do not take the store past its quota. It makes no room
+// for other additions that are under way, since those may be of the same files.
 func (a admission) evictFirst(ctx context.Context) error {
 	if !a.Evicts() {
 		return nil
@@ -313,7 +314,16 @@ func (a admission) evictFirst(ctx context.Context) error {
 			return err
 		}
 	}
-	return a.MakeRoom(ctx, a.keys)
+	now, err := guessKeys(a.files)
+	for i, key := range now {
+		if key.Size != a.keys[i].Size {
+			return errChanged(a.files[i].Path)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.collector.MeetQuota(ctx, a.keys)
 }
 
 // makeRoom is called once the files are stored and reserved. A pull may have taken the room meanwhile.

@@ -102,3 +102,20 @@ func TestAFileThatIsStillBeingWrittenEvictsNothing(t *testing.T) {
 		t.Errorf("it ended with %v, and the store has %d bytes", err, stored)
 	}
 }
+
+func TestTwoAdditionsOfOneFileAtOnceEvictNothing(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	must(n.Add(t.Context(), []node.Addition{{Path: "old", File: n.write("old", make([]byte, 50))}}, false))
+	same, opened := n.write("same", make([]byte, 40)), 0
+	open := func() (*os.File, error) {
+		if opened++; opened == 2 { // This addition has been promised its room by now.
+			must(n.Add(t.Context(), []node.Addition{{Path: "same", File: same}}, false))
+		}
+		return os.Open(same.Name())
+	}
+	must(n.Add(t.Context(), []node.Addition{{Path: "same", Open: open}}, false))
+	if stored := must(n.Usage()).Bytes; stored != 90 {
+		t.Errorf("the store has %d bytes", stored)
+	}
+}

@@ -33,11 +33,6 @@ func (p *Promise) Stored(size int64) {
 // Evicts reports whether the files will need an eviction to fit in the quota.
 func (p *Promise) Evicts() bool { return p.evicts }
 
-// MakeRoom evicts for the files, given their true keys, and for those of the other promises.
-func (p *Promise) MakeRoom(ctx context.Context, keys []source.Key) error {
-	return p.g.fitQuota(ctx, keys, p, true)
-}
-
 // End gives back the rest.
 func (p *Promise) End() { p.Stored(p.bytes) }
 
@@ -45,15 +40,16 @@ func (p *Promise) End() { p.Stored(p.bytes) }
 // promises, and keeps those that spared returns. It evicts nothing. The caller must end the promise.
 func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key, spared func() []source.Key) (*Promise, error) {
 	p := &Promise{g: g, spared: spared}
-	return p, g.fitQuota(ctx, keys, p, false)
+	return p, g.fitQuota(ctx, keys, p)
 }
 
 // HasPromised reports whether any quota is set aside.
 func (g *Collector) HasPromised() bool { return g.promised.Load() > 0 }
 
-// MeetQuota brings the store within its quota, and spares the given files. If it cannot, it evicts nothing.
+// MeetQuota brings the store within its quota, counting the given files whether it has them or not, and spares them.
+// If it cannot, it evicts nothing.
 func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
-	return g.fitQuota(ctx, keys, nil, true)
+	return g.fitQuota(ctx, keys, nil)
 }
 
 // CheckDiskFor fails unless eviction could make the room on the disk to copy some files in. Kept says that each
@@ -90,8 +86,8 @@ func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key, kept bo
 	})
 }
 
-// fitQuota makes a promise anew, if it is given one. It evicts only if now is set.
-func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Promise, now bool) error {
+// fitQuota evicts, unless it is given a promise to make.
+func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Promise) error {
 	if g.quota.Load() == 0 {
 		return nil
 	}
@@ -107,7 +103,6 @@ func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Pr
 		short, err := g.shortage(keys...)
 		need := evict.Room{Quota: short.Quota}
 		if promise != nil {
-			promise.End()
 			for key := range setOf(keys) {
 				if !g.cfg.Store.Has(key) {
 					promise.bytes += key.Size
@@ -128,7 +123,7 @@ func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Pr
 		refusal := errcode.New(errcode.NoSpace, "these files would pass the --quota of %s", humanize.IBytes(uint64(g.quota.Load())))
 		if soon, err := g.checkRoom(files, traded, peak{keys, need}, refusal); err != nil && !soon {
 			return err
-		} else if !now {
+		} else if promise != nil {
 			promise.evicts = true
 			return nil
 		}
