@@ -12,6 +12,7 @@ But that argument covers only the bytes. A copy of a file is a new inode, with i
 **The fix.** The roster file names its own inode and time of birth. If they do not match as the node starts, the folder is a copy.
 
 - What it says of machines that are away is marked. They may have come back since. A site with no majority of runs waits for them, as it does for its voters.
+  The marks go once most voters have come with their original disks. A tester showed that one new disk could otherwise stop a site after a power cut (`TestOriginalDisksOutvoteACopy`).
 - If its daemon had not stopped, it stands for no voter at a new address, and strikes out no absent machine. A copy from after a clean stop does both, so a site can move to new disks.
 
 An earlier build's file has no such line, and counts as a copy if it is older than its inode, as after `cp -a`, `rsync -a` or `tar`.

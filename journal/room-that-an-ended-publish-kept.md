@@ -11,6 +11,6 @@ Found by: a tester of the core, on real daemons.
 **The fixes.** A publisher that gives up before the bind tells the nodes that it has asked. In case it has crashed, a refusal by a node that holds room for a proposal is not final until that would have lapsed.
 A keeper removes all ended names of the same files together.
 
-**The cost.** Two publishes that need each other's room exit 6 after 70 s, and not at once.
+**The cost.** Two publishes that need each other's room exit 6 after 75 s, and not at once.
 
 **Tests.** `TestAnAbandonedPublishDoesNotFailTheNextForLackOfRoom` and `TestFilesThatHadTwoNamesGoWithTheLastUnpublish`.

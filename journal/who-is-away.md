@@ -16,7 +16,7 @@ coordinator's memory until the machine was dead. A move was judged by who had jo
 - A machine is listed from its goodbye, or from the first edition that it misses, with the last edition that it was sent. So every later coordinator knows how it left.
 - A node says, in every session, from where it last moved, and what its disk was then. It strikes out that address if the disk had that edition, and was either stopped in good
   order or is the original of a machine that crashed. An image from an earlier time fails one of those tests. An `add` makes a new edition, at most every five seconds, so that no snapshot from before it passes.
-- A drained machine with no addition and no pin says so in its goodbye, and is forgotten. One that merely has no addition still counts: it may be the only one that knows the
+- A drained machine with no addition and no pin says so in its goodbye, and is forgotten. An addition that it has only pulled counts too, as a tester showed. One that merely has no addition still counts: it may be the only one that knows the
   identifier of a release from the hub, and nobody has said that it will stay off.
 - An old goodbye is known by [the copy of the folder](a-copy-of-a-data-folder.md) that it comes from.
 

@@ -291,7 +291,7 @@ func (n *Node) retires() bool {
 		return false
 	}
 	for item := range n.resolver.catalog.All() {
-		if item.Added() {
+		if item.Added() || item.Origin() == source.NoOrigin && len(n.names.Titles(item.Sum())) == 0 { // It may have pulled one.
 			return false
 		}
 	}

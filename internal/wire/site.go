@@ -74,6 +74,8 @@ type Join struct {
 	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
 	Voteless bool `cbor:"9,keyasint,omitzero"`
 	Leaving  bool `cbor:"10,keyasint,omitzero"`
+	// Original is set if it started from a roster that owes nothing to a copy of a data folder.
+	Original bool `cbor:"41,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }

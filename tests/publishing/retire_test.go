@@ -29,6 +29,21 @@ func TestOnlyADrainedMachineWithNoAdditionIsForgotten(t *testing.T) {
 	f.kettle(3, asker, "pull", strings.Repeat("ab", 32), "--to", f.Me().Home, "--timeout", "1m")
 }
 
+func TestADrainedMachineThatHasPulledAnAdditionIsRemembered(t *testing.T) {
+	f := start(t, 2, 0)
+	adder, puller := f.here[0], f.Me().Serve()
+	f.Settle()
+	id := strings.TrimSpace(f.kettle(0, adder, "add", f.write(checkpoint("one"))).Stdout)
+	f.kettle(0, puller, "pull", id, "--to", f.Me().Home)
+	f.Await("its listing is saved", func() bool { return strings.Contains(f.kettle(0, puller, "ls").Stdout, id[:12]) })
+	f.kettle(0, puller, "drain")
+	puller.Stop()
+	f.Await("it has left the roster", func() bool { return len(state.ReadRoster(adder.Data, cluster.Site).Listed()) == 2 })
+	if away := state.ReadRoster(adder.Data, cluster.Site).Edition.Away.List(); len(away) != 1 || away[0].Retired {
+		t.Errorf("away are %+v", away)
+	}
+}
+
 func TestFilesThatHadTwoNamesGoWithTheLastUnpublish(t *testing.T) {
 	f := start(t, 2, 0)
 	names := []string{"team/run@v1", "team/prod@v1"}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -86,6 +87,7 @@ func (r *Roster) reviewAway() {
 			r.noteAway(machine)
 		}
 	}
+	r.reviewRestored()
 	var back []wire.Addr
 	for _, machine := range r.edition.Away.List() {
 		if m := r.members[machine.Addr]; m != nil && m.Present() || m == nil && machine.Retired {
@@ -93,6 +95,28 @@ func (r *Roster) reviewAway() {
 		}
 	}
 	r.edition.Away.Apply(wire.AwayChange{Back: back})
+}
+
+// reviewRestored takes a copy's word for who is away once most voters have come with their original disks. Had the site gone on
+// after the copy was made, one of those would have a later roster.
+func (r *Roster) reviewRestored() {
+	list := r.edition.Away.List()
+	if !slices.ContainsFunc(list, isRestored) {
+		return
+	}
+	if 2*r.count(func(m *Entry) bool { return m.hasVote() && m.Present() && m.original }) > r.count((*Entry).hasVote) && r.agreed() {
+		list = slices.Clone(list)
+		for i := range list {
+			list[i].Restored = false
+		}
+		r.edition.Away.Add(list...)
+	}
+}
+
+func isRestored(machine wire.Absentee) bool { return machine.Restored }
+
+func (r Record) isOriginal() bool {
+	return r.Edition.Number > 0 && !r.Copied && !slices.ContainsFunc(r.Edition.Away.List(), isRestored)
 }
 
 // sameDisk reports whether a disk that has moved has all that a machine had when it left. A copy that was made while

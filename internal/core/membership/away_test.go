@@ -198,3 +198,20 @@ func TestAMachineThatMissesTheLastEditionBeforeAPowerCutIsNotAwayAtANewAddress(t
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestOriginalDisksOutvoteACopy(t *testing.T) {
+	for copies := 1; copies <= 2; copies++ {
+		net := settled(5, 0)
+		net.stop(t, 0, 4)
+		net.pass(2 * splitWait)
+		net.kill(0, 1, 2, 3)
+		for _, n := range net.nodes[:copies] {
+			n.disk.Copied = true
+		}
+		net.start(0, 1, 2, 3)
+		net.pass(settle)
+		if _, list := net.away(t); len(list) != 1 || list[0].Restored != (copies == 2) {
+			t.Errorf("with %d copies among four disks, away are %+v", copies, list)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
 	e.unnamed = !saved.Self.IsValid() && len(saved.Members) > 0 && !slices.Contains(saved.Members, cfg.Self)
 	e.memory.load(saved)
-	e.memory.moved = saved.lastMove(cfg.Self)
+	e.memory.moved, e.memory.original = saved.lastMove(cfg.Self), saved.isOriginal()
 	e.seek(now, cfg.Seeds...)
 	return e
 }
@@ -231,7 +231,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Unnamed: e.unnamed,
+		Unnamed: e.unnamed, Original: e.memory.original,
 	})
 	e.endSearch()
 }

@@ -59,6 +59,7 @@ type Entry struct {
 
 	role     role
 	formerly wire.Addr // as in wire.Join
+	original bool      // likewise
 	moved    wire.Move // likewise
 	newcomer bool      // it has its vote from this coordinator
 

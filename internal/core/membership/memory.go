@@ -70,6 +70,7 @@ type memory struct {
 	informant  wire.Addr   // the coordinator from which it was heard, if any
 	tombstones tombstones
 	self       wire.Addr // as last saved
+	original   bool      // as in wire.Join
 	moved      wire.Move
 	term       uint64 // the latest that it has heard of
 	edition    wire.Edition

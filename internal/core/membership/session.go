@@ -46,6 +46,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false
+	m.original = join.Original
 	if r.movers = without(r.movers, m); m.moved.From.IsValid() {
 		r.movers = append(r.movers, m)
 	}

@@ -37,8 +37,9 @@ type recruiter struct {
 	slow []wire.Keeper
 	// asked are all that have ever been chosen, with what they had then.
 	asked map[wire.Addr]wire.Keeper
-	// crowded is when a node first lacked room while it held some for another publish.
-	crowded time.Time
+	// crowded is when a node first lacked room while it held some for another publish, and lastCrowded when each last did.
+	crowded     time.Time
+	lastCrowded map[wire.Addr]time.Time
 }
 
 // failure is why a node did not become a keeper.
@@ -51,6 +52,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 	return &recruiter{
 		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{},
+		lastCrowded: map[wire.Addr]time.Time{},
 	}
 }
 
@@ -189,10 +191,12 @@ func (r *recruiter) awaitsRoom(node wire.Keeper) bool {
 		known, bound := r.Service.binding(c.Key)
 		return c.State >= wire.CopyStalled && c.Key != registry.Key(r.binding) && (!bound || !known.Live())
 	})
-	if !proposed {
+	if proposed {
+		r.lastCrowded[node.Addr] = time.Now()
+	} else if r.failed[node.Addr].at.Sub(r.lastCrowded[node.Addr]) > 2*pollPause { // A node repeats a refusal for a while.
 		return false
 	}
-	if r.crowded = cmp.Or(r.crowded, time.Now()); time.Since(r.crowded) > proposalLife+2*checkPause {
+	if r.crowded = cmp.Or(r.crowded, time.Now()); time.Since(r.crowded) > proposalLife+3*checkPause {
 		return false
 	}
 	delete(r.failed, node.Addr)
