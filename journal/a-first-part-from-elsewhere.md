@@ -11,6 +11,9 @@ resume got the new version's tail, since the machine had no record of the old on
 resumed anywhere, which [an earlier cure](a-resume-that-did-not-start-over.md) did not allow. If the machine has sent the present version, the download has probably begun there, so only
 a version of the last week counts. A later version never counts, so a job is not disturbed by a branch that moves on.
 
+A tester found that a listing is gone after `rm`, and that none is saved while the API's quota is spent. So each machine also searches its endpoint's ledger
+(`TestAnotherMachinesEndpointKnowsWhatNoListingDoes`).
+
 **The cost.** One search for each file that is resumed, each 45 s, of up to 2.5 s while a machine is silent. For a week after a file has changed, an honest resume by
 its branch is refused on every machine, and not only on those that sent both versions.
 

@@ -282,7 +282,7 @@ func (n *Node) resolveID(ctx context.Context, target source.Target, token string
 		if listing, err = n.findID(ctx, target, token, waiting); err != nil {
 			break
 		}
-		commits := fmt.Sprint(listing.Commits())
+		commits := fmt.Sprint(listing.Commits(), listing.Realm)
 		listing, remembered, err = n.confirm(ctx, listing, token, waiting)
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
@@ -299,13 +299,14 @@ func (n *Node) resolveID(ctx context.Context, target source.Target, token string
 // confirm asks the hub whether the token may still read a listing that came from a node's memory.
 func (n *Node) confirm(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
 ) (_ source.Listing, remembered bool, _ error) {
+	listing, stranger := withTerms(listing)
 	commits := listing.Commits()
 	if listing.Private && len(commits) == 0 {
 		return source.Listing{}, false, errcode.New(errcode.Denied,
 			"the files are private, and their listing does not say from where; pull them by name")
 	}
 	if isRestricted(listing) {
-		return n.confirmRestricted(ctx, listing, token, waiting)
+		return n.confirmRestricted(ctx, listing, stranger, token, waiting)
 	}
 	for _, commit := range commits {
 		current, fromMemory, err := n.resolveRepo(ctx, commit, token, waiting)

@@ -364,18 +364,18 @@ func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, h
 			secret = append(secret, e.Key)
 		}
 	}
-	credentials, commits, private := n.resolver.catalog.Readers(bound, secret...)
-	if private && len(credentials) == 0 {
+	readers, private := n.resolver.catalog.Readers(bound, secret...)
+	if private && len(readers) == 0 {
 		return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
 			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
 	}
-	listing.Requires = commits
-	if listing.Private = private; private {
-		listing.Realm = n.gate.realmOfAddition(commits)
-	} else {
-		credentials = []catalog.Credential{{}}
+	if listing.Private = private; !private {
+		readers = map[catalog.Credential][]source.Target{{}: nil}
 	}
-	for _, credential := range credentials {
+	for credential, commits := range readers {
+		if listing.Requires = commits; private {
+			listing.Realm = n.gate.realmOfAddition(commits)
+		}
 		if err := n.resolver.catalog.SaveAdded(credential, listing, ids); err != nil {
 			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
 		}

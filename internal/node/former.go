@@ -15,13 +15,21 @@ import (
 // formerPrefix, with a Former as JSON, is the revision by which nodes are asked about that. Git allows no such name.
 const formerPrefix = "^former "
 
+// noCommit stands in the answer to a search that is about no commit.
+const noCommit = "0000000000000000000000000000000000000000"
+
 // Former asks whether a branch had another version of a file than Key, at some time between two others. A client may then
 // have a part of that version, from any machine.
 type Former struct {
 	Repo, Revision, Path string
 	Key                  source.Key
 	After, Before        time.Time
+	// Page is the name of the download in the endpoints' ledgers.
+	Page string
 }
+
+// ShareLedger has the node answer for its endpoint too, which remembers a download when no listing does.
+func (n *Node) ShareLedger(sentOther func(Former) bool) { n.gate.sentOther.Store(&sentOther) }
 
 // HadOther reports whether some node remembers such a version. It does not wait for those that are away.
 func (n *Node) HadOther(ctx context.Context, f Former) bool {
@@ -66,6 +74,9 @@ func (g *gate) former(text string) *source.Listing {
 	var f Former
 	if json.Unmarshal([]byte(text), &f) != nil {
 		return nil
+	}
+	if sent := g.sentOther.Load(); sent != nil && (*sent)(f) {
+		return &source.Listing{Repo: f.Repo, Commit: noCommit, Private: true}
 	}
 	other := func(e source.Entry) bool { return e.Path == f.Path && e.Key != f.Key }
 	for item := range g.catalog.Named(source.Target{Repo: f.Repo}) {

@@ -9,6 +9,18 @@ import (
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
+func TestAnotherMachinesEndpointKnowsWhatNoListingDoes(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	s.nodes[0].ShareLedger(func(f node.Former) bool { return f.Page == "page" })
+	_, key := s.content(weights.Path)
+	f := node.Former{Repo: model, Revision: source.DefaultRevision, Key: key, Page: "page"}
+	eventually(t, "the other machine has answered", func() bool {
+		f.Path += "a" // An answer of no is kept for a while.
+		return s.nodes[1].HadOther(t.Context(), f)
+	})
+}
+
 func TestAnotherMachineKnowsWhatABranchHad(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights), 2)

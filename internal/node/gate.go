@@ -46,6 +46,8 @@ type gate struct {
 	throttles recent
 	// unchanged has the files of branches that the fleet has lately known no earlier version of.
 	unchanged recent
+	// sentOther searches the ledger of the endpoint, if there is one.
+	sentOther atomic.Pointer[func(Former) bool]
 	// closed has the whole files that were public here until lately, by digest.
 	closed recent
 	// announced has when each pin was last heard of.
@@ -215,6 +217,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		g.refused(q)
 		memory.PinHeard, memory.Aliases = g.heardOfPin(q.Target), g.pinnedAlias(q.Target)
 	} else if listing, ok := g.search(q); ok {
+		if isRestricted(listing) {
+			listing = g.offerRestricted(q, listing)
+		}
 		memory.Listing = &listing
 	}
 	if pinned, ok := g.pinned(q.Target); ok && (memory.Listing == nil || sameVersion(*memory.Listing, pinned)) {
@@ -326,7 +331,8 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 		return false
 	}
 	return !slices.ContainsFunc(commits, func(c source.Target) bool {
-		if isRestricted(item.Listing) && g.ledger.Verdict(anyCallerOf(c)).Refused { // It outlives a commit that is gone.
+		// For those who have had it, an addition outlives a commit that is gone.
+		if isRestricted(item.Listing) && item.Allows(q.Credential) && g.ledger.Verdict(anyCallerOf(c)).Refused {
 			c.Revision = source.DefaultRevision
 		}
 		return g.refusals.has(c, q.Credential, passOverTime)
@@ -366,56 +372,70 @@ func (g *gate) refused(q wire.Question) {
 		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{anyCallerOf(q.Target): true}))
 		return
 	}
-	for _, name := range g.otherNames(q.Target) {
-		former := q
-		former.Target = source.Target{Repo: name, Revision: q.Target.Revision}
-		g.closeTo(former)
-	}
-	if q.Target.URL != "" && q.Credential != (catalog.Credential{}) {
-		for _, url := range g.catalog.URLs(func(url string) bool { return url != q.Target.URL && overlap(url, q.Target.URL) }) {
-			other := q
-			other.Target = source.Target{URL: url}
-			if _, had := g.catalog.Recall(other.Target, q.Credential); had {
-				g.closeTo(other)
-			}
-		}
-	}
+	g.closeOtherNames(q)
+	g.closeOverlapping(q)
 	g.closeTo(q)
 }
 
-// overlap reports whether two addresses may have a file in common: a prefix and what is below it, or a URL with and without
+// closeOverlapping extends a refusal to the other addresses by which its caller has had the same files. A key may be meant
+// for only a part of a prefix, so what is below that is closed only if the key has had the whole.
+func (g *gate) closeOverlapping(q wire.Question) {
+	if q.Target.URL == "" || q.Credential == (catalog.Credential{}) {
+		return
+	}
+	urls := slices.DeleteFunc(g.catalog.URLs(func(url string) bool { return covers(url, q.Target.URL) || covers(q.Target.URL, url) }),
+		func(url string) bool {
+			_, had := g.catalog.Recall(source.Target{URL: url}, q.Credential)
+			return !had
+		})
+	hadWhole := slices.ContainsFunc(urls, func(url string) bool { return covers(url, q.Target.URL) })
+	for _, url := range urls {
+		if hadWhole && url != q.Target.URL {
+			other := q
+			other.Target = source.Target{URL: url}
+			g.closeTo(other)
+		}
+	}
+}
+
+// covers reports whether one address has all the files of another: a prefix and what is below it, or a URL with and without
 // its digest.
-func overlap(a, b string) bool {
-	if !strings.HasPrefix(a, "s3://") {
-		a, _, _ = strings.Cut(a, "#")
-		b, _, _ = strings.Cut(b, "#")
-		return a == b
+func covers(whole, part string) bool {
+	if !strings.HasPrefix(whole, "s3://") {
+		whole, _, _ = strings.Cut(whole, "#")
+		part, _, _ = strings.Cut(part, "#")
+		return whole == part
 	}
-	a, b = strings.TrimSuffix(a, "/")+"/", strings.TrimSuffix(b, "/")+"/"
-	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+	return strings.HasPrefix(part+"/", strings.TrimSuffix(whole, "/")+"/")
 }
 
-// otherNames returns the names that a repository has had besides a target's, as far as the hub's identifier shows.
-func (g *gate) otherNames(target source.Target) []string {
-	if target.Origin() != source.HubOrigin {
-		return nil
+// closeOtherNames extends a refusal to the names that the hub's identifier shows its repository to have had. A former name
+// may be refused only because it has been given up, so that closes no later one that is public.
+func (g *gate) closeOtherNames(q wire.Question) {
+	if q.Target.Origin() != source.HubOrigin {
+		return
 	}
-	realm := g.realmOf(target.Repo)
-	if realm == "" || strings.HasPrefix(realm, byHistory) {
-		return nil
+	refused := g.latest(q.Target.Repo)
+	if refused.Realm == "" || strings.HasPrefix(refused.Realm, byHistory) {
+		return
 	}
-	return slices.DeleteFunc(g.catalog.NamesOf(realm), func(name string) bool { return name == target.Repo || g.realmOf(name) != realm })
+	for _, name := range g.catalog.NamesOf(refused.Realm) {
+		other, l := q, g.latest(name)
+		other.Target.Repo = name
+		if name != q.Target.Repo && l.Realm == refused.Realm && (l.Private || l.Taken.Before(refused.Taken)) {
+			g.closeTo(other)
+		}
+	}
 }
 
-// realmOf returns the realm of the newest listing under a name.
-func (g *gate) realmOf(repo string) string {
-	var latest source.Listing
+// latest returns the newest listing under a name.
+func (g *gate) latest(repo string) (latest source.Listing) {
 	for item := range g.catalog.Named(source.Target{Repo: repo}) {
 		if item.Taken.After(latest.Taken) {
 			latest = item.Listing
 		}
 	}
-	return latest.Realm
+	return latest
 }
 
 // closeTo records the refusal of a repository or a URL under one name.

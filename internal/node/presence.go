@@ -131,7 +131,7 @@ func (g *gate) served(q wire.Question, keyText string) *source.Listing {
 	if err != nil || !g.ledger.Served(q.Credential, key) {
 		return nil
 	}
-	known := &source.Listing{Repo: q.Target.Repo, Commit: strings.Repeat("0", 40), Private: true}
+	known := &source.Listing{Repo: q.Target.Repo, Commit: noCommit, Private: true}
 	known.Files = []source.Entry{{Path: "file", Key: key}} // The record may outlive every listing.
 	for item := range g.catalog.Named(q.Target) {
 		if slices.ContainsFunc(item.Files, func(e source.Entry) bool { return e.Key == key }) {

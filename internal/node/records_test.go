@@ -46,6 +46,28 @@ func TestARefusalCountsUnderARepositorysFormerName(t *testing.T) {
 	}
 }
 
+func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {
+	t.Parallel()
+	const former = "org/former"
+	var d detour
+	n := startSite(t, hub.Config{Repos: repo(config).Repos, Identifiers: true}, 1, d.option(t)).nodes[0]
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
+		return false
+	})
+	must(n.tryPull(t.Context(), former, ""))
+	must(n.tryPull(t.Context(), model, ""))
+	n.StallCatalog()() // The listings are saved.
+	d.set(func(http.ResponseWriter, *http.Request) bool { return false })
+	eventually(t, "the former name is refused", func() bool {
+		_, err := n.tryPull(t.Context(), former, "")
+		return err != nil && !errcode.From(err).Passing()
+	})
+	if !n.Recalls(must(source.ParseTarget(model)), "") {
+		t.Error("memory no longer offers the repository by its present name")
+	}
+}
+
 func TestAWholePinOutranksANewerPart(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(config, weights), 2)

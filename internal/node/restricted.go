@@ -3,10 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -22,6 +24,38 @@ func isRestricted(l source.Listing) bool { return strings.HasPrefix(l.Realm, res
 
 // opensToReaders reports whether the hub's word alone can let a caller have an addition.
 func opensToReaders(l source.Listing) bool { return isRestricted(l) && l.Realm != restricted }
+
+// toStranger begins the realm of such an addition as it is offered to a token that has never had it. The rest of it is the
+// true realm and the commits. A node that does not know to check them then finds no commits, and refuses.
+const toStranger = "?"
+
+// terms are what a token has to pass.
+type terms struct {
+	Realm    string
+	Requires []source.Target
+}
+
+// offerRestricted returns the listing of such an addition to offer, given the best one for anybody.
+func (g *gate) offerRestricted(q wire.Question, best source.Listing) source.Listing {
+	if own, had := g.catalog.Search(q.Target, func(item catalog.Item) bool {
+		return isRestricted(item.Listing) && item.Allows(q.Credential) && g.offers(item, q)
+	}); had {
+		return own
+	}
+	text, _ := json.Marshal(terms{best.Realm, best.Requires}) // It has only strings.
+	best.Realm, best.Requires = toStranger+string(text), nil
+	return best
+}
+
+// withTerms undoes that. It reports whether the listing was offered to a stranger.
+func withTerms(l source.Listing) (_ source.Listing, stranger bool) {
+	var t terms
+	text, stranger := strings.CutPrefix(l.Realm, toStranger)
+	if stranger && json.Unmarshal([]byte(text), &t) == nil {
+		l.Realm, l.Requires = t.Realm, t.Requires
+	}
+	return l, stranger
+}
 
 // restrictedRealm returns the realm of an addition that has files of some listings.
 func restrictedRealm(sources []source.Listing) string {
@@ -53,7 +87,8 @@ func (g *gate) realmOfAddition(commits []source.Target) string {
 }
 
 // confirmRestricted is confirm for such an addition. Anyone may have asked, so it does not say which repositories those are.
-func (n *Node) confirmRestricted(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
+// A stranger needs the very commits: a file may have been purged from a repository before that was opened to others.
+func (n *Node) confirmRestricted(ctx context.Context, listing source.Listing, stranger bool, token string, waiting func(string),
 ) (_ source.Listing, remembered bool, _ error) {
 	const subject = "some of the files are from a private or gated repository"
 	discreet := func(reason string) {
@@ -66,7 +101,7 @@ func (n *Node) confirmRestricted(ctx context.Context, listing source.Listing, to
 	var sources []source.Listing
 	for _, commit := range listing.Commits() {
 		current, fromMemory, err := n.resolveRepo(ctx, commit, token, discreet)
-		if refusalIn(finalFor(listing, token, err), token) == wire.RevisionRefused { // A forced push takes no access away.
+		if refusalIn(finalFor(listing, token, err), token) == wire.RevisionRefused && !stranger { // A forced push takes no access away.
 			commit.Revision = source.DefaultRevision
 			current, fromMemory, err = n.resolveRepo(ctx, commit, token, discreet)
 			if err == nil && !current.Private && !opensToReaders(listing) {

@@ -28,7 +28,7 @@ func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
 	for _, identifiers := range []bool{true, false} {
 		var d detour
 		owned := privateRepo(model)
-		owned.Tokens = []string{"guest", "colleague"}
+		owned.Tokens = []string{"guest", "colleague", "newcomer"}
 		s := startSite(t, hub.Config{Repos: []hub.Repo{owned}, Identifiers: identifiers}, 1, d.option(t))
 		n := s.nodes[0]
 		base := must(n.tryPull(t.Context(), model, "guest")).listing
@@ -45,10 +45,32 @@ func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
 		d.dropCommit(base.Commit)
 		n.stop() // The site forgets the hub's last answer.
 		n.start()
+		if _, err := n.tryPull(t.Context(), id, "newcomer"); err == nil {
+			t.Error("a token that has only been let into a later commit got a file that may have been purged")
+		}
 		for range 2 {
 			if _, err := n.tryPull(t.Context(), id, "guest"); err != nil {
 				t.Errorf("after a squash: %v", err)
 			}
+		}
+	}
+}
+
+func TestAnAdditionIsForTheReadersOfEitherSourceOfItsFile(t *testing.T) {
+	t.Parallel()
+	base, other := privateRepo(model), privateRepo("org/other")
+	base.Files[0].Content, other.Files[0].Content, other.Tokens = "frozen", "frozen", []string{"other"}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{base, other}}, 1)
+	n := s.nodes[0]
+	must(n.tryPull(t.Context(), base.Name, "guest"))
+	must(n.tryPull(t.Context(), other.Name, "other"))
+	frozen, _ := s.content("model.bin")
+	id := must(n.Add(t.Context(), []node.Addition{
+		{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
+	}, true)).String()
+	for _, token := range []string{"guest", "other"} {
+		if _, err := n.tryPull(t.Context(), id, token); err != nil {
+			t.Errorf("%s: %v", token, err)
 		}
 	}
 }

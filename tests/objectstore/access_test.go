@@ -71,19 +71,26 @@ func TestAStoresRefusalCountsHoweverItCame(t *testing.T) {
 		"bob": {"s3://" + bucket + "/elsewhere", "InvalidAccessKeyId", false},
 		"cai": {"s3://" + bucket + "/other.bin", "InvalidAccessKeyId", true},
 	}
-	s.addUsers("ann", "bob", "cai")
-	s.allow(map[string]string{"ann": "*", "bob": "*", "cai": "*"})
+	s.addUsers("ann", "bob", "cai", "dee")
+	s.allow(map[string]string{"ann": "*", "bob": "*", "cai": "*", "dee": "p/*"})
 	n := s.Serve(1)[0]
 	for user, r := range refusals {
 		s.inject(nil)
 		s.pull(s.as(n.User, user), n, object).ends(0, want)
+		s.pull(s.as(n.User, user), n, "s3://"+bucket+"/p").ends(0, want)
 		s.inject(func(w http.ResponseWriter, request *http.Request) bool {
 			return (!r.onlyReads || isRead(request)) && refuse(w, http.StatusForbidden, r.code)
 		})
 		s.pull(s.as(n.User, user), n, r.target).ends(denied, nil)
 	}
+	// A key that is meant for a part of the bucket loses nothing by asking for the whole.
+	s.inject(nil)
+	s.pull(s.as(n.User, "dee"), n, object).ends(0, want)
+	s.pull(s.as(n.User, "dee"), n, "s3://"+bucket+"/").ends(denied, nil)
+
 	s.inject(outage)
 	time.Sleep(answerLife)
+	s.pull(s.as(n.User, "dee"), n, object).ends(0, want)
 	var pulls []pull
 	for user := range refusals {
 		pulls = append(pulls, s.pull(s.as(n.User, user), n, object, "--timeout", "10s"))

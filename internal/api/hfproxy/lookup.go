@@ -39,6 +39,8 @@ type question struct {
 	token  string
 	// file, if set, is the one path that is asked about. Such a question goes to the hub's resolver.
 	file string
+	// afterRefusal is set for a lookup that is made only so that the fleet hears what the hub says.
+	afterRefusal bool
 }
 
 // answer is a listing, or the hub's refusal. Both are kept for a while: a client

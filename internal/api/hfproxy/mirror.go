@@ -84,6 +84,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 	}
 	m.machine = NewLedger(filepath.Join(cfg.Data, "served", "machine"))
 	m.machine.most = maxResumable
+	n.ShareLedger(func(f node.Former) bool { return m.machine.SentBetween(f.Page, f.Key.String(), f.After, f.Before) })
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)

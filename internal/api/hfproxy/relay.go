@@ -17,6 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/api"
+	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -138,9 +140,29 @@ func (x *exchange) noteRefusal(p place, resp *http.Response) {
 		return
 	}
 	if target, err := parseTarget(p.repo, source.DefaultRevision); err == nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(x.r.Context()), x.timing.detail)
+		q := question{target: target, token: x.token(), afterRefusal: true}
+		sh, leave := x.listings.joinAs(api.Caller(x.r.Context()), q, x.lookAgain(q))
+		defer leave(node.AccessLife) // The work ends by itself.
+		select {
+		case <-sh.ready:
+		case <-x.r.Context().Done():
+		case <-time.After(x.timing.detail):
+		}
+	}
+}
+
+// lookAgain returns the work of having the site ask the hub anew. It serves the refusals of the next few seconds too.
+func (m *Mirror) lookAgain(q question) work[answer] {
+	return func(ctx context.Context, offer func(answer)) error {
+		timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
 		defer cancel()
-		_, _, _ = x.node.ResolveAfresh(ctx, target, x.token())
+		began := time.Now()
+		// The first answer may be one that the site had already. It never gives a member the same one twice.
+		if listing, remembered, err := m.node.Resolve(timed, q.target, q.token, func(string) {}); err == nil && !remembered &&
+			listing.Allowed.Before(began) {
+			_, _, _ = m.node.Resolve(timed, q.target, q.token, func(string) {})
+		}
+		return hold(ctx, offer, answer{}, m.timing.branch)
 	}
 }
 

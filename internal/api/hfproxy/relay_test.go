@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -235,4 +236,21 @@ func TestARefusalThatIsOnlyRelayedIsRemembered(t *testing.T) {
 	w.timing.lookup = 8 * time.Second // Memory answers after three.
 	w.restart()
 	w.expectRefusal(w.do(file, goodToken), 503, "")
+}
+
+func TestRelayedRefusalsShareALookup(t *testing.T) {
+	w := newWorld(t, func(_ *hub.Config, timing *timing) { timing.branch = time.Hour })
+	w.answer("/api/models/org/model/discussions", http.StatusForbidden)
+	var lookups atomic.Int32
+	w.routes.HandleFunc("/api/models/org/model/revision/", func(rw http.ResponseWriter, r *http.Request) {
+		lookups.Add(1)
+		w.behind.ServeHTTP(rw, r)
+	})
+	const requests = 40
+	for range requests {
+		w.expectRefusal(w.do("GET /api/models/org/model/discussions"), 403, "")
+	}
+	if got := lookups.Load(); got >= requests/2 {
+		t.Errorf("%d refusals cost %d lookups", requests, got)
+	}
 }

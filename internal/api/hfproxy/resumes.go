@@ -65,6 +65,7 @@ func (t *transfer) sending(part Part, resumes bool) sending {
 func (t *transfer) hadOther(before time.Time) bool {
 	s := t.sending(Tail, true)
 	s.Former = &node.Former{Repo: t.listing.Repo, Revision: t.target.Revision, Path: t.entry.Path, Key: t.entry.Key, Before: before}
+	s.Former.Page = s.Name
 	admitted, _ := t.tellMachine(s)
 	return !admitted
 }

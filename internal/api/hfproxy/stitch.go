@@ -152,6 +152,17 @@ func (l *Ledger) SentOther(name, version string) bool {
 	return len(p) > 0
 }
 
+// SentBetween is SentOther for a span of time.
+func (l *Ledger) SentBetween(name, version string, after, before time.Time) bool {
+	p, _ := read(l.Path(name))
+	for other, e := range p {
+		if other != version && e.Any.Add(renewal).After(after) && e.Any.Before(before) {
+			return true
+		}
+	}
+	return false
+}
+
 // Sent reports whether a version is known to have been handed out under a name.
 func (l *Ledger) Sent(name, version string) bool {
 	p, _ := read(l.Path(name))

@@ -40,15 +40,28 @@ func (t *transfer) via(query url.Values) {
 	if readsInPlace(t.r) {
 		return
 	}
+	changed := t.sentOther()
+	if t.beginsAfresh(changed) {
+		return
+	}
 	query.Set(viaParameter, t.target.Revision)
 	query.Set(passParameter, rand.Text()[:12])
 	query.Set(atParameter, strconv.FormatInt(t.listing.Taken.UnixNano(), 10))
 	if t.r.Method == http.MethodGet && t.span.start > 0 {
 		query.Set(admittedParameter, t.span.String())
 	}
-	if t.sentOther() {
+	if changed {
 		query.Set(changedParameter, "1")
 	}
+}
+
+// beginsAfresh reports whether a request starts a download, so that its client can only resume with this commit's bytes. A GET
+// with no range usually does, and wget's always does. But the download managers send one before they resume, and so may
+// unknown clients, which get no benefit of the doubt if the machine itself has sent another version.
+func (t *transfer) beginsAfresh(changed bool) bool {
+	agent := t.r.UserAgent()
+	manager := isAria(t.r) || strings.HasPrefix(agent, "lftp/") || strings.HasPrefix(agent, "Axel")
+	return t.r.Method == http.MethodGet && t.r.Header.Get("Range") == "" && !manager && (!changed || strings.HasPrefix(agent, "Wget/"))
 }
 
 // sentOther reports whether the machine has ever sent another version by the branch's name.

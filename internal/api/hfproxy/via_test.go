@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // locate returns the address that a request for the branch leads to.
@@ -78,6 +80,24 @@ func TestNoResumeWhereABranchLeadsJoinsTheCommitsOfTwoJobs(t *testing.T) {
 			t.Errorf("the job that holds %s answered %d", commit, resumed.Code)
 		}
 	}
+}
+
+func TestANewDownloadMayGoOnWhereItWasSent(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET " + branchURL)
+	content := w.moveBranch()
+	w.expect(w.do("GET "+w.locate(http.MethodGet, "User-Agent: Wget/1.21"), "Range: bytes=1000-"), 206, content[1000:])
+}
+
+func TestNoDownloadInPartsJoinsItsFirstToOlderOnes(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET "+w.locate(http.MethodHead), "Range: bytes=1000-")
+	w.moveBranch()
+	var bug error
+	if w.do("GET "+w.locate(http.MethodHead), "Range: bytes=0-999").StatusCode == http.StatusPartialContent {
+		bug = errors.New("the new version's head completed the old one's tail")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAHeadThatCompletesNothingIsSent(t *testing.T) {

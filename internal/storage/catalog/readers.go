@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,13 +13,12 @@ import (
 // restriction is what the catalog knows about who may read one file.
 type restriction struct {
 	public, private bool
-	// commits and credentials are from the private listings under which the file has been delivered.
-	commits     []source.Target
-	credentials []Credential
+	// readers has, for each credential, the commits of its newest private listing under which the file has been delivered.
+	readers map[Credential][]source.Target
 }
 
 // Readers reports whether a set of files has one that this node knows only from private repositories. If so, it returns
-// who has been shown to have access to all such files, and the commits on which that access depends.
+// who has been shown to have access to all such files, each with the commits on which its access depends.
 //
 // Anyone can list any digest, so a listing gives access only to files that were delivered under it. Those have a root.
 //
@@ -28,10 +28,10 @@ type restriction struct {
 // The files in secret are private for some other reason, unless they have been delivered under a public listing. For
 // them a delivery under any key counts.
 func (c *Catalog) Readers(files []source.Entry, secret ...source.Key,
-) (credentials []Credential, commits []source.Target, restricted bool) {
+) (readers map[Credential][]source.Target, restricted bool) {
 	known := map[source.Key]*restriction{}
 	for _, e := range files {
-		known[e.Key] = &restriction{public: e.Key.Size == 0}
+		known[e.Key] = &restriction{public: e.Key.Size == 0, readers: map[Credential][]source.Target{}}
 	}
 	byRoot := map[manifest.Hash]*restriction{}
 	for _, key := range secret {
@@ -54,23 +54,29 @@ func (c *Catalog) Readers(files []source.Entry, secret ...source.Key,
 			continue
 		}
 		if !restricted {
-			credentials = slices.Clone(r.credentials)
-			restricted = true
+			readers, restricted = maps.Clone(r.readers), true
 		}
-		credentials = slices.DeleteFunc(credentials, func(who Credential) bool { return !slices.Contains(r.credentials, who) })
-		commits = append(commits, r.commits...)
+		for who, commits := range readers {
+			if more, reads := r.readers[who]; reads {
+				commits = slices.Concat(commits, more)
+				slices.SortFunc(commits, func(a, b source.Target) int { return strings.Compare(a.String(), b.String()) })
+				readers[who] = slices.Compact(commits)
+			} else {
+				delete(readers, who)
+			}
+		}
 	}
-	slices.SortFunc(commits, func(a, b source.Target) int { return strings.Compare(a.String(), b.String()) })
-	return credentials, slices.Compact(commits), restricted
+	return readers, restricted
 }
 
 func (r *restriction) add(item Item, delivered bool) {
 	r.private = r.private || item.Private
 	r.public = r.public || (delivered && !item.Private)
 	if delivered && item.Private {
-		r.credentials = append(r.credentials, item.Credentials()...)
-		if r.commits == nil { // The newest listing comes first.
-			r.commits = item.Commits()
+		for _, who := range item.Credentials() {
+			if _, known := r.readers[who]; !known { // The newest listing comes first.
+				r.readers[who] = item.Commits()
+			}
 		}
 	}
 }
