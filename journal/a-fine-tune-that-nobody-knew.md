@@ -12,6 +12,7 @@ the commit, or at the main branch if that is gone. A refusal does not name them.
 
 A tester of this fix found two leaks. A file that had been purged from its repository went to those who were let in later, so the main branch now stands in only for a token that has
 had the addition. And a machine of the build before took the offer without checking identifiers, so a new token is offered a listing in which such a machine finds no commits.
+The offer to a new token also hid a public release of the same files in an outage, so it now ranks last (`TestARestrictedAdditionHidesNoPublicRelease`).
 The same tester found that a file of two private repositories was bound to the one last pulled. Each token is now bound to its own (`TestAnAdditionIsForTheReadersOfEitherSourceOfItsFile`).
 
 **The cost.** After a squash, a new token cannot pull it. A stranger who has the identifier learns that the fleet knows it. What an earlier build has added must be added again to gain this.

@@ -11,7 +11,9 @@ Found by: a tester of the clients, on real daemons.
 At first the refusal of a former name also closed the present, public one, as a tester found. It now closes only private names, and those that were listed earlier
 (`TestAFormerNameThatIsGivenUpClosesNoPublicOne`).
 
-**The cost.** In an outage, a name stays closed to that token until the hub has let it in by that name again. If no machine has listed both names, nothing links them, and the old one has simply not
-been refused: that is the known issue of access that is taken away unheard.
+**The cost.** In an outage, a name stays closed to that token until the hub has let it in by that name again.
+
+**Still open,** as a tester found. If no one machine has listed both names, nothing links them. The report of a refusal would have to carry the `_id`, and verdicts be kept by that, and by
+a normal form of an S3 prefix. That changes the protocol, and has not been tried. `TestARefusalCountsUnderAFormerNameThatAnotherMachineHas` shows it.
 
 **The test.** `TestARefusalCountsUnderARepositorysFormerName`.

@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestARefusalCountsUnderARepositorysFormerName(t *testing.T) {
@@ -44,6 +45,31 @@ func TestARefusalCountsUnderARepositorysFormerName(t *testing.T) {
 	if n.Recalls(must(source.ParseTarget(model)), "guest") {
 		t.Error("an outage would let the token in by the former name")
 	}
+}
+
+func TestARefusalCountsUnderAFormerNameThatAnotherMachineHas(t *testing.T) {
+	t.Parallel()
+	const renamed = "org/renamed"
+	var d detour
+	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 2, d.option(t))
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.Replace(r.URL.Path, renamed, model, 1)
+		return false
+	})
+	for i, name := range []string{model, renamed} {
+		must(s.nodes[i].tryPull(t.Context(), name, "guest"))
+		s.nodes[i].StallCatalog()() // The listing is saved.
+	}
+	s.hub.SetAccess(model, hub.Private)
+	eventually(t, "the token is refused", func() bool {
+		_, err := s.nodes[1].tryPull(t.Context(), renamed, "guest")
+		return err != nil && !errcode.From(err).Passing()
+	})
+	var bug error
+	if s.nodes[0].Recalls(must(source.ParseTarget(model)), "guest") {
+		bug = errors.New("an outage would let the token in by the former name")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {

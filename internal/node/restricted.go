@@ -35,10 +35,11 @@ type terms struct {
 	Requires []source.Target
 }
 
-// offerRestricted returns the listing of such an addition to offer, given the best one for anybody.
+// offerRestricted returns the listing to offer if such an addition is the best for anybody. One that the token may see already
+// comes first, since the hub may not be there to let it in.
 func (g *gate) offerRestricted(q wire.Question, best source.Listing) source.Listing {
 	if own, had := g.catalog.Search(q.Target, func(item catalog.Item) bool {
-		return isRestricted(item.Listing) && item.Allows(q.Credential) && g.offers(item, q)
+		return item.Allows(q.Credential) && g.offers(item, q)
 	}); had {
 		return own
 	}

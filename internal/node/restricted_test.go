@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -73,6 +74,27 @@ func TestAnAdditionIsForTheReadersOfEitherSourceOfItsFile(t *testing.T) {
 			t.Errorf("%s: %v", token, err)
 		}
 	}
+}
+
+func TestARestrictedAdditionHidesNoPublicRelease(t *testing.T) {
+	t.Parallel()
+	base := privateRepo("org/base")
+	base.Files[0].Content = "frozen"
+	public := hub.Repo{Name: model, Files: base.Files}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{base, public}, Identifiers: true}, 2)
+	must(s.nodes[1].tryPull(t.Context(), model, ""))
+	s.nodes[1].StallCatalog()() // The listing is saved.
+	n := s.nodes[0]
+	must(n.tryPull(t.Context(), base.Name, "guest"))
+	frozen, _ := s.content("model.bin")
+	id := must(n.Add(t.Context(), []node.Addition{{Path: "model.bin", File: n.write("frozen", frozen)}}, true))
+	must(s.hub.Inject(hub.Fault{Kind: hub.Outage}))
+	eventually(t, "the public release is pulled", func() bool { // On a busy machine, a search may miss a node's reply.
+		ctx, cancel := context.WithTimeout(t.Context(), patience/3)
+		defer cancel()
+		_, err := s.nodes[1].tryPull(ctx, id.String(), "")
+		return err == nil
+	})
 }
 
 func TestASquashDuringAProofIsNoLossOfAccess(t *testing.T) {

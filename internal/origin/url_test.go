@@ -97,6 +97,23 @@ func TestARedirectThatMovesIsAnotherVersion(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsRolledBackKeepsItsETag(t *testing.T) {
+	var version atomic.Int32
+	c := newClient(t, "")
+	target := source.Target{URL: serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, version.Load()))
+		serveDated(w, r, time.Unix(1e9, 0))
+	}) + "/m.bin"}
+	old := lookup(t, c, target)
+	version.Store(1)
+	_, err := read(t.Context(), c, old.Locate(old.Files[0]), "", 10, 10)
+	wantKind(t, err, errcode.Changed)
+	version.Store(0)
+	if lookup(t, c, target).Files[0].Key != old.Files[0].Key {
+		t.Error("the same version has another key")
+	}
+}
+
 func TestServersWithAnETagEachGiveTheirFileWhole(t *testing.T) {
 	var requests atomic.Int32
 	c := newClient(t, "")

@@ -21,6 +21,9 @@ func (l Listing) Commits() []Target {
 	return append(slices.Clone(l.Requires), Target{Repo: l.Repo, Revision: l.Commit})
 }
 
+// Untried reports whether a listing is of a private addition, as it is offered to a token that has never had it.
+func (l Listing) Untried() bool { return l.Private && l.Origin() == NoOrigin && len(l.Requires) == 0 }
+
 // Permissions returns the targets that the origin must go on allowing while the listing's files are fetched. A
 // presigned URL has none: as at the store itself, a download that began in time outlasts its signature.
 func (l Listing) Permissions() []Target {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -60,6 +61,9 @@ func (t *transfer) via(query url.Values) {
 // unknown clients, which get no benefit of the doubt if the machine itself has sent another version.
 func (t *transfer) beginsAfresh(changed bool) bool {
 	agent := t.r.UserAgent()
+	if t.r.Header.Get("Range") == "bytes=0-0" { // This is how the hub's JavaScript client opens a file, to read it in place.
+		return slices.ContainsFunc([]string{"node", "undici", "Bun/", "Deno/"}, func(name string) bool { return strings.HasPrefix(agent, name) })
+	}
 	manager := isAria(t.r) || strings.HasPrefix(agent, "lftp/") || strings.HasPrefix(agent, "Axel")
 	return t.r.Method == http.MethodGet && t.r.Header.Get("Range") == "" && !manager && (!changed || strings.HasPrefix(agent, "Wget/"))
 }

@@ -98,18 +98,21 @@ func (w wanderers) noteChange(loc source.Location, err error) error {
 // an ETag each. Such a file is downloaded whole too.
 func (c *Client) wavers(ctx context.Context, r httpclient.Request, address string, file source.Entry) bool {
 	const probes = 8
-	left := c.wanderers.changed.Get(address)
-	if left == nil || !file.Key.ByAddress() {
+	if !c.wanderers.changed.Has(address) || !file.Key.ByAddress() {
 		return false
 	}
-	var err error
-	for i := 0; i < probes && err == nil && file.ETag != left.Value(); i++ {
-		file, _, err = c.probeOnce(ctx, r, address)
+	first, left := file.ETag, false
+	for range probes {
+		again, _, err := c.probeOnce(ctx, r, address)
+		if err != nil {
+			return false
+		} else if left && again.ETag == first {
+			return true
+		}
+		left = again.ETag != first
 	}
-	if err == nil && file.ETag != left.Value() { // It has simply changed.
-		c.wanderers.changed.Delete(address)
-	}
-	return file.ETag == left.Value()
+	c.wanderers.changed.Delete(address) // It has simply changed.
+	return false
 }
 
 func (w wanderers) has(address string) bool {

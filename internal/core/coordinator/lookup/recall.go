@@ -124,9 +124,11 @@ func (r *recall) identify(m *wire.Memory, match source.Match) {
 		r.lacks = m.Lacks
 	}
 	r.lacks = r.lacks.And(m.Lacks)
-	if match > r.match || match == r.match && r.lacking && !m.Lacks.Any() {
+	// An untried listing is the last resort, since only a hub that answers can let the asker have it.
+	untried := m.Listing.Untried()
+	if match > r.match || match == r.match && !untried && (r.offers.public.listing.Untried() || r.lacking && !m.Lacks.Any()) {
 		r.offers.public = memory{listing: m.Listing}
-		r.match, r.lacking = match, m.Lacks.Any()
+		r.match, r.lacking = match, m.Lacks.Any() || untried
 	}
 }
 
