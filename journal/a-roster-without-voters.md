@@ -10,6 +10,9 @@ the second case, a coordinator that has a majority ignores other rosters, and so
 
 **Fix.** The last voter's vote passes to the coordinator before it is taken, in a new edition. `Join` says if the member's own roster gives it no vote.
 
+A later search found that a leaver behind a cut could make a majority for another's goodbye, and then vote on the far side. So the votes that are taken along with a goodbye
+stay unconfirmed while any earlier change does.
+
 **Cost.** Two flags in `Join`.
 
 **Tests.** `TestAVoteThatWasHandedOverIsNotCastAgain`.

@@ -54,3 +54,19 @@ func starve(t *testing.T, pause float64) (bug error) {
 	}
 	return bug
 }
+
+// All are starved until the timeouts have grown. The coordinator and its replicas are then cut off, and stay starved.
+func TestAStarvedMinorityStopsUsingTheOrigin(t *testing.T) {
+	const run, pause, cut = 0.3, 7.0, 150
+	st := story{nodes: 9, size: 2 * sim.MiB, faults: []sim.Fault{fault(sim.Split, cut, 300, 0, 1, 2, 3)}, pulls: map[int]float64{8: cut + 15, 0: cut + 60}}
+	for node := range st.nodes {
+		for at := 2 + 0.03*float64(node); at < cut || (node < 4 && at < 290); at += pause + run {
+			st.faults = append(st.faults, fault(sim.Pause, at, at+pause, node))
+		}
+	}
+	s := st.scenario(0)
+	s.SplitWait = time.Hour
+	if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio > 1.3 {
+		t.Errorf("the origin sent %.2f times the file; error: %v", r.WorstRatio, r.Err)
+	}
+}

@@ -65,6 +65,8 @@ type Entry struct {
 
 	presence Presence
 	heard    time.Time
+	// slept is how long the coordinator has been paused since the member last showed life in its session.
+	slept time.Duration
 	// greeted is when a probe first completed its handshake with the member after heard; see noteHandshakes.
 	greeted time.Time
 	// reported is when it was last heard in a session, and accepting when its machine last held a probe open.

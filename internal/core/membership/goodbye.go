@@ -201,16 +201,21 @@ func (r *Roster) secureMajority(now time.Time, leaver wire.Addr) {
 	}
 }
 
-// confirmGoodbye strikes a leaver from the earlier rosters, now that it has the later one, and the absent members that lost
-// their votes with it. The survivors and the leaver were a majority, and the new one still takes as many as they are.
+// confirmGoodbye strikes a leaver from the earlier rosters, now that it has the later one. The absent members that lost their
+// votes with it follow once no other change is before them. The survivors and the leaver were then a majority, and the new
+// one still takes as many as they are.
 func (r *Roster) confirmGoodbye(leaver *Entry) {
-	struck := map[wire.Addr]bool{}
-	for _, c := range r.line.changes {
-		if c.leaver == leaver.Addr && !r.line.votes(c.addr) {
-			struck[c.addr] = true
-		}
+	if !r.line.votes(leaver.Addr) {
+		r.line.confirm(func(c voteChange) bool { return c.addr == leaver.Addr })
 	}
-	r.line.confirm(func(c voteChange) bool { return struck[c.addr] })
+	for i, c := range r.line.changes {
+		r.line.changes[i].acknowledged = c.acknowledged || c.leaver == leaver.Addr
+	}
+	first := true
+	r.line.confirm(func(c voteChange) bool {
+		first = first && c.acknowledged
+		return first
+	})
 }
 
 // GiveUp declares dead every member that does not answer, on the operator's word. One that is alive after all can join

@@ -96,7 +96,10 @@ func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
 func (r *Roster) quorumHeardLately(now time.Time) bool {
 	const margin = 100 * time.Millisecond // for the tick that notices a silence
 	since := now.Add(r.interval() + margin - silenceTimeout(r.interval()))
-	return r.hasQuorum(func(m *Entry) bool { return m.heard.After(since) })
+	// A starved coordinator's clock stands still for most of the time, and the other side's may not.
+	return r.hasQuorum(func(m *Entry) bool {
+		return m.heard.After(since) && now.Sub(m.heard)+m.slept < max(r.cfg.DeadAfter, now.Sub(since))
+	})
 }
 
 func (r *Roster) enough(votes, voters int) bool {

@@ -208,6 +208,9 @@ func (r *Roster) woke(now time.Time, pause time.Duration) {
 	if pause > silenceTimeout(r.interval())/2 {
 		r.awake = now
 	}
+	for _, m := range r.members {
+		m.slept += pause
+	}
 	r.notePause(now, pause)
 	if pause > r.cfg.DeadAfter {
 		r.startAgain(now)

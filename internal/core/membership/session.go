@@ -69,7 +69,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	}
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
-	m.heard, m.reported = now, now
+	m.heard, m.reported, m.slept = now, now, 0
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
@@ -98,7 +98,7 @@ func (r *Roster) noteArrivals(now time.Time) {
 		if !m.Present() {
 			continue
 		}
-		m.heard = now
+		m.heard, m.slept = now, 0
 		if now.Sub(m.nextHeartbeat) >= r.interval()/2 {
 			r.sendHeartbeat(m)
 			m.nextHeartbeat = now.Add(r.interval() / 2)

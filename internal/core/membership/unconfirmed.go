@@ -23,8 +23,9 @@ type voteChange struct {
 
 	// The rest is known only to the coordinator.
 	at time.Time
-	// leaver is the member whose goodbye has caused it, if any.
-	leaver wire.Addr
+	// leaver is the member whose goodbye has caused it, if any, and acknowledged is set once that has heard of it.
+	leaver       wire.Addr
+	acknowledged bool
 	// inherited is set if the coordinator was told of it by Roster.informant.
 	inherited bool
 	// waived is set once a minority no longer waits for the member that has lost the vote; see Config.SplitWait.

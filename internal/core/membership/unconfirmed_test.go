@@ -88,10 +88,10 @@ func TestADeathThatOnlyOneSideKnowsMakesNoSecondMajority(t *testing.T) {
 	}
 }
 
-// These once ended with two quorums. In the first two, a node gives up its vote and is counted by another coordinator. In the others,
+// These once ended with two quorums. In the first three, a node gives up its vote and is counted by another coordinator. In the others,
 // the only voter says goodbye to a node that has none, and later starts with a roster without voters.
 func TestAVoteThatWasHandedOverIsNotCastAgain(t *testing.T) {
-	for _, seed := range []uint64{9471, 302384, 5050, 13383, 25543, 29745, 205768} {
+	for _, seed := range []uint64{9471, 302384, 643508, 5050, 13383, 25543, 29745, 205768} {
 		if err := newHistory(seed).run(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
