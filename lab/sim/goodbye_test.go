@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAHolderThatRestartsGracefullyCostsNoCopy(t *testing.T) {
@@ -17,4 +19,25 @@ func TestAHolderThatRestartsGracefullyCostsNoCopy(t *testing.T) {
 			t.Errorf("with holder %d the site took %.2f copies: %v", holder, r.WorstRatio, r.Err)
 		}
 	}
+}
+
+// The one that stays is slow to take over, as on a busy host.
+func TestALargeSiteShrinksToAMachineThatIsSlow(t *testing.T) {
+	st := story{nodes: 60, size: tiny, faults: []sim.Fault{fault(sim.Pause, 10, 15.5, 59)}, pulls: map[int]float64{59: 20}}
+	leave := fault(sim.Leave, 10, forGood)
+	for node := range st.nodes - 1 {
+		leave.Victims = append(leave.Victims, node)
+	}
+	st.faults = append(st.faults, leave)
+	s := st.scenario(0)
+	s.SplitWait = time.Hour
+	r := sim.Run(s, nil)
+	if r.Err != nil {
+		t.Fatal(r.Err)
+	}
+	var bug error
+	if r.Longest > 30*time.Second {
+		bug = fmt.Errorf("the pull took %s", r.Longest)
+	}
+	knownissue.Expect(t, bug)
 }
