@@ -431,6 +431,20 @@ func (n namesHost) Capacity() int64 {
 	return capacity
 }
 
+// CouldKeep implements names.Host.
+func (n namesHost) CouldKeep(ctx context.Context, keys []source.Key) error {
+	if _, err := n.collector.CheckDiskFor(ctx, keys, true); err != nil {
+		return err
+	}
+	// Files that are stored need no quota, and that of an addition under way may soon be free.
+	if n.collector.HasPromised() || !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
+		return nil
+	}
+	promise, err := n.collector.PromiseQuota(ctx, keys, func() []source.Key { return nil })
+	promise.End()
+	return err
+}
+
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
 // full identifier would be enough to pull the files.
 func (n namesHost) Complete(prefix string, credential catalog.Credential) []manifest.Hash {

@@ -53,8 +53,9 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 	temp := s.tempPath()
 	defer func() { _ = s.unlink(temp) }()
 	err = s.duplicate(ctx, temp, src, before.Size(), mayLink)
+	var stored string
 	if errcode.Is(err, errcode.NoSpace) {
-		if stored := s.linkStored(ctx, src, before.Size()); stored != "" {
+		if stored = s.linkStored(ctx, src, before.Size()); stored != "" {
 			_ = s.unlink(temp)
 			temp, err = stored, nil
 		}
@@ -62,7 +63,7 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 	if err != nil {
 		return nil, err
 	}
-	records, err := s.ingest(ctx, temp, extra, func() bool {
+	records, err := s.ingest(ctx, temp, stored != "", extra, func() bool {
 		after, err := src.Stat()
 		return err == nil && after.Size() == before.Size() && after.ModTime().Equal(before.ModTime())
 	})
@@ -79,7 +80,7 @@ func (s *Store) linkStored(ctx context.Context, src io.ReaderAt, size int64) str
 		return ""
 	}
 	key := contentKey(manifest.Hash(sum.Sum(nil)), size)
-	twin, _ := s.linkTwin(ctx, key.Digest, src, size, s.Pinned(key))
+	twin, _ := s.linkTwin(ctx, key.Digest, src, size, slices.ContainsFunc(append(s.twins(key.Digest, size), key), s.Pinned))
 	return twin
 }
 
@@ -119,7 +120,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	if err := s.spool(ctx, temp, r); err != nil {
 		return Record{}, err
 	}
-	records, err := s.ingest(ctx, temp, nil, func() bool { return true })
+	records, err := s.ingest(ctx, temp, false, nil, func() bool { return true })
 	if err != nil {
 		return Record{}, classify(err)
 	}
@@ -168,8 +169,8 @@ func (in staged) record(key source.Key) Record {
 }
 
 // ingest hashes the data at path and seals it under all its keys, provided that
-// steady reports that its source has not changed meanwhile.
-func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, steady func() bool) ([]Record, error) {
+// steady reports that its source has not changed meanwhile. IsTwin says that linkTwin has made the path.
+func (s *Store) ingest(ctx context.Context, path string, isTwin bool, extra []source.Key, steady func() bool) ([]Record, error) {
 	data, err := s.fs.Open(path, vfs.Read)
 	if err != nil {
 		return nil, err
@@ -192,7 +193,11 @@ func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, ste
 		return nil, errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
 	}
 	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
-	if twin, mark := s.linkTwin(ctx, sum, data, info.Size, slices.ContainsFunc(keys, s.Pinned)); twin != "" {
+	twin, mark := path, in.header.closed
+	if !isTwin {
+		twin, mark = s.linkTwin(ctx, sum, data, info.Size, slices.ContainsFunc(keys, s.Pinned))
+	}
+	if twin != "" {
 		defer func() { _ = s.unlink(twin) }()
 		in.path, in.header.closed = twin, mark
 	} else if info.Links > 1 && slices.ContainsFunc(keys, s.irreplaceable) {

@@ -65,6 +65,8 @@ type NameRequest struct {
 	Bind *Binding  `cbor:"5,keyasint,omitzero"`
 	Keep *KeepCopy `cbor:"6,keyasint,omitzero"`
 	Trim *TrimCopy `cbor:"7,keyasint,omitzero"`
+	// Room asks whether the receiver could make the room to keep some files. It fails with NoSpace if not, and evicts nothing.
+	Room *RoomQuery `cbor:"20,keyasint,omitzero"`
 	// To is the node that must answer, unless any of its site will do. The key shows only that a peer is of the fleet, and
 	// anyone on the path can forward a connection to another node, whose word would then count twice.
 	To Addr `cbor:"8,keyasint,omitzero"`
@@ -156,6 +158,11 @@ type NameSearch struct {
 	Prefix string        `cbor:"3,keyasint,omitzero"`
 	// Credential is as in Question. Private content matches a prefix only for those who have been let in.
 	Credential [16]byte `cbor:"4,keyasint,omitzero"`
+}
+
+// RoomQuery has the files of a release that is about to be published.
+type RoomQuery struct {
+	Keys []source.Key `cbor:"1,keyasint"`
 }
 
 // KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole. The copy
@@ -265,6 +272,7 @@ func (k Keeper) valid() bool { return validAddr(k.Addr) && short(k.Site) && shor
 func (r *NameRequest) valid() bool {
 	return r.Hops >= 0 && (r.Sync == nil || r.Sync.State.valid()) && (r.Search == nil || short(r.Search.Prefix)) &&
 		(r.Bind == nil || r.Bind.valid()) && (r.Trim == nil || all(r.Trim.Others, Keeper.valid)) &&
+		(r.Room == nil || all(r.Room.Keys, source.Key.Valid)) &&
 		(r.Keep == nil || r.Keep.Binding.valid() && validListing(&source.Listing{Files: r.Keep.Files}))
 }
 

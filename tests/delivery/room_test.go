@@ -408,4 +408,6 @@ func TestAnAdditionThatIsStoredOrWillBeRefusedEvictsNothing(t *testing.T) {
 	me.Run(0, "kettle", "add", "again")
 	me.Run(2, "kettle", "publish", "other", "team/model@1")
 	me.Run(0, "kettle", "pin", sole) // That fails unless it is whole.
+	me.Run(0, "kettle", "add", "sole")
+	me.Run(0, "kettle", "publish", "sole", "team/model@2")
 }

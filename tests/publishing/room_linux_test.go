@@ -2,6 +2,7 @@ package publishing
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -46,6 +47,32 @@ func TestAPublishThatNoOtherMachineCanKeepEvictsNothing(t *testing.T) {
 	f.kettle(0, large, "ls", added)
 	f.expect(large, added, "sole")
 	f.kettle(0, large, "publish", f.shards(3), "team/large@1")
+}
+
+// crowded returns a site of two. The first machine has an addition, which a publish of four shards would evict.
+func crowded(t *testing.T) (f *fleet, added string) {
+	f = start(t, 2, 0, "--quota", "9MiB")
+	return f, f.kettle(0, f.here[0], "add", f.write(checkpoint("sole"))).Stdout
+}
+
+func TestAPublishThatMustEvictWaitsForADrainedMachine(t *testing.T) {
+	f, _ := crowded(t)
+	f.kettle(0, f.here[1], "drain")
+	f.Await("the publish names it", func() bool {
+		r := f.here[0].Start("kettle", "publish", "--data", f.here[0].Data, f.shards(4), "team/large@1", "--timeout", "4s")()
+		if r.Code != unavailable {
+			t.Fatalf("it exits %d: %s", r.Code, r.Stderr)
+		}
+		return strings.Contains(r.Stderr, "is drained")
+	})
+}
+
+func TestAPublishEvictsNothingIfPinsFillTheOtherMachines(t *testing.T) {
+	f, added := crowded(t)
+	f.kettle(0, f.here[1], "pull", "org/model", "--to", f.Me().Home)
+	f.kettle(0, f.here[1], "pin", "org/model")
+	f.kettle(noSpace, f.here[0], "publish", f.shards(4), "team/large@1")
+	f.kettle(0, f.here[0], "pin", added) // That fails unless it is whole.
 }
 
 func TestAFolderMayHaveMoreFilesThanAProcessMayOpen(t *testing.T) {

@@ -272,6 +272,8 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest) (reply wire.Nam
 	case r.Keep != nil:
 		reply.Copy, err = s.copies.keep(*r.Keep)
 		return reply, err
+	case r.Room != nil:
+		return reply, s.host.CouldKeep(ctx, r.Room.Keys)
 	case r.Trim != nil:
 		return reply, s.copies.trim(ctx, *r.Trim)
 	}

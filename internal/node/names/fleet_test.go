@@ -263,3 +263,5 @@ func (e *wireEnd) state() (connected, running bool) {
 	far := e.other
 	return e.at.zone == far.at.zone, far.service != nil && far.service == far.at.Service
 }
+
+func (*machine) CouldKeep(context.Context, []source.Key) error { return nil }

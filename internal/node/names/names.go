@@ -97,6 +97,8 @@ type Host interface {
 	Discard(ctx context.Context, b wire.Binding)
 	// Capacity returns how many bytes the store could hold.
 	Capacity() int64
+	// CouldKeep fails with NoSpace if no eviction could make the room for some files.
+	CouldKeep(ctx context.Context, keys []source.Key) error
 	// Complete returns the identifiers that start with a prefix, of what the holder of a credential may pull.
 	Complete(prefix string, credential [16]byte) []manifest.Hash
 }

@@ -161,3 +161,5 @@ func TestAnUnpublishEndsOnlyThePublishesThatItHasSeen(t *testing.T) {
 		t.Error("the tag has outlived an unpublish that saw every publish")
 	}
 }
+
+func (*pair) CouldKeep(context.Context, []source.Key) error { return nil }

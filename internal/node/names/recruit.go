@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -211,45 +209,20 @@ func (s *Service) CheckRoom(ctx context.Context, keys []source.Key, waiting func
 	}
 	others := slices.DeleteFunc(slices.Clone(heard.Keepers), func(node wire.Keeper) bool { return node.Addr == s.cfg.Self })
 	slices.SortFunc(others, func(a, b wire.Keeper) int { return cmp.Compare(b.Room, a.Room) })
-	if len(others) == 0 || slices.ContainsFunc(others, func(node wire.Keeper) bool { return s.mayHaveRoom(node, keys) }) {
-		return nil
-	}
-	return errcode.New(errcode.NoSpace, "no other machine can keep a second copy of these files; %s has the most room, %s",
-		others[0].Addr, humanize.IBytes(uint64(max(others[0].Room, 0))))
-}
-
-// mayHaveRoom reports whether a node could keep some files. It needs no room for those of the releases that it keeps.
-func (s *Service) mayHaveRoom(node wire.Keeper, keys []source.Key) bool {
-	lacking := map[source.Key]bool{}
-	for _, key := range keys {
-		lacking[key] = true
-	}
-	fits := func() bool {
-		var bytes int64
-		for key := range lacking {
-			bytes += key.Size
+	var refusal error
+	for _, node := range others {
+		_, err := s.ask(ctx, peerOf(node), wire.NameRequest{Room: &wire.RoomQuery{Keys: keys}}, memberTimeout)
+		// The room that a proposal takes may soon be free.
+		if !errcode.Is(err, errcode.NoSpace) || slices.ContainsFunc(node.Copies, func(c wire.Copy) bool {
+			b, bound := s.binding(c.Key)
+			return c.State != wire.CopyRefused && (!bound || !b.Live())
+		}) {
+			return nil
 		}
-		return bytes <= max(node.Room, 0)
+		refusal = cmp.Or[error](refusal,
+			errcode.New(errcode.NoSpace, "no other machine can keep a second copy of these files; on %s: %v", node.Addr, err))
 	}
-	if fits() {
-		return true
-	}
-	bindings := map[uint64]wire.Binding{}
-	s.read(func(t *registry.Table) {
-		for _, b := range t.All() {
-			bindings[registry.Key(b)] = b
-		}
-	})
-	for _, c := range node.Copies {
-		files := s.host.Files(bindings[c.Key])
-		if files == nil { // They may be any.
-			return true
-		}
-		for _, e := range files {
-			delete(lacking, e.Key)
-		}
-	}
-	return fits()
+	return refusal
 }
 
 // everyoneAnswered reports whether a reply has the keepers of every site, and of every member of this one.
