@@ -39,7 +39,8 @@ func openNames(n *Node) (*names.Service, error) {
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		Roster: n.roster.listed, Former: n.roster.former, Cloned: n.roster.cloned, BootstrapExpect: cfg.BootstrapExpect,
+		Roster: n.roster.listed, Former: n.roster.former, Copied: n.roster.copied, Cloned: n.roster.cloned,
+		BootstrapExpect: cfg.BootstrapExpect,
 	}, namesHost{n})
 }
 

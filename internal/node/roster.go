@@ -20,8 +20,8 @@ type rosterFile struct {
 
 	// former is this node's address in the roster that it started with.
 	former wire.Addr
-	// cloned is set if that roster was a copy of a running node's.
-	cloned bool
+	// copied is set if that roster was a copy, and cloned if it was one of a running node's.
+	copied, cloned bool
 	// listed are all members, with or without a vote.
 	listed  []wire.Addr
 	edition wire.Edition
@@ -38,7 +38,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	}
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
-	r.former, r.cloned = record.Self, record.Copied && !record.Stopped
+	r.former, r.copied, r.cloned = record.Self, record.Copied, record.Copied && !record.Stopped
 	record = record.MovedTo(r.cfg.Listen)
 	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	return record, err

@@ -117,6 +117,9 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	damaged := k != nil && k.inherited && k.files == nil && request.Files != nil
 	if k == nil || damaged {
 		if last := c.refused[key]; time.Since(last.at) < refusalTime && (request.Files == nil || time.Since(last.at) < pollPause) {
+			if b.Sequence == 0 { // The next publish may come after room has been made.
+				delete(c.refused, key)
+			}
 			return wire.CopyRefused, last.err
 		}
 		if request.Files == nil && b.Sequence == 0 {

@@ -218,7 +218,8 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 			return trouble
 		}
 	}
-	absent := distinct(registry.Absent(r.electorate(), heard), r.awayInBackup())
+	e := r.electorate()
+	absent := distinct(registry.Absent(e, heard), r.mayKnowMore(registry.MayHaveGoneOn(e, heard)))
 	if len(absent) == 0 {
 		return ""
 	}

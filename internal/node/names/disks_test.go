@@ -294,3 +294,43 @@ func TestASiteDoesNotWaitForTheOldAddressOfAMachineThatIsBack(t *testing.T) {
 		f.mustPublish(moved[1], "v2")
 	})
 }
+
+func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		onSite(t, 3, func(f *fleet, site []*machine) {
+			last, early, earliest := site[0], site[1], site[2]
+			f.stop(earliest)
+			f.agree(site[:2], site[:2]...)
+			f.stop(early)
+			f.stop(last)
+			backup := f.copyDisk(last)
+			f.boot(last, earliest)
+			f.mustPublish(earliest, "v2")
+			f.stop(earliest)
+			if f.wipe(last); restored {
+				last.config.Data, last.config.Copied = backup, true
+			}
+			for range 2 { // By the second start, the copy has saved a roster of its own.
+				f.kill(site[:2]...)
+				f.startWithout(site[:2], wire.Absentee{Addr: earliest.config.Self}, 2)
+				f.wantNoVoice(early)
+				last.config.Copied = false
+			}
+			f.start(earliest)
+			f.agree(site, site...)
+			f.wantLatest(early, "v2")
+		})
+	}
+}
+
+func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo(t *testing.T) {
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		rest := site[:3]
+		f.stop(site[3])
+		f.agree(rest, rest...)
+		f.kill(rest...)
+		f.wipe(rest[0])
+		f.startWithout(rest, wire.Absentee{Addr: site[3].config.Self}, 2)
+		f.mustPublish(rest[0], "v2")
+	})
+}

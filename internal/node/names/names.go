@@ -56,8 +56,8 @@ type Config struct {
 	// Roster has the members that the disk listed as the node started, and Former the node's own address then.
 	Roster []wire.Addr
 	Former wire.Addr
-	// Cloned is set if the data folder is a copy of one that was in use.
-	Cloned bool
+	// Copied is set if the data folder is a copy, and Cloned if it is one of a folder that was in use.
+	Copied, Cloned bool
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
 	// BootstrapExpect is the fewest nodes with which the site may start.
@@ -170,8 +170,10 @@ func Open(cfg Config, host Host) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cfg.Cloned && saved.Disk != 0 { // The original may have voted since, so this must not pass for it at a new address.
-		saved.Disk = 0
+	if (cfg.Copied || cfg.Cloned) && saved.Disk != 0 { // The original may have voted since.
+		if saved.Disk = registry.CopyOf(saved.Disk); cfg.Cloned { // It must not even pass for that at a new address.
+			saved.Disk = 0
+		}
 		if err := s.folder.SetVotes(saved); err != nil {
 			cfg.Log.Warn("cannot save that this data folder is a copy", "error", err)
 		}

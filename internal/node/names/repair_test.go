@@ -320,3 +320,23 @@ func TestASiteGoesOnPublishingWhileItLooksForManyReleasesOfAnother(t *testing.T)
 		f.mustPublish(site[1], "v1")
 	})
 }
+
+func TestAPublishSucceedsAsSoonAsRoomHasBeenMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 2)
+		var room atomic.Bool
+		site[1].secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+			if room.Load() {
+				return nil
+			}
+			return noRoom(ctx, nil, nil)
+		}
+		f.boot(site...)
+		if err := f.publish(site[0], "v1"); !errcode.Is(err, errcode.NoSpace) {
+			t.Fatalf("without room: %v", err)
+		}
+		room.Store(true)
+		f.mustPublish(site[0], "v1")
+	})
+}

@@ -57,13 +57,13 @@ func (s *Service) missingMember(present int) string {
 	return ""
 }
 
-// awayInBackup returns the machines that only a restored data folder has as away. They may have come back after the backup
-// was made, and then voted.
-func (s *Service) awayInBackup() (addrs []wire.Addr) {
+// mayKnowMore returns the machines that are away, and may have come back and voted without any present disk knowing of it. With
+// all, that may be any. Otherwise it is those that only a restored data folder has as away.
+func (s *Service) mayKnowMore(all bool) (addrs []wire.Addr) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, machine := range s.site.Away.List() {
-		if machine.Restored {
+		if machine.Restored || all && !machine.Retired {
 			addrs = append(addrs, machine.Addr)
 		}
 	}

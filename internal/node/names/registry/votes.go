@@ -47,7 +47,7 @@ func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 	present := byAddr(answers)
 	former := make([]wire.Voter, len(answers))
 	for i, v := range answers {
-		former[i].Run = v.Disk
+		former[i].Run = v.Disk | original
 	}
 	_, missing := match(e, former, func(v wire.Voter) uint32 { return v.Run })
 	for _, v := range missing {
@@ -58,6 +58,22 @@ func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 	return absent
 }
 
+// original is set in the number of every run, and of every disk but a copy.
+const original = 1
+
+// CopyOf returns the number for a copy of a disk. It stands for the same voter, but does not show that it is the latest.
+func CopyOf(disk uint32) uint32 { return disk &^ original }
+
+// MayHaveGoneOn reports whether the voters that do not answer with their original disks are a majority. They may then have
+// admitted machines of which no answer knows.
+func MayHaveGoneOn(e wire.Electorate, answers []wire.Voter) bool {
+	disks := map[uint32]bool{}
+	for _, v := range answers {
+		disks[v.Disk] = true
+	}
+	return Founded(e) && Majority(e, slices.DeleteFunc(serving(e), func(v wire.Voter) bool { return disks[v.Run] }))
+}
+
 // Succeed returns the electorate that follows another, and whether that is a change. It has the admitted runs, and the
 // other voters that are still in the roster, whose first member is the coordinator. Call it only after a Majority, or
 // if nobody is Absent.
@@ -65,7 +81,7 @@ func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next
 	known := byAddr(slices.Concat(e.Voters, admitted))
 	answered, disks := byAddr(admitted), map[uint32]bool{}
 	for _, v := range admitted {
-		disks[v.Disk] = true
+		disks[v.Disk|original] = true
 	}
 	for _, v := range e.Voters {
 		// Its disk is about to stand for a run at another address, so nothing could answer for it any more.

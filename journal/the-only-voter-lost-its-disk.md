@@ -1,0 +1,17 @@
+# The only voter lost its disk
+
+Found by: a tester of the store, on real daemons.
+
+2027-01-06
+
+**How it showed.** Clean stops left one machine of three as the only voter. The first to have stopped came back, and confirmed a tag with it. The voter then lost its disk, or was restored from a backup, and
+started beside the other machine. The two denied the tag, and bound it again.
+
+**The cause.** Without a majority of runs, a site went on once something answered at every voter's address. That takes the electorate for the latest. But voters that have lost their disks may have changed it, if they were a majority.
+
+**The fix.** In that case the site also waits for every machine that is [away](who-is-away.md). A voter counts as having its disk only with the original. A copy of it has the lowest bit of its number cleared, until it has voted.
+
+**The cost.** A site that has a machine away, and replaces the disks of most voters while all are off, waits for `kettle give-up`. One disk is enough for that if its machine was the last to stop, or the coordinator of a site of two.
+Start the site first, and then replace that disk. A machine that no present disk has ever heard of cannot be waited for.
+
+**Tests.** `TestTheLossOfTheOnlyVotersDiskHidesNoTag` and `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo`.
