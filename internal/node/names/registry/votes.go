@@ -71,7 +71,10 @@ func MayHaveGoneOn(e wire.Electorate, answers []wire.Voter) bool {
 	for _, v := range answers {
 		disks[v.Disk] = true
 	}
-	return Founded(e) && Majority(e, slices.DeleteFunc(serving(e), func(v wire.Voter) bool { return disks[v.Run] }))
+	kept := func(v wire.Voter) bool { // It may have crashed before it heard that it was admitted.
+		return disks[v.Run] || v.Disk&original != 0 && disks[v.Disk]
+	}
+	return Founded(e) && Majority(e, slices.DeleteFunc(serving(e), kept))
 }
 
 // Succeed returns the electorate that follows another, and whether that is a change. It has the admitted runs, and the
