@@ -33,3 +33,6 @@ A number from the hardware does not help, since it changes in both. The same goe
 
 On a filesystem without times of birth, every folder is treated as an original. Otherwise every restart there would wait for retired machines.
 A backup from before a machine first joined does not name it, so there is nobody to wait for. To wait for the operator after every copy would stop a site that has only moved to new disks.
+
+A tester of the store showed one more. A copy of a stopped daemon's folder takes its machine's place, so that a site can move to new disks. If the original has run alone since, and added files, their identifier is then called unknown.
+Nothing of that run has reached the copy or the site, so they see just what they would after a move. A new machine that has added files and never joined is unknown in the same way.

@@ -215,3 +215,21 @@ func TestOriginalDisksOutvoteACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImageDoesNotPassForAMachineThatHasRunAloneSince(t *testing.T) {
+	net := withSpareAddress()
+	net.stop(t, 0, 3)
+	net.nodes[4].disk = net.nodes[3].disk
+	net.nodes[4].disk.Copied = true
+	net.split(3)
+	net.start(3) // It may add files, of which nobody hears.
+	net.pass(settle)
+	net.kill(3)
+	net.start(4)
+	net.pass(2 * splitWait)
+	var bug error
+	if got, _ := net.away(t); len(got) == 0 {
+		bug = fmt.Errorf("nobody is away")
+	}
+	knownissue.Expect(t, bug)
+}
