@@ -8,6 +8,6 @@ Found by: a tester of the operator's tools, on real daemons.
 
 **The fix.** It marks its reply as partial, and logs that, so it counts as a machine that is away.
 
-**The cost.** While one listing stays unreadable, unknown identifiers exit 5. A listing that is read, and found damaged, is still removed; only those of pins have a second copy, so add such files again.
+**The cost.** While one listing stays unreadable, unknown identifiers exit 5. A listing that is read, and found damaged, is still removed; only those of pins, and [of additions](an-additions-only-listing.md), have a second copy.
 
 **The test.** `TestAListingThatCannotBeReadIsNoAnswer`.
