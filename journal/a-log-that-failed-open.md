@@ -26,3 +26,6 @@ not delivered it anywhere serves a sample.
 
 **The tests.** `TestNoLostOrOldRecordOpensAnything`, `TestNoDamageToTheLogOpensAnything`, `TestWhatTheLogCouldNotTakeStaysClosed`,
 `TestAPrivateAdditionOutlastsTheLog`, `TestAFolderWithoutMarksCostsTheOriginNothing` and `TestAnOldLogDoesNotUndoARefusal`.
+
+**Still open,** as the recorded check found. A public file that an earlier build had not yet delivered has no mark, so it counts as private and is sampled. To trust the public listing
+alone was rejected: anyone can list a digest, and that build's log may have lost the line which said that the file is private. `TestAnEarlierBuildsUndeliveredFilesStayPublic` shows it.

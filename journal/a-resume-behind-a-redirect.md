@@ -19,6 +19,8 @@ keeps its parts by ETag is refused a resume there, as it is by the branch. A res
 A tester of this fix found that a new `wget` could no longer go on after a break, if any machine knew an earlier version. A GET with no range now gets no query, unless it is a download
 manager's, or an unknown client's on a machine that has sent another version. Nor does the `bytes=0-0` with which the JavaScript client opens a file (`TestANewDownloadMayGoOnWhereItWasSent`).
 
+With `--trust-server-names` and a query in its address, `wget` does resume after such a GET, as the same tester found, so there it counts as an unknown client.
+
 **What is left.** A client that lacks just its first parts sends the very requests with which a new download begins, and never says that it has stopped. To refuse those would refuse every new
 download in parts for a week. `TestNoDownloadInPartsJoinsItsFirstToOlderOnes` shows it.
 

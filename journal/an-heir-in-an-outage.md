@@ -10,7 +10,8 @@ skipped whenever memory stood in for the hub.
 
 **The fix.** The check is never skipped. The machine that pulls writes the answer in its log of access. While the hub fails, a pull asks the other machines for theirs, and
 otherwise waits, and says why. A record names a token and a digest, and is no permission: the token must still be let into the repository.
-The first start after an upgrade credits each remembered token with the files that were delivered under its listings, unless the log is damaged or missing.
+The first start after an upgrade credits a token with the files that were delivered under a listing that it alone has, unless the log is damaged or missing. At first every token of a
+listing was credited, and a tester found that this included an heir who had been refused (`TestAnUpgradeGivesAnHeirNoFiles`). So tokens that shared a machine must pull once more before an outage.
 
 To check every file before a listing is remembered was the other way. It costs a request for each of up to 100,000 files that nobody may want.
 

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,7 +13,11 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // addition returns one of the model's files as a user's own.
@@ -107,4 +113,30 @@ func TestAnEarlierBuildsPublicFilesStayPublic(t *testing.T) {
 	n.restartWithLog(nil)
 	n.pull("other/mirror", 1)
 	s.wantOriginBytes(mib)
+}
+
+func TestAnEarlierBuildsUndeliveredFilesStayPublic(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 1)
+	n, target := s.nodes[0], must(source.ParseTarget(model))
+	listing, _, err := n.Resolve(t.Context(), target, "", func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, _ := s.content(weights.Path)
+	n.NoteRelease(t.Context(), target, listing, listing.Files, "") // A pull has chosen the file.
+	n.StallCatalog()()
+	n.stop()
+	store := must(storage.Open(vfs.OS{}, filepath.Join(n.cfg.Data, "store")))
+	must(store.ImportFile(t.Context(), n.write("w", data)))
+	if err := errors.Join(store.Close(), os.RemoveAll(filepath.Join(n.cfg.Data, "marks"))); err != nil {
+		t.Fatal(err)
+	}
+	n.restartWithLog(nil)
+	n.pull(model, 1)
+	var bug error
+	if sent := s.hub.Sent(siteName); sent > 0 {
+		bug = fmt.Errorf("the origin sent %d bytes of a file that was here", sent)
+	}
+	knownissue.Expect(t, bug)
 }

@@ -147,14 +147,12 @@ func (g *gate) served(q wire.Question, keyText string) *source.Listing {
 func deliveredWithoutIdentifier(listings *catalog.Catalog) iter.Seq2[catalog.Credential, source.Key] {
 	return func(yield func(catalog.Credential, source.Key) bool) {
 		for item := range listings.All() {
-			if !lacksIdentifier(item.Listing) {
+			if !lacksIdentifier(item.Listing) || len(item.Credentials()) != 1 { // Of several, some may have been refused the files.
 				continue
 			}
-			for _, credential := range item.Credentials() {
-				for _, e := range item.Files {
-					if outsideHistory(e.Key) && !e.Root.IsZero() && !yield(credential, e.Key) {
-						return
-					}
+			for _, e := range item.Files {
+				if outsideHistory(e.Key) && !e.Root.IsZero() && !yield(item.Credentials()[0], e.Key) {
+					return
 				}
 			}
 		}

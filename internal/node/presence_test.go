@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,6 +55,42 @@ func TestANameThatChangesHandsBringsNoFilesInAnOutage(t *testing.T) {
 	}
 }
 
+// forgetServed gives a stopped node the log of access that an earlier build would have left.
+func (n *testNode) forgetServed() {
+	path := filepath.Join(n.cfg.Data, "access")
+	lines := slices.DeleteFunc(bytes.Split(must(os.ReadFile(path)), []byte("\n")), func(line []byte) bool {
+		return bytes.HasPrefix(line, []byte("served"))
+	})
+	if err := os.WriteFile(path, bytes.Join(lines, []byte("\n")), 0o600); err != nil {
+		n.site.t.Fatal(err)
+	}
+}
+
+func TestAnUpgradeGivesAnHeirNoFiles(t *testing.T) {
+	t.Parallel()
+	var d detour
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "heir"}
+	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1, d.option(t)).nodes[0]
+	must(n.tryPull(t.Context(), model, "guest"))
+	d.set(func(w http.ResponseWriter, r *http.Request) bool { // From now on, the repository has only the history.
+		lacking := strings.Contains(r.URL.Path, "/resolve/")
+		if lacking {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return lacking
+	})
+	for range 2 {
+		if _, err := n.tryPull(t.Context(), model, "heir"); !errcode.Is(err, errcode.Denied) {
+			t.Fatalf("the pull ended with %v", err)
+		}
+		n.StallCatalog()() // The listing is saved.
+		n.stop()
+		n.forgetServed()
+		n.start()
+	}
+}
+
 func TestWhatTheHubHasServedToATokenIsItsInAnOutage(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"after a restart", "after an upgrade"} {
@@ -63,7 +100,8 @@ func TestWhatTheHubHasServedToATokenIsItsInAnOutage(t *testing.T) {
 			owned.Tokens = []string{"guest", "reader"}
 			owned.Files = append(owned.Files, hub.File{Path: "other.bin", Size: 2 * mib})
 			s := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 3)
-			listing := must(s.nodes[0].tryPull(t.Context(), model, "guest")).listing
+			first := map[string]string{"after a restart": "guest", "after an upgrade": "reader"}[way]
+			listing := must(s.nodes[0].tryPull(t.Context(), model, first)).listing
 			for i, n := range s.nodes[:2] { // No one node knows of both files.
 				err := n.Fetch(t.Context(), listing.Target(), listing, listing.Files[i:i+1], "reader", func(status.File) {},
 					func(source.Entry, storage.Record, string) error { return nil })
@@ -77,13 +115,8 @@ func TestWhatTheHubHasServedToATokenIsItsInAnOutage(t *testing.T) {
 				n.stop()
 			}
 			for _, n := range s.nodes {
-				if path := filepath.Join(n.cfg.Data, "access"); way == "after an upgrade" {
-					lines := slices.DeleteFunc(bytes.Split(must(os.ReadFile(path)), []byte("\n")), func(line []byte) bool {
-						return bytes.HasPrefix(line, []byte("served"))
-					})
-					if err := os.WriteFile(path, bytes.Join(lines, []byte("\n")), 0o600); err != nil {
-						t.Fatal(err)
-					}
+				if way == "after an upgrade" {
+					n.forgetServed()
 				}
 				n.start()
 			}

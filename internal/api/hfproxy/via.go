@@ -57,7 +57,7 @@ func (t *transfer) via(query url.Values) {
 }
 
 // beginsAfresh reports whether a request starts a download, so that its client can only resume with this commit's bytes. A GET
-// with no range usually does, and wget's always does. But the download managers send one before they resume, and so may
+// with no range usually does, and wget's of a plain address always does. But the download managers send one before they resume, and so may
 // unknown clients, which get no benefit of the doubt if the machine itself has sent another version.
 func (t *transfer) beginsAfresh(changed bool) bool {
 	agent := t.r.UserAgent()
@@ -65,7 +65,8 @@ func (t *transfer) beginsAfresh(changed bool) bool {
 		return slices.ContainsFunc([]string{"node", "undici", "Bun/", "Deno/"}, func(name string) bool { return strings.HasPrefix(agent, name) })
 	}
 	manager := isAria(t.r) || strings.HasPrefix(agent, "lftp/") || strings.HasPrefix(agent, "Axel")
-	return t.r.Method == http.MethodGet && t.r.Header.Get("Range") == "" && !manager && (!changed || strings.HasPrefix(agent, "Wget/"))
+	wget := strings.HasPrefix(agent, "Wget/") && t.r.URL.RawQuery == "" // After a query, it may find its part under the new name.
+	return t.r.Method == http.MethodGet && t.r.Header.Get("Range") == "" && !manager && (!changed || wget)
 }
 
 // sentOther reports whether the machine has ever sent another version by the branch's name.

@@ -87,6 +87,8 @@ func TestANewDownloadMayGoOnWhereItWasSent(t *testing.T) {
 	w.do("GET " + branchURL)
 	content := w.moveBranch()
 	w.expect(w.do("GET "+w.locate(http.MethodGet, "User-Agent: Wget/1.21"), "Range: bytes=1000-"), 206, content[1000:])
+	renamed := w.do("GET "+branchURL+"?download=true", "User-Agent: Wget/1.21").Request.URL.RequestURI()
+	w.expectRefusal(w.do("GET "+renamed, "Range: bytes=1000-"), 409, "")
 	opened := w.locate(http.MethodGet, "User-Agent: node", "Range: bytes=0-0")
 	w.expect(w.do("GET "+opened, "Range: bytes=1000-1999"), 206, content[1000:2000])
 }
