@@ -209,3 +209,23 @@ func TestACoordinatorThatHasJustWokenGivesNobodyUp(t *testing.T) {
 	o.GiveUp(o.now)
 	o.wantAlive("after that", 2, false)
 }
+
+// It runs for just long enough to answer the probe that has waited for it.
+func TestAPausedMemberThatStirsStaysAlive(t *testing.T) {
+	cfg := config(0)
+	cfg.DeadAfter = 5 * time.Second
+	o := lead(t, cfg, first(3), everyone[2])
+	o.join(lastTerm, 0, 1, 2)
+	paused := func(d time.Duration) {
+		for range d / step {
+			if link := o.dialer.To(everyone[2]); link != nil {
+				link.TCP = wire.Delivery{Accepted: true}
+			}
+			o.pass(step, 0, 1)
+		}
+	}
+	paused(2 * cfg.DeadAfter)
+	o.hearInfo(o.now, o.dialer.To(everyone[2]), &wire.CoordinatorInfo{})
+	paused(3 * cfg.DeadAfter)
+	o.wantAlive("while its machine accepts connections", 2, true)
+}

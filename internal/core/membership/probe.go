@@ -81,11 +81,12 @@ func (ps *probes) expire(now time.Time) (overdue []probe) {
 	return overdue
 }
 
-// answered ends the probe on a link, if there is one, and holds the next back by a few times as long as it took.
+// answered ends the probe on a link, if there is one, and holds the next back by a few times as long as it took. The next
+// must still come in time to show that the node is paused again, and not dead.
 func (ps *probes) answered(now time.Time, link wire.Link) {
 	for _, p := range ps.open {
 		if p.link == link {
-			ps.tried[link.Peer()] = now.Add(min(4*now.Sub(p.began), acceptedProbeTimeout))
+			ps.tried[link.Peer()] = now.Add(min(4*now.Sub(p.began), acceptedProbeTimeout, ps.cfg.DeadAfter/4))
 		}
 	}
 	ps.finish(link)
