@@ -14,3 +14,6 @@ its coordinator.
 **Cost.** One more report when a machine first joins.
 
 **Tests.** `TestANewSiteSurvivesTheLossOfOneOfTwoSeeds`.
+
+**What is left.** `TestANewSiteOfTwoSeedsOutlivesOneOfThem` is expected to fail. Letting a lone seed win that tie was tried, and two wiped seeds that were cut apart then started a second site, in
+`TestANodeThatLostTouchStartsNoSecondSite`.

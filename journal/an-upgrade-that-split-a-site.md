@@ -21,7 +21,8 @@ from old machines that are retired in the upgrade, and to wait for those would s
 
 Since the wait lasts through silence, it also outlasted a machine that came back upgraded at another address, as a tester found. An old disk does not say which address it had, but its roster lacks the new one,
 and `Join` now says so. The wait ends after `--dead-after` if there are as many such disks as addresses that have gone: `TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved`. If some
-other machine is missing too, or has died lately, it could be that one's disk, and the site still waits for `kettle give-up`.
+other machine is missing too, or has died lately, it could be that one's disk, and the site still waits for `kettle give-up`. So it does for an old machine that never returns, since ending that wait
+is what let a cut split the site: `TestTheUpgradedSideGoesOnWithoutAnOlderMachineThatIsSwitchedOff` is expected to fail.
 
 **Cost.** Upgraded machines are not ready, and neither use the origin nor publish, until the last old daemon of their roster has been upgraded or stopped. One that loses power meanwhile needs `kettle give-up`. A seed that comes back with the old build stops a site that is starting.
 

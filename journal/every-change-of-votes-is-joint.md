@@ -22,3 +22,7 @@ the milliseconds between an acknowledgement and that write still loses it.
 **Tests.** `TestVotersThatJoinedInTwoStepsMakeNoSecondMajority`, `TestVotersThatJoinDuringAFirstBootMakeNoSecondMajority`,
 `TestAGoodbyeWhoseAnswerIsLostMakesNoSecondMajority` and `TestADeathThatOnlyOneSideKnowsMakesNoSecondMajority`.
 `TestNoRandomHistoryMakesTwoQuorums` searches for more: 9 of 5,000 histories failed before, and none of 40,000 after.
+
+**What is left.** `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority` shows that power cut, and is expected to fail. The cure is to acknowledge a roster only once it is saved. That has not been
+tried, and needs care: a site whose disks are full or slow must still be able to confirm a change. The random search has also found about one more history in 50,000, three times. Each is
+[fixed](a-roster-without-voters.md), but there is no proof that it was the last.

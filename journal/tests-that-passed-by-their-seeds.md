@@ -33,7 +33,8 @@ and `TestWeakAskersMakeFewSchedulesLate`.
 
 [A fix for two quorums](every-change-of-votes-is-joint.md) then drew a late schedule for the weak seed, at 1.36 times the floor. The late machines are
 the weak ones, whose own uploads delay their requests. Three cures were tried on 60 seeds, and none moved the median or the tail: a longer rest after a clogged
-uplink, no probes of seeds from one, and more patience with the coordinator. So `TestAWeakSeedGetsIntoItsSite` now judges 48 seeds against the same limit.
+uplink, no probes of seeds from one, and more patience with the coordinator. So `TestAWeakSeedMakesFewSchedulesLate` judges 48 seeds against the same limit. For an hour it replaced the old test. A reviewer
+found it less strict, and later fixes had drawn four timely schedules again, so the old one is back beside it. That still passes by its seeds.
 
 | Of 48 seeds | Late | Median | Worst |
 |---|---|---|---|

@@ -30,9 +30,13 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 	}
 }
 
+func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
+	wantNearTheFloor(t, func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) })
+}
+
 // Any change to a message draws the schedules afresh, so this judges their spread. One in five is late, so over 17 of 48 are
 // late in one draw of 200. The median is 1.23 times the floor, give or take 0.012.
-func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
+func TestAWeakSeedMakesFewSchedulesLate(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
 	floor := scenario(0).Floor()
 	limit := floor * 13 / 10

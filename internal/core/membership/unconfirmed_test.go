@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // twoQuorums returns an error if more than one coordinator may use the origin.
@@ -96,4 +98,30 @@ func TestAVoteThatWasHandedOverIsNotCastAgain(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// Node 1 loses power after it has acknowledged the answer to its goodbye, and before the roster is on its disk.
+func TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority(t *testing.T) {
+	net := settled(3, 0)
+	before := net.nodes[1].disk
+	net.split(2)
+	net.stop(t, 0, 1)
+	net.nodes[1].disk = before
+	net.split(0)
+	net.start(1)
+	net.pass(settle)
+	knownissue.Expect(t, net.twoQuorums())
+}
+
+// The one that is left cannot tell this from two wiped seeds, of which the other has gone on to find the real site.
+func TestANewSiteOfTwoSeedsOutlivesOneOfThem(t *testing.T) {
+	net := boot(2, 0, 1)
+	net.pass(8 * tick)
+	net.split(1)
+	net.pass(deadAfter + settle)
+	var bug error
+	if !net.nodes[0].Majority() {
+		bug = errors.New("the coordinator waits for the other seed")
+	}
+	knownissue.Expect(t, bug)
 }

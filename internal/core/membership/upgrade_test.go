@@ -114,3 +114,15 @@ func TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved(t *testing.T) {
 		o.wantLeasing(fmt.Sprint("beside a newcomer with the roster ", disk.Members), moved)
 	}
 }
+
+// Its address falls silent as it stops, which looks just like a cut behind which it goes on.
+func TestTheUpgradedSideGoesOnWithoutAnOlderMachineThatIsSwitchedOff(t *testing.T) {
+	o := besideOlder(t)
+	o.join(lastTerm, 3)
+	o.pass(2*o.cfg.DeadAfter, 0, 1, 2, 3)
+	var bug error
+	if why := o.Blocked(o.now); why != "" {
+		bug = errors.New(why)
+	}
+	knownissue.Expect(t, bug)
+}
