@@ -8,7 +8,7 @@ The message printed the signature. After an `unpublish`, the tag could not be un
 **Cause.** They compared the name as text with those that `ls` shows.
 
 **Fix.** The command cuts the signature off. The node also reads each name as a pull would, and looks tags up in its table, unpublished ones included. The URL of one
-file means its release, so `rm` refuses it.
+file is refused with exit 2, except by `ls`. At first it stood for its release. A tester of this fix found that `pin` then pinned other files than that one, and `unpin` more.
 
 **Cost.** None.
 

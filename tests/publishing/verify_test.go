@@ -132,8 +132,13 @@ func TestTheStoreKnowsEveryNameByWhichItHasPulled(t *testing.T) {
 		f.Hub.URL(cluster.Site) + "/org/model/resolve/main/w.bin": invalid,
 	} {
 		f.kettle(0, n, "pull", name, "--to", f.Me().Home)
-		f.kettle(0, n, "pin", name)
-		f.kettle(0, n, "unpin", name)
+		pinning := 0
+		if strings.HasSuffix(name, "/w.bin") { // A pin is of a release, and would not be of just that file.
+			pinning = invalid
+		}
+		f.kettle(0, n, "ls", name)
+		f.kettle(pinning, n, "pin", name)
+		f.kettle(pinning, n, "unpin", name)
 		f.kettle(removal, n, "rm", name)
 	}
 	if said := f.kettle(notFound, n, "ls", signed).Stderr; strings.Contains(said, "s3cret") {

@@ -81,6 +81,7 @@ type Pull struct {
 	reckonedAgain bool
 	// unplaced has the paths of those weights. They need room even where they replace a file, which goes only afterwards.
 	unplaced sync.Map
+	written  sync.Map // as in folder
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -346,6 +347,8 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		if c, ok := p.destination.(*cache); ok {
 			c.before, c.current = p.cacheBefore, isCurrent(resolved)
 			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
+		} else if f, ok := p.destination.(*folder); ok {
+			f.written = &p.written
 		}
 		if err == nil {
 			err = p.destination.open(ctx, resolved.Listing, files, data)

@@ -2,6 +2,8 @@ package pull_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
@@ -31,6 +33,32 @@ func TestABranchIsNotDeniedHoweverOftenItIsSquashed(t *testing.T) {
 		_, err := run(t, pull.New(pull.Request{Target: repo, To: t.TempDir()}, new(notes)), node)
 		if squashes == 2 && err != nil || squashes == 99 && !errcode.Is(err, errcode.Changed) {
 			t.Errorf("after %d squashes: %v", squashes, err)
+		}
+	}
+}
+
+func TestAPullThatStartsOverTakesBackItsOwnFiles(t *testing.T) {
+	to := t.TempDir()
+	_, err := run(t, pull.New(pull.Request{Target: repo, To: to}, new(notes)),
+		&localtest.Node{Commit: commit, Files: map[string]string{"earlier": "0"}})
+	must(t, err)
+	p := pull.New(pull.Request{Target: repo, To: to}, new(notes))
+	runUntil(t, p, &localtest.Node{Commit: commit, Files: map[string]string{"adapter": "1", "earlier": "0", "weights": "2"}}, "weights")
+	if _, err := os.Stat(filepath.Join(to, "adapter")); err != nil {
+		t.Fatal(err)
+	}
+	squashed := &localtest.Node{Commit: nextCommit, Files: map[string]string{"weights": "3"}}
+	squashed.OnResolve = func(_ context.Context, target source.Target, _ string, _ func(string)) error {
+		if target.Revision == commit {
+			return errcode.New(errcode.RevisionNotFound, "no such revision")
+		}
+		return nil
+	}
+	_, err = run(t, p, squashed)
+	must(t, err)
+	for name, stays := range map[string]bool{"adapter": false, "earlier": true, "weights": true} {
+		if _, err := os.Stat(filepath.Join(to, name)); (err == nil) != stays {
+			t.Errorf("%s should stay is %t, and: %v", name, stays, err)
 		}
 	}
 }

@@ -33,10 +33,12 @@ type folder struct {
 	single bool
 	// recorded is false if the pull needs no record: it is of a single file, which no other pull could prune.
 	recorded bool
+	// written has the paths that the pull has written, also before it started over. Those need no --prune to be removed.
+	written *sync.Map
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
-	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Key{}, chosen: map[string]bool{}}
+	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Key{}, chosen: map[string]bool{}, written: new(sync.Map)}
 	f.prepare = sync.OnceValue(f.saveRecord)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
@@ -106,8 +108,11 @@ func (f *folder) records() []record {
 
 // clearWay prunes now the leftovers that would stop the pull: a file where a folder is needed, or the reverse.
 func (f *folder) clearWay(ctx context.Context) error {
-	if !f.prune || f.single {
+	if f.single {
 		return nil
+	}
+	if err := f.takeBack(ctx); err != nil || !f.prune {
+		return err
 	}
 	needed := map[string]bool{}
 	for p := range f.chosen {
@@ -129,13 +134,35 @@ func (f *folder) clearWay(ctx context.Context) error {
 	return err
 }
 
-func (f *folder) place(_ source.Entry, put func() (Method, error)) (Method, error) {
+// takeBack removes what the pull wrote before it started over, and this revision lacks.
+func (f *folder) takeBack(ctx context.Context) error {
+	startedOver := false
+	for range f.written.Range {
+		startedOver = true
+		break
+	}
+	if !startedOver {
+		return nil
+	}
+	earlier, _ := f.leftovers(f.records())
+	_, _, err := prune(ctx, f.path, slices.DeleteFunc(earlier, func(l leftover) bool {
+		_, written := f.written.Load(l.path)
+		return !written || !l.isKnown()
+	}))
+	return err
+}
+
+func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, error) {
 	if f.recorded {
 		if err := f.prepare(); err != nil {
 			return "", err
 		}
 	}
-	return put()
+	method, err := put()
+	if err == nil && method != Present {
+		f.written.Store(e.Path, nil)
+	}
+	return method, err
 }
 
 // saveRecord fails only if the folder cannot be made. The pull's files are right without the record.

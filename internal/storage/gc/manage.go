@@ -132,6 +132,12 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 		}
 	}
 	c.chosen, err = c.snapshot.Select(c.request.Names, caller.Operator)
+	for name, m := range c.snapshot.Meanings {
+		if err == nil && m.Part && c.request.Action != inventory.List { // It would act on other files than that, or on more.
+			err = errcode.New(errcode.Invalid, "%s means only some files, and `kettle %s` is for whole releases; `kettle ls` names those",
+				name, c.request.Action)
+		}
+	}
 	c.report.Releases = c.snapshot.Summarise(c.chosen)
 	return err
 }
