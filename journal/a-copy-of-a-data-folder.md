@@ -23,7 +23,7 @@ Renaming the folder, changing its owner, and mounting its disk on another machin
 goodbyes that come from the disk of a daemon that had not stopped, which may be a snapshot. So it takes a crash of the whole site, and a machine that was not drained.
 
 **Tests.** `TestACopyOfARosterIsKnownForOne`, `TestWhatACopyOfADiskSaysOfThoseThatAreAwayIsMarked`, `TestAnOldGoodbyeHidesNoTag`, `TestBackupsFromAnAbsenceHideNoLaterTag`, `TestBackupsFromAColdSiteHideNoLaterTag` and
-`TestACopyOfARunningMachinesDiskDoesNotStandInForIt`.
+`TestACopyOfARunningMachinesDiskDoesNotStandInForIt`. `TestAMachineThatIsRestoredFromAColdBackupDeniesNoLaterTag` restores a real daemon.
 
 ## What has no fix
 
