@@ -12,4 +12,5 @@ slack, which was needed for the pieces on the slow machine.
 
 **Cost.** Its slots then fill at one lease for each round trip to the replicas.
 
-**Tests.** `TestAHubFailureDoesNotHideABadUploader`, whose schedule this became when a message changed its size. None of 60 more is late.
+**Tests.** `TestDraftsDoNotPileUpAfterAnIgnoredRange`. It first showed in `TestAHubFailureDoesNotHideABadUploader`, when a message changed
+its size. None of 60 such schedules is late now.
