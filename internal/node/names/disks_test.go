@@ -334,3 +334,23 @@ func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo(t *testing.T) 
 		f.mustPublish(rest[0], "v2")
 	})
 }
+
+func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *testing.T) {
+	var bug error
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		f.stop(site[1])
+		f.agree(site[:1], site[0])
+		later := []*machine{site[0], f.addSite("here", 1)[0]} // It is new, or was drained and so forgotten.
+		f.start(later[1])
+		f.agree(later, later...)
+		f.mustPublish(later[1], "v2")
+		f.stop(later[1])
+		f.wipe(site[0])
+		site[0].config.BootstrapExpect, site[1].config.BootstrapExpect = 2, 2
+		f.boot(site...)
+		if f.lookUp(site[1], "v2") == "none" {
+			bug = errors.New("v2 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
+}

@@ -468,3 +468,19 @@ func TestMoreIsLeasedAheadWhileSuccessorsAreSlow(t *testing.T) {
 		t.Errorf("%d leases at once with slow successors, and %d with prompt ones", slow, prompt)
 	}
 }
+
+func TestAnOldLeaseIsNoSignThatRangesWorkAgain(t *testing.T) {
+	s := newSite(4)
+	s.want(key, s.members...)
+	s.pass(2 * tick)
+	s.failure = errcode.New(errcode.Unranged, "the hub ignores Range")
+	s.pass(5 * time.Second)
+	late, old := s.members[1], wire.Lease{ID: 1 << 40, Key: key, First: pieces - 1, Count: 1}
+	s.Adopt(s.now, late.Member, []wire.Lease{old})
+	s.hold(late, key, old.First, pieces)
+	s.Return(s.now, late.Member, wire.Return{ID: old.ID, Bytes: old.Bytes(), Elapsed: tick})
+	s.asked = 0
+	if s.pass(3 * time.Second); s.asked > 2 {
+		t.Errorf("%d more requests were sent to a hub that ignores Range", s.asked)
+	}
+}

@@ -22,3 +22,19 @@ func TestAnOldAnswerDoesNotBringBackAVoterThatHasLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterAllHaveLeftOneLostDiskMayHaveGoneOn(t *testing.T) {
+	a, b := wiretest.Addr(1), wiretest.Addr(2)
+	e := wire.Electorate{Epoch: 5, Chair: b, Voters: []wire.Voter{
+		{Addr: a, Run: 11, Disk: 13, Left: true}, {Addr: b, Run: 21, Disk: 23, Left: true},
+	}}
+	other := wire.Voter{Addr: b, Run: 25, Disk: 21}
+	for disk, want := range map[uint32]bool{11: false, CopyOf(11): true, 99: true} {
+		if got := MayHaveGoneOn(e, []wire.Voter{{Addr: a, Run: 15, Disk: disk}, other}); got != want {
+			t.Errorf("with disk %d: %t", disk, got)
+		}
+	}
+	if MayHaveGoneOn(e, []wire.Voter{other}) {
+		t.Error("a site that has only shrunk would wait")
+	}
+}
