@@ -6,9 +6,8 @@ Found by: two testers, on real daemons
 
 **Cause.** Room was counted only in bytes.
 
-**Fix.** A download also needs four inodes for each new file, and leaves sixteen for the node's records. Eviction makes that room as it makes the other kinds. A filesystem that
-states no number, or says that it has none and still makes a file, is not judged.
+**Tried, and undone.** A download was made to need four inodes for each new file, and eviction made that room as it makes the other kinds. A tester showed three new faults,
+each worse than this one. XFS makes inodes out of free blocks, so on a full disk it reports none, and pulls that eviction had room for were refused. A pull that fitted was
+refused, since the estimate was too high. And an `add` evicted everything, file by file, before it failed. A cure must know what each filesystem's number means.
 
-**Cost.** One more `statfs` for each new file. `add` and `publish` do not judge the inodes of a whole folder beforehand.
-
-**Test.** `TestADiskThatIsOutOfInodesEvicts`.
+**Test.** `TestADiskThatIsOutOfInodesEvicts` is expected to fail.

@@ -11,3 +11,5 @@ Found by: a tester of the clients, on real daemons
 **Cost.** One more connection to the socket on such a machine.
 
 **Test.** `TestAPullNamesTheSuspendedCommandThatHasTheNode`.
+
+**What is left.** The wait itself. Moving the node into a process of its own might cure it, and has not been tried. `TestASuspendedPullHoldsUpNoOtherWithoutADaemon` is expected to fail.

@@ -6,11 +6,9 @@ Found by: the recorded check of the promises
 
 **Cause.** The files' keys were known only once they were stored, and a file that the store has already needs no room.
 
-**Fix.** If the files may not fit as they are, they are hashed first, and the room is made before any is stored. That comes after every check that could refuse them.
+**Tried, and undone.** The files were hashed first, and the room was made before any was stored. Testers showed that this evicted last copies for nothing: for two additions
+of one folder, for a file that the store had under a URL's or git's key, for one whose download had begun, and for a folder that was then refused. Losing those is worse than
+passing the quota for a while.
 
-Each addition makes room only for its own files. At first it counted those under way too, and a tester showed that two of one folder then evicted a last copy
-for nothing (`TestTwoAdditionsOfOneFileAtOnceEvictNothing`). So different additions that run together can still pass the quota until they end.
-
-**Cost.** One more hash of the files, on a store that is at its quota. A command that is interrupted, or whose files change, has evicted in vain, as a pull would have.
-
-**Test.** `TestAnAdditionEvictsBeforeItPassesTheQuota`.
+**Tests.** `TestAnAdditionEvictsBeforeItPassesTheQuota` is expected to fail. `TestTwoAdditionsOfOneFileAtOnceEvictNothing` and
+`TestAnAdditionOfAFileThatIsStoredUnderAnotherKeyEvictsNothing` guard against another such attempt.

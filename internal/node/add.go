@@ -68,12 +68,11 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	for _, r := range n.openFiles.store.SealedFiles(0) {
 		had[r.Root] = true
 	}
-	evictFirst := sync.OnceValue(func() error { return admitted.evictFirst(ctx) })
 	for _, f := range files {
 		var record storage.Record
 		var release func()
 		err := f.use(func(f Addition) (err error) {
-			record, release, err = n.addFile(ctx, f, admitted.Evicts(), evictFirst)
+			record, release, err = n.addFile(ctx, f)
 			return err
 		})
 		had[record.Root] = had[record.Root] && !n.gate.cameByAdd(record.Key)
@@ -156,14 +155,14 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 		return admission{}, err
 	}
 	promise, err := n.collector.PromiseQuota(ctx, keys, addedMeanwhile)
-	a := admission{Promise: promise, collector: n.collector, files: files, keys: keys}
+	a := admission{Promise: promise, collector: n.collector, files: files}
 	if !errcode.Is(err, errcode.NoSpace) {
 		return a, err
 	}
 	if err := hashKeys(ctx, files, keys); err != nil {
 		return a, err
 	}
-	if a.hashed = true; !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
+	if !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
 		return admission{Promise: promise, files: files}, nil
 	}
 	// Another addition may be of the same files, which shows only once it has stored them.
@@ -187,7 +186,7 @@ func (n *Node) checkRoom(ctx context.Context, a admission, kept bool, also func(
 	quiet := sync.OnceValue(func() error { return checkQuiet(ctx, files) })
 	var shared []bool // whether each file can be taken in with no copy
 	check := func() error {
-		copied := slices.Clone(keys)
+		copied := n.openFiles.store.StoredAs(keys)
 		for i := range shared {
 			if shared[i] {
 				copied[i] = source.Key{}
@@ -298,35 +297,9 @@ type admission struct {
 	// collector is nil if they need no room.
 	collector *gc.Collector
 	files     []Addition
-	// keys are only guessed unless hashed is set.
-	keys   []source.Key
-	hashed bool
 }
 
-// evictFirst is called before the files are stored, so that they do not take the store past its quota. It makes no room
-// for other additions that are under way, since those may be of the same files.
-func (a admission) evictFirst(ctx context.Context) error {
-	if !a.Evicts() {
-		return nil
-	}
-	if !a.hashed {
-		if err := hashKeys(ctx, a.files, a.keys); err != nil {
-			return err
-		}
-	}
-	now, err := guessKeys(a.files)
-	for i, key := range now {
-		if key.Size != a.keys[i].Size {
-			return errChanged(a.files[i].Path)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return a.collector.MeetQuota(ctx, a.keys)
-}
-
-// makeRoom is called once the files are stored and reserved. A pull may have taken the room meanwhile.
+// makeRoom is called once the files are stored and reserved.
 func (a admission) makeRoom(ctx context.Context, stored []source.Entry) error {
 	if a.End(); a.collector == nil {
 		return nil
@@ -413,14 +386,8 @@ func (n *Node) bareClaims(files []source.Entry) map[source.Key][]access.Owner {
 }
 
 // addFile is storeReserved for an addition. No room is made for one that is not what its URL has.
-func (n *Node) addFile(ctx context.Context, f Addition, overQuota bool, evictFirst func() error) (_ storage.Record, release func(), _ error) {
+func (n *Node) addFile(ctx context.Context, f Addition) (_ storage.Record, release func(), _ error) {
 	keys, err := n.keysAt(ctx, f)
-	if err == nil && overQuota {
-		err = storage.CheckKeys(ctx, f.File, keys)
-	}
-	if err == nil {
-		err = evictFirst()
-	}
 	if err != nil {
 		return storage.Record{}, nil, err
 	}

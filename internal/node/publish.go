@@ -100,9 +100,6 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err != nil {
 		return names.Outcome{}, err
 	}
-	if err := admitted.evictFirst(ctx); err != nil {
-		return names.Outcome{}, err
-	}
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
@@ -212,15 +209,19 @@ func (n *Node) storeReserved(ctx context.Context, f Addition, store func() ([]st
 	if err != nil {
 		return record, nil, errcode.New(errcode.Disk, "%v", err)
 	}
+	try := func() error {
+		records, err := store()
+		if err != nil {
+			return err
+		}
+		record = records[0]
+		return n.loop.Call(func() { n.openFiles.imported(records) })
+	}
 	for {
-		err = n.collector.WithRoomFor(ctx, info.Size(), func() error {
-			records, err := store()
-			if err != nil {
-				return err
-			}
-			record = records[0]
-			return n.loop.Call(func() { n.openFiles.imported(records) })
-		})
+		// WithRoomFor wakes the patrol, which would evict for the quota before it is known that all the files will do.
+		if err = try(); errcode.Is(err, errcode.NoSpace) {
+			err = n.collector.WithRoomFor(ctx, info.Size(), try)
+		}
 		if err != nil {
 			return record, nil, err
 		}
@@ -434,6 +435,7 @@ func (n namesHost) Capacity() int64 {
 
 // CouldKeep implements names.Host.
 func (n namesHost) CouldKeep(ctx context.Context, keys []source.Key) error {
+	keys = n.openFiles.store.StoredAs(keys)
 	if _, err := n.collector.CheckDiskFor(ctx, keys, true); err != nil {
 		return err
 	}

@@ -238,9 +238,6 @@ func (f *File) openFiles() (err error) {
 
 // create starts an empty file. Nothing is synced until there is a piece to keep.
 func (f *File) create() error {
-	if err := f.store.checkInodes(f.key); err != nil {
-		return err
-	}
 	if err := f.store.admit(f.key, f.key.Size); err != nil {
 		return err
 	}

@@ -18,6 +18,17 @@ func (s *Store) twins(sum manifest.Hash, size int64) []source.Key {
 	return s.records.twins(contentKey(sum, size))
 }
 
+// StoredAs returns some SHA-256 keys, with a twin in the place of each whose content the store has only under another key.
+func (s *Store) StoredAs(keys []source.Key) []source.Key {
+	keys = slices.Clone(keys)
+	for i, key := range keys {
+		if twins := s.twins(key.Digest, key.Size); len(twins) > 0 && !s.Has(key) {
+			keys[i] = twins[0]
+		}
+	}
+	return keys
+}
+
 // announceTwins calls OnTwin for each of a key's twins.
 func (s *Store) announceTwins(key source.Key, twins []source.Key) error {
 	for _, twin := range twins {

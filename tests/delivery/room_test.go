@@ -340,9 +340,18 @@ func TestADiskThatIsOutOfInodesEvicts(t *testing.T) {
 	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=64m,nr_inodes=380"))
 	t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
 	m := machine{c, root.Serve()}
+	var bug error
 	for _, repo := range repos {
-		m.Holds(m.user(0).Run(0, "kettle", "pull", repo.Name).Stdout, repo.Name)
+		r := m.user(0).Start("kettle", "pull", repo.Name)()
+		if r.Code == 6 {
+			bug = errors.New(r.Stderr)
+			break
+		} else if r.Code != 0 {
+			t.Fatalf("the pull exits %d: %s", r.Code, r.Stderr)
+		}
+		m.Holds(r.Stdout, repo.Name)
 	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAPullOfManyLostFilesEvictsNothing(t *testing.T) {
@@ -410,4 +419,18 @@ func TestAnAdditionThatIsStoredOrWillBeRefusedEvictsNothing(t *testing.T) {
 	me.Run(0, "kettle", "pin", sole) // That fails unless it is whole.
 	me.Run(0, "kettle", "add", "sole")
 	me.Run(0, "kettle", "publish", "sole", "team/model@2")
+}
+
+func TestAnAdditionThatIsRefusedAsPrivateEvictsNothing(t *testing.T) {
+	m, _ := newTightMachine(t)
+	root := m.user(0)
+	root.Run(0, "sh", "-c", "mkdir both; head -c 14M /dev/urandom >sole; head -c 14M /dev/urandom >both/a; head -c 2M /dev/urandom >both/secret")
+	sole := root.Run(0, "kettle", "add", "sole").Stdout
+	root.Run(0, "kettle", "add", "--private", "both/secret")
+	root.Run(4, "kettle", "add", "both")
+	var bug error
+	if root.Start("kettle", "pin", sole)().Code != 0 {
+		bug = errors.New("the only copy of an addition was evicted for one that was refused")
+	}
+	knownissue.Expect(t, bug)
 }

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shards writes so many files of 2 MiB, the same ones each time.
@@ -73,6 +75,19 @@ func TestAPublishEvictsNothingIfPinsFillTheOtherMachines(t *testing.T) {
 	f.kettle(0, f.here[1], "pin", "org/model")
 	f.kettle(noSpace, f.here[0], "publish", f.shards(4), "team/large@1")
 	f.kettle(0, f.here[0], "pin", added) // That fails unless it is whole.
+}
+
+func TestAPublishWithNoOtherMachineEvictsNothing(t *testing.T) {
+	f := start(t, 1, 0, "--quota", "9MiB")
+	added := f.kettle(0, f.here[0], "add", f.write(checkpoint("sole"))).Stdout
+	f.Await("the publish waits for a second machine", func() bool {
+		return strings.Contains(f.kettle(unavailable, f.here[0], "publish", f.shards(4), "team/large@1", "--timeout", "3s").Stderr, "second copy")
+	})
+	var bug error
+	if f.here[0].Start("kettle", "pin", "--data", f.here[0].Data, added)().Code != 0 {
+		bug = errors.New("the only copy of an addition was evicted for a publish that failed")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAFolderMayHaveMoreFilesThanAProcessMayOpen(t *testing.T) {

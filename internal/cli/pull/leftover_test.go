@@ -197,3 +197,14 @@ func TestAnotherHomePrunesAFolderOfManyFiles(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestPruneLeavesAFileThatWasPulledSinglyBeforeTheRelease(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	files := map[string]string{"tokenizer": "same"}
+	pullNotes(t, pull.Request{Target: source.Target{Repo: "org/other", Revision: "main"}, Path: "tokenizer", To: r.To}, commit, files)
+	pullNotes(t, r, commit, files)
+	_, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: nextCommit, Files: map[string]string{"new": "1"}})
+	must(t, err)
+	_, gone := os.Stat(filepath.Join(r.To, "tokenizer"))
+	knownissue.Expect(t, gone)
+}

@@ -19,19 +19,17 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Room is an amount of space, counted in the ways that it can run out.
+// Room is an amount of space, counted in the two ways that it can run out.
 type Room struct {
 	// Quota counts files at their full size.
 	Quota int64
 	// Disk counts only what the filesystem gets back, which is nothing for a file
 	// that shares its blocks with a delivered copy.
 	Disk int64
-	// Inodes counts the files that the filesystem could make.
-	Inodes int64
 }
 
-// Any reports whether any amount is positive.
-func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 || r.Inodes > 0 }
+// Any reports whether either amount is positive.
+func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 }
 
 // File is a stored file.
 type File struct {
@@ -109,21 +107,18 @@ func Choose(files []File, need Room) (chosen []File, lacking Room) {
 		switch {
 		case len(chosen) > 0 && !f.ID.IsZero() && f.ID == chosen[len(chosen)-1].ID:
 			chosen = append(chosen, f)
-			need.Disk, need.Inodes = need.Disk-f.Frees, max(need.Inodes-1, 0)
+			need.Disk -= f.Frees
 		case f.helps(need):
 			chosen = append(chosen, f)
-			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees, Inodes: max(need.Inodes-f.inodes(), 0)}
+			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees}
 		}
 	}
 	return chosen, need
 }
 
 func (f File) helps(need Room) bool {
-	return (need.Quota > 0 && f.Key.Size > 0) || (need.Disk > 0 && f.Frees > 0) || need.Inodes > 0
+	return (need.Quota > 0 && f.Key.Size > 0) || (need.Disk > 0 && f.Frees > 0)
 }
-
-// inodes returns how many a file's removal gives back at least: its ledger's, and its own unless it is shared.
-func (f File) inodes() int64 { return 1 + min(f.Frees, 1) }
 
 // Rank orders the holders of a file, each given as a hash of its address. The holder with the lowest rank is the
 // keeper. The order differs from file to file, because nodes that pulled the same releases evict the same files, and a

@@ -46,8 +46,7 @@ func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key, spared 
 // HasPromised reports whether any quota is set aside.
 func (g *Collector) HasPromised() bool { return g.promised.Load() > 0 }
 
-// MeetQuota brings the store within its quota, counting the given files whether it has them or not, and spares them.
-// If it cannot, it evicts nothing.
+// MeetQuota brings the store within its quota, and spares the given files. If it cannot, it evicts nothing.
 func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
 	return g.fitQuota(ctx, keys, nil)
 }

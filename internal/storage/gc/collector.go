@@ -233,7 +233,6 @@ func (g *Collector) withRoom(ctx context.Context, key source.Key, admit func() e
 // shortage returns by how much the store would be over its limits, if it also had the given files.
 func (g *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
 	need.Quota, need.Disk, err = g.cfg.Store.Shortage(keys...)
-	need.Inodes = g.cfg.Store.InodeShortage(keys...)
 	return need, err
 }
 
@@ -371,9 +370,6 @@ func (g *Collector) noRoom(refusal error, files []evict.File, lacking evict.Room
 		space.Delivered = 0
 	}
 	text := "eviction would leave this pull " + humanize.IBytes(uint64(max(lacking.Quota, lacking.Disk))) + " short"
-	if lacking.Quota <= 0 && lacking.Disk <= 0 {
-		text = "eviction would not free enough inodes"
-	}
 	if obstacles := space.Obstacles(vfs.UserName); obstacles != "" {
 		text += ", with " + obstacles
 	}

@@ -54,7 +54,6 @@ func (g *Collector) peaks(window, later []source.Key) ([]peak, error) {
 func (g *Collector) after(window, stored []source.Key) (peak, error) {
 	keys := slices.Concat(window, stored)
 	need, err := g.shortage(keys...)
-	need.Inodes = 0 // They are judged for one window at a time.
 	staying := setOf(stored)
 	for key := range setOf(window) {
 		if !staying[key] {

@@ -48,8 +48,6 @@ type FS interface {
 	Cloned(name string) bool
 	// Free returns how many more bytes fit under dir.
 	Free(dir string) (int64, error)
-	// FreeInodes returns how many more files can be made under dir, if its filesystem says.
-	FreeInodes(dir string) (free int64, counted bool)
 	// Lock takes an exclusive lock that ends with the process, or fails with
 	// ErrLocked.
 	Lock(name string) (io.Closer, error)

@@ -114,13 +114,6 @@ func (OS) Free(dir string) (int64, error) {
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // its type varies by system
 }
 
-// FreeInodes implements FS.
-func (OS) FreeInodes(dir string) (free int64, counted bool) {
-	var stat unix.Statfs_t
-	err := unix.Statfs(dir, &stat)
-	return int64(min(stat.Ffree, unlimited)), err == nil && stat.Files > 0
-}
-
 // unlimited is more space than any disk has, and far from overflowing.
 const unlimited = 1 << 60
 

@@ -277,9 +277,6 @@ func (m *FS) Free(string) (int64, error) {
 	return m.capacity - m.used(), nil
 }
 
-// FreeInodes implements vfs.FS.
-func (*FS) FreeInodes(string) (free int64, counted bool) { return 0, false }
-
 // Lock implements vfs.FS.
 func (m *FS) Lock(name string) (io.Closer, error) {
 	m.mu.Lock()
