@@ -18,3 +18,6 @@ The same tester found that a file of two private repositories was bound to the o
 **The cost.** After a squash, a new token cannot pull it. A stranger who has the identifier learns that the fleet knows it. What an earlier build has added must be added again to gain this.
 
 **The test.** `TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders`.
+
+**Still open.** Without an `_id`, a new reader would have to show that the hub serves it each private file, and the listing does not say which those are. That has not been built.
+`TestANewReaderGetsAnAdditionWithoutIdentifiers` shows it.

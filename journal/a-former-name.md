@@ -13,7 +13,10 @@ At first the refusal of a former name also closed the present, public one, as a 
 
 **The cost.** In an outage, a name stays closed to that token until the hub has let it in by that name again.
 
-**Still open,** as a tester found. If no one machine has listed both names, nothing links them. The report of a refusal would have to carry the `_id`, and verdicts be kept by that, and by
-a normal form of an S3 prefix. That changes the protocol, and has not been tried. `TestARefusalCountsUnderAFormerNameThatAnotherMachineHas` shows it.
+A tester then found that nothing linked the names if no one machine had listed both. So a token's refusal is followed by a search for the refused name's `_id`, and by a second report
+with that (`TestARefusalCountsUnderAFormerNameThatAnotherMachineHas`). That costs up to two more searches for each refusal, in the background.
+
+**Still open.** A machine that is off misses that report, and the others hold the refusal under a name that it does not ask about. Verdicts would have to be kept and compared by `_id`, and by a
+normal form of an S3 prefix. `TestARefusalCountsUnderAFormerNameWhoseMachineWasOff` shows it.
 
 **The test.** `TestARefusalCountsUnderARepositorysFormerName`.

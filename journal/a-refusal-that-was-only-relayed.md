@@ -8,7 +8,7 @@ Found by: a tester of the clients, on real daemons.
 
 **The fix.** After a relayed read of a repository gets 401, 403 or a 404 that may mean the repository, the node looks that up with the same token.
 
-**The cost.** Up to two of the site's shared lookups each five seconds, for which the client waits, five seconds at most. At first each refusal cost a whole listing, as a tester
+**The cost.** Up to four of the site's shared lookups each five seconds, for which the client waits, five seconds at most. At first each refusal cost a whole listing, as a tester
 found (`TestRelayedRefusalsShareALookup`).
 
 **The test.** `TestARefusalThatIsOnlyRelayedIsRemembered`.

@@ -238,6 +238,7 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question, refusal error
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
 		ctx = n.loop.Context()
 	}
+	n.reportByRealm(q)
 	listing, err := n.searchPins(ctx, q)
 	if err == nil {
 		n.gate.notePin(q.Target)

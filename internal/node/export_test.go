@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 )
 
@@ -65,4 +66,11 @@ func (n *Node) Lookups() (count int) {
 func (n *Node) PinAnswers(target source.Target) bool {
 	_, pinned := n.gate.pinned(target)
 	return pinned
+}
+
+// HearRefusal has the node take another's report that the hub has refused a token.
+func (n *Node) HearRefusal(target source.Target, token string) {
+	q := n.question(target, token)
+	q.Refusal = wire.TokenRefused
+	n.gate.refused(q)
 }

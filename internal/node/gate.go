@@ -365,6 +365,7 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 // because a node that has one may be down now, and offer it later.
 func (g *gate) refused(q wire.Question) {
 	if q.Refusal == wire.Unusable {
+		g.closeRealm(q)
 		return
 	}
 	g.refusals.add(q.Target, q.Credential)

@@ -124,13 +124,15 @@ type Node struct {
 	saves     *saveQueue
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
-	gate       *gate
-	collector  *gc.Collector
-	jobWorker  *jobs.Worker
-	console    *jobs.Console
-	fleet      *fleetEnds
-	names      *names.Service
-	roster     *rosterFile
+	// realmReports counts the calls of reportByRealm that are under way.
+	realmReports atomic.Int32
+	gate         *gate
+	collector    *gc.Collector
+	jobWorker    *jobs.Worker
+	console      *jobs.Console
+	fleet        *fleetEnds
+	names        *names.Service
+	roster       *rosterFile
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 

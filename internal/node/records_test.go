@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -26,7 +28,6 @@ import (
 
 func TestARefusalCountsUnderARepositorysFormerName(t *testing.T) {
 	t.Parallel()
-	const renamed = "org/renamed"
 	var d detour
 	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, d.option(t))
 	n := s.nodes[0]
@@ -47,11 +48,15 @@ func TestARefusalCountsUnderARepositorysFormerName(t *testing.T) {
 	}
 }
 
-func TestARefusalCountsUnderAFormerNameThatAnotherMachineHas(t *testing.T) {
-	t.Parallel()
-	const renamed = "org/renamed"
+const renamed = "org/renamed"
+
+// renamedApart returns a site whose first node has pulled a private repository by its former name, and its second by its
+// present one. The token has since lost access.
+func renamedApart(t *testing.T) *testSite {
 	var d detour
-	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 2, d.option(t))
+	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, d.option(t))
+	s.add(func(cfg *node.Config) { cfg.Hub = s.nodes[0].cfg.Hub })
+	s.awaitMembers(2)
 	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
 		r.URL.Path = strings.Replace(r.URL.Path, renamed, model, 1)
 		return false
@@ -61,12 +66,26 @@ func TestARefusalCountsUnderAFormerNameThatAnotherMachineHas(t *testing.T) {
 		s.nodes[i].StallCatalog()() // The listing is saved.
 	}
 	s.hub.SetAccess(model, hub.Private)
-	eventually(t, "the token is refused", func() bool {
-		_, err := s.nodes[1].tryPull(t.Context(), renamed, "guest")
-		return err != nil && !errcode.From(err).Passing()
+	return s
+}
+
+func TestARefusalCountsUnderAFormerNameThatAnotherMachineHas(t *testing.T) {
+	t.Parallel()
+	s := renamedApart(t)
+	eventually(t, "the former name is closed to the token", func() bool {
+		_, _ = s.nodes[1].tryPull(t.Context(), renamed, "guest")
+		return !s.nodes[0].Recalls(must(source.ParseTarget(model)), "guest")
 	})
+}
+
+func TestARefusalCountsUnderAFormerNameWhoseMachineWasOff(t *testing.T) {
+	t.Parallel()
+	s := renamedApart(t)
+	s.nodes[0].stop()
+	s.nodes[1].HearRefusal(must(source.ParseTarget(renamed)), "guest")
+	s.nodes[0].start()
 	var bug error
-	if s.nodes[0].Recalls(must(source.ParseTarget(model)), "guest") {
+	if s.nodes[0].Recalls(must(source.ParseTarget(model)), "guest") && !s.nodes[1].Refuses(must(source.ParseTarget(model)), "guest") {
 		bug = errors.New("an outage would let the token in by the former name")
 	}
 	knownissue.Expect(t, bug)
@@ -165,4 +184,24 @@ func TestDownloadsWithoutETagsShareAFullStore(t *testing.T) {
 		})
 	}
 	pulls.Wait()
+}
+
+func TestAServerThatTakesFewRequestsGivesItsFile(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	data := make([]byte, 24*mib)
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1) > 3 { // That is enough to look the file up, to get it, and to see that it has not changed.
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("ETag", `"one"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}))
+	t.Cleanup(server.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, bug := n.tryPull(ctx, server.URL+"/w.bin", "")
+	knownissue.Expect(t, bug)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // dropCommit has a hub say that it no longer has a commit, except while its branch is being listed.
@@ -55,6 +56,21 @@ func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANewReaderGetsAnAdditionWithoutIdentifiers(t *testing.T) {
+	t.Parallel()
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "colleague"}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1)
+	n := s.nodes[0]
+	must(n.tryPull(t.Context(), model, "guest"))
+	frozen, _ := s.content("model.bin")
+	id := must(n.Add(t.Context(), []node.Addition{
+		{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
+	}, true))
+	_, bug := n.tryPull(t.Context(), id.String(), "colleague")
+	knownissue.Expect(t, bug)
 }
 
 func TestAnAdditionIsForTheReadersOfEitherSourceOfItsFile(t *testing.T) {

@@ -133,6 +133,9 @@ func (x *exchange) tryRelay(p place, hooks ...func(*http.Response) error) bool {
 // noteRefusal has the node look a repository up if the hub has just refused to show some of it. Otherwise the fleet would
 // not hear that the caller has lost access, and an outage would let it back in.
 func (x *exchange) noteRefusal(p place, resp *http.Response) {
+	if parts := segments(x.r.URL); len(parts) > 3 && parts[0] == "v2" { // This is the hub's container registry.
+		p = place{repo: parts[1] + "/" + parts[2], verb: parts[3]}
+	}
 	code := resp.Header.Get("X-Error-Code")
 	refused := resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden ||
 		resp.StatusCode == http.StatusNotFound && (code == "" || code == "RepoNotFound")
@@ -151,18 +154,25 @@ func (x *exchange) noteRefusal(p place, resp *http.Response) {
 	}
 }
 
-// lookAgain returns the work of having the site ask the hub anew. It serves the refusals of the next few seconds too.
+// lookAgain returns the work of having the site ask the hub anew: at once, and again for the refusals of the next few seconds.
 func (m *Mirror) lookAgain(q question) work[answer] {
 	return func(ctx context.Context, offer func(answer)) error {
-		timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
-		defer cancel()
-		began := time.Now()
-		// The first answer may be one that the site had already. It never gives a member the same one twice.
-		if listing, remembered, err := m.node.Resolve(timed, q.target, q.token, func(string) {}); err == nil && !remembered &&
-			listing.Allowed.Before(began) {
-			_, _, _ = m.node.Resolve(timed, q.target, q.token, func(string) {})
+		look := func() {
+			timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
+			defer cancel()
+			began := time.Now()
+			// The first answer may be one that the site had already. It never gives a member the same one twice.
+			listing, remembered, err := m.node.Resolve(timed, q.target, q.token, func(string) {})
+			if err == nil && !remembered && listing.Allowed.Before(began) {
+				_, _, _ = m.node.Resolve(timed, q.target, q.token, func(string) {})
+			}
 		}
-		return hold(ctx, offer, answer{}, m.timing.branch)
+		look()
+		err := hold(ctx, offer, answer{}, m.timing.branch)
+		if ctx.Err() == nil {
+			look()
+		}
+		return err
 	}
 }
 
