@@ -9,7 +9,7 @@ Found by: a tester of the clients, on real daemons.
 **The fix.** A machine that has listings of several names with one `_id` records a refusal under them all, and any one such machine's word counts in a search.
 
 At first the refusal of a former name also closed the present, public one, as a tester found. It now closes only private names, and those that were listed earlier
-(`TestAFormerNameThatIsGivenUpClosesNoPublicOne`).
+(`TestAFormerNameThatIsGivenUpClosesNoPublicOne`), or that the hub described by the refused name (`TestARefusalClosesAFormerNameThatWasPulledLast`).
 
 **The cost.** In an outage, a name stays closed to that token until the hub has let it in by that name again.
 

@@ -10,10 +10,12 @@ Found by: a tester of the clients, on real daemons.
 as the end of the file would be. To refuse them all would break new downloads in several parts, so each redirect has a pass, and ranges that follow each other from the first byte
 under one pass are sent. `huggingface_hub` names its parts after their ETag, and gets no query.
 
-Two clients needed more. `axel` repeats a refused range for ever, so it is told that a changed file has no ranges, and starts over. A new download by `aria2c -x16` failed if some of
+`axel` repeats a refused range for ever. It was at first told that a changed file has no ranges, so that it started over. That was undone: a tester found that it then takes a broken
+connection for the end, and exits 0 with a short file. A new download by `aria2c -x16` failed if some of
 its connections were let through and others not, so all its ranges count as resumes, and its first connection brings the whole file.
 
-**The cost.** Those clients and `lftp` use one connection for a file that has changed. A range that is refused first waits two seconds for those before it. An unknown client that
+**The cost.** `aria2c` and `lftp` use one connection for a file that has changed. A new download by those or `axel`, or by `wget` with a query or `--content-disposition`, cannot then go on
+after a break (`TestANewDownloadInPartsOutlastsABreak`). The bytes sent under its pass would be no proof, since a client that only probes is sent megabytes that it never reads. A range that is refused first waits two seconds for those before it. An unknown client that
 keeps its parts by ETag is refused a resume there, as it is by the branch. A resumed download whose first part had not got one byte passes for a new one, as far as its ranges join up.
 
 A tester of this fix found that a new `wget` could no longer go on after a break, if any machine knew an earlier version. A GET with no range now gets no query, unless it is a download

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // AwaitsAnswer reports whether the node has sent the coordinator a lookup that is still open.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
@@ -423,10 +424,17 @@ func (g *gate) closeOtherNames(q wire.Question) {
 	for _, name := range g.catalog.NamesOf(refused.Realm) {
 		other, l := q, g.latest(name)
 		other.Target.Repo = name
-		if name != q.Target.Repo && l.Realm == refused.Realm && (l.Private || l.Taken.Before(refused.Taken)) {
+		if name != q.Target.Repo && l.Realm == refused.Realm && (l.Private || l.Taken.Before(refused.Taken) || leadsTo(l, q.Target.Repo)) {
 			g.closeTo(other)
 		}
 	}
+}
+
+// leadsTo reports whether the hub, asked for a listing's name, described the repository by another.
+func leadsTo(l source.Listing, repo string) bool {
+	var info struct{ ID string }
+	_, name := source.SplitRepo(repo)
+	return json.Unmarshal(l.Info, &info) == nil && strings.EqualFold(info.ID, name)
 }
 
 // latest returns the newest listing under a name.

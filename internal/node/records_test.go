@@ -113,6 +113,26 @@ func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {
 	}
 }
 
+func TestARefusalClosesAFormerNameThatWasPulledLast(t *testing.T) {
+	t.Parallel()
+	const former = "org/former"
+	var d detour
+	s := startSite(t, hub.Config{Repos: repo(config).Repos, Identifiers: true}, 1, d.option(t))
+	n := s.nodes[0]
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
+		return false
+	})
+	must(n.tryPull(t.Context(), model, ""))
+	must(n.tryPull(t.Context(), former, ""))
+	n.StallCatalog()() // The listings are saved.
+	s.hub.SetAccess(model, hub.Private)
+	eventually(t, "the former name is closed too", func() bool {
+		_, _ = n.tryPull(t.Context(), model, "")
+		return !n.Recalls(must(source.ParseTarget(former)), "")
+	})
+}
+
 func TestAWholePinOutranksANewerPart(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(config, weights), 2)

@@ -99,7 +99,7 @@ func (t *transfer) pin(location string) error {
 // admit records a download by the name of a branch, and refuses one that could join two versions. The whole file would be
 // no answer to a resume: wget skips as much of that as it has, and appends the rest.
 func (t *transfer) admit(location string) error {
-	if t.startOver(); t.r.Header.Get("If-Range") != "" {
+	if t.r.Header.Get("If-Range") != "" {
 		return t.record(Whole, false, location) // The client has said which version it has.
 	} else if !t.span.resumes {
 		return t.record(t.span.part(), false, location)

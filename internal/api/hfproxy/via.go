@@ -77,15 +77,6 @@ func (t *transfer) sentOther() bool {
 	return !unchanged || t.ledger.SentOther(t.ledgerName(), s.Version)
 }
 
-// startOver takes the range out of axel's first request if the file has changed. It would repeat a refused resume for
-// ever, but it starts over if it finds that a server has no ranges.
-func (t *transfer) startOver() {
-	if strings.HasPrefix(t.r.UserAgent(), "Axel") && t.r.Header.Get("Range") == "bytes=0-" && (t.sentOther() || t.hadOther(t.listing.Taken)) {
-		t.r.Header.Del("Range")
-		t.span = whole(t.span.size)
-	}
-}
-
 func (s span) String() string { return fmt.Sprint(s.start, "-", s.end) }
 
 // admitVia is admit for a request by a commit's name. It passes any that no redirect from a branch has led to.
@@ -100,8 +91,6 @@ func (t *transfer) admitVia() error {
 	if byName.target.Revision == "" || query.Get(admittedParameter) == t.span.String() {
 		return nil
 	}
-	byName.startOver()
-	t.span = byName.span
 	pass, location := query.Get(passParameter), filePath(t.listing, t.entry.Path)
 	t.passes.note(pass, t.span)
 	if t.span.start > 0 && t.r.Header.Get("If-Range") == "" {

@@ -56,7 +56,7 @@ func TestANewDownloadInPartsIsNoResume(t *testing.T) {
 	w.expect(w.do("GET "+location, "Range: bytes=2000-"), 206, content[2000:])
 	w.expectRefusal(w.do("GET "+w.locate(http.MethodHead), "Range: bytes=2000-"), 409, "")
 
-	w.expect(w.do("GET "+branchURL, "Range: bytes=0-", "User-Agent: Axel/2.17"), 200, content)
+	w.expect(w.do("GET "+branchURL, "Range: bytes=0-", "User-Agent: Axel/2.17"), 206, content) // Given a 200, it takes any break for the end.
 	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-1999", "User-Agent: aria2/1.36.0"), 409, "")
 }
 
@@ -91,6 +91,18 @@ func TestANewDownloadMayGoOnWhereItWasSent(t *testing.T) {
 	w.expectRefusal(w.do("GET "+renamed, "Range: bytes=1000-"), 409, "")
 	opened := w.locate(http.MethodGet, "User-Agent: node", "Range: bytes=0-0")
 	w.expect(w.do("GET "+opened, "Range: bytes=1000-1999"), 206, content[1000:2000])
+}
+
+func TestANewDownloadInPartsOutlastsABreak(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET " + branchURL)
+	w.moveBranch()
+	location := w.locate(http.MethodGet, "Range: bytes=0-")
+	var bug error
+	if w.do("GET "+location, "Range: bytes=1000-").StatusCode == http.StatusConflict {
+		bug = errors.New("a client that has only the new version's bytes may not go on")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestNoDownloadInPartsJoinsItsFirstToOlderOnes(t *testing.T) {
