@@ -113,6 +113,26 @@ func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {
 	}
 }
 
+func TestAFormerNameThatIsGivenUpClosesNoPrivateOne(t *testing.T) {
+	t.Parallel()
+	const former = "org/former"
+	var d detour
+	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, d.option(t)).nodes[0]
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
+		return false
+	})
+	must(n.tryPull(t.Context(), former, "guest"))
+	must(n.tryPull(t.Context(), model, "guest"))
+	n.StallCatalog()() // The listings are saved.
+	n.HearRefusal(must(source.ParseTarget(former)), "guest")
+	var bug error
+	if !n.Recalls(must(source.ParseTarget(model)), "guest") {
+		bug = errors.New("memory no longer offers the repository by its present name")
+	}
+	knownissue.Expect(t, bug)
+}
+
 func TestARefusalClosesAFormerNameThatWasPulledLast(t *testing.T) {
 	t.Parallel()
 	const former = "org/former"
