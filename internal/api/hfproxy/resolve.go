@@ -99,11 +99,12 @@ func (t *transfer) pin(location string) error {
 // admit records a download by the name of a branch, and refuses one that could join two versions. The whole file would be
 // no answer to a resume: wget skips as much of that as it has, and appends the rest.
 func (t *transfer) admit(location string) error {
-	if t.r.Header.Get("If-Range") != "" {
+	switch {
+	case t.r.Header.Get("If-Range") != "":
 		return t.record(Whole, false, location) // The client has said which version it has.
-	} else if !t.span.resumes {
+	case !t.span.resumes:
 		return t.record(t.span.part(), false, location)
-	} else if !readsInPlace(t.r) && t.hadOther(t.listing.Taken) {
+	case !readsInPlace(t.r) && t.hadOther(t.listing.Taken):
 		return mixed(location)
 	}
 	return t.record(Tail, true, location) // Even if this version is empty.
