@@ -24,5 +24,6 @@ the milliseconds between an acknowledgement and that write still loses it.
 `TestNoRandomHistoryMakesTwoQuorums` searches for more: 9 of 5,000 histories failed before, and none of 40,000 after.
 
 **What is left.** `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority` shows that power cut, and is expected to fail. The cure is to acknowledge a roster only once it is saved. That has not been
-tried, and needs care: a site whose disks are full or slow must still be able to confirm a change. The random search has also found about one more history in 50,000, three times. Each is
-[fixed](a-roster-without-voters.md), but there is no proof that it was the last.
+tried, and needs care: a site whose disks are full or slow must still be able to confirm a change. The random search has also found about one more history in 50,000, four times. Three are
+[fixed here](a-roster-without-voters.md). In the fourth, a member that heard no heartbeats went on reporting for long enough to confirm a change by its presence. It must now also have taken
+some roster since: `TestAMemberThatHearsNothingConfirmsNoVote`. There is no proof that this was the last.

@@ -117,7 +117,11 @@ func (r *Roster) confirmVotes(now time.Time) {
 	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
 	// It must be the incumbent first, or at a first boot it would lose the tie that it wins beside new voters.
 	known := r.agreed() && r.authority == incumbent && r.hasQuorum(func(m *Entry) bool { return m.stamp == current })
-	r.line.confirm(func(c voteChange) bool { return known || (c.at.Before(heardOf) && r.lackedMajority.Before(heardOf)) })
+	oldest := r.line.changes[0].at
+	// One whose heartbeats have been irregular reports for longer, so it must also have taken some roster since.
+	listens := func(m *Entry) bool { return m.stamp == 0 || m.stamp == current || m.stamped.After(oldest) }
+	stayed := !known && oldest.Before(heardOf) && r.lackedMajority.Before(heardOf) && r.hasQuorum(listens)
+	r.line.confirm(func(c voteChange) bool { return known || (stayed && c.at.Before(heardOf)) })
 }
 
 // spreadChanges tells a small site of a change at once, since each vote there may decide whether it outlives its coordinator.

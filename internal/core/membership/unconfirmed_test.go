@@ -125,3 +125,10 @@ func TestANewSiteOfTwoSeedsOutlivesOneOfThem(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+// Two of three stop hearing the coordinator just as three more join. One of them is patient, and goes on reporting.
+func TestAMemberThatHearsNothingConfirmsNoVote(t *testing.T) {
+	if err := newHistory(810544).run(); err != nil {
+		t.Error(err)
+	}
+}
