@@ -21,3 +21,4 @@ The same tester found that a file of two private repositories was bound to the o
 
 **Still open.** Without an `_id`, a new reader would have to show that the hub serves it each private file, and the listing does not say which those are. That has not been built.
 `TestANewReaderGetsAnAdditionWithoutIdentifiers` shows it.
+The hub's yes to a reader is also not saved, so memory cannot repeat it in an outage, as a tester found. No cure has been tried. `TestAReaderOfAnAdditionIsRememberedForAnOutage` shows it.

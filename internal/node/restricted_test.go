@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -56,6 +57,26 @@ func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAReaderOfAnAdditionIsRememberedForAnOutage(t *testing.T) {
+	t.Parallel()
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "colleague"}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{owned}, Identifiers: true}, 1)
+	n := s.nodes[0]
+	base := must(n.tryPull(t.Context(), model, "guest")).listing
+	frozen, _ := s.content("model.bin")
+	id := must(n.Add(t.Context(), []node.Addition{
+		{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
+	}, true))
+	must(n.tryPull(t.Context(), id.String(), "colleague"))
+	n.StallCatalog()() // The listing is saved.
+	var bug error
+	if !n.Recalls(base.Target(), "colleague") {
+		bug = errors.New("memory could not confirm the reader's access")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestANewReaderGetsAnAdditionWithoutIdentifiers(t *testing.T) {
