@@ -434,3 +434,24 @@ func TestAnAdditionThatIsRefusedAsPrivateEvictsNothing(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAnAdditionOfSmallFilesMakesRoomOnAFullDisk(t *testing.T) {
+	m, _ := newTightMachine(t, hub.Repo{Name: "org/old", Files: []hub.File{{Path: shard, Size: 22 << 20}}})
+	root := m.user(0)
+	root.Run(0, "kettle", "pull", "org/old")
+	// Each takes one block for its data, and two for its ledgers. So the disk runs out at a ledger in most tries.
+	var bug error
+	for try := 0; try < 12 && bug == nil; try++ {
+		root.Run(0, "sh", "-c", `rm -rf small; mkdir small; head -c 4K /dev/zero >>"$0/filler"; for i in $(seq 200); do echo $1 $i >small/$i; done`,
+			m.node.Data, fmt.Sprint(try))
+		if r := root.Start("kettle", "add", "small")(); r.Code == 6 {
+			bug = errors.New(r.Stderr)
+		} else if r.Code != 0 {
+			t.Fatalf("the addition exits %d: %s", r.Code, r.Stderr)
+		} else {
+			root.Run(0, "kettle", "gc", "--unused-for", "1ns")
+			root.Run(0, "kettle", "pull", "org/old", "--to", fmt.Sprint(try))
+		}
+	}
+	knownissue.Expect(t, bug)
+}
