@@ -74,9 +74,10 @@ func MayHaveGoneOn(e wire.Electorate, answers []wire.Voter) bool {
 	kept := func(v wire.Voter) bool { // It may have crashed before it heard that it was admitted.
 		return disks[v.Run] || v.Disk&original != 0 && disks[v.Disk]
 	}
-	if Serving(e) == 0 { // All have left at once, so any one of them could have gone on.
+	if Serving(e) == 0 { // All have left at once, so half of them may have been enough.
 		present := byAddr(answers)
-		return slices.ContainsFunc(e.Voters, func(v wire.Voter) bool { return present[v.Addr].Addr == v.Addr && !kept(v) })
+		lost := slices.DeleteFunc(slices.Clone(e.Voters), func(v wire.Voter) bool { return present[v.Addr].Addr != v.Addr || kept(v) })
+		return len(lost) > 0 && 2*len(lost) >= len(e.Voters)
 	}
 	return Founded(e) && Majority(e, slices.DeleteFunc(serving(e), kept))
 }

@@ -37,4 +37,8 @@ func TestAfterAllHaveLeftOneLostDiskMayHaveGoneOn(t *testing.T) {
 	if MayHaveGoneOn(e, []wire.Voter{other}) {
 		t.Error("a site that has only shrunk would wait")
 	}
+	e.Voters = append(e.Voters, wire.Voter{Addr: wiretest.Addr(3), Run: 31, Disk: 33, Left: true})
+	if MayHaveGoneOn(e, []wire.Voter{{Addr: a, Run: 15, Disk: 99}, other, {Addr: wiretest.Addr(3), Run: 35, Disk: 31}}) {
+		t.Error("one new disk of three would make the site wait")
+	}
 }
