@@ -17,7 +17,8 @@ At first any one was enough, but then no stopped site with a machine away could 
 **The cost.** A site that has a machine away, and replaces the disks of most voters while all are off, waits for `kettle give-up`. One disk is enough for that if its machine was the last to stop, or is one of a site of two.
 Start the site first, and then replace that disk.
 
-**What is open.** If three or more stop at once, the roster is now and then left with a single voter (once in 98 tries), and the loss of that one's disk is not noticed. To count the roster's voters instead has not been tried.
+**What is open.** When two stop at once, one's disk may list only itself, as having left, although the roster's last vote went to the other. The loss of that other's disk is then not noticed. The tester's case still showed that in one of two runs.
+If three or more stop at once, the roster is now and then left with a single voter (once in 98 tries), and the loss of that one's disk is not noticed. To count the roster's voters instead has not been tried.
 A machine that is new to every present disk, or was forgotten after a drain, is not waited for. The same tester proposed to wait for absent seeds too. That has not been tried. It covers only seeds, and would stop a
 site with a retired seed from recovering by itself after a disk is replaced. To remember drained machines for this one purpose has the same cost.
 

@@ -55,6 +55,7 @@ func (*pair) Secure(context.Context, []source.Entry, func()) (func() bool, error
 }
 func (*pair) Files(wire.Binding) []source.Entry     { return nil }
 func (*pair) Discard(context.Context, wire.Binding) {}
+func (*pair) Has([]source.Entry) bool               { return true }
 func (*pair) Capacity() int64                       { return 1 << 30 }
 
 // pipe is one end of a link.
