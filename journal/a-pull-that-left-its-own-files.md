@@ -10,6 +10,6 @@ before, and said "Verified" of a folder that also had an `adapter_config.json` o
 **Fix.** A pull remembers which paths it has written. When it starts over, it prunes those that the new revision lacks, unless they have
 been changed, or another repository has delivered them too.
 
-**Cost.** None.
+**Cost.** A second pull of the withdrawn commit into the same folder, at the same time, loses those files too, as it does the ones that are replaced.
 
 **Tests.** `TestAPullThatStartsOverTakesBackItsOwnFiles`.
