@@ -78,7 +78,7 @@ func (s *Service) searchCache() {
 			if again && len(s.finds.wake) > 0 { // New ones go first.
 				break
 			}
-			if again && !pause(s.ctx, restPerLook*time.Since(began), nil) || s.ctx.Err() != nil {
+			if again && !pause(s.ctx, max(restPerLook*time.Since(began), time.Millisecond), nil) || s.ctx.Err() != nil {
 				return
 			}
 		}
