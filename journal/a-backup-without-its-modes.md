@@ -6,7 +6,7 @@ Found by: a tester of operations, on real daemons
 
 **Cause.** The modes were set only when the folders were made.
 
-**Fix.** As it starts, a node closes the content, the catalog and its other private records, and the holds of private releases, if they are open to all.
+**Fix.** As it starts, a node closes the content, the catalog and its other private records, and the holds of private releases, if they are open to its group or to all.
 
 **Cost.** None.
 

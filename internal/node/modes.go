@@ -10,7 +10,7 @@ import (
 func closeSecrets(cfg Config) {
 	for _, name := range []string{"store/content", "catalog", "marks", "access", "names", "pins", "pins.copy", "deliveries", "served"} {
 		path := filepath.Join(cfg.Data, name)
-		if info, err := os.Stat(path); err == nil && info.Mode()&0o007 != 0 {
+		if info, err := os.Stat(path); err == nil && info.Mode()&0o077 != 0 {
 			if err := os.Chmod(path, info.Mode()&^0o077); err != nil {
 				cfg.Log.Warn("other users can read private files, or their names", "error", err)
 			}

@@ -23,4 +23,12 @@ func TestADataFolderThatIsRestoredWithoutItsModesIsClosedAgain(t *testing.T) {
 	if r := bob.Start("grep", "-rls", secret.Name, m.node.Data)(); r.Stdout != "" {
 		t.Errorf("another user can read the name in %s", r.Stdout)
 	}
+
+	m.node.Stop()
+	m.user(0).Run(0, "chmod", "750", filepath.Dir(stored[0]), filepath.Dir(filepath.Dir(held)))
+	m.node.Boot()
+	alice.Run(0, "head", "-c1", held)
+	if open := m.user(0).Run(0, "find", filepath.Dir(stored[0]), filepath.Dir(filepath.Dir(held)), "-maxdepth", "0", "-perm", "-g+r").Stdout; open != "" {
+		t.Errorf("the daemon's group can read %s", open)
+	}
 }

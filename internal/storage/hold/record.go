@@ -75,8 +75,8 @@ func (s *Set) load(h *hold) error {
 	}
 	h.record, h.unread, h.saved, h.stale = r, false, intact, found && !intact
 	s.count(r.Release, 1)
-	// A backup may have been restored without its modes.
-	if info, err := os.Stat(h.dir); err == nil && r.Release.Private && info.Mode()&0o007 != 0 {
+	// A backup may have been restored without its modes. An ACL shows as the group's right to enter, and no more.
+	if info, err := os.Stat(h.dir); err == nil && r.Release.Private && info.Mode()&0o047 != 0 {
 		if err := errors.Join(os.Chmod(h.dir, 0o700), vfs.AdmitUser(h.dir, r.UID)); err != nil {
 			s.log.Warn("cannot close a private hold to other users than its own", "error", err)
 		}
