@@ -11,6 +11,7 @@ Found by: a tester of the clients, on real daemons.
 **The cost.** Up to four of the site's shared lookups each five seconds, for which the client waits, five seconds at most. At first each refusal cost a whole listing, as a tester
 found (`TestRelayedRefusalsShareALookup`).
 
-A refusal that comes within those seconds is covered by the last lookup; a tester found that it was at first swallowed.
+A refusal that comes within those seconds is covered by the last lookup; a tester found that it was at first swallowed
+(`TestARegistrysRefusalIsFollowedByTwoLookups`).
 
 **The test.** `TestARefusalThatIsOnlyRelayedIsRemembered`.

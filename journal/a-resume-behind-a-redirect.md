@@ -26,4 +26,7 @@ With `--trust-server-names` and a query in its address, `wget` does resume after
 **What is left.** A client that lacks just its first parts sends the very requests with which a new download begins, and never says that it has stopped. To refuse those would refuse every new
 download in parts for a week. `TestNoDownloadInPartsJoinsItsFirstToOlderOnes` shows it.
 
+A request that passes for a new download gets no query, so a resume after it is not judged. To judge those was the first form of this fix, and it refused `wget`'s own retries and the JavaScript
+client's slices. `TestNoResumeAfterAPlainGetJoinsWhatAnotherMachineSent` shows it.
+
 **The tests.** `TestNoResumeWhereABranchLeadsJoinsTwoVersions`, `TestNoResumeWhereABranchLeadsJoinsTheCommitsOfTwoJobs` and `TestANewDownloadInPartsIsNoResume`.

@@ -254,3 +254,22 @@ func TestRelayedRefusalsShareALookup(t *testing.T) {
 		t.Errorf("%d refusals cost %d lookups", requests, got)
 	}
 }
+
+func TestARegistrysRefusalIsFollowedByTwoLookups(t *testing.T) {
+	w := newWorld(t, func(_ *hub.Config, timing *timing) { timing.branch = time.Second })
+	w.answer("/v2/org/model/manifests/latest", http.StatusUnauthorized)
+	var first, last atomic.Int64
+	w.routes.HandleFunc("/api/models/org/model/revision/", func(rw http.ResponseWriter, r *http.Request) {
+		first.CompareAndSwap(0, time.Now().UnixNano())
+		last.Store(time.Now().UnixNano())
+		w.behind.ServeHTTP(rw, r)
+	})
+	// The second covers the refusals that come just after the first.
+	for began := time.Now(); time.Duration(last.Load()-first.Load()) < time.Second; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the repository was not looked up at once, and again later")
+		} else if first.Load() == 0 {
+			w.do("GET /v2/org/model/manifests/latest")
+		}
+	}
+}

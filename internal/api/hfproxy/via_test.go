@@ -105,6 +105,20 @@ func TestANewDownloadInPartsOutlastsABreak(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
+func TestNoResumeAfterAPlainGetJoinsWhatAnotherMachineSent(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET " + branchURL)
+	w.restart()
+	w.must(os.RemoveAll(filepath.Join(w.data, "served"))) // It was another endpoint that sent it.
+	w.moveBranch()
+	var bug error
+	location := w.do("GET "+branchURL+"?download=true", "User-Agent: Wget/1.21").Request.URL.RequestURI()
+	if w.do("GET "+location, "Range: bytes=1000-").StatusCode == http.StatusPartialContent {
+		bug = errors.New("a download that began on another machine was finished with the new version")
+	}
+	knownissue.Expect(t, bug)
+}
+
 func TestNoDownloadInPartsJoinsItsFirstToOlderOnes(t *testing.T) {
 	w := newWorld(t, impatient)
 	w.do("GET "+w.locate(http.MethodHead), "Range: bytes=1000-")
