@@ -187,7 +187,7 @@ func (c Client) start(ctx context.Context, first request) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	call := &call{conn, ctx, context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	call := &call{conn, ctx, context.AfterFunc(ctx, conn.end)}
 	first.Origins = c.Origins
 	call.tell(first, nil)
 	return call, nil
@@ -241,5 +241,11 @@ func (c *call) next() (r reply, file *os.File, err error) {
 
 func (c *call) hangUp() {
 	c.unwatch()
+	c.end()
+}
+
+// end makes sure that the node sees a hang-up. Closing alone does not while a child that has just been forked shares the socket.
+func (c *conn) end() {
+	c.shutDown()
 	_ = c.Close()
 }
