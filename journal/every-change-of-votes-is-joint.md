@@ -16,14 +16,13 @@ up to eight hears of each change at once. The other cure for a lost answer, a le
 a goodbye to a coordinator that has just crashed would strand the survivors.
 
 **Cost.** `Heartbeat` carries the list whenever it changes, and a goodbye takes one more message. A site that loses a further machine within
-half a second of declaring one dead may have to wait, where it went on before. The roster is written in the background, so a power cut in
-the milliseconds between an acknowledgement and that write still loses it.
+half a second of declaring one dead may have to wait, where it went on before.
 
 **Tests.** `TestVotersThatJoinedInTwoStepsMakeNoSecondMajority`, `TestVotersThatJoinDuringAFirstBootMakeNoSecondMajority`,
 `TestAGoodbyeWhoseAnswerIsLostMakesNoSecondMajority` and `TestADeathThatOnlyOneSideKnowsMakesNoSecondMajority`.
 `TestNoRandomHistoryMakesTwoQuorums` searches for more: 9 of 5,000 histories failed before, and none of 40,000 after.
 
-**What is left.** `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority` shows that power cut, and is expected to fail. The cure is to acknowledge a roster only once it is saved. That has not been
-tried, and needs care: a site whose disks are full or slow must still be able to confirm a change. The random search has also found about one more history in 50,000, four times. Three are
+**What is left.** A power cut could still lose a roster that had been acknowledged. That is [fixed here](a-roster-that-was-acknowledged-before-it-was-saved.md).
+The random search has also found about one more history in 50,000, four times. Three are
 [fixed here](a-roster-without-voters.md). In the fourth, a member that heard no heartbeats went on reporting for long enough to confirm a change by its presence. It must now also have taken
 some roster since: `TestAMemberThatHearsNothingConfirmsNoVote`. There is no proof that this was the last.

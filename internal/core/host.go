@@ -46,8 +46,8 @@ type Host interface {
 	Answered(answer *wire.Answer)
 	// Failed says that a wanted file cannot be had.
 	Failed(key source.Key, why *errcode.Error)
-	// Remember saves the roster for the next start.
-	Remember(roster membership.Record)
+	// Remember saves the roster for the next start. Unless it is done on return, Remembered follows.
+	Remember(roster membership.Record) (done bool)
 	// KeepReceipts saves the receipts for the next start. The host may keep the map.
 	KeepReceipts(receipts map[source.Key]int64)
 	// KeepLoans saves, for the next start, what the node has fetched for other sites.

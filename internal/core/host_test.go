@@ -159,4 +159,4 @@ func (h *strictHost) Answered(a *wire.Answer)               { h.answers = append
 func (h *strictHost) Failed(source.Key, *errcode.Error)     {}
 func (h *strictHost) KeepLoans([]core.Loan)                 {}
 func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
-func (h *strictHost) Remember(membership.Record)            {}
+func (h *strictHost) Remember(membership.Record) bool       { return true }

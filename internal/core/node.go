@@ -156,9 +156,7 @@ func (n *Node) Flush() time.Time {
 	if !n.now.Before(n.nextTick) {
 		n.tick()
 	}
-	if roster, changed := n.election.Unsaved(); changed {
-		n.host.Remember(roster)
-	}
+	n.saveRoster()
 	n.openQueued()
 	due := n.swarm.Flush()
 	n.report()
@@ -175,6 +173,19 @@ func (n *Node) Flush() time.Time {
 		due = n.nextTick
 	}
 	return n.clock.host(due)
+}
+
+// saveRoster may take several rounds, since a goodbye that is saved changes the roster again.
+func (n *Node) saveRoster() {
+	for roster, changed := n.election.Unsaved(); changed && n.host.Remember(roster); roster, changed = n.election.Unsaved() {
+		n.Remembered(roster.Serial)
+	}
+}
+
+// Remembered says that the host is done with the roster of some serial number, and with all before it.
+func (n *Node) Remembered(serial uint64) {
+	n.election.Saved(n.now, serial)
+	n.reconcile()
 }
 
 func (n *Node) tick() {
@@ -368,6 +379,9 @@ func (n *Node) Retire() { n.election.Retire() }
 // LeaveWait is how long a node that is shutting down looks for somebody to hear its goodbye. It outlasts the
 // replacement of a silent coordinator.
 const LeaveWait = 4 * time.Second
+
+// SavingGoodbye is [membership.Election.SavingGoodbye]. That time does not count toward LeaveWait.
+func (n *Node) SavingGoodbye() bool { return n.election.SavingGoodbye() }
 
 // Left reports whether a survivor has heard the node's goodbye, or there is none.
 func (n *Node) Left() bool { return n.election.Left() }

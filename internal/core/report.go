@@ -18,6 +18,7 @@ type reporter struct {
 	sent    time.Time // by the host's time, because the coordinator goes on counting while this node is paused
 	term    uint64    // as last reported
 	stamp   uint64    // likewise
+	saving  bool      // likewise
 	changed []*holding
 	returns []wire.Return
 
@@ -42,7 +43,7 @@ func (n *Node) report() {
 	// The coordinator holds leases back until a quorum has acknowledged its term, so a new term is reported at once.
 	// So is a new node's first roster, which decides a tie at a site's first boot.
 	stamp := n.election.Stamp()
-	r.urgent = r.urgent || term != r.term || (r.stamp == 0 && stamp != 0)
+	r.urgent = r.urgent || term != r.term || (r.stamp == 0 && stamp != 0) || (r.saving && !n.election.Saving())
 	now := n.clock.host(n.now)
 	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < n.election.Interval()-busyTick/2) {
 		return
@@ -53,7 +54,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Added: n.added, Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(),
+		Added: n.added, Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
 	if term != r.term {
@@ -97,7 +98,7 @@ func (n *Node) report() {
 	if r.first && n.cfg.JobWorker != nil { // The coordinator needs the labels even if this node falls silent.
 		r.session.Send(n.cfg.JobWorker.Status(&wire.JobPoll{}))
 	}
-	*r = reporter{session: r.session, sent: now, term: term, stamp: stamp, inventory: r.inventory}
+	*r = reporter{session: r.session, sent: now, term: term, stamp: stamp, saving: report.Saving, inventory: r.inventory}
 }
 
 // reportEverything puts every holding in the next report, except those that can be left to the inventory. It is called

@@ -103,6 +103,9 @@ func (c Config) embedded() bool { return !c.Listen.IsValid() }
 // leaveTime is how long a stopping node waits for its last messages to be sent.
 const leaveTime = 50 * time.Millisecond
 
+// slowDiskLeaveWait bounds a goodbye that waits for the disk. The node could not exit during that write in any case.
+const slowDiskLeaveWait = time.Minute
+
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
 	cfg Config
@@ -242,7 +245,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.core = core.New(time.Now(), n.coreConfig(roster, receipts), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
-	inside.core = n.core
+	inside.core, n.roster.remembered = n.core, n.core.Remembered
 	n.openFiles.reportStored()
 	return n, nil
 }
@@ -333,17 +336,20 @@ func (n *Node) Run(ctx context.Context) error {
 
 // leave runs the loop again, until another node has heard this one's goodbye.
 func (n *Node) leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), core.LeaveWait)
+	ctx, cancel := context.WithTimeout(context.Background(), slowDiskLeaveWait)
 	defer cancel()
+	patience := time.AfterFunc(core.LeaveWait, cancel)
+	defer patience.Stop()
 	n.core.Leave()
-	n.loop.Run(ctx, leaver{n.core, cancel}, func(time.Time) {})
+	n.loop.Run(ctx, leaver{n.core, cancel, patience}, func(time.Time) {})
 	time.Sleep(leaveTime)
 }
 
 // leaver is the machine of a node that is leaving.
 type leaver struct {
 	*core.Node
-	done func()
+	done     func()
+	patience *time.Timer // calls done
 }
 
 // Flush implements loop.Machine.
@@ -351,6 +357,8 @@ func (m leaver) Flush() time.Time {
 	due := m.Node.Flush()
 	if m.Left() {
 		m.done()
+	} else if m.SavingGoodbye() {
+		m.patience.Reset(core.LeaveWait)
 	}
 	return due
 }

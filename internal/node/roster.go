@@ -17,6 +17,9 @@ type rosterFile struct {
 	loop  *loop.Queue
 	cfg   Config
 	saver loop.Saver[membership.Record]
+	// remembered is [core.Node.Remembered]. Failing is set if the last write has failed.
+	remembered func(serial uint64)
+	failing    bool
 
 	// former is this node's address in the roster that it started with.
 	former wire.Addr
@@ -59,16 +62,25 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 	}
 }
 
-// Remember implements core.Host.
-func (r *rosterFile) Remember(record membership.Record) {
+// Remember implements core.Host. The core does not wait for a disk that refuses the roster, or a site whose disks are full
+// could not shrink.
+func (r *rosterFile) Remember(record membership.Record) (done bool) {
 	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	r.told = false
 	if r.cfg.embedded() || record.Guess {
-		return
+		return true
 	}
 	r.saver.Save(r.loop, record,
-		func(latest membership.Record) error { return state.WriteRoster(r.cfg.Data, r.cfg.Site, latest) },
+		func(latest membership.Record) error {
+			err := state.WriteRoster(r.cfg.Data, r.cfg.Site, latest)
+			r.loop.Post(func() {
+				r.failing = err != nil
+				r.remembered(latest.Serial)
+			})
+			return err
+		},
 		func(err error) {
 			r.cfg.Log.Warn("cannot save the roster, and will keep trying; mend the disk before this node restarts", "error", err)
 		})
+	return r.failing
 }

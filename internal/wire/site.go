@@ -129,6 +129,8 @@ type Heartbeat struct {
 	// address that gained or lost a vote. It is sent whole, when it has changed. Confirmed says that it has become empty.
 	Unconfirmed []Addr `cbor:"19,keyasint,omitempty"`
 	Confirmed   bool   `cbor:"21,keyasint,omitzero"`
+	// Unsaved is how many of the latest of those changes have yet to reach the coordinator's disk.
+	Unsaved int `cbor:"22,keyasint,omitzero"`
 	// Edition is sent when it has changed.
 	Edition *Edition `cbor:"14,keyasint,omitzero"`
 	// Away, if set, stands in place of the machines that Edition would name. It changes the session's last list.
@@ -183,6 +185,8 @@ type Report struct {
 	Added bool `cbor:"45,keyasint,omitzero"`
 	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.
 	Roster uint64 `cbor:"9,keyasint,omitzero"`
+	// Saving is set while the member's roster has yet to reach its disk.
+	Saving bool `cbor:"10,keyasint,omitzero"`
 	// Receipts lists, in a session's first report, the member's receipts for files that it does not have.
 	Receipts []Receipt `cbor:"8,keyasint,omitempty"`
 }

@@ -274,12 +274,12 @@ func (p *process) resume() {
 }
 
 // Remember implements core.Host.
-func (p *process) Remember(r membership.Record) {
-	if r.Guess {
-		return
+func (p *process) Remember(r membership.Record) bool {
+	if !r.Guess {
+		p.disk.roster = r
+		p.backups = append(p.backups, backup{at: p.world.now, roster: r})
 	}
-	p.disk.roster = r
-	p.backups = append(p.backups, backup{at: p.world.now, roster: r})
+	return true
 }
 
 // backup is a roster that a machine once saved.

@@ -102,10 +102,11 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.endSearch()
 	case *wire.Goodbye:
 		if m.Heard && e.leaving != staying {
-			e.leaving = left
-			e.session.link.Send(m)
+			e.leaving = savingGoodbye
+			e.endSavedGoodbye(now)
+		} else {
+			e.loseSession(now)
 		}
-		e.loseSession(now)
 	case *wire.CoordinatorInfo:
 		e.session.referral = m.Coordinator
 	default:
@@ -151,6 +152,7 @@ func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 
 // Tick lets time pass.
 func (e *Election) Tick(now time.Time) {
+	e.endSavedGoodbye(now)
 	switch {
 	case e.roster != nil:
 		e.roster.tick(now)
@@ -188,7 +190,7 @@ func (e *Election) loseSession(now time.Time) {
 // seek starts a search, or goes on with the one under way. Hints are nodes that may
 // know of a coordinator.
 func (e *Election) seek(now time.Time, hints ...wire.Addr) {
-	if e.leaving == left {
+	if e.leaving >= savingGoodbye {
 		return
 	}
 	if e.search == nil {
@@ -247,6 +249,9 @@ func (e *Election) endSearch() {
 func (e *Election) resign() {
 	if e.roster == nil {
 		return
+	}
+	if e.SavingGoodbye() {
+		e.leaving = savingGoodbye
 	}
 	e.roster.dissolve()
 	e.session.close()

@@ -98,6 +98,7 @@ type Entry struct {
 	arrivedWith uint64
 	stamp       uint64    // of the roster that it has, as it last reported
 	stamped     time.Time // when that last changed within a session
+	saving      bool      // as in its last report
 	cursor      int       // how much of the changelog it has been sent
 	revision    int       // of the unconfirmed changes, as they were last sent
 }

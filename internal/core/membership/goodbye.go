@@ -16,8 +16,8 @@ import (
 // leave at once, the role falls to one that stays. The answer comes with the roster, and so the leaver's own disk says
 // that it has no vote: it cannot restart and use it on the other side of a split.
 //
-// The answer may be lost, so the leaver acknowledges it. Until then the change is unconfirmed like any other. And a machine
-// that has just failed still counts as present, and must not be left with the deciding vote. So the answer waits until the
+// The answer may be lost, so the leaver saves and acknowledges it. Until then the change is unconfirmed like any other. And a
+// machine that has just failed still counts as present, and must not be left with the deciding vote. So the answer waits until the
 // survivors have been heard again. The coordinator's own goodbye waits likewise, before it resigns.
 
 // giveUpAdvice names the operator's way out of a wait for members that will not return.
@@ -29,6 +29,8 @@ type leaving uint8
 const (
 	staying leaving = iota
 	sayingGoodbye
+	// savingGoodbye is while the roster in which it has no vote is on its way to the disk.
+	savingGoodbye
 	left
 )
 
@@ -59,12 +61,34 @@ func (e *Election) SayGoodbye() {
 	}
 }
 
+// endSavedGoodbye confirms a goodbye that has waited for the disk, if that is done.
+func (e *Election) endSavedGoodbye(now time.Time) {
+	switch r := e.roster; {
+	case !e.SavingGoodbye() || e.Saving():
+		return
+	case r != nil:
+		r.finishGoodbye(now)
+		r.departed = time.Time{}
+	case e.session.link != nil:
+		e.leaving = left
+		e.session.link.Send(&wire.Goodbye{Heard: true})
+	default: // Another coordinator must hear it.
+		e.leaving = sayingGoodbye
+	}
+	e.loseSession(now)
+}
+
+// SavingGoodbye reports whether the goodbye waits for nothing but this node's disk.
+func (e *Election) SavingGoodbye() bool {
+	return e.leaving == savingGoodbye || e.roster != nil && !e.roster.departed.IsZero()
+}
+
 // Left reports whether a coordinator has answered the goodbye, or no node that could is in reach.
 func (e *Election) Left() bool { return e.leaving == left }
 
 // Goodbye takes a member's goodbye, or its acknowledgement of the answer.
 func (r *Roster) Goodbye(now time.Time, m *Entry) {
-	if m.left {
+	if m.left && m.Addr != r.cfg.Self {
 		r.confirmGoodbye(m)
 		r.hangUp(m)
 		r.review(now)
@@ -118,18 +142,30 @@ func (r *Roster) Left(now time.Time, m *Entry) {
 // resignIfDue ends the coordinator's own goodbye, if it is time. With nobody to hear it, it keeps its vote. It then takes
 // those of the absent, because it would not win a tie after a restart.
 func (r *Roster) resignIfDue(now time.Time) {
+	if !r.departed.IsZero() { // If its disk takes longer than this, the successor hears that the goodbye is saved.
+		r.hasLeft = r.hasLeft || now.Sub(r.departed) >= goodbyeWait
+		return
+	}
 	self := r.members[r.cfg.Self]
 	unacknowledged := r.count(func(m *Entry) bool { return m.departing }) > 0 && now.Sub(r.leaving) < goodbyeWait
 	if r.hasLeft || unacknowledged || !r.mayDepart(now, self, r.leaving) {
 		return
 	}
-	r.hasLeft = true
 	if r.count(func(m *Entry) bool { return m != self && m.Present() && m.role != nonVoter }) > 0 && !r.isLastVoter(self) {
+		r.departed, self.departing = now, true
 		r.depart(now, self)
-	} else if r.agreed() && r.majorityPresent() {
+		return
+	}
+	if r.agreed() && r.majorityPresent() {
 		r.secureMajority(now, self.Addr)
 	}
-	r.confirmGoodbye(self)
+	r.finishGoodbye(now)
+}
+
+// finishGoodbye confirms the coordinator's own goodbye.
+func (r *Roster) finishGoodbye(now time.Time) {
+	r.hasLeft = true
+	r.confirmGoodbye(r.members[r.cfg.Self])
 	r.review(now)
 }
 

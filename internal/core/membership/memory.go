@@ -29,6 +29,8 @@ type Record struct {
 	Guess bool
 	// Dead are the members that died most recently. They may be back, in a site of their own.
 	Dead []wire.Addr
+	// Serial is for [Election.Saved], and is not itself saved.
+	Serial uint64
 }
 
 // Listed returns every member, with or without a vote, in order of succession.
@@ -68,13 +70,15 @@ type memory struct {
 	line       line        // the roster, as last heard
 	presumed   []wire.Addr // as in wire.Heartbeat
 	informant  wire.Addr   // the coordinator from which it was heard, if any
+	unsaved    int         // as in that one's last wire.Heartbeat
 	tombstones tombstones
 	self       wire.Addr // as last saved
 	original   bool      // as in wire.Join
 	moved      wire.Move
 	term       uint64 // the latest that it has heard of
 	edition    wire.Edition
-	saved      summary // of the record on disk
+	saved      summary // of the record on disk, or on its way there
+	writes     writes
 	trust      trust
 }
 
@@ -114,7 +118,7 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 	if len(heartbeat.Unconfirmed) > 0 || heartbeat.Confirmed {
 		m.line.setUnconfirmed(heartbeat.Unconfirmed)
 	}
-	m.informant = heartbeat.From
+	m.informant, m.unsaved = heartbeat.From, heartbeat.Unsaved
 	m.presumed = heartbeat.Presumed
 	for _, addr := range heartbeat.Gone {
 		m.tombstones.add(addr)
@@ -139,26 +143,37 @@ func stamp(l *line, edition wire.Edition, term uint64) uint64 {
 	return l.digest ^ edition.Number ^ bits.RotateLeft64(term, 32)
 }
 
-// Unsaved returns the record if the roster has changed since the last call. Save it at once, and pass it to NewElection
-// after a restart: a node does not wait for a member that its disk does not list.
+// Unsaved returns the record if the roster has changed since the last call. Save it at once, call Saved, and pass it to
+// NewElection after a restart: a node does not wait for a member that its disk does not list.
 func (e *Election) Unsaved() (record Record, changed bool) {
-	latest := e.knownLine()
-	current := summary{digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying}
-	current.moving = e.memory.self != e.cfg.Self && e.formerly().IsValid()
-	dead := e.memory.tombstones
+	current, dead := e.summary(), e.memory.tombstones
+	if changed = current != e.memory.saved; changed {
+		e.memory.writes.begun++
+	}
 	if e.roster != nil {
 		dead = e.roster.tombstones
-		current.guess = latest.size() > 1 && e.roster.aloneAtFirstBoot()
+		e.roster.noteWrite()
 	}
-	if current == e.memory.saved {
+	if !changed {
 		return Record{}, false
 	}
+	latest := e.knownLine()
 	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
 	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
 	record.Moved, record.Stopped = e.memory.moved, current.stopped
-	record.Unconfirmed = latest.unconfirmed()
+	record.Unconfirmed, record.Serial = latest.unconfirmed(), e.memory.writes.begun
 	return record, true
+}
+
+// summary stands for the record that the node would save now.
+func (e *Election) summary() summary {
+	latest := e.knownLine()
+	return summary{
+		digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying,
+		moving: e.memory.self != e.cfg.Self && e.formerly().IsValid(),
+		guess:  e.roster != nil && latest.size() > 1 && e.roster.aloneAtFirstBoot(),
+	}
 }
 
 // knownEdition returns the edition of knownLine.

@@ -28,12 +28,33 @@ func TestNoRandomHistoryMakesTwoQuorums(t *testing.T) {
 	}
 }
 
+// The same, with disks that take up to four seconds for a write. A crash loses what they have not finished.
+func TestNoRandomHistoryWithSlowDisksMakesTwoQuorums(t *testing.T) {
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		h := newHistory(seed).withSlowDisks(seed)
+		if err := h.run(); err != nil {
+			t.Errorf("seed %d: %v, after %s", seed, err, strings.Join(h.log, "; "))
+		}
+	}
+}
+
+func (h *history) withSlowDisks(seed uint64) *history {
+	random := rand.New(rand.NewPCG(seed, 1))
+	h.slowDisks = true
+	for i, n := range h.nodes {
+		n.lag = time.Duration(random.IntN([]int{1, 4, 20, 80}[random.IntN(4)])) * tick
+		h.note("disk %d takes %v", i, n.lag)
+	}
+	return h
+}
+
 type history struct {
 	*network
 	rand *rand.Rand
 	log  []string
 	// twice is how long there have been two quorums.
-	twice time.Duration
+	twice     time.Duration
+	slowDisks bool
 }
 
 const shortGrace, shortDeadAfter = 4 * time.Second, 8 * time.Second
@@ -71,6 +92,11 @@ func (h *history) run() error {
 	if err := h.wait(shortDeadAfter); err != nil {
 		return err
 	}
+	for h.slowDisks && slices.ContainsFunc(h.nodes, func(n *node) bool { return !n.stopBy.IsZero() }) {
+		if err := h.wait(time.Second); err != nil {
+			return err
+		}
+	}
 	h.split()
 	for i, n := range h.nodes {
 		if n.exited {
@@ -94,6 +120,13 @@ func (h *history) pause() time.Duration {
 func (h *history) strike() {
 	some := h.rand.Perm(len(h.nodes))[:1+h.rand.IntN(1+h.rand.IntN(len(h.nodes)-1))]
 	within := func(n *node) bool { return slices.Contains(some, slices.Index(h.nodes, n)) }
+	if h.slowDisks && h.rand.IntN(4) == 0 {
+		h.note("restart %v behind a cut", some)
+		h.kill(some...)
+		h.split(some...)
+		h.restart(some...)
+		return
+	}
 	switch h.rand.IntN(9) {
 	case 0, 1:
 		h.note("cut %v", some)
@@ -135,6 +168,9 @@ func (h *history) wait(d time.Duration) error {
 	for range d / tick {
 		h.pass(tick)
 		for _, n := range h.nodes {
+			if !n.stopBy.IsZero() && n.SavingGoodbye() {
+				n.stopBy = h.now.Add(4 * time.Second)
+			}
 			if !n.stopBy.IsZero() && h.now.After(n.stopBy) {
 				n.exited, n.stopBy = true, time.Time{}
 			}

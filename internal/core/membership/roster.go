@@ -25,6 +25,7 @@ type Roster struct {
 	predecessor wire.Addr // the coordinator that this node followed last, if any
 	informant   wire.Addr // the one from which it had the roster, if any
 	phase       phase
+	writes      *writes // the node's
 
 	authority    authority
 	lackedQuorum time.Time // the last time that no quorum was present
@@ -45,9 +46,10 @@ type Roster struct {
 	vanished  map[wire.Addr]time.Time
 	rival     rival
 	rejection rejection
-	// leaving is when the coordinator began its own goodbye. Once hasLeft is set, it is to resign.
-	leaving time.Time
-	hasLeft bool
+	// leaving is when the coordinator began its own goodbye. Departed is when it took its own vote, until that is saved.
+	// Once hasLeft is set, it is to resign.
+	leaving, departed time.Time
+	hasLeft           bool
 	// older is findOlder as of the last recount.
 	older wire.Addr
 	// ranOlder has the voters that have answered with an older protocol, and have neither joined nor been given up since.
@@ -61,6 +63,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{}, ranOlder: map[wire.Addr]bool{},
+		writes: &known.writes,
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
@@ -74,8 +77,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 			m.role = presumedVoter
 		}
 	}
-	for _, c := range known.line.changes {
-		r.line.addChange(voteChange{addr: c.addr, lost: c.lost, at: now, inherited: true})
+	for i, c := range known.line.changes {
+		r.line.addChange(voteChange{addr: c.addr, lost: c.lost, at: now, inherited: known.unsaved < len(known.line.changes)-i})
 	}
 	r.coverage.openGap(last.leaderlessSince(now))
 	if r.phase != takingOver {

@@ -65,6 +65,9 @@ func (r *Roster) Sender(link wire.Link) *Entry { return r.sessions[link] }
 // the report is the first of its session, which replaces all that is known of the member.
 func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first bool) {
 	if m.left {
+		if m.departing { // It is saving the answer, and turns to nobody else meanwhile.
+			m.heard = now
+		}
 		return false
 	}
 	first = m.nextHeartbeat.IsZero()
@@ -74,6 +77,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		m.stamped = now
 	}
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
+	m.saving = report.Saving
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if report.Added {
@@ -114,7 +118,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
 		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
 		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(), Indexes: true,
-		Doubtful: !r.agreed(), Absent: len(r.members) - r.present,
+		Doubtful: !r.agreed(), Absent: len(r.members) - r.present, Unsaved: r.unsavedChanges(),
 	}
 	r.addEdition(heartbeat, m)
 	if r.cfg.Self.IsValid() {

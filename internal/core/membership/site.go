@@ -14,6 +14,7 @@
 //
 //	quorum.go    only a coordinator with a quorum uses the origin, and only a majority changes who votes
 //	unconfirmed.go  why that quorum must also hold in the rosters from before the latest changes
+//	saving.go    why a node's word on its roster counts only once that is on its disk
 //	coverage.go  whether the coordinator's budget covers the leases that other coordinators have granted
 //	startup.go   what a new coordinator waits for before it grants its first lease
 //	remind.go    how a running site finds a seed that has come back with an empty or old disk

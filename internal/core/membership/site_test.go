@@ -38,6 +38,10 @@ type node struct {
 	exited     bool
 	cannotDial bool
 	stopBy     time.Time // when it gives up its goodbye
+	// lag is how long a write takes. Queued are the records that wait for one, and written is when the first of them is saved.
+	lag     time.Duration
+	queued  []membership.Record
+	written time.Time
 }
 
 // pipe is one direction of a link.
@@ -85,14 +89,15 @@ func (net *network) pass(d time.Duration) {
 			if n.exited {
 				continue
 			}
-			if saved, changed := n.Unsaved(); changed && !saved.Guess {
-				n.disk = saved
-			}
+			n.save()
 			if n.exited = n.Left(); n.exited {
+				for len(n.queued) > 0 {
+					n.write()
+				}
 				continue
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp()})
+				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving()})
 			}
 			n.SayGoodbye()
 			if r := n.Roster(); r != nil {
@@ -100,6 +105,30 @@ func (net *network) pass(d time.Duration) {
 			}
 		}
 	}
+}
+
+// save is the disk's part in a tick. As in the daemon, only the latest record waits behind a write.
+func (n *node) save() {
+	for {
+		if record, changed := n.Unsaved(); changed {
+			if len(n.queued) == 0 {
+				n.written = n.net.now.Add(n.lag)
+			}
+			n.queued = append(n.queued[:min(len(n.queued), 1)], record)
+		}
+		if len(n.queued) == 0 || n.net.now.Before(n.written) {
+			return
+		}
+		n.Saved(n.net.now, n.write())
+	}
+}
+
+func (n *node) write() (serial uint64) {
+	record := n.queued[0]
+	if n.queued, n.written = n.queued[1:], n.net.now.Add(n.lag); !record.Guess {
+		n.disk = record
+	}
+	return record.Serial
 }
 
 func (net *network) carry(p *pipe) {

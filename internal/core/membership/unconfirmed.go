@@ -13,7 +13,7 @@ import (
 // each unconfirmed change as well as in the latest. Every copy of the roster lists those changes in order, also on disk,
 // so the same goes for a successor, and after a restart.
 //
-// A change is confirmed once such a quorum has heard of it. Whoever then seeks a majority of an earlier roster needs one of
+// A change is confirmed once such a quorum has saved it. Whoever then seeks a majority of an earlier roster needs one of
 // those members, and is sent the later roster by it; see remind.go. A goodbye is also confirmed by the leaver alone.
 
 // voteChange is the gain or the loss of one vote.
@@ -26,8 +26,11 @@ type voteChange struct {
 	// leaver is the member whose goodbye has caused it, if any, and acknowledged is set once that has heard of it.
 	leaver       wire.Addr
 	acknowledged bool
-	// inherited is set if the coordinator was told of it by Roster.informant.
+	// inherited is set if the coordinator was told of it by Roster.informant, which had saved it.
 	inherited bool
+	// recorded is set once it is in a Record, and serial is then that of the first.
+	recorded bool
+	serial   uint64
 	// waived is set once a minority no longer waits for the member that has lost the vote; see Config.SplitWait.
 	waived bool
 }
@@ -116,21 +119,27 @@ func (r *Roster) confirmVotes(now time.Time) {
 	heardOf := now.Add(-2*silenceTimeout(r.interval()) - r.interval())
 	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
 	// It must be the incumbent first, or at a first boot it would lose the tie that it wins beside new voters.
-	known := r.agreed() && r.authority == incumbent && r.hasQuorum(func(m *Entry) bool { return m.stamp == current })
+	known := r.agreed() && r.authority == incumbent && r.hasQuorum(func(m *Entry) bool { return m.stamp == current && !m.saving })
 	oldest := r.line.changes[0].at
 	// One whose heartbeats have been irregular reports for longer, so it must also have taken some roster since.
-	listens := func(m *Entry) bool { return m.stamp == 0 || m.stamp == current || m.stamped.After(oldest) }
+	listens := func(m *Entry) bool {
+		return !m.saving && (m.stamp == 0 || m.stamp == current || m.stamped.After(oldest))
+	}
 	stayed := !known && oldest.Before(heardOf) && r.lackedMajority.Before(heardOf) && r.hasQuorum(listens)
 	r.line.confirm(func(c voteChange) bool { return known || (stayed && c.at.Before(heardOf)) })
 }
 
 // spreadChanges tells a small site of a change at once, since each vote there may decide whether it outlives its coordinator.
 func (r *Roster) spreadChanges() {
+	r.spread(func(m *Entry) bool { return m.revision != r.line.revision })
+}
+
+func (r *Roster) spread(lacks func(*Entry) bool) {
 	if len(r.members) > smallSite || !r.cfg.Self.IsValid() {
 		return
 	}
 	for m := range r.all {
-		if m.Present() && !m.nextHeartbeat.IsZero() && m.revision != r.line.revision {
+		if m.Present() && !m.nextHeartbeat.IsZero() && lacks(m) {
 			r.sendHeartbeat(m)
 		}
 	}

@@ -100,19 +100,6 @@ func TestAVoteThatWasHandedOverIsNotCastAgain(t *testing.T) {
 	}
 }
 
-// Node 1 loses power after it has acknowledged the answer to its goodbye, and before the roster is on its disk.
-func TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority(t *testing.T) {
-	net := settled(3, 0)
-	before := net.nodes[1].disk
-	net.split(2)
-	net.stop(t, 0, 1)
-	net.nodes[1].disk = before
-	net.split(0)
-	net.start(1)
-	net.pass(settle)
-	knownissue.Expect(t, net.twoQuorums())
-}
-
 // The one that is left cannot tell this from two wiped seeds, of which the other has gone on to find the real site.
 func TestANewSiteOfTwoSeedsOutlivesOneOfThem(t *testing.T) {
 	net := boot(2, 0, 1)

@@ -31,7 +31,7 @@ func (net *network) start(nodes ...int) {
 			}
 			return p.from == n
 		})
-		n.Election, n.exited = membership.NewElection(net.now, n.cfg, n, n.disk), false
+		n.Election, n.exited, n.queued = membership.NewElection(net.now, n.cfg, n, n.disk), false, nil
 	}
 }
 

@@ -1,0 +1,23 @@
+# A roster that was acknowledged before it was saved
+
+Found by: the author of [an earlier fix](every-change-of-votes-is-joint.md), by reading it.
+
+2027-01-06
+
+**How it showed.** A machine acknowledged a change of votes, lost power, and returned on the other side of a cut. It voted there by its old roster, so both sides had a quorum and used the origin.
+
+**The cause.** The roster was written in the background, and nothing waited for that. Four things rested on a node's memory: its acknowledgement of a goodbye, a coordinator's confirmation of its own,
+the reports that confirm any other change, and a successor's trust that its predecessor has the later roster.
+
+**The fix.** The daemon tells the core when a write has ended. A leaver acknowledges after that, and counts in the earlier rosters for as long as it goes on reporting. A coordinator confirms its own goodbye
+after that too. If it takes over 1.5 s, it resigns, and tells its successor later. A report says if a write is under way, and then confirms nothing. A heartbeat says how many changes the coordinator has yet to save.
+The loop waits for none of this.
+
+**The cost.** `Report` and `Heartbeat` have one more field each. A goodbye takes one or two writes longer, and on a very slow disk up to a minute in place of 4 s. A change stays unconfirmed until a quorum has
+saved it, so a site with slow disks is exposed for longer to a second failure that makes it wait. A new site waits for its only seed if that crashes before it has saved the first members.
+
+**What is left.** A write that fails counts as ended. Otherwise a site whose disks are full could not shrink, although every machine said goodbye. So a disk that refuses the roster still has the old one after a restart
+(`TestAGoodbyeThatTheDiskRefusedMakesNoSecondMajority`). Room that is set aside for the roster would cure that for a full disk, and has not been tried.
+
+**Tests.** `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority`, `TestADeathThatMissedTheDiskMakesNoSecondMajority`, `TestVotersThatMissedTheCoordinatorsDiskMakeNoSecondMajority` and
+`TestASiteWithSlowDisksShrinksToOneMachine`. `TestNoRandomHistoryWithSlowDisksMakesTwoQuorums` failed in about one history of 350 without the fix.
