@@ -3,6 +3,11 @@ package names
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // In these tests the membership has gone wrong, and tells both sides of a cut that they have a majority.
@@ -51,4 +56,31 @@ func TestVotersThatJoinAfterACutGiveNamesNoSecondVoice(t *testing.T) {
 			f.wantOneVoice(site[0], site[1])
 		})
 	}
+}
+
+// A firewall refuses connections between the first two machines, so each is a registrar with a majority.
+func TestARegistrarThatRefusesConnectionsGivesNoOldAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		all := f.addSite("here", 6)
+		site, off := all[:5], all[5]
+		first, second := site[0], site[1]
+		f.boot(site...)
+		f.mustPublish(first, "v1")
+		f.mu.Lock()
+		first.forwarded = map[wire.Addr]*machine{second.config.Self: off}
+		second.forwarded = map[wire.Addr]*machine{first.config.Self: off}
+		links := slices.DeleteFunc(slices.Clone(first.links), func(link *wireEnd) bool { return link.other.at != second })
+		f.mu.Unlock()
+		for _, link := range links {
+			link.Close()
+			link.other.Close()
+		}
+		time.Sleep(time.Second)
+		for _, tag := range []string{"v2", "v3", "v4"} {
+			f.lookUp(first, source.DefaultRevision)
+			f.mustPublish(second, tag)
+			f.wantLatest(first, tag)
+		}
+	})
 }

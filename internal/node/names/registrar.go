@@ -278,7 +278,7 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 	if !everyone && r.inUse() { // The sample has shown that there is more to learn.
 		return r.gather(ctx, ask)
 	}
-	if !r.hasSiteMajority() || ask.Spread && everyone && !r.savedByMajority(members) {
+	if !r.hasSiteMajority() || ask.Spread && everyone && (!r.savedByMajority(members) || !r.outlastCounts(ctx, members)) {
 		reply.Unanswered = []string{r.cfg.Site}
 	}
 	r.pollers.Lock()
@@ -304,6 +304,15 @@ func (r *registrar) savedByMajority(members []*poller) bool {
 		runs = runs[1:]
 	}
 	return registry.Majority(r.electorate(), runs) && 2*len(runs) > len(members) // The roster may just have grown.
+}
+
+// outlastCounts waits until the members that have missed a change cannot answer from an earlier head count. One that refuses
+// connections may be a registrar behind a firewall. It returns false if it is interrupted.
+func (r *registrar) outlastCounts(ctx context.Context, members []*poller) bool {
+	r.pollers.Lock()
+	missed := slices.ContainsFunc(members, func(p *poller) bool { return p.err != nil && !errors.Is(p.err, errMinority) })
+	r.pollers.Unlock()
+	return !missed || pause(ctx, headCountLife, nil)
 }
 
 // await has each poller make a poll that starts now or later, and waits for them. Requests that come together share one.

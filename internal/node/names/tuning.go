@@ -20,8 +20,7 @@ const (
 	// that is back, and keeps a dead one from slowing every pull.
 	retryPatience = 500 * time.Millisecond
 	// headCountLife is how long a majority's answers let the registrar speak for its site. It bounds the polls that a
-	// crowd of lookups can cause. It is shorter than retryPatience, which is the least that a publish through another
-	// registrar waits for a silent node.
+	// crowd of lookups can cause. A change that some member has missed is confirmed only after that long.
 	headCountLife = retryPatience / 2
 	// leaveTime is how long a node that is stopping looks for a member to hand its table to.
 	leaveTime = memberTimeout
