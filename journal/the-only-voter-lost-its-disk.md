@@ -17,9 +17,16 @@ At first any one was enough, but then no stopped site with a machine away could 
 **The cost.** A site that has a machine away, and replaces the disks of most voters while all are off, waits for `kettle give-up`. One disk is enough for that if its machine was the last to stop, or is one of a site of two.
 Start the site first, and then replace that disk.
 
-**What is open.** When two stop at once, one's disk may list only itself, as having left, although the roster's last vote went to the other. The loss of that other's disk is then not noticed. The tester's case still showed that in one of two runs.
-If three or more stop at once, the roster is now and then left with a single voter (once in 98 tries), and the loss of that one's disk is not noticed. To count the roster's voters instead has not been tried.
-A machine that is new to every present disk, or was forgotten after a drain, is not waited for. The same tester proposed to wait for absent seeds too. That has not been tried. It covers only seeds, and would stop a
-site with a retired seed from recovering by itself after a disk is replaced. To remember drained machines for this one purpose has the same cost.
+**Machines that stop at once.** A tester found that their disks may list only themselves, as having left, although the roster's last vote went to another. The loss of that one's disk was then not noticed.
+So the coordinator now notes if the roster that it began with had one voter, and that has come without its disk. If the electorate has nobody left, that machine is put back in it, without a run. That is saved, since the roster soon forgets.
 
-**Tests.** `TestTheLossOfTheOnlyVotersDiskHidesNoTag` and `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo`.
+**Machines that are not away.** One that was drained is forgotten, and one that is new is known to no present disk. So if every voter has an empty disk, the site also waits for each seed, and until it has as many machines as it ever had, or as
+`--bootstrap-expect` says. The cost is `kettle give-up` in a site that has shrunk or has a retired seed, and then loses its last voter's disk.
+
+**What is open.** A new machine that is no seed leaves no trace, if the rest are as many as before. The present disks and settings are then exactly those of a site that was stopped to have a disk replaced. Always to wait was tried. It
+cures this, but such a site then waits with all of its machines present, and the design says that it recovers by itself: `TestTheLossOfTheOnlyVotersDiskHidesNoTag` and
+`TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced` fail. The other way is to let no sole voter publish with new machines while an old one is away, which would stop every site that scales down and up again.
+`TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers` is expected to fail.
+
+**Tests.** `TestTheLossOfTheOnlyVotersDiskHidesNoTag`, `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo`, `TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeedOrADrainedMachine`,
+`TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce` and `TestACoordinatorKnowsThatTheLastVoterHasLostItsDisk`.

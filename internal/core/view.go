@@ -43,6 +43,9 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
 
+// LostVoter is [membership.Election.LostVoter].
+func (n *Node) LostVoter() wire.Addr { return n.election.LostVoter() }
+
 // CutOff reports whether the node seems to have lost its network.
 func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 

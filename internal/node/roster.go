@@ -57,7 +57,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
 			Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members,
-			Voteless: len(r.listed) - len(r.members), Peak: r.edition.Peak, Away: r.edition.Away,
+			Voteless: len(r.listed) - len(r.members), Peak: r.edition.Peak, Away: r.edition.Away, LostVoter: node.LostVoter(),
 		})
 	}
 }

@@ -197,3 +197,20 @@ func (r *Roster) reviewAdditions(now time.Time) {
 		e.wanted, e.due, e.asked = false, true, now
 	}
 }
+
+// noteSoleVoter is called when the votes have been taken from a disk or another node.
+func (r *Roster) noteSoleVoter() {
+	r.soleVoter = wire.Addr{}
+	if voters, _ := r.line.except(r.presumed()).byVote(); len(voters) == 1 && r.edition.Number != 0 {
+		r.soleVoter = voters[0]
+	}
+}
+
+// LostVoter returns the member that was the site's only voter before this node came to coordinate, if that is here without
+// its original disk. It may have started by itself meanwhile, and gone on with any other machines.
+func (e *Election) LostVoter() wire.Addr {
+	if r := e.roster; r != nil && r.soleVoter.IsValid() && r.isPresent(r.soleVoter) && !r.members[r.soleVoter].original {
+		return r.soleVoter
+	}
+	return wire.Addr{}
+}

@@ -1,11 +1,13 @@
 package membership_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -232,4 +234,28 @@ func TestAnImageDoesNotPassForAMachineThatHasRunAloneSince(t *testing.T) {
 		bug = fmt.Errorf("nobody is away")
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestACoordinatorKnowsThatTheLastVoterHasLostItsDisk(t *testing.T) {
+	for last := range 3 {
+		for wiped := range 4 { // The fourth is none.
+			net := settled(3, 0, 1, 2)
+			net.stop(t, 10, (last+1)%3, (last+2)%3, last)
+			var got, want wire.Addr
+			if wiped < 3 {
+				net.nodes[wiped].disk = membership.Record{}
+			}
+			if wiped == last {
+				want = net.nodes[last].cfg.Self
+			}
+			net.start(0, 1, 2)
+			net.pass(settle)
+			for _, n := range net.nodes {
+				got = cmp.Or(got, n.LostVoter())
+			}
+			if got != want {
+				t.Errorf("node %d stopped last, and node %d was wiped: the lost voter is %v", last, wiped, got)
+			}
+		}
+	}
 }

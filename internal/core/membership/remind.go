@@ -119,6 +119,9 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 	} else if !earlier {
 		r.mergeGoodbyes(theirs.Edition.Away)
 	}
+	if !earlier {
+		r.noteSoleVoter()
+	}
 	// The history of each vote comes from the roster that has decided it.
 	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })
 	others := slices.DeleteFunc(r.renamed(theirs.Unconfirmed), func(addr wire.Addr) bool { return !later && !adopted[addr] })

@@ -50,6 +50,8 @@ type Roster struct {
 	// Once hasLeft is set, it is to resign.
 	leaving, departed time.Time
 	hasLeft           bool
+	// soleVoter is the only voter of the latest roster that another coordinator made, if that has just one.
+	soleVoter wire.Addr
 	// older is findOlder as of the last recount.
 	older wire.Addr
 	// ranOlder has the voters that have answered with an older protocol, and have neither joined nor been given up since.
@@ -80,6 +82,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	for i, c := range known.line.changes {
 		r.line.addChange(voteChange{addr: c.addr, lost: c.lost, at: now, inherited: known.unsaved < len(known.line.changes)-i})
 	}
+	r.noteSoleVoter()
 	r.coverage.openGap(last.leaderlessSince(now))
 	if r.phase != takingOver {
 		r.presumeSeeds(now, known.tombstones)

@@ -218,13 +218,28 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 			return trouble
 		}
 	}
-	e := r.electorate()
+	e := r.recallLostVoter(heard)
 	absent := distinct(registry.Absent(e, heard), r.mayKnowMore(registry.MayHaveGoneOn(e, heard)))
-	if len(absent) == 0 {
+	if len(absent) > 0 {
+		return fmt.Sprintf("this site does not answer for published names, because machines that are missing may know more "+
+			"(%d, such as %s); bring them back, or run `%s` if they are lost for good", len(absent), absent[0], giveUpCommand)
+	}
+	if !registry.AllWiped(e, heard) {
 		return ""
 	}
-	return fmt.Sprintf("this site does not answer for published names, because machines that are missing may know more "+
-		"(%d, such as %s); bring them back, or run `%s` if they are lost for good", len(absent), absent[0], giveUpCommand)
+	if missing := r.unlistedMachine(e, heard); missing != "" {
+		return fmt.Sprintf("this site does not answer for published names, because its last voters have lost their disks, and may have "+
+			"told machines that are missing; bring back %s, or run `%s` if those have no names to tell of", missing, giveUpCommand)
+	}
+	return ""
+}
+
+// recallLostVoter returns the electorate after [registry.Recall]. That is saved, since the roster soon forgets who voted in it.
+func (s *Service) recallLostVoter(heard []wire.Voter) wire.Electorate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.learnElectorateLocked(registry.Recall(s.votes.of(s.cfg.Site), s.site.LostVoter, heard))
+	return s.votes.of(s.cfg.Site)
 }
 
 // admit brings the electorate into line with the roster and some runs, and has the members told.

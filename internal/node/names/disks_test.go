@@ -3,10 +3,12 @@ package names
 import (
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -335,22 +337,114 @@ func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo(t *testing.T) 
 	})
 }
 
+// loseTheOnlyVoter has the first machine of a site confirm v2 with one that the second does not remember, and then lose its disk.
+// The two start, with a roster that has had so many members.
+func (f *fleet) loseTheOnlyVoter(site []*machine, other *machine, peak int) {
+	f.stop(site[1])
+	f.agree(site[:1], site[0])
+	later := []*machine{site[0], other}
+	f.start(other)
+	f.agree(later, later...)
+	f.mustPublish(other, "v2")
+	f.stop(other)
+	f.wipe(site[0])
+	f.startAs(site, Site{Peak: peak})
+}
+
+// startAs starts the machines of a site that is expected to have two, and tells them more about it.
+func (f *fleet) startAs(site []*machine, seen Site) {
+	seen.Coordinator, seen.Majority, seen.Roster = site[0].config.Self, true, addrsOf(site)
+	for _, m := range site {
+		m.config.BootstrapExpect = 2
+		f.start(m)
+		m.Observe(seen)
+	}
+	time.Sleep(callTimeout)
+}
+
+func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeedOrADrainedMachine(t *testing.T) {
+	for _, seed := range []bool{false, true} {
+		for _, returns := range []bool{false, true} {
+			onSite(t, 2, func(f *fleet, site []*machine) {
+				other, peak := f.addSite("here", 1)[0], 3
+				if seed {
+					peak, site[0].config.Seeds = 2, func() []wire.Addr { return addrsOf(f.machines) }
+				}
+				f.loseTheOnlyVoter(site, other, peak)
+				f.wantNoVoice(site[1])
+				if !returns {
+					site[0].GiveUp(f.t.Context())
+					f.mustPublish(site[1], "v3")
+					return
+				}
+				f.start(other)
+				f.agree(f.machines, f.machines...)
+				f.wantLatest(site[1], "v2")
+			})
+		}
+	}
+}
+
+// Its disks are those of a site of two that was stopped to have a disk replaced, which must recover by itself.
 func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *testing.T) {
 	var bug error
 	onSite(t, 2, func(f *fleet, site []*machine) {
-		f.stop(site[1])
-		f.agree(site[:1], site[0])
-		later := []*machine{site[0], f.addSite("here", 1)[0]} // It is new, or was drained and so forgotten.
-		f.start(later[1])
-		f.agree(later, later...)
-		f.mustPublish(later[1], "v2")
-		f.stop(later[1])
-		f.wipe(site[0])
-		site[0].config.BootstrapExpect, site[1].config.BootstrapExpect = 2, 2
-		f.boot(site...)
-		if f.lookUp(site[1], "v2") == "none" {
+		if f.loseTheOnlyVoter(site, f.addSite("here", 1)[0], 2); f.lookUp(site[1], "v2") == "none" {
 			bug = errors.New("v2 is denied")
 		}
 	})
 	knownissue.Expect(t, bug)
+}
+
+func TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced(t *testing.T) {
+	for replaced := range 2 {
+		onSite(t, 2, func(f *fleet, site []*machine) {
+			f.stop(site[1])
+			f.agree(site[:1], site[0])
+			f.stop(site[0])
+			f.wipe(site[replaced])
+			f.startAs(site, Site{Peak: 2})
+			f.mustPublish(site[1], "v2")
+		})
+	}
+}
+
+// stopAtOnce leaves the disks as they can be if all hand their votes on at the same time. They may or may not list the first.
+func (f *fleet) stopAtOnce(site []*machine, listed bool) {
+	e := site[0].electorate()
+	for _, v := range e.Voters {
+		e = registry.SetLeft(e, v, true)
+	}
+	e.Epoch++
+	e.Voters = slices.DeleteFunc(e.Voters, func(v wire.Voter) bool { return !listed && v.Addr == site[0].config.Self })
+	f.kill(site...)
+	for _, m := range site {
+		f.start(m)
+		m.changeElectorate(func(wire.Electorate) wire.Electorate { return e })
+		f.kill(m)
+	}
+}
+
+func TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		onSite(t, 4, func(f *fleet, site []*machine) {
+			f.stopAtOnce(site, listed)
+			last, other, back := site[0], site[3], site[:3]
+			f.boot(last, other)
+			f.mustPublish(other, "v2")
+			f.stop(other)
+			f.wipe(last)
+			seen := Site{Peak: 4, LostVoter: last.config.Self}
+			seen.Away.Add(wire.Absentee{Addr: other.config.Self})
+			for range 2 { // By the second start, the roster has given all their votes back.
+				f.kill(back...)
+				f.startAs(back, seen)
+				f.wantNoVoice(site[1])
+				seen.LostVoter = wire.Addr{}
+			}
+			f.start(other)
+			f.agree(site, site...)
+			f.wantLatest(site[1], "v2")
+		})
+	}
 }

@@ -80,6 +80,8 @@ type Site struct {
 	// Peak is the most members that the site has had.
 	Peak int
 	Away wire.Away
+	// LostVoter is known only on the coordinator. It was the roster's only voter, and has started without its original disk.
+	LostVoter wire.Addr
 }
 
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.

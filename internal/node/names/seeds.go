@@ -70,6 +70,21 @@ func (s *Service) mayKnowMore(all bool) (addrs []wire.Addr) {
 	return addrs
 }
 
+// unlistedMachine names what shows that the site may have a machine which is neither here nor away. It is empty if nothing does.
+func (r *registrar) unlistedMachine(e wire.Electorate, heard []wire.Voter) string {
+	seeds := slices.DeleteFunc(without(r.cfg.Seeds(), heard), func(seed wire.Addr) bool { return slices.Contains(e.Lost, seed) })
+	silent, refusing := r.askSeeds(seeds, memberTimeout)
+	if missing := slices.Concat(silent, refusing); len(missing) > 0 {
+		return "its seed " + missing[0].String()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if size := max(r.site.Peak, r.cfg.BootstrapExpect); len(heard) < size {
+		return fmt.Sprintf("the rest of the %d machines that it has had", size)
+	}
+	return ""
+}
+
 // sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.
 func (s *Service) sizeIsKnown() bool { return s.cfg.BootstrapExpect >= max(len(s.cfg.Seeds()), 1) }
 

@@ -82,6 +82,29 @@ func MayHaveGoneOn(e wire.Electorate, answers []wire.Voter) bool {
 	return Founded(e) && Majority(e, slices.DeleteFunc(serving(e), kept))
 }
 
+// AllWiped reports whether there are voters, and none answers with its disk or a copy of it. Then no answer has heard from the
+// site since those voters were alone in it.
+func AllWiped(e wire.Electorate, answers []wire.Voter) bool {
+	return Founded(e) && Serving(e) > 0 && !slices.ContainsFunc(serving(e), func(v wire.Voter) bool { return hasDisk(v, answers) })
+}
+
+func hasDisk(v wire.Voter, answers []wire.Voter) bool {
+	return slices.ContainsFunc(answers, func(a wire.Voter) bool {
+		return a.Disk|original == v.Run || v.Disk != 0 && a.Disk|original == v.Disk|original
+	})
+}
+
+// Recall returns an electorate in which a machine serves again, if all have left and that answers with an empty disk. It is
+// for the one that could have started the site by itself. When machines stop at once, their disks may not say that it stayed last.
+func Recall(e wire.Electorate, last wire.Addr, answers []wire.Voter) wire.Electorate {
+	answer, here := byAddr(answers)[last]
+	listed, known := byAddr(e.Voters)[last]
+	if !here || answer.Left || answer.Disk&original == 0 || len(e.Voters) == 0 || Serving(e) > 0 || known && hasDisk(listed, answers) {
+		return e
+	}
+	return MergeElectorates(e, wire.Electorate{Epoch: e.Epoch, Voters: []wire.Voter{{Addr: last}}})
+}
+
 // Succeed returns the electorate that follows another, and whether that is a change. It has the admitted runs, and the
 // other voters that are still in the roster, whose first member is the coordinator. Call it only after a Majority, or
 // if nobody is Absent.
