@@ -14,5 +14,4 @@ It gets none otherwise, or the attributes of a folder of downloads would fill up
 
 **Tests.** `TestPruneLeavesWhatWasAlsoPulledSinglyOrIntoAnotherFolder` and `TestAFolderOfARepositoryPrunesTheCache`.
 
-**What is left.** A single file that was pulled before the release has no record, so it is pruned with it. Recording every single pull would cure that, and has not been tried.
-`TestPruneLeavesAFileThatWasPulledSinglyBeforeTheRelease` is expected to fail.
+A single file that was pulled before the release was [dealt with later](a-single-file-before-its-release.md).

@@ -199,12 +199,48 @@ func TestAnotherHomePrunesAFolderOfManyFiles(t *testing.T) {
 }
 
 func TestPruneLeavesAFileThatWasPulledSinglyBeforeTheRelease(t *testing.T) {
-	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
-	files := map[string]string{"tokenizer": "same"}
-	pullNotes(t, pull.Request{Target: source.Target{Repo: "org/other", Revision: "main"}, Path: "tokenizer", To: r.To}, commit, files)
-	pullNotes(t, r, commit, files)
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	r, other := pull.Request{Target: repo, To: t.TempDir(), Prune: true}, source.Target{Repo: "org/other", Revision: "main"}
+	files := map[string]string{"tokenizer": "same", "vae/x": "same", "replaced": "mine"}
+	for name := range files {
+		pullNotes(t, pull.Request{Target: other, Path: name, To: filepath.Join(r.To, filepath.Dir(name))}, commit, files)
+	}
+	files["replaced"] = "ours"
+	_, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: files})
+	must(t, err)
+	pullNotes(t, r, nextCommit, map[string]string{"new": "1"}, `earlier revision: "replaced"`, `which --prune leaves: "tokenizer", "vae/x"`)
+	wantFiles(t, r.To, map[string]string{"tokenizer": "same", "vae/x": "same", "new": "1"})
+}
+
+// pullManySingly fills a folder with single files, and then pulls a release that has the last of them.
+func pullManySingly(t *testing.T) (r pull.Request, last string) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	r = pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	for i := range 100 {
+		last = fmt.Sprint(i)
+		pullNotes(t, pull.Request{Target: source.Target{Repo: "org/other", Revision: "main"}, Path: last, To: r.To}, commit, map[string]string{last: "same"})
+	}
+	_, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: map[string]string{last: "same", "old": "1"}})
+	must(t, err)
+	return r, last
+}
+
+func TestPruneLeavesTheLastOfManySingleFiles(t *testing.T) {
+	r, last := pullManySingly(t)
+	pullNotes(t, r, nextCommit, map[string]string{"new": "1"}, `earlier revision: "old"`, `which --prune leaves: "`+last+`"`)
+}
+
+func TestAnotherHomeLeavesTheLastOfManySingleFiles(t *testing.T) {
+	r, last := pullManySingly(t)
+	if unix.Setxattr(t.TempDir(), "user.probe", []byte{1}, 0) != nil {
+		t.Skip("this filesystem has no attributes, so another home prunes nothing")
+	}
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	_, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: nextCommit, Files: map[string]string{"new": "1"}})
 	must(t, err)
-	_, gone := os.Stat(filepath.Join(r.To, "tokenizer"))
+	if _, err := os.Stat(filepath.Join(r.To, "old")); err == nil {
+		t.Error("the single files have left no room for the release's record")
+	}
+	_, gone := os.Stat(filepath.Join(r.To, last))
 	knownissue.Expect(t, gone)
 }

@@ -1,8 +1,12 @@
 package pull
 
 import (
+	"bytes"
+	"path"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -18,17 +22,63 @@ type recordedKeys map[string]map[string][]source.Key
 
 // claims reports whether a folder other than skip records a file as having content that may be that of one of some keys.
 func (r recordedKeys) claims(file, skip string, keys ...source.Key) bool {
-	mayBeSame := func(other source.Key) bool {
-		return slices.ContainsFunc(keys, func(key source.Key) bool {
-			return key == other || key.Size == other.Size && (key.Kind != other.Kind || key.ByAddress())
-		})
-	}
+	matches := func(other source.Key) bool { return mayBeAny(other, keys) }
 	for dir := file; dir != filepath.Dir(dir); {
-		if dir = filepath.Dir(dir); dir != skip && slices.ContainsFunc(r.in(dir)[file], mayBeSame) {
+		if dir = filepath.Dir(dir); dir != skip && slices.ContainsFunc(r.in(dir)[file], matches) {
 			return true
 		}
 	}
 	return false
+}
+
+func mayBeAny(other source.Key, keys []source.Key) bool {
+	return slices.ContainsFunc(keys, func(key source.Key) bool {
+		return key == other || key.Size == other.Size && (key.Kind != other.Kind || key.ByAddress())
+	})
+}
+
+// A file that is pulled singly gets a memo in its folder, which has its key, for the sake of a release that comes later. A memo
+// is found by the file's name, so a folder of many downloads costs a pull no more than an empty one.
+
+// maxListed is how long the list of a folder's attributes may be before memos go to the state folder. It leaves room for records.
+const maxListed = 1 << 10
+
+func memoName(name string) string { return "1" + shortHash([]byte(name))[:12] }
+
+// saveMemo notes that a file has been pulled singly.
+func (f *folder) saveMemo(e source.Entry) error {
+	dir, err := openExisting(f.path, path.Dir(e.Path))
+	if err != nil {
+		return err
+	}
+	defer dir.close()
+	name, stores := memoName(path.Base(e.Path)), dir.recordStores()
+	value, _ := e.Key.MarshalBinary()
+	if size, err := unix.Flistxattr(int(dir.file.Fd()), nil); (err != nil || size > maxListed) && len(stores[0].get(name)) == 0 {
+		slices.Reverse(stores)
+	}
+	for _, store := range stores {
+		if bytes.Equal(store.get(name), value) {
+			return nil
+		}
+		if err = store.put(name, value); err == nil {
+			return dir.file.Sync()
+		}
+	}
+	return err
+}
+
+// hasMemo reports whether a leftover may be a file that was pulled singly.
+func (f *folder) hasMemo(l leftover) bool {
+	dir, err := openExisting(f.path, path.Dir(l.path))
+	if err != nil {
+		return true
+	}
+	defer dir.close()
+	return slices.ContainsFunc(dir.recordStores(), func(store recordStore) bool {
+		var key source.Key
+		return key.UnmarshalBinary(store.get(memoName(path.Base(l.path)))) == nil && mayBeAny(key, l.keys)
+	})
 }
 
 func (r recordedKeys) in(dir string) map[string][]source.Key {

@@ -31,7 +31,7 @@ type folder struct {
 	prepare func() error
 	// single is set for a pull of one file by URL or identifier. That is no revision of anything.
 	single bool
-	// recorded is false if the pull needs no record: it is of a single file, which no other pull could prune.
+	// recorded is false if the pull needs no record: it is of a single file that no release has delivered, so its memo will do.
 	recorded bool
 	// written has the paths that the pull has written, also before it started over. Those need no --prune to be removed.
 	written *sync.Map
@@ -54,7 +54,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	for _, e := range files {
 		f.chosen[e.Path] = true
 	}
-	f.inherited = len(f.records()) == 0 &&
+	f.inherited = !f.single && len(f.records()) == 0 &&
 		slices.ContainsFunc(files, func(e source.Entry) bool { return f.has(e.Path) })
 	return f
 }
@@ -162,6 +162,11 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 	if err == nil && method != Present {
 		f.written.Store(e.Path, nil)
 	}
+	if err == nil && f.single {
+		if err := f.saveMemo(e); err != nil {
+			f.observer.Note("Cannot record this pull, so the --prune of a release with the same file may remove it: " + err.Error() + ".")
+		}
+	}
 	return method, err
 }
 
@@ -253,7 +258,7 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 	}
 	elsewhere, dir := recordedKeys{}, f.resolved()
 	for p, l := range ours {
-		if others[p] || elsewhere.claims(filepath.Join(dir, p), dir, l.keys...) {
+		if others[p] || f.hasMemo(l) || elsewhere.claims(filepath.Join(dir, p), dir, l.keys...) {
 			others[p] = true
 		} else {
 			earlier = append(earlier, l)
