@@ -18,5 +18,4 @@ then waits, as before.
 **Tests.** `TestAPublishThatCannotFitOnTheDiskEvictsNothing`, `TestAPublishThatNoOtherMachineCanKeepEvictsNothing`, `TestAPublishEvictsNothingIfPinsFillTheOtherMachines` and
 `TestAPublishThatMustEvictWaitsForADrainedMachine`.
 
-**What is left.** Waiting for a second machine before evicting has not been tried (`TestAPublishWithNoOtherMachineEvictsNothing`). Nor has finding out beforehand that an
-addition will be refused as private (`TestAnAdditionThatIsRefusedAsPrivateEvictsNothing`). Both are expected to fail.
+It now [waits before it evicts](a-publish-that-evicted-and-then-waited.md).

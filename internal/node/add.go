@@ -59,7 +59,14 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		return id, err
 	}
 	defer admitted.End()
-	if err := n.checkRoom(ctx, admitted, false, func([]source.Key) error { return nil }); err != nil {
+	offered := !slices.ContainsFunc(files, func(f Addition) bool { return f.Private })
+	err = n.checkRoom(ctx, admitted, false, func(keys []source.Key) error {
+		if !offered {
+			return nil
+		}
+		return n.checkReaders(ctx, files, keys)
+	})
+	if err != nil {
 		return id, err
 	}
 	listing := source.Listing{Taken: time.Now()}
@@ -98,7 +105,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	if err := admitted.makeRoom(ctx, listing.Files); err != nil {
 		return id, err
 	}
-	if !slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
+	if offered {
 		if err := n.saveAdded(listing, ids, had); err != nil {
 			return id, err
 		}
@@ -318,29 +325,80 @@ func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {
 	return manifest.Hash(h.Sum(nil)), nil
 }
 
+// checkReaders fails as saveAdded would once some files were stored. It hashes those that have the size of a private one.
+func (n *Node) checkReaders(ctx context.Context, files []Addition, guessed []source.Key) error {
+	if err := n.awaitSaves(); err != nil {
+		return err
+	}
+	suspect := n.gate.ledger.PrivateSizes()
+	for item := range n.resolver.catalog.All() {
+		for i := 0; item.Private && i < len(item.Files); i++ {
+			suspect[item.Files[i].Key.Size] = true
+		}
+	}
+	var entries []source.Entry
+	for i, f := range files {
+		if !suspect[guessed[i].Size] {
+			continue
+		}
+		err := f.use(func(f Addition) error {
+			file, err := storage.Describe(ctx, f.File, guessed[i].Size)
+			entries = append(entries, source.Entry{Path: f.Path, Key: source.Key{Kind: source.SHA256, Digest: file.SHA256, Size: file.Size}, Root: file.Root})
+			return err
+		})
+		if errors.Is(err, io.EOF) {
+			return errChanged(f.Path)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", f.Path, cmp.Or(ctx.Err(), vfs.Problem(err)))
+		}
+	}
+	twins := map[manifest.Hash][]source.Key{} // by root
+	for _, r := range n.openFiles.store.SealedFiles(0) {
+		twins[r.Root] = append(twins[r.Root], r.Key)
+	}
+	had, owners := map[manifest.Hash]bool{}, map[source.Key][]access.Owner{}
+	for _, e := range entries {
+		had[e.Root] = len(twins[e.Root]) > 0 && !n.gate.cameByAdd(e.Key)
+		for _, key := range append(slices.Clip(twins[e.Root]), e.Key) { // A file takes on the owners of its twins as it is stored.
+			owners[e.Key] = append(owners[e.Key], n.gate.ledger.Owners(key)...)
+		}
+	}
+	_, _, err := n.readersOf(entries, had, func(key source.Key) []access.Owner { return owners[key] })
+	return err
+}
+
+// readersOf is [catalog.Catalog.Readers] for an addition. It fails if some of the files are private, with no readers. Had has
+// the roots of those that were whole on this node before.
+func (n *Node) readersOf(files []source.Entry, had map[manifest.Hash]bool, owners func(source.Key) []access.Owner,
+) (readers map[catalog.Credential][]source.Target, private bool, _ error) {
+	var secret []source.Key
+	claims := n.bareClaims(files)
+	bound := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool {
+		unexplained := func(owner access.Owner) bool { return !slices.Contains(claims[e.Key], owner) }
+		return !had[e.Root] && len(claims[e.Key]) > 0 && !slices.ContainsFunc(owners(e.Key), unexplained)
+	})
+	for _, e := range bound {
+		if e.Key.Size >= minSecret && len(owners(e.Key)) > 0 {
+			secret = append(secret, e.Key)
+		}
+	}
+	if readers, private = n.resolver.catalog.Readers(bound, secret...); private && len(readers) == 0 {
+		return nil, true, errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
+			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
+	}
+	return readers, private, nil
+}
+
 // saveAdded saves the listing of added files, so that they can be pulled by identifier. If some of them belong to a
-// private repository, only the credentials that may read that repository can use the listing. If some are private
-// with no such readers, it fails. Had has the roots of the files that were whole on this node before.
+// private repository, only the credentials that may read that repository can use the listing. It fails as readersOf does.
 func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, had map[manifest.Hash]bool) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := n.awaitSaves(); err != nil {
 		return err
 	}
-	var secret []source.Key
-	claims := n.bareClaims(listing.Files)
-	bound := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool {
-		unexplained := func(owner access.Owner) bool { return !slices.Contains(claims[e.Key], owner) }
-		return !had[e.Root] && len(claims[e.Key]) > 0 && !slices.ContainsFunc(n.gate.ledger.Owners(e.Key), unexplained)
-	})
-	for _, e := range bound {
-		if e.Key.Size >= minSecret && len(n.gate.ledger.Owners(e.Key)) > 0 {
-			secret = append(secret, e.Key)
-		}
-	}
-	readers, private := n.resolver.catalog.Readers(bound, secret...)
-	if private && len(readers) == 0 {
-		return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
-			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
+	readers, private, err := n.readersOf(listing.Files, had, n.gate.ledger.Owners)
+	if err != nil {
+		return err
 	}
 	if listing.Private = private; !private {
 		readers = map[catalog.Credential][]source.Target{{}: nil}

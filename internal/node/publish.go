@@ -77,29 +77,18 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publishers, uid) }
 
 // Publish stores a file, or the files of a folder, and then is [names.Service.Publish]. A tag is for good, so nothing is
-// bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
+// bound if a file has changed meanwhile, or if confirm, which is called once all are stored and after any wait before that, fails.
 func (n *Node) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (names.Outcome, error) {
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
-	waiting("the node is storing and hashing the files")
-	admitted, err := n.admitAdditions(ctx, files)
+	admitted, err := n.admitRelease(ctx, target, files, waiting, confirm)
 	if err != nil {
 		return names.Outcome{}, err
 	}
 	defer admitted.End()
-	tagFits := sync.OnceValue(func() error { return n.checkTag(ctx, target, files) })
-	err = n.checkRoom(ctx, admitted, true, func(keys []source.Key) error {
-		if err := tagFits(); err != nil {
-			return err
-		}
-		return n.names.CheckRoom(ctx, keys, waiting)
-	})
-	if err != nil {
-		return names.Outcome{}, err
-	}
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
@@ -135,6 +124,41 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
+}
+
+// admitRelease is admitAdditions and checkRoom for a publish. If storing the files would evict others, it first waits until
+// the publish can go through. Meanwhile it takes no quota from other additions.
+func (n *Node) admitRelease(ctx context.Context, target source.Target, files []Addition, waiting func(reason string),
+	confirm func() error,
+) (admission, error) {
+	for {
+		waiting("the node is storing and hashing the files")
+		admitted, err := n.admitAdditions(ctx, files)
+		if err != nil {
+			return admitted, err
+		}
+		var asked []source.Key
+		tagFits := sync.OnceValue(func() error { return n.checkTag(ctx, target, files) })
+		err = n.checkRoom(ctx, admitted, true, func(keys []source.Key) error {
+			if err := tagFits(); err != nil {
+				return err
+			}
+			asked = keys
+			return n.names.CheckRoom(ctx, keys, waiting)
+		})
+		if err == nil {
+			return admitted, nil
+		}
+		if admitted.End(); !errors.Is(err, names.ErrNoRoomYet) { // The keys have been hashed for that, as for any lack of room.
+			return admitted, err
+		}
+		if err := n.names.AwaitRoom(ctx, asked, waiting); err != nil {
+			return admitted, err
+		}
+		if err := confirm(); err != nil {
+			return admitted, err
+		}
+	}
 }
 
 // checkTag fails if this node knows a tag to be bound to other files.

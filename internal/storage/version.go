@@ -19,11 +19,18 @@ type Version struct {
 
 // Matches reports whether the first size bytes of a file are the content that id names.
 func Matches(ctx context.Context, file io.ReaderAt, size int64, id manifest.Hash) (bool, error) {
-	hasher := manifest.NewHasher()
-	if err := stream(ctx, hasher, file, 0, size); errors.Is(err, io.EOF) {
+	found, err := Describe(ctx, file, size)
+	if errors.Is(err, io.EOF) {
 		return false, nil
-	} else if err != nil {
-		return false, err
 	}
-	return hasher.File().ID() == id, nil
+	return err == nil && found.ID() == id, err
+}
+
+// Describe returns the manifest of the first size bytes of a file. It fails with io.EOF if there are fewer.
+func Describe(ctx context.Context, file io.ReaderAt, size int64) (manifest.File, error) {
+	hasher := manifest.NewHasher()
+	if err := stream(ctx, hasher, file, 0, size); err != nil {
+		return manifest.File{}, err
+	}
+	return hasher.File(), nil
 }

@@ -65,7 +65,7 @@ type NameRequest struct {
 	Bind *Binding  `cbor:"5,keyasint,omitzero"`
 	Keep *KeepCopy `cbor:"6,keyasint,omitzero"`
 	Trim *TrimCopy `cbor:"7,keyasint,omitzero"`
-	// Room asks whether the receiver could make the room to keep some files. It fails with NoSpace if not, and evicts nothing.
+	// Room asks whether the receiver could make the room to keep some files. It fails with NoSpace if not, or as Keep does if it is drained. It evicts nothing.
 	Room *RoomQuery `cbor:"20,keyasint,omitzero"`
 	// To is the node that must answer, unless any of its site will do. The key shows only that a peer is of the fleet, and
 	// anyone on the path can forward a connection to another node, whose word would then count twice.

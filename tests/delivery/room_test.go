@@ -428,11 +428,23 @@ func TestAnAdditionThatIsRefusedAsPrivateEvictsNothing(t *testing.T) {
 	sole := root.Run(0, "kettle", "add", "sole").Stdout
 	root.Run(0, "kettle", "add", "--private", "both/secret")
 	root.Run(4, "kettle", "add", "both")
-	var bug error
-	if root.Start("kettle", "pin", sole)().Code != 0 {
-		bug = errors.New("the only copy of an addition was evicted for one that was refused")
-	}
-	knownissue.Expect(t, bug)
+	root.Run(0, "kettle", "pin", sole) // That fails unless it is whole.
+	root.Run(0, "kettle", "unpin", sole)
+	root.Run(0, "sh", "-c", "head -c 2M /dev/urandom >both/secret") // The size alone refuses nothing.
+	root.Run(0, "kettle", "add", "both")
+}
+
+func TestAnAdditionThatIsRefusedAsPrivateEvictsNothingForTheQuota(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	me = me.With("KETTLE_DATA=" + me.Serve("--quota", "8MiB").Data)
+	me.Run(0, "sh", "-c", "mkdir both; head -c 4M /dev/urandom >sole; head -c 4M /dev/urandom >both/a; head -c 2M /dev/urandom >both/secret")
+	sole := me.Run(0, "kettle", "add", "sole").Stdout
+	me.Run(0, "kettle", "add", "--private", "both/secret")
+	me.Run(4, "kettle", "add", "both")
+	me.Run(0, "kettle", "pin", sole)
+	me.Run(0, "kettle", "unpin", sole)
+	me.Run(0, "kettle", "add", "--private", "both")
 }
 
 func TestAnAdditionOfSmallFilesMakesRoomOnAFullDisk(t *testing.T) {

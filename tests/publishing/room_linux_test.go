@@ -1,15 +1,15 @@
 package publishing
 
 import (
-	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shards writes so many files of 2 MiB, the same ones each time.
@@ -83,11 +83,66 @@ func TestAPublishWithNoOtherMachineEvictsNothing(t *testing.T) {
 	f.Await("the publish waits for a second machine", func() bool {
 		return strings.Contains(f.kettle(unavailable, f.here[0], "publish", f.shards(4), "team/large@1", "--timeout", "3s").Stderr, "second copy")
 	})
-	var bug error
-	if f.here[0].Start("kettle", "pin", "--data", f.here[0].Data, added)().Code != 0 {
-		bug = errors.New("the only copy of an addition was evicted for a publish that failed")
+	f.kettle(0, f.here[0], "pin", added) // That fails unless it is whole.
+}
+
+// publishUntil starts a publish that must evict, and returns once it has given a reason for waiting.
+func (f *fleet) publishUntil(reason, dir string) (finish func() cluster.Result) {
+	n := f.here[0]
+	finish = n.Start("sh", "-c", `exec "$0" "$@" 2>said`, n.Command("kettle").Path, "publish", "--data", n.Data, dir, "team/large@1")
+	f.Await("the publish says "+reason, func() bool {
+		said, _ := os.ReadFile(filepath.Join(n.Home, "said"))
+		return strings.Contains(string(said), reason)
+	})
+	return finish
+}
+
+func TestAPublishEvictsOnlyOnceAnotherMachineCanKeepIt(t *testing.T) {
+	f, added := crowded(t)
+	f.kettle(0, f.here[1], "drain")
+	finish := f.publishUntil("is drained", f.shards(4))
+	f.kettle(0, f.here[0], "pin", added) // That fails unless it is whole.
+	f.kettle(0, f.here[0], "unpin", added)
+	f.kettle(0, f.here[0], "add", f.write(checkpoint("meanwhile"))) // The publish holds no quota.
+	f.kettle(0, f.here[1], "drain", "--undo")
+	if r := finish(); r.Code != 0 {
+		t.Errorf("the publish exits %d", r.Code)
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestAFolderThatChangesWhileItsPublishWaitsEvictsNothing(t *testing.T) {
+	f, added := crowded(t)
+	f.kettle(0, f.here[1], "drain")
+	dir := f.shards(4)
+	finish := f.publishUntil("is drained", dir)
+	f.Must(os.WriteFile(filepath.Join(dir, "late"), nil, 0o644))
+	f.kettle(0, f.here[1], "drain", "--undo")
+	if r := finish(); r.Code != 8 {
+		t.Errorf("the publish exits %d", r.Code)
+	}
+	f.kettle(0, f.here[0], "pin", added)
+}
+
+func TestAPublishEvictsNothingWhileOneMachineIsFullAndAnotherIsOff(t *testing.T) {
+	f := start(t, 3, 0, "--quota", "9MiB")
+	added := f.kettle(0, f.here[0], "add", f.write(checkpoint("sole"))).Stdout
+	f.kettle(0, f.here[1], "pull", "org/model", "--to", f.Me().Home)
+	f.kettle(0, f.here[1], "pin", "org/model")
+	f.here[2].Kill()
+	finish := f.publishUntil("may have room", f.shards(4))
+	f.kettle(0, f.here[0], "pin", added)
+	f.kettle(0, f.here[0], "unpin", added)
+	f.here[2].Boot()
+	if r := finish(); r.Code != 0 {
+		t.Errorf("the publish exits %d", r.Code)
+	}
+}
+
+func TestAPublishOnADrainedMachineEvictsNothing(t *testing.T) {
+	f, added := crowded(t)
+	f.kettle(0, f.here[0], "drain")
+	f.kettle(2, f.here[0], "publish", f.shards(4), "team/large@1")
+	f.kettle(0, f.here[0], "pin", added)
 }
 
 func TestAFolderMayHaveMoreFilesThanAProcessMayOpen(t *testing.T) {

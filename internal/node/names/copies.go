@@ -102,8 +102,7 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	defer c.mu.Unlock()
 	k := c.byKey[key]
 	if c.drained {
-		err := errcode.New(errcode.Invalid, "%s is drained and keeps no releases; use another machine, "+
-			"or run `kettle drain --undo` there", c.service.cfg.Self)
+		err := c.errDrained()
 		if k == nil { // The registrar then asks another node.
 			c.refused[key] = failure{time.Now(), err}
 		}
@@ -150,6 +149,21 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		return c.hashAgain(key, k), nil
 	}
 	return c.state(k), nil
+}
+
+func (c *copies) errDrained() error {
+	return errcode.New(errcode.Invalid, "%s is drained and keeps no releases; use another machine, "+
+		"or run `kettle drain --undo` there", c.service.cfg.Self)
+}
+
+// checkUndrained fails as keep would on a machine that is drained.
+func (c *copies) checkUndrained() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.drained {
+		return c.errDrained()
+	}
+	return nil
 }
 
 // hashAgain checks a copy that seems whole, and returns its state for whoever awaits that. To others it stays whole

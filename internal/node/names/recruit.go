@@ -201,28 +201,83 @@ func (r *recruiter) awaitsRoom(node wire.Keeper) bool {
 	return true
 }
 
-// CheckRoom fails if it is certain already that no other machine has the room to keep some files.
+// ErrNoRoomYet says that a publish would have to wait for other machines.
+var ErrNoRoomYet = errcode.New(errcode.NoSpace, "no other machine can keep a second copy of these files now")
+
+// CheckRoom fails unless some files could be published from here now: the site has its majority, and another machine could
+// make the room for them. It fails with ErrNoRoomYet if waiting may help.
 func (s *Service) CheckRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
-	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, waiting)
-	if err != nil || !s.everyoneAnswered(heard) {
-		return err
+	obstacle, err := s.seekRoom(ctx, keys, waiting)
+	if err == nil && obstacle != "" {
+		return ErrNoRoomYet
+	}
+	return err
+}
+
+// AwaitRoom is CheckRoom, but waits for as long as that may help.
+func (s *Service) AwaitRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
+	for {
+		obstacle, err := s.seekRoom(ctx, keys, waiting)
+		if err != nil || obstacle == "" {
+			return err
+		}
+		waiting(obstacle)
+		if !pause(ctx, pollPause/2, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+// seekRoom returns what a publish of some files would wait for, if anything, or an error if waiting cannot help.
+func (s *Service) seekRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) (obstacle string, _ error) {
+	if err := s.copies.checkUndrained(); err != nil {
+		return "", err
+	}
+	poll := wire.NameSync{Reach: wire.ReachFleet, Keepers: true}
+	heard, err := s.catchUp(ctx, poll, waiting)
+	if err != nil {
+		return "", err
 	}
 	others := slices.DeleteFunc(slices.Clone(heard.Keepers), func(node wire.Keeper) bool { return node.Addr == s.cfg.Self })
 	slices.SortFunc(others, func(a, b wire.Keeper) int { return cmp.Compare(b.Room, a.Room) })
-	var refusal error
+	obstacle = "no other machine answers, and these files need a second copy; start one, or run `kettle doctor`"
+	if slices.Contains(heard.Unanswered, s.cfg.Site) {
+		if len(others) > 0 {
+			return noMajority(s.cfg.Site).Error(), nil
+		}
+		return obstacle + "; " + noMajority(s.cfg.Site).Error(), nil
+	}
+	full := 0
 	for _, node := range others {
-		_, err := s.ask(ctx, peerOf(node), wire.NameRequest{Room: &wire.RoomQuery{Keys: keys}}, memberTimeout)
+		began := time.Now()
+		_, err := s.ask(ctx, peerOf(node), wire.NameRequest{Room: &wire.RoomQuery{Keys: keys}}, callTimeout)
+		if err == nil || ctx.Err() != nil {
+			return "", ctx.Err()
+		}
+		if time.Since(began) >= callTimeout { // If it still answers polls, its store may always take this long to survey.
+			if now, err := s.catchUp(ctx, poll, waiting); err != nil || hasNode(now.Keepers, node) {
+				return "", err
+			}
+		}
 		// The room that a proposal takes may soon be free.
-		if !errcode.Is(err, errcode.NoSpace) || slices.ContainsFunc(node.Copies, func(c wire.Copy) bool {
+		lasting := errcode.Is(err, errcode.NoSpace) && !slices.ContainsFunc(node.Copies, func(c wire.Copy) bool {
 			b, bound := s.binding(c.Key)
 			return c.State != wire.CopyRefused && (!bound || !b.Live())
-		}) {
-			return nil
+		})
+		if lasting {
+			full++
 		}
-		refusal = cmp.Or[error](refusal,
-			errcode.New(errcode.NoSpace, "no other machine can keep a second copy of these files; on %s: %v", node.Addr, err))
+		if !lasting || node.Addr == others[0].Addr {
+			obstacle = fmt.Sprintf("no other machine can keep a second copy of these files; on %s: %v", node.Addr, err)
+		}
 	}
-	return refusal
+	if full > 0 && full == len(others) {
+		if s.everyoneAnswered(heard) {
+			return "", errcode.New(errcode.NoSpace, "%s", obstacle)
+		}
+		obstacle += "; a machine that does not answer may have room"
+	}
+	return obstacle, nil
 }
 
 // everyoneAnswered reports whether a reply has the keepers of every site, and of every member of this one.
