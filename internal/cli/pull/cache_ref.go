@@ -47,6 +47,14 @@ func isCurrent(r local.Resolved) bool {
 	return !r.Remembered && (published == nil || len(published.Unanswered) == 0 || published.Quorate)
 }
 
+// mayMove reports whether the target can come to mean other files than a listing's.
+func (r Request) mayMove(listing source.Listing) bool {
+	if listing.Published != nil {
+		return r.Commit == "" && source.MeansLatest(r.Target.Revision)
+	}
+	return r.Commit == "" && r.Target.ID.IsZero() && !r.Target.NamesCommit()
+}
+
 // moveRef points the revision at the snapshot, unless the cache may know a later commit. It reports whether the revision
 // now means the snapshot.
 func (c *cache) moveRef(ctx context.Context) (bool, error) {

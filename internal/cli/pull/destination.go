@@ -50,7 +50,11 @@ func newDestination(r Request, listing source.Listing, files []source.Entry, o O
 		return nil, err
 	}
 	revision := cmp.Or(r.Commit, r.Target.Revision) // What a name means in a job is no ref for anybody else.
-	return &cache{snapshot: snapshot, commit: listing.Commit, revision: revision, prune: r.Prune, observer: o}, nil
+	c := &cache{snapshot: snapshot, commit: listing.Commit, revision: revision, prune: r.Prune, observer: o}
+	if r.Commit != "" {
+		c.heldAs = r.Target.Revision
+	}
+	return c, nil
 }
 
 // nearestExisting returns dir, or its nearest ancestor that exists.

@@ -161,6 +161,34 @@ func TestPruneLeavesWhatWasAlsoPulledSinglyOrIntoAnotherFolder(t *testing.T) {
 	pullNotes(t, top, nextCommit, map[string]string{"new": "1"}, `which --prune leaves: "tokenizer", "vae/x", "vae/y", "vae/z"`)
 }
 
+func TestAnAnswerFromMemoryPrunesNoFolder(t *testing.T) {
+	r, heard := pull.Request{Target: repo, To: t.TempDir(), Prune: true}, new(notes)
+	pullNotes(t, r, nextCommit, map[string]string{"later": "2"})
+	old := map[string]string{"config": "1"}
+	_, err := run(t, pull.New(r, heard), &localtest.Node{Commit: commit, Files: old, Remembered: true})
+	must(t, err)
+	wantFiles(t, r.To, map[string]string{"config": "1", "later": "2"})
+	if !strings.Contains(heard.text, `leaves them for now: "later"`) {
+		t.Errorf("the file is not named: %s", heard.text)
+	}
+	if _, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: map[string]string{"later/x": "1"}, Remembered: true}); err == nil {
+		t.Error("a later file that was in the way has been removed")
+	}
+	r.Target.Revision = commit // Its user has chosen.
+	_, err = run(t, pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: old, Remembered: true})
+	must(t, err)
+	wantFiles(t, r.To, old)
+}
+
+func TestAJobPrunesNoLaterJobsSnapshot(t *testing.T) {
+	r, files := pull.Request{Target: repo, Cache: t.TempDir(), Prune: true, Commit: nextCommit}, map[string]string{"config": "2"}
+	later := pullNotes(t, r, nextCommit, files, "holds as "+repo.String(), "by the snapshot's path", "may be later than this one")
+	r.Commit = commit
+	_, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: map[string]string{"config": "1"}})
+	must(t, err)
+	wantFiles(t, later.Path, files)
+}
+
 func TestAFolderOfARepositoryPrunesTheCache(t *testing.T) {
 	t.Setenv("HF_HUB_CACHE", t.TempDir())
 	r := pull.Request{Target: repo, Path: "sub", Prune: true}

@@ -348,7 +348,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 			c.before, c.current = p.cacheBefore, isCurrent(resolved)
 			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
 		} else if f, ok := p.destination.(*folder); ok {
-			f.written = &p.written
+			f.written, f.doubtful = &p.written, !isCurrent(resolved) && p.request.mayMove(resolved.Listing)
 		}
 		if err == nil {
 			err = p.destination.open(ctx, resolved.Listing, files, data)

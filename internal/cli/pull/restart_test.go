@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
@@ -60,6 +61,27 @@ func TestAPullThatStartsOverTakesBackItsOwnFiles(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(to, name)); (err == nil) != stays {
 			t.Errorf("%s should stay is %t, and: %v", name, stays, err)
 		}
+	}
+}
+
+func TestAPullThatStartsOverLeavesTheFilesThatWereThere(t *testing.T) {
+	to, heard := t.TempDir(), new(notes)
+	must(t, os.WriteFile(filepath.Join(to, "right"), []byte("1"), 0o444)) // It is replaced all the same, for its mode.
+	must(t, os.WriteFile(filepath.Join(to, "other"), []byte("mine"), 0o644))
+	p := pull.New(pull.Request{Target: repo, To: to}, heard)
+	runUntil(t, p, &localtest.Node{Commit: commit, Files: map[string]string{"added": "0", "other": "2", "right": "1", "weights": "2"}}, "weights")
+	squashed := &localtest.Node{Commit: nextCommit, Files: map[string]string{"config": "3", "weights": "3"}}
+	squashed.OnResolve = func(_ context.Context, target source.Target, _ string, _ func(string)) error {
+		if target.Revision == commit {
+			return errcode.New(errcode.RevisionNotFound, "no such revision")
+		}
+		return nil
+	}
+	_, err := run(t, p, squashed)
+	must(t, err)
+	wantFiles(t, to, map[string]string{"config": "3", "other": "2", "right": "1", "weights": "3"})
+	if !strings.Contains(heard.text, `started over: "added"`) {
+		t.Errorf("the removed file is not named: %s", heard.text)
 	}
 }
 

@@ -23,6 +23,8 @@ type cache struct {
 	snapshot hfcache.Snapshot
 	commit   string
 	revision string
+	// heldAs is the branch or tag that was asked for, if the commit is only what that means in the caller's job.
+	heldAs   string
 	prune    bool
 	observer Observer
 	// lock is the open folder of blobs. Every pull holds a shared lock on it, and pruning takes an exclusive
@@ -96,13 +98,18 @@ func (c *cache) finish(ctx context.Context) error {
 		c.observer.Note("In the cache, " + c.revision + " still means another commit, which may be later than this one. Nothing was pruned.")
 		return nil
 	}
+	if c.heldAs != "" {
+		if ref, err := c.snapshot.Ref(c.heldAs); err != nil || ref.Commit != c.commit {
+			c.observer.Note("In this cache, " + c.heldAs + " does not mean the job's commit. Load it by the commit, or by the snapshot's path.")
+		}
+	}
 	if !c.prune {
 		detached, _ := c.snapshot.Detached() // the pull is complete without this note
 		noteAbout(c.observer, detached,
 			"The cache still has revisions that no branch or tag names, which --prune would remove")
 		return nil
 	}
-	if !c.current && c.revision != c.commit {
+	if !c.current && c.revision != c.commit || c.heldAs != "" {
 		c.observer.Note("Pruned nothing, because the cache's other revisions may be later than this one.")
 		return nil
 	}

@@ -33,8 +33,10 @@ type folder struct {
 	single bool
 	// recorded is false if the pull needs no record: it is of a single file that no release has delivered, so its memo will do.
 	recorded bool
-	// written has the paths that the pull has written, also before it started over. Those need no --prune to be removed.
+	// written has the paths that the pull has created, also before it started over. Those need no --prune to be removed.
 	written *sync.Map
+	// doubtful is set if the target may mean a later revision by now, which may be the one that the folder has.
+	doubtful bool
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
@@ -111,7 +113,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 	if f.single {
 		return nil
 	}
-	if err := f.takeBack(ctx); err != nil || !f.prune {
+	if err := f.takeBack(ctx); err != nil || !f.prune || f.doubtful {
 		return err
 	}
 	needed := map[string]bool{}
@@ -145,10 +147,11 @@ func (f *folder) takeBack(ctx context.Context) error {
 		return nil
 	}
 	earlier, _ := f.leftovers(f.records())
-	_, _, err := prune(ctx, f.path, slices.DeleteFunc(earlier, func(l leftover) bool {
+	removed, _, err := prune(ctx, f.path, slices.DeleteFunc(earlier, func(l leftover) bool {
 		_, written := f.written.Load(l.path)
 		return !written || !l.isKnown()
 	}))
+	noteAbout(f.observer, removed, "Removed files that this pull had added before it started over")
 	return err
 }
 
@@ -158,8 +161,9 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 			return "", err
 		}
 	}
+	isNew := !f.has(e.Path) // A file that is right already may be replaced too, by a link.
 	method, err := put()
-	if err == nil && method != Present {
+	if err == nil && isNew && method != Present {
 		f.written.Store(e.Path, nil)
 	}
 	if err == nil && f.single {
@@ -219,7 +223,7 @@ func (f *folder) finish(ctx context.Context) error {
 		return !l.isKnown()
 	})
 	noteAbout(f.observer, unknown, "An earlier revision left files in this folder. No pull recorded their content, so --prune leaves them")
-	if f.prune {
+	if f.prune && !f.doubtful {
 		removed, modified, err := prune(ctx, f.path, earlier)
 		if err != nil {
 			return err
@@ -231,7 +235,11 @@ func (f *folder) finish(ctx context.Context) error {
 		for _, l := range earlier {
 			paths = append(paths, l.path)
 		}
-		noteAbout(f.observer, paths, "An earlier revision left files in this folder, which --prune would remove")
+		sentence := "An earlier revision left files in this folder, which --prune would remove"
+		if f.doubtful {
+			sentence = "This folder also has files of another revision. That may be later than this one, so --prune leaves them for now"
+		}
+		noteAbout(f.observer, paths, sentence)
 	}
 	noteAbout(f.observer, foreign, "This folder also has files from another repository, which --prune leaves")
 	noteAbout(f.observer, f.unrecorded(),
