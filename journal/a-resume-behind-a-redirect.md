@@ -15,7 +15,7 @@ connection for the end, and exits 0 with a short file. A new download by `aria2c
 its connections were let through and others not, so all its ranges count as resumes, and its first connection brings the whole file.
 
 **The cost.** `aria2c` and `lftp` use one connection for a file that has changed. A new download by those or `axel`, or by `wget` with a query or `--content-disposition`, cannot then go on
-after a break (`TestANewDownloadInPartsOutlastsABreak`). The bytes sent under its pass would be no proof, since a client that only probes is sent megabytes that it never reads. A range that is refused first waits two seconds for those before it. An unknown client that
+after a break (now [mostly cured](a-new-download-that-could-not-go-on.md)). The bytes sent under its pass would be no proof, since a client that only probes is sent megabytes that it never reads. A range that is refused first waits two seconds for those before it. An unknown client that
 keeps its parts by ETag is refused a resume there, as it is by the branch. A resumed download whose first part had not got one byte passes for a new one, as far as its ranges join up.
 
 A tester of this fix found that a new `wget` could no longer go on after a break, if any machine knew an earlier version. A GET with no range now gets no query, unless it is a download
@@ -27,6 +27,6 @@ With `--trust-server-names` and a query in its address, `wget` does resume after
 download in parts for a week. `TestNoDownloadInPartsJoinsItsFirstToOlderOnes` shows it.
 
 A request that passes for a new download gets no query, so a resume after it is not judged. To judge those was the first form of this fix, and it refused `wget`'s own retries and the JavaScript
-client's slices. `TestNoResumeAfterAPlainGetJoinsWhatAnotherMachineSent` shows it.
+client's slices. That has [since been fixed](a-resume-that-looked-new.md).
 
 **The tests.** `TestNoResumeWhereABranchLeadsJoinsTwoVersions`, `TestNoResumeWhereABranchLeadsJoinsTheCommitsOfTwoJobs` and `TestANewDownloadInPartsIsNoResume`.

@@ -44,11 +44,15 @@ type Mirror struct {
 	machine     *Ledger
 	toDaemon    bool
 	daemonRests atomic.Int64
-	passes      *passBook
-	timing      timing
-	listings    *shares[question, answer]
-	loans       *shares[loanName, storage.Excerpt]
-	traffic     *traffic
+	// readers has the private downloads of all tokens. It is apart, since anyone may ask what machine has under any name.
+	readers *Ledger
+	// fresh has the passes under which a whole file was asked for. A job has neither.
+	fresh    *Ledger
+	passes   *passBook
+	timing   timing
+	listings *shares[question, answer]
+	loans    *shares[loanName, storage.Excerpt]
+	traffic  *traffic
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
 	writes, unlistable *recentRepos
 
@@ -84,7 +88,14 @@ func New(n *node.Node, cfg Config) *Mirror {
 	}
 	m.machine = NewLedger(filepath.Join(cfg.Data, "served", "machine"))
 	m.machine.most = maxResumable
-	n.ShareLedger(func(f node.Former) bool { return m.machine.SentBetween(f.Page, f.Key.String(), f.After, f.Before) })
+	m.readers = NewLedger(filepath.Join(cfg.Data, "served", "readers"))
+	m.readers.most = maxResumable
+	m.fresh = NewLedger(filepath.Join(cfg.Data, "served", "fresh"))
+	m.fresh.most = maxFreshPasses
+	n.ShareLedger(func(f node.Former) bool {
+		return m.machine.SentBetween(f.Page, f.Key.String(), f.After, f.Before) ||
+			m.readers.SentBetween(downloadName(f.Repo, f.Revision, f.Path), f.Key.String(), f.After, f.Before)
+	})
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)

@@ -76,6 +76,12 @@ func (x *exchange) serveBlob(repo, digest string) error {
 // pin redirects a request for a branch to its commit. The hub's own clients then resume from that address. Other
 // clients ask for the branch again, which may have moved.
 func (t *transfer) pin(location string) error {
+	if isNewWget(t.r) && t.r.URL.RawQuery != "" {
+		// It may name the file after the last address, and find a part under that name. Then it asks for the rest here.
+		t.describe()
+		t.redirect(t.r.URL.EscapedPath())
+		return nil
+	}
 	query := url.Values{}
 	if t.r.Method == http.MethodGet {
 		if err := t.admit(location); err != nil {

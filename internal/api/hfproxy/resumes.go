@@ -34,8 +34,10 @@ const (
 // sending is a response, as the machine's ledger is told of it.
 type sending struct {
 	Name, Version string
-	Part          Part
-	Reach         int64
+	// Shared is the name of a private download without its token. It is only written to.
+	Shared string `json:",omitempty"`
+	Part   Part
+	Reach  int64
 	// Start is the offset of its first byte. Head, unless it is zero, is the length of an Inner part that begins the file.
 	Start, Head int64
 	// Resumes asks that no other version has ever been sent. Peek asks just that, and records nothing.
@@ -44,15 +46,20 @@ type sending struct {
 	Former *node.Former `json:",omitempty"`
 }
 
+// downloadName returns the name of a download in the machine's ledgers.
+func downloadName(repo, revision, path string) string {
+	sum := sha256.Sum256([]byte(strings.ToLower(repo) + "@" + revision + " " + path))
+	return hex.EncodeToString(sum[:])
+}
+
 func (t *transfer) sending(part Part, resumes bool) sending {
-	name := strings.ToLower(t.target.Repo) + "@" + t.target.Revision + " " + t.entry.Path
-	if t.listing.Private { // Nobody else may learn that it has been downloaded.
-		name += " " + t.token()
-	}
-	sum := sha256.Sum256([]byte(name))
 	s := sending{
-		Name: hex.EncodeToString(sum[:]), Version: t.entry.Key.String(), Part: part, Reach: t.span.reach(), Start: t.span.start,
-		Resumes: resumes,
+		Name: downloadName(t.target.Repo, t.target.Revision, t.entry.Path), Version: t.entry.Key.String(), Part: part,
+		Reach: t.span.reach(), Start: t.span.start, Resumes: resumes,
+	}
+	if t.listing.Private { // Nobody else may learn that it has been downloaded.
+		s.Name = downloadName(t.target.Repo, t.target.Revision, t.entry.Path+" "+t.token())
+		s.Shared = downloadName(t.listing.Repo, t.target.Revision, t.entry.Path)
 	}
 	if part == Inner && t.span.start == 0 {
 		s.Head = t.span.end
@@ -111,7 +118,10 @@ func (m *Mirror) admitSending(ctx context.Context, s sending) bool {
 		return !other
 	}
 	admitted, err := m.admitIn(ctx, m.machine, s.Name, s)
-	return admitted || err != nil && !s.Resumes
+	if admitted = admitted || err != nil && !s.Resumes; admitted && s.Shared != "" {
+		_, _ = m.admitIn(ctx, m.readers, s.Shared, sending{Version: s.Version, Part: Whole})
+	}
+	return admitted
 }
 
 // ServeResumes takes a job's word that it is about to send part of a file.

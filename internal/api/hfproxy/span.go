@@ -47,7 +47,10 @@ func spanOf(r *http.Request, etag string, size int64) span {
 
 // isAria reports whether a request is aria2's. It resumes by closed ranges. In a new download, its first connection brings
 // the whole file if all the others are refused, but not if only some are.
-func isAria(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "aria2/") }
+// Under another name, it is known by the digests that it wants.
+func isAria(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "aria2/") || strings.HasPrefix(r.Header.Get("Want-Digest"), "SHA-512;q=1, SHA-256;q=1, SHA;q=0.1")
+}
 
 func (s span) part() Part {
 	switch {

@@ -19,7 +19,8 @@ import (
 // the redirect says which branch it came from, and what is asked there counts as asked by that name.
 //
 // A new download in several parts at once begins in the same way. But its ranges follow each other from the first byte, so
-// they leave no room for an older part. Each redirect therefore has a pass of its own, under which its ranges are noted.
+// they leave no room for an older part. Each redirect therefore has a pass of its own, under which its ranges are noted. A client
+// that has asked for every byte under one has no older part at all, and may ask for any of them again.
 
 const (
 	viaParameter  = "via"
@@ -30,19 +31,23 @@ const (
 	changedParameter = "changed"
 	// admittedParameter is the range that was judged before the redirect.
 	admittedParameter = "admitted"
+	// probeParameter says that the client's first request may have been made only to see the headers.
+	probeParameter = "probe"
+	// After probeWhole, a request for the whole file, any range may be a resume. After probeByte, a JavaScript program's request for
+	// the first byte, only one that gets to the end is taken for that. Such programs also read slices in place.
+	probeWhole, probeByte = "whole", "byte"
 
 	maxPasses = 1 << 8
 	// maxRanges bounds what is noted under one pass.
 	maxRanges = 1 << 14
+	// maxFreshPasses bounds the passes that are kept on the disk.
+	maxFreshPasses = 1 << 12
 )
 
 // via adds to the query of a redirect from a branch.
 func (t *transfer) via(query url.Values) {
-	if readsInPlace(t.r) {
-		return
-	}
-	changed := t.sentOther()
-	if t.beginsAfresh(changed) {
+	// The hub's JavaScript client opens a file with that media type, to read it in place.
+	if readsInPlace(t.r) || isNewWget(t.r) || strings.Contains(t.r.Header.Get("Accept"), "application/vnd.xet-fileinfo+json") {
 		return
 	}
 	query.Set(viaParameter, t.target.Revision)
@@ -51,22 +56,26 @@ func (t *transfer) via(query url.Values) {
 	if t.r.Method == http.MethodGet && t.span.start > 0 {
 		query.Set(admittedParameter, t.span.String())
 	}
-	if changed {
+	if t.sentOther() {
 		query.Set(changedParameter, "1")
+	}
+	if t.r.Header.Get("Range") == "bytes=0-0" && isJavaScript(t.r) {
+		query.Set(probeParameter, probeByte)
+	} else if t.r.Method == http.MethodGet && t.span.part() == Whole {
+		query.Set(probeParameter, probeWhole)
 	}
 }
 
-// beginsAfresh reports whether a request starts a download, so that its client can only resume with this commit's bytes. A GET
-// with no range usually does, and wget's of a plain address always does. But the download managers send one before they resume, and so may
-// unknown clients, which get no benefit of the doubt if the machine itself has sent another version.
-func (t *transfer) beginsAfresh(changed bool) bool {
-	agent := t.r.UserAgent()
-	if t.r.Header.Get("Range") == "bytes=0-0" { // This is how the hub's JavaScript client opens a file, to read it in place.
-		return slices.ContainsFunc([]string{"node", "undici", "Bun/", "Deno/"}, func(name string) bool { return strings.HasPrefix(agent, name) })
-	}
-	manager := isAria(t.r) || strings.HasPrefix(agent, "lftp/") || strings.HasPrefix(agent, "Axel")
-	wget := strings.HasPrefix(agent, "Wget/") && t.r.URL.RawQuery == "" // After a query, it may find its part under the new name.
-	return t.r.Method == http.MethodGet && t.r.Header.Get("Range") == "" && !manager && (!changed || wget)
+// isNewWget reports whether wget has found no part under the name that it would give this address's file. It sends no GET
+// just to see the headers. Under another name, it is known by the spelling of its own.
+func isNewWget(r *http.Request) bool {
+	h := r.Header
+	return r.Method == http.MethodGet && h.Get("Range") == "" && (strings.HasPrefix(r.UserAgent(), "Wget/") ||
+		h.Get("Connection") == "Keep-Alive" && h.Get("Accept-Encoding") == "identity" && h.Get("Accept") == "*/*")
+}
+
+func isJavaScript(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"node", "undici", "Bun/", "Deno/"}, func(name string) bool { return strings.HasPrefix(r.UserAgent(), name) })
 }
 
 // sentOther reports whether the machine has ever sent another version by the branch's name.
@@ -92,11 +101,12 @@ func (t *transfer) admitVia() error {
 		return nil
 	}
 	pass, location := query.Get(passParameter), filePath(t.listing, t.entry.Path)
-	t.passes.note(pass, t.span)
-	if t.span.start > 0 && t.r.Header.Get("If-Range") == "" {
-		changed := query.Has(changedParameter)
-		former := !changed && t.span.resumes && byName.hadOther(time.Unix(0, at))
-		if (changed || former) && !t.passes.awaitChain(t.r.Context(), pass, t.span.start, t.timing.chain) {
+	probe := query.Get(probeParameter)
+	t.note(pass, probe)
+	slice := probe == probeByte && t.span.part() == Inner
+	if t.span.start > 0 && t.r.Header.Get("If-Range") == "" && !slice && !t.isNew(pass) {
+		former := (t.span.resumes || probe != "") && byName.hadOther(time.Unix(0, at))
+		if (query.Has(changedParameter) || former) && !t.awaitNew(pass) {
 			if former {
 				return mixed(location)
 			}
@@ -105,6 +115,37 @@ func (t *transfer) admitVia() error {
 	}
 	_ = byName.record(Whole, false, location) // A disk that is full stops no download by a commit's name.
 	return nil
+}
+
+// note records a request under its pass. It leaves out those that name no end, since clients send them to see the headers,
+// and hang up. But wget never does, and nor does a program that has just seen them.
+func (t *transfer) note(pass, probe string) {
+	open := !t.span.ranged || strings.HasSuffix(strings.TrimSpace(t.r.Header.Get("Range")), "-")
+	if open && !isNewWget(t.r) && (probe != probeByte || t.span.start > 0) {
+		return
+	}
+	if t.passes.note(pass, t.span); t.fresh != nil && t.passes.chained(pass, t.span.size) {
+		_, _ = t.fresh.Admit(pass, t.entry.Key.String(), Whole, 0) // It is needed only after a restart.
+	}
+}
+
+// isNew reports whether the client has asked, under its pass, for all the bytes before this range, or for all of the file.
+func (t *transfer) isNew(pass string) bool {
+	return t.passes.chained(pass, t.span.start) || t.passes.chained(pass, t.span.size) || t.fresh != nil && t.fresh.Sent(pass, t.entry.Key.String())
+}
+
+// awaitNew gives the requests that a client has sent together some time to arrive.
+func (t *transfer) awaitNew(pass string) bool {
+	ctx, cancel := context.WithTimeout(t.r.Context(), t.timing.chain)
+	defer cancel()
+	for !t.isNew(pass) {
+		select {
+		case <-ctx.Done():
+			return t.isNew(pass)
+		case <-time.After(pollPause):
+		}
+	}
+	return true
 }
 
 // passBook has, for each pass, the end of the longest range that has been asked for from each offset. To forget one
@@ -118,10 +159,9 @@ func newPassBook() *passBook {
 	return &passBook{ends: ttlcache.New(ttlcache.WithCapacity[string, map[int64]int64](maxPasses))}
 }
 
-// note leaves out a range that gets to the end of the file. Clients ask for those to see the headers, and hang up.
 func (b *passBook) note(pass string, s span) {
 	const longest = 32
-	if s.end >= s.size || len(pass) > longest {
+	if len(pass) > longest {
 		return
 	}
 	b.mu.Lock()
@@ -141,19 +181,4 @@ func (b *passBook) chained(pass string, offset int64) bool {
 		reached = item.Value()[reached]
 	}
 	return reached == offset
-}
-
-// awaitChain gives the requests that a client has sent together some time to arrive.
-func (b *passBook) awaitChain(ctx context.Context, pass string, offset int64, patience time.Duration) bool {
-	const poll = 20 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for !b.chained(pass, offset) {
-		select {
-		case <-ctx.Done():
-			return b.chained(pass, offset)
-		case <-time.After(poll):
-		}
-	}
-	return true
 }

@@ -88,35 +88,139 @@ func TestANewDownloadMayGoOnWhereItWasSent(t *testing.T) {
 	content := w.moveBranch()
 	w.expect(w.do("GET "+w.locate(http.MethodGet, "User-Agent: Wget/1.21"), "Range: bytes=1000-"), 206, content[1000:])
 	renamed := w.do("GET "+branchURL+"?download=true", "User-Agent: Wget/1.21").Request.URL.RequestURI()
-	w.expectRefusal(w.do("GET "+renamed, "Range: bytes=1000-"), 409, "")
+	w.expect(w.do("GET "+renamed, "Range: bytes=1000-"), 206, content[1000:])
+	if status := w.resumeAsWget("Wget/1.21"); status != http.StatusConflict {
+		t.Errorf("a resume under the new name got %d", status)
+	}
 	opened := w.locate(http.MethodGet, "User-Agent: node", "Range: bytes=0-0")
 	w.expect(w.do("GET "+opened, "Range: bytes=1000-1999"), 206, content[1000:2000])
+}
+
+// resumeAsWget does what "wget -c --trust-server-names" does with a query, if it has a part. It names the file after each
+// address that it is sent to, so it finds the part at the first that has no query.
+func (w *world) resumeAsWget(agent string) (status int) {
+	r, err := http.NewRequestWithContext(w.Context(), http.MethodGet, w.url+branchURL+"?download=true", nil)
+	w.must(err)
+	r.Header = http.Header{"User-Agent": {agent}, "Accept": {"*/*"}, "Accept-Encoding": {"identity"}, "Connection": {"Keep-Alive"}}
+	client := http.Client{CheckRedirect: func(next *http.Request, _ []*http.Request) error {
+		if next.URL.RawQuery == "" {
+			next.Header.Set("Range", "bytes=1000-")
+		}
+		return nil
+	}}
+	resp, err := client.Do(r)
+	w.must(err)
+	w.must(resp.Body.Close())
+	return resp.StatusCode
+}
+
+// changedElsewhere leaves the machine knowing of an old version that it has not sent. It returns the new content.
+func (w *world) changedElsewhere() string {
+	w.do("GET " + branchURL)
+	w.restart()
+	w.must(os.RemoveAll(filepath.Join(w.data, "served"))) // It was another endpoint that sent it.
+	return w.moveBranch()
 }
 
 func TestANewDownloadInPartsOutlastsABreak(t *testing.T) {
 	w := newWorld(t, impatient)
 	w.do("GET " + branchURL)
+	content := w.moveBranch()
+	axel, wget := w.locate(http.MethodGet, "Range: bytes=0-"), w.locate(http.MethodHead)
+	w.do("GET "+axel, "Range: bytes=0-1999")
+	w.expectRefusal(w.do("GET "+axel, "Range: bytes=3000-3999"), 409, "") // It may have an older part before that.
+	w.do("GET "+axel, fmt.Sprint("Range: bytes=2000-", shardSize-1))
+	w.do("GET "+wget, "User-Agent: Wget/1.21")
+	for range 2 {
+		w.expect(w.do("GET "+axel, "Range: bytes=3000-3999"), 206, content[3000:4000])
+		w.expect(w.do("GET "+wget, "Range: bytes=1000-"), 206, content[1000:])
+		w.restart()
+	}
+}
+
+func TestANewDownloadByAriaOutlastsABreak(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET " + branchURL)
 	w.moveBranch()
-	location := w.locate(http.MethodGet, "Range: bytes=0-")
+	w.do("GET "+branchURL, "User-Agent: aria2/1.36.0")
 	var bug error
-	if w.do("GET "+location, "Range: bytes=1000-").StatusCode == http.StatusConflict {
+	if w.do("GET "+branchURL, "User-Agent: aria2/1.36.0", "Range: bytes=1000-").StatusCode == http.StatusConflict {
 		bug = errors.New("a client that has only the new version's bytes may not go on")
+	}
+	knownissue.Expect(t, bug)
+}
+
+// Axel gives up only if its first request is refused, so it can be told of a resume only then.
+func TestAxelIsToldInTimeThatItMayNotResume(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET " + branchURL)
+	w.moveBranch()
+	first := w.do("GET "+branchURL, "User-Agent: Axel/2.17", "Range: bytes=0-")
+	var bug error
+	if first.StatusCode == http.StatusPartialContent &&
+		w.do("GET "+first.Request.URL.RequestURI(), "User-Agent: Axel/2.17", "Range: bytes=1000-1999").StatusCode == http.StatusConflict {
+		bug = errors.New("only a request that it repeats for ever was refused")
 	}
 	knownissue.Expect(t, bug)
 }
 
 func TestNoResumeAfterAPlainGetJoinsWhatAnotherMachineSent(t *testing.T) {
 	w := newWorld(t, impatient)
-	w.do("GET " + branchURL)
-	w.restart()
-	w.must(os.RemoveAll(filepath.Join(w.data, "served"))) // It was another endpoint that sent it.
+	w.changedElsewhere()
+	for _, agent := range []string{"Wget/1.21", "Mozilla"} {
+		if status := w.resumeAsWget(agent); status != http.StatusConflict {
+			t.Errorf("wget as %s got %d", agent, status)
+		}
+	}
+	for _, location := range []string{w.locate(http.MethodGet), w.locate(http.MethodGet, "Range: bytes=0-")} {
+		w.expectRefusal(w.do("GET "+location, "Range: bytes=1000-"), 409, "")
+		w.expectRefusal(w.do("GET "+location, "Range: bytes=1000-1999"), 409, "")
+	}
+	const aria = "Want-Digest: SHA-512;q=1, SHA-256;q=1, SHA;q=0.1"
+	w.expectRefusal(w.do("GET "+branchURL, "User-Agent: Mozilla", aria, "Range: bytes=1000-1999"), 409, "")
+}
+
+func TestNoResumeAfterAFirstByteJoinsTwoVersions(t *testing.T) {
+	w := newWorld(t, impatient)
+	content := w.changedElsewhere()
+	location, tail := w.locate(http.MethodGet, "User-Agent: node", "Range: bytes=0-0"), fmt.Sprint("Range: bytes=1000-", shardSize-1)
+	w.expectRefusal(w.do("GET "+location, "Range: bytes=1000-"), 409, "")
+	w.expectRefusal(w.do("GET "+location, tail), 409, "")
+	w.do("GET "+location, "Range: bytes=0-") // It starts over, and its connection breaks.
+	w.expect(w.do("GET "+location, "Range: bytes=1000-"), 206, content[1000:])
+
+	opened := w.locate(http.MethodGet, "User-Agent: node", "Range: bytes=0-0", "Accept: application/vnd.xet-fileinfo+json, */*")
+	w.expect(w.do("GET "+opened, tail), 206, content[1000:])
+}
+
+func TestNoSliceCompletesAnotherVersion(t *testing.T) {
+	w := newWorld(t, impatient)
+	open := func() string { return w.locate(http.MethodGet, "User-Agent: node", "Range: bytes=0-0") }
+	w.do("GET "+open(), "Range: bytes=0-999")
+	w.do("GET "+open(), "Range: bytes=2000-")
 	w.moveBranch()
 	var bug error
-	location := w.do("GET "+branchURL+"?download=true", "User-Agent: Wget/1.21").Request.URL.RequestURI()
-	if w.do("GET "+location, "Range: bytes=1000-").StatusCode == http.StatusPartialContent {
-		bug = errors.New("a download that began on another machine was finished with the new version")
+	if w.do("GET "+open(), "Range: bytes=1000-1999").StatusCode == http.StatusPartialContent {
+		bug = errors.New("a slice of the new version filled the gap in the old one")
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestNoResumeUnderAnotherTokenJoinsWhatNoListingRemembers(t *testing.T) {
+	w := newWorld(t, func(cfg *hub.Config, _ *timing) {
+		cfg.Repos[0].Access, cfg.Repos[0].Tokens = hub.Private, []string{"first", "second"}
+	})
+	w.do("GET "+branchURL, "Authorization: Bearer first")
+	w.stop()
+	served := filepath.Join(w.data, "served")
+	pages, _ := filepath.Glob(filepath.Join(served, strings.Repeat("[0-9a-f]", 32)))
+	for _, page := range pages { // It was a job's endpoint, or another machine's, that sent it.
+		w.must(os.Remove(page))
+	}
+	w.data = t.TempDir() // The listing has been removed.
+	w.must(os.Rename(served, filepath.Join(w.data, "served")))
+	w.moveBranch()
+	w.expectRefusal(w.do("GET "+branchURL, "Authorization: Bearer second", "Range: bytes=1000-"), 409, "")
 }
 
 func TestNoDownloadInPartsJoinsItsFirstToOlderOnes(t *testing.T) {
