@@ -13,6 +13,10 @@ import (
 // piece hashes would identify the bad piece at no cost to the origin.
 const auditWait = 2 * time.Second
 
+// secondCopyWait replaces auditWait for a member that may have the sound one of two copies of a piece. The second was fetched
+// because that member was slow, so it is likely to be the last to finish.
+const secondCopyWait = 30 * time.Second
+
 // askAgain is how long to wait before asking the same site again to help with an audit.
 const askAgain = 30 * time.Second
 
@@ -152,7 +156,9 @@ func (p *plan) mending(n *need) bool {
 // maySeal reports whether it is still worth waiting for some other node to seal the file.
 func (p *plan) maySeal(n *need) bool {
 	others := len(p.cfg.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
-	return others && p.now.Sub(n.watch.audit.since) < auditWait
+	waited := p.now.Sub(n.watch.audit.since)
+	unfinished := func(h *availability.Holding) bool { return h.State == wire.Partial && h.Member.Present() && h.Wants() }
+	return others && waited < auditWait || n.budget.Spent() > 0 && waited < secondCopyWait && slices.ContainsFunc(n.Holdings, unfinished)
 }
 
 // mayBeRight reports whether a silent member may have a correct copy of the file: it may have finished a lease since it
