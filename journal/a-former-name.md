@@ -16,10 +16,6 @@ At first the refusal of a former name also closed the present, public one, as a 
 A tester then found that nothing linked the names if no one machine had listed both. So a token's refusal is followed by a search for the refused name's `_id`, and by a second report
 with that (`TestARefusalCountsUnderAFormerNameThatAnotherMachineHas`). That costs up to two more searches for each refusal, in the background.
 
-The refusal of a name that has only been given up also closes the present one, if that is private or was listed earlier. Access fails closed, so this was kept
-(`TestAFormerNameThatIsGivenUpClosesNoPrivateOne`).
-
-**Still open.** A machine that is off misses that report, and the others hold the refusal under a name that it does not ask about. Verdicts would have to be kept and compared by `_id`, and by a
-normal form of an S3 prefix. `TestARefusalCountsUnderAFormerNameWhoseMachineWasOff` shows it.
+That left [a machine that was off](a-former-name-on-a-machine-that-was-off.md), and closed too much for [a name that was given up](a-name-that-was-given-up.md).
 
 **The test.** `TestARefusalCountsUnderARepositorysFormerName`.

@@ -143,7 +143,8 @@ func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, l
 	if q.Refusal = n.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
 		var pinned bool
 		var away error
-		if listing, pinned, away = n.reportRefusal(ctx, q, err); !pinned && (away != nil || q.Refusal == wire.Unusable) {
+		listing, pinned, away = n.reportRefusal(ctx, q, err)
+		if n.followUp(q, token, true); !pinned && (away != nil || q.Refusal == wire.Unusable) {
 			return source.Listing{}, false, cmp.Or(away, err)
 		} else if !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
@@ -182,6 +183,8 @@ func (n *Node) noteUnheard(answer *wire.Answer, token string) {
 	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
 		q.Refusal = n.extentOf(n.loop.Context(), q.Target, token, answer.Problem)
 		_, _, _ = n.reportRefusal(n.loop.Context(), q, answer.Problem)
+		// A follow-up asks for commits, and two refused names must not follow each other up for ever.
+		n.followUp(q, token, !q.Target.NamesCommit())
 	}
 }
 
@@ -238,7 +241,6 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question, refusal error
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
 		ctx = n.loop.Context()
 	}
-	n.reportByRealm(q)
 	listing, err := n.searchPins(ctx, q)
 	if err == nil {
 		n.gate.notePin(q.Target)

@@ -68,6 +68,12 @@ func (n *Node) PinAnswers(target source.Target) bool {
 	return pinned
 }
 
+// FollowUps returns how many refusals are being followed up.
+func (n *Node) FollowUps() (count int) {
+	_ = n.loop.Call(func() { count = len(n.followUps) })
+	return count
+}
+
 // HearRefusal has the node take another's report that the hub has refused a token.
 func (n *Node) HearRefusal(target source.Target, token string) {
 	q := n.question(target, token)

@@ -51,6 +51,8 @@ type gate struct {
 	sentOther atomic.Pointer[func(Former) bool]
 	// closed has the whole files that were public here until lately, by digest.
 	closed recent
+	// closedByOther has the names that were last closed by the refusal of another name.
+	closedByOther *ttlcache.Cache[access.Owner, struct{}]
 	// announced has when each pin was last heard of.
 	announced *ttlcache.Cache[access.Caller, time.Time]
 	realms    *realms
@@ -76,7 +78,8 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
 		closed: newRecent(), recalled: newRecent(), unchanged: newRecent(), realms: newRealms(), store: store,
-		announced: ttlcache.New(ttlcache.WithCapacity[access.Caller, time.Time](maxAnnounced)),
+		announced:     ttlcache.New(ttlcache.WithCapacity[access.Caller, time.Time](maxAnnounced)),
+		closedByOther: ttlcache.New(ttlcache.WithCapacity[access.Owner, struct{}](maxAnnounced)),
 	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
@@ -142,9 +145,13 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 	if remembered && l.Private {
 		g.recalled.add(l.Target(), credential)
 	}
-	if remembered || l.Partial {
-		return
+	if !remembered && !l.Partial {
+		g.recordAllowed(l, credential)
 	}
+}
+
+// recordAllowed notes the verdicts that follow from the origin's own listing.
+func (g *gate) recordAllowed(l source.Listing, credential catalog.Credential) {
 	anyone := access.Caller{Repo: ledgerName(l.Target())}
 	caller := access.Caller{Repo: anyone.Repo, Credential: credential}
 	refused := map[access.Caller]bool{}
@@ -207,6 +214,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Listing = g.former(text)
 		return memory
 	}
+	if q.Saved && g.recallNames(memory) {
+		return memory
+	}
 	if q.Refusal == wire.PinMade {
 		g.notePin(q.Target)
 		g.announced.Set(pinMark(q.Target), time.Now(), ttlcache.NoTTL)
@@ -245,6 +255,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 			Caller:   g.verdict(access.Caller{Repo: repo, Credential: q.Credential}),
 			Revision: g.ledger.Verdict(anyCallerOf(q.Target)),
 		}
+		g.addOtherRefusals(q, &memory.Verdicts)
 	}
 	return memory
 }
@@ -367,6 +378,7 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 func (g *gate) refused(q wire.Question) {
 	if q.Refusal == wire.Unusable {
 		g.closeRealm(q)
+		g.reopen(q)
 		return
 	}
 	g.refusals.add(q.Target, q.Credential)
@@ -376,7 +388,8 @@ func (g *gate) refused(q wire.Question) {
 	}
 	g.closeOtherNames(q)
 	g.closeOverlapping(q)
-	g.closeTo(q)
+	g.closedByOther.Delete(ledgerName(q.Target))
+	g.closeTo(q, enclosing(q)...)
 }
 
 // closeOverlapping extends a refusal to the other addresses by which its caller has had the same files. A key may be meant
@@ -425,16 +438,26 @@ func (g *gate) closeOtherNames(q wire.Question) {
 		other, l := q, g.latest(name)
 		other.Target.Repo = name
 		if name != q.Target.Repo && l.Realm == refused.Realm && (l.Private || l.Taken.Before(refused.Taken) || leadsTo(l, q.Target.Repo)) {
-			g.closeTo(other)
+			g.closeOtherName(other)
 		}
 	}
 }
 
 // leadsTo reports whether the hub, asked for a listing's name, described the repository by another.
-func leadsTo(l source.Listing, repo string) bool {
+func leadsTo(l source.Listing, repo string) bool { return strings.EqualFold(describedAs(l), repo) }
+
+// describedAs returns the name that the hub gave a listing's repository, or else the one that it was asked for.
+func describedAs(l source.Listing) string {
 	var info struct{ ID string }
-	_, name := source.SplitRepo(repo)
-	return json.Unmarshal(l.Info, &info) == nil && strings.EqualFold(info.ID, name)
+	if json.Unmarshal(l.Info, &info) != nil || info.ID == "" {
+		return l.Repo
+	}
+	_, name := source.SplitRepo(l.Repo)
+	described, err := source.ParseTarget(strings.TrimSuffix(l.Repo, name) + info.ID)
+	if err != nil || described.Repo == "" {
+		return l.Repo
+	}
+	return described.Repo
 }
 
 // latest returns the newest listing under a name.
@@ -447,10 +470,13 @@ func (g *gate) latest(repo string) (latest source.Listing) {
 	return latest
 }
 
-// closeTo records the refusal of a repository or a URL under one name.
-func (g *gate) closeTo(q wire.Question) {
+// closeTo records the refusal of a repository or a URL under one name, and under some more keys of the ledger.
+func (g *gate) closeTo(q wire.Question, also ...access.Caller) {
 	repo := ledgerName(q.Target)
 	refused := map[access.Caller]bool{{Repo: repo, Credential: q.Credential}: true}
+	for _, caller := range also {
+		refused[caller] = true
+	}
 	if q.Refusal == wire.RepoRefused {
 		refused[access.Caller{Repo: repo}] = true
 	}

@@ -127,15 +127,15 @@ type Node struct {
 	saves     *saveQueue
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
-	// realmReports counts the calls of reportByRealm that are under way.
-	realmReports atomic.Int32
-	gate         *gate
-	collector    *gc.Collector
-	jobWorker    *jobs.Worker
-	console      *jobs.Console
-	fleet        *fleetEnds
-	names        *names.Service
-	roster       *rosterFile
+	// followUps has the refusals that are being followed up, and whether each has come again since. The loop owns it.
+	followUps map[followUp]bool
+	gate      *gate
+	collector *gc.Collector
+	jobWorker *jobs.Worker
+	console   *jobs.Console
+	fleet     *fleetEnds
+	names     *names.Service
+	roster    *rosterFile
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 

@@ -78,19 +78,6 @@ func TestARefusalCountsUnderAFormerNameThatAnotherMachineHas(t *testing.T) {
 	})
 }
 
-func TestARefusalCountsUnderAFormerNameWhoseMachineWasOff(t *testing.T) {
-	t.Parallel()
-	s := renamedApart(t)
-	s.nodes[0].stop()
-	s.nodes[1].HearRefusal(must(source.ParseTarget(renamed)), "guest")
-	s.nodes[0].start()
-	var bug error
-	if s.nodes[0].Recalls(must(source.ParseTarget(model)), "guest") && !s.nodes[1].Refuses(must(source.ParseTarget(model)), "guest") {
-		bug = errors.New("an outage would let the token in by the former name")
-	}
-	knownissue.Expect(t, bug)
-}
-
 func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {
 	t.Parallel()
 	const former = "org/former"
@@ -113,7 +100,8 @@ func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {
 	}
 }
 
-func TestAFormerNameThatIsGivenUpClosesNoPrivateOne(t *testing.T) {
+// The outage begins before the hub can be asked about the present name.
+func TestAFormerNameThatIsGivenUpJustBeforeAnOutageClosesNoPrivateOne(t *testing.T) {
 	t.Parallel()
 	const former = "org/former"
 	var d detour

@@ -2,49 +2,127 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // A private repository may have been listed under its former name on one machine, and under its present name on another.
-// So a token's refusal is reported a second time, with the realm that the fleet knows for the refused name.
+// So a token's refusal is reported a second time, with the realm that the fleet knows for the refused name. That name may only
+// have been given up, so the hub is then asked about the others, and each that it still allows is opened again.
+//
+// For the nodes that miss those reports, the coordinator joins the names again in an outage. This file has the replies to that.
 
 const (
 	// realmPrefix, with a realm, is the revision of that report. Git allows no such name.
 	realmPrefix = "^realm "
-	// maxRealmReports bounds those that are under way.
-	maxRealmReports = 16
+	// reopenFormat is that of the hub's yes to another name. It has the realm, the time, and whether the repository is private.
+	reopenFormat = "^open %s %d %t"
+	// maxFollowUps bounds the refusals that are being followed up.
+	maxFollowUps = 64
+	// maxEnclosing bounds the prefixes above a refused one that are noted.
+	maxEnclosing = 8
 )
 
-// reportByRealm sends that report in the background.
-func (n *Node) reportByRealm(q wire.Question) {
-	if q.Target.Origin() != source.HubOrigin || q.Credential == (catalog.Credential{}) ||
-		q.Refusal != wire.TokenRefused && q.Refusal != wire.RepoRefused {
+// followUp is that work for one refusal, with no revision.
+type followUp struct {
+	wire.Question
+	askHub bool
+}
+
+// followUp begins it in the background, once the refusal has been reported.
+func (n *Node) followUp(refused wire.Question, token string, askHub bool) {
+	q := followUp{refused, askHub}
+	if q.Target.Origin() != source.HubOrigin || q.Refusal != wire.TokenRefused && q.Refusal != wire.RepoRefused {
 		return
 	}
-	if n.realmReports.Add(1) > maxRealmReports {
-		n.realmReports.Add(-1)
-		return
-	}
+	q.Target.Revision = ""
 	n.loop.Post(func() {
-		n.loop.Work(func() {
-			defer n.realmReports.Add(-1)
-			ctx, cancel := context.WithTimeout(n.loop.Context(), 2*pinSearchTime)
-			defer cancel()
-			search := wire.Question{Target: source.Target{Repo: q.Target.Repo, Revision: lastSeen}, Saved: true}
-			if last, err := n.searchPins(ctx, search); err == nil && !lacksIdentifier(last) {
-				// It travels as a refusal that takes nothing away, so that a node which does not know of it ignores it.
-				q.Target.Revision, q.Refusal = realmPrefix+last.Realm, wire.Unusable
-				_, _ = n.searchPins(ctx, q)
+		if _, begun := n.followUps[q]; begun {
+			n.followUps[q] = true
+		} else if len(n.followUps) < maxFollowUps {
+			n.beginFollowUp(q, token)
+		}
+	})
+}
+
+// beginFollowUp runs on the loop. A refusal that comes meanwhile closes the other names again, so it gets a turn afterwards.
+func (n *Node) beginFollowUp(q followUp, token string) {
+	if n.followUps == nil {
+		n.followUps = map[followUp]bool{}
+	}
+	n.followUps[q] = false
+	n.loop.Work(func() {
+		n.settleOtherNames(n.loop.Context(), q, token)
+		n.loop.Post(func() {
+			again := n.followUps[q]
+			if delete(n.followUps, q); again {
+				n.beginFollowUp(q, token)
 			}
 		})
 	})
 }
 
-// closeRealm takes that report, and does nothing for any other.
+func (n *Node) settleOtherNames(ctx context.Context, q followUp, token string) {
+	search := func(realm string) []wire.Alias {
+		_, err := n.searchPins(ctx, wire.Question{Target: source.Target{Repo: q.Target.Repo, Revision: wire.NamesOf + realm}, Saved: true})
+		return aliasesIn(err)
+	}
+	// A report travels as a refusal that takes nothing away, so that a node which does not know of it ignores it.
+	report := func(repo, revision string) {
+		target := source.Target{Repo: repo, Revision: revision}
+		_, _ = n.searchPins(ctx, wire.Question{Target: target, Credential: q.Credential, Refusal: wire.Unusable})
+	}
+	own := search("")
+	if len(own) == 0 {
+		return
+	}
+	_, realm, _ := own[0].Named()
+	if realm == "" || strings.HasPrefix(realm, byHistory) {
+		return
+	}
+	if q.Credential != (catalog.Credential{}) {
+		report(q.Target.Repo, realmPrefix+realm)
+	}
+	if !q.askHub {
+		return
+	}
+	names := search(realm)
+	for _, alias := range names[:min(len(names), wire.MaxNames)] {
+		name, _, commit := alias.Named()
+		if strings.EqualFold(name, q.Target.Repo) || n.names.Owns(name) {
+			continue
+		}
+		// A commit is asked for, since news of a branch that has moved would change what memory answers.
+		if l, ok := n.allowedNow(ctx, source.Target{Repo: name, Revision: commit}, token); ok && l.Realm == realm {
+			n.gate.allowed(l, q.Credential, false)
+			report(name, fmt.Sprintf(reopenFormat, realm, l.Allowed.UnixNano(), l.Private))
+		}
+	}
+}
+
+// allowedNow returns the listing that the hub, asked after this call began, gives a token.
+func (n *Node) allowedNow(ctx context.Context, target source.Target, token string) (source.Listing, bool) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, AccessLife)
+	defer cancel()
+	for {
+		listing, remembered, err := n.lookUp(ctx, n.question(target, token), token, func(string) {})
+		if err != nil || remembered || !listing.Allowed.Before(began) {
+			return listing, err == nil && !remembered
+		}
+	}
+}
+
+// closeRealm takes the report of a realm, and does nothing for any other.
 func (g *gate) closeRealm(q wire.Question) {
 	realm, ok := strings.CutPrefix(q.Target.Revision, realmPrefix)
 	if !ok {
@@ -52,7 +130,125 @@ func (g *gate) closeRealm(q wire.Question) {
 	}
 	for _, name := range g.catalog.NamesOf(realm) {
 		if l := g.latest(name); name != q.Target.Repo && l.Private && l.Realm == realm {
-			g.closeTo(wire.Question{Target: source.Target{Repo: name}, Credential: q.Credential, Refusal: wire.TokenRefused})
+			g.closeOtherName(wire.Question{Target: source.Target{Repo: name}, Credential: q.Credential, Refusal: wire.TokenRefused})
 		}
+	}
+}
+
+func (g *gate) closeOtherName(q wire.Question) {
+	g.closedByOther.Set(ledgerName(q.Target), struct{}{}, ttlcache.NoTTL)
+	g.closeTo(q)
+}
+
+// reopen takes the report of the hub's yes, and does nothing for any other. It never undoes a refusal of that name itself.
+func (g *gate) reopen(q wire.Question) {
+	l, at := source.Listing{Repo: q.Target.Repo}, int64(0)
+	if _, err := fmt.Sscanf(q.Target.Revision, reopenFormat, &l.Realm, &at, &l.Private); err != nil ||
+		!g.closedByOther.Has(ledgerName(q.Target)) || g.latest(l.Repo).Realm != l.Realm {
+		return
+	}
+	l.Allowed = time.Unix(0, min(at, time.Now().UnixNano()))
+	g.recordAllowed(l, q.Credential)
+}
+
+// recallNames fills in the reply to a question about other names, and reports whether it was one.
+func (g *gate) recallNames(m *wire.Memory) bool {
+	q := m.Question
+	realm, ofNames := strings.CutPrefix(q.Target.Revision, wire.NamesOf)
+	if !ofNames && q.Target.Revision != wire.VerdictOn {
+		return false
+	}
+	switch {
+	case q.Target.URL != "" && ofNames:
+		m.Aliases = g.prefixesAbove(q, realm)
+	case q.Target.URL != "":
+		m.Verdicts.Caller = laterOf(g.verdictOn(q.Target, q.Credential), g.verdictOn(source.Target{URL: q.Target.URL + "/"}, q.Credential))
+	case ofNames && realm != "":
+		for _, name := range g.catalog.NamesOf(realm) {
+			if l := g.latest(name); l.Realm == realm {
+				m.Aliases = wire.MergeAliases(m.Aliases, []wire.Alias{wire.NameAlias(name, l), wire.NameAlias(describedAs(l), l)})
+			}
+		}
+	default:
+		m.Verdicts.Caller = g.verdictOn(q.Target, q.Credential)
+		l := g.latest(q.Target.Repo)
+		if private := g.lastSeen(q.Target.Repo); private != nil && l.Repo == "" { // It may have been spelt otherwise.
+			l = *private
+		}
+		if l.Repo != "" {
+			m.Aliases = []wire.Alias{wire.NameAlias(q.Target.Repo, l)}
+		}
+	}
+	return true
+}
+
+func (g *gate) verdictOn(target source.Target, credential catalog.Credential) wire.Verdict {
+	return g.ledger.Verdict(access.Caller{Repo: ledgerName(target), Credential: credential})
+}
+
+func laterOf(a, b wire.Verdict) wire.Verdict {
+	if b.At.After(a.At) {
+		return b
+	}
+	return a
+}
+
+// prefixesAbove returns those above a question's whose refusal closes it, since its caller has had the whole of them.
+func (g *gate) prefixesAbove(q wire.Question, realm string) (above []wire.Alias) {
+	had := slices.DeleteFunc(g.catalog.URLs(func(url string) bool { return covers(url, q.Target.URL) }), func(url string) bool {
+		_, had := g.catalog.Recall(source.Target{URL: url}, q.Credential)
+		return !had
+	})
+	for _, prefix := range prefixesOf(q.Target.URL)[1:] {
+		if slices.ContainsFunc(had, func(url string) bool { return covers(url, prefix) }) {
+			above = append(above, wire.NameAlias(prefix, source.Listing{Realm: realm}))
+		}
+	}
+	return above
+}
+
+// prefixesOf returns the one spelling of an address that stands for all, and then the S3 prefixes above it from the bucket down.
+func prefixesOf(url string) []string {
+	if (source.Target{URL: url}).Origin() != source.S3Origin {
+		url, _, _ = strings.Cut(url, "#")
+		return []string{url}
+	}
+	url = strings.TrimSuffix(url, "/")
+	prefixes := []string{url}
+	for i := len("s3://"); i < len(url) && len(prefixes) <= maxEnclosing; i++ {
+		if url[i] == '/' {
+			prefixes = append(prefixes, url[:i])
+		}
+	}
+	return prefixes
+}
+
+// within returns the ledger's key for the refusal of anything at or below a prefix.
+func within(prefix string, credential catalog.Credential) access.Caller {
+	return access.Caller{Repo: access.OwnerOf(prefix + "\nwithin"), Credential: credential}
+}
+
+// enclosing returns those keys for a refusal.
+func enclosing(q wire.Question) (keys []access.Caller) {
+	if q.Target.URL != "" && q.Credential != (catalog.Credential{}) && q.Refusal == wire.TokenRefused {
+		for _, prefix := range prefixesOf(q.Target.URL) {
+			keys = append(keys, within(prefix, q.Credential))
+		}
+	}
+	return keys
+}
+
+// addOtherRefusals adds to the verdicts on a question what this node has heard under other names.
+func (g *gate) addOtherRefusals(q wire.Question, v *wire.Verdicts) {
+	if q.Credential == (catalog.Credential{}) {
+		return
+	}
+	now := time.Now()
+	v.Latest = g.ledger.LastRefusal(q.Credential, now)
+	if q.Target.URL == "" {
+		return
+	}
+	if below := g.ledger.Verdict(within(prefixesOf(q.Target.URL)[0], q.Credential)); !below.At.After(now) {
+		v.Caller = laterOf(v.Caller, below)
 	}
 }

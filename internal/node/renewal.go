@@ -178,4 +178,5 @@ func (p *pull) noteRefusal(ctx context.Context, x *want) {
 	q := p.node.question(p.listing.Target(), p.token)
 	q.Refusal = refusalIn(own, p.token)
 	_, _, _ = p.node.reportRefusal(ctx, q, own)
+	p.node.followUp(q, p.token, true)
 }

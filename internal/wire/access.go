@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -40,6 +41,30 @@ type Verdicts struct {
 	Caller Verdict `cbor:"2,keyasint,omitzero"`
 	// Revision is whether the revision exists.
 	Revision Verdict `cbor:"3,keyasint,omitzero"`
+	// Latest is the last refusal of the question's token, under any name.
+	Latest Verdict `cbor:"4,keyasint,omitzero"`
+}
+
+// These revisions, which git does not allow, ask memory about the other names of a repository or an S3 prefix.
+const (
+	// NamesOf, followed by a realm, asks for its names. Alone it asks what the question's own name stands for. For a prefix it
+	// asks for those above it, within one that the credential has had.
+	NamesOf = "^names "
+	// VerdictOn asks for the verdict on the credential under one name, and what that name stands for.
+	VerdictOn = "^verdict"
+	// MaxNames is how many other names are looked into.
+	MaxNames = 16
+)
+
+// NameAlias says, in reply to those, that a name stood for a listing's repository when that was taken.
+func NameAlias(name string, l source.Listing) Alias {
+	return Alias{Revision: name, Commit: l.Realm + " " + l.Commit, Taken: l.Taken}
+}
+
+// Named returns what NameAlias was given.
+func (a Alias) Named() (name, realm, commit string) {
+	realm, commit, _ = strings.Cut(a.Commit, " ")
+	return a.Revision, realm, commit
 }
 
 // MaxOwners bounds Piece.Owners.

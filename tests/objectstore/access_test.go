@@ -100,6 +100,49 @@ func TestAStoresRefusalCountsHoweverItCame(t *testing.T) {
 	}
 }
 
+func TestARefusalCountsUnderAnotherSpellingWhoseMachineWasOff(t *testing.T) {
+	const folder, object = "s3://" + bucket + "/p", "s3://" + bucket + "/p/model.bin"
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("p/model.bin", mib, plain)}
+	users := map[string]struct {
+		had     []string // The first is asked for in the outage.
+		refused string
+	}{
+		"ann": {[]string{folder}, folder + "/"},
+		"bob": {[]string{folder + "/"}, object},
+		"cai": {[]string{object, folder}, folder + "/"},
+		"dee": {[]string{object}, "s3://" + bucket + "/"}, // It has never had the whole, so it loses nothing.
+	}
+	s.addUsers("ann", "bob", "cai", "dee")
+	s.allow(map[string]string{"ann": "*", "bob": "*", "cai": "*", "dee": "p/*"})
+	nodes := s.Serve(2)
+	on, off := nodes[0], nodes[1]
+	for user, u := range users {
+		for _, target := range u.had {
+			s.pull(s.as(off.User, user), off, target).ends(0, want)
+		}
+	}
+	off.Stop()
+	s.inject(func(w http.ResponseWriter, _ *http.Request) bool {
+		return refuse(w, http.StatusForbidden, "AccessDenied")
+	})
+	for user, u := range users {
+		s.pull(s.as(on.User, user), on, u.refused).ends(denied, nil)
+	}
+	s.inject(outage)
+	off.Boot()
+	s.Settle()
+	time.Sleep(answerLife)
+	var pulls []pull
+	for _, user := range []string{"ann", "bob", "cai"} {
+		pulls = append(pulls, s.pull(s.as(off.User, user), off, users[user].had[0], "--timeout", "10s"))
+	}
+	s.pull(s.as(off.User, "dee"), off, object).ends(0, want)
+	for _, p := range pulls {
+		p.ends(timedOut, nil)
+	}
+}
+
 func TestAPullFromPeersEndsWithItsAccess(t *testing.T) {
 	s := startStore(cluster.New(t, 0))
 	s.put("model.bin", 256*mib, plain)

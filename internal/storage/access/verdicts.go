@@ -65,6 +65,18 @@ func (l *Ledger) Allowed(credential [16]byte) (callers []Caller) {
 	return callers
 }
 
+// LastRefusal returns the latest refusal of a credential under any name, that is not dated after some time.
+func (l *Ledger) LastRefusal(credential [16]byte, limit time.Time) (last wire.Verdict) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for caller, v := range l.verdicts {
+		if caller.Credential == credential && v.Refused && v.At.After(last.At) && !v.At.After(limit) {
+			last = v.Verdict
+		}
+	}
+	return last
+}
+
 // Doubted reports whether refusals may ever have been lost. If so, that a caller has no verdict proves nothing. Those
 // that it does have are from after the loss, or are refusals.
 func (l *Ledger) Doubted() bool {

@@ -5,7 +5,7 @@
 //
 // Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
-// with the best (memory.go) that the hub has not refused since (verdicts.go). The real lookup goes on meanwhile, and
+// with the best (memory.go) that the hub has not refused since, by any name (verdicts.go, names.go). The real lookup goes on meanwhile, and
 // its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go), and
 // every answer says how old it is (age.go).
 //
@@ -478,7 +478,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 	q.recalling = true
 	began, asked := now, b.site.WallTime(now)
 	var r *recall
-	r = b.recall(now, q.Question, q.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
+	finish := func(now time.Time, found *wire.Memory, everyone bool) {
 		l := found.Listing
 		q.recalling = false
 		q.nextRecall = now.Add(recallTimeout)
@@ -502,7 +502,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			answer.Remembered, answer.Lacks = !byID, found.Lacks
 		case found.PinHeard && !everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound, wire.PinAway+"%s", b.nameSilent())
-		case byID && (everyone || q.Refusal == wire.PinMade):
+		case byID && (everyone || q.Refusal == wire.PinMade || q.Saved && len(found.Aliases) > 0):
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
@@ -517,6 +517,9 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return
 		}
 		b.conclude(now, q, answer)
+	}
+	r = b.recall(now, q.Question, q.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
+		b.weighOtherNames(now, r, found, func(now time.Time) { finish(now, found, everyone) })
 	})
 }
 

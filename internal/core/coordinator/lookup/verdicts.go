@@ -86,4 +86,5 @@ func (b *Broker) weigh(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	keepLater(&r.verdicts.Anyone, m.Verdicts.Anyone)
 	keepLater(&r.verdicts.Caller, m.Verdicts.Caller)
 	keepLater(&r.verdicts.Revision, m.Verdicts.Revision)
+	keepLater(&r.verdicts.Latest, m.Verdicts.Latest)
 }
