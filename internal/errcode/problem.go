@@ -41,7 +41,8 @@ type Error struct {
 	// Local is set when the cause is one machine's own settings, such as its proxy. It says nothing about the origin,
 	// so it ends only that machine's pulls.
 	Local bool `json:"local,omitempty"`
-	// MayBeLocal is set on a refusal that a proxy, or a block of one machine's address, could have given too.
+	// MayBeLocal is set on a refusal that a proxy, or a block of one machine's address, could have given too, and on a
+	// temporary failure that the origin has put down to this machine.
 	MayBeLocal bool `json:"may_be_local,omitempty"`
 	// Exhausted is set on a temporary failure for which this machine lacked descriptors, memory or ports. It says nothing
 	// about the origin, and a user can bring it about.

@@ -74,6 +74,8 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 	switch {
 	case err == nil:
 		n.gate.allowed(listing, q.Credential, remembered)
+	case target.Origin() == source.S3Origin && (errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.RepoNotFound)):
+		q.Target.Revision, q.Refusal = storePrefix+source.RealmOf(n.resolver.origin.Owner(target, token)), wire.RevisionRefused
 	case errcode.Is(err, errcode.FileNotFound):
 		q.Refusal = wire.RevisionRefused
 	case errcode.Is(err, errcode.Invalid) && q.Valid():

@@ -383,7 +383,11 @@ func (g *gate) refused(q wire.Question) {
 	}
 	g.refusals.add(q.Target, q.Credential)
 	if q.Refusal == wire.RevisionRefused {
-		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{anyCallerOf(q.Target): true}))
+		gone := map[access.Caller]bool{anyCallerOf(q.Target): true}
+		if realm, ok := strings.CutPrefix(q.Target.Revision, storePrefix); ok && q.Target.URL != "" {
+			gone = map[access.Caller]bool{goneFrom(q.Target.URL, realm): true, goneFrom(q.Target.URL, anyStore): true}
+		}
+		g.warn(g.ledger.Record(time.Now(), gone))
 		return
 	}
 	g.closeOtherNames(q)

@@ -24,6 +24,8 @@ const (
 	// maxOvertaken does so for those whose callers were given a remembered public listing. After a private one a lookup
 	// always goes on, since its refusal may be the only one that is ever heard.
 	maxOvertaken = 1 << 10
+	// storeProbeTime is how long an object store has to answer a probe.
+	storeProbeTime = 10 * time.Second
 	// maxCorrections bounds the corrections that wait for the disk. The coordinator repeats one that is dropped.
 	maxCorrections = 1 << 10
 	// lookupProgressPause is the least time between two reports to the coordinator that a lookup is making progress.
@@ -61,7 +63,10 @@ func (r *resolver) reply(to order, answer *wire.Answer) {
 // the nodes remember.
 func (r *resolver) Lookup(m *wire.Lookup) {
 	q := m.Question
-	if m.ForOthers {
+	if m.ForOthers && m.Store != nil {
+		r.probeStore(m)
+		return
+	} else if m.ForOthers {
 		r.lookUpForOthers(q, order{m.Stamp, time.Now()})
 		return
 	}
@@ -180,8 +185,33 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
 	if err == nil {
 		answer.Listing = &listing
+	} else if q.Target.URL != "" && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
+		if store := r.origin.Owner(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
+			answer.Store = &store
+		}
 	}
 	return answer, downloaded
+}
+
+// probeStore tells the coordinator whether an object store answers this node. Only the kind of the problem says so.
+func (r *resolver) probeStore(m *wire.Lookup) {
+	if r.lookups >= maxOvertaken {
+		return
+	}
+	r.lookups++
+	from := order{m.Stamp, time.Now()}
+	r.loop.Work(func() {
+		ctx, cancel := context.WithTimeout(r.loop.Context(), storeProbeTime)
+		defer cancel()
+		why := errcode.New(errcode.Unavailable, "the store does not answer")
+		if r.origin.StoreWorks(ctx, *m.Store, m.Question.Target.Confined) {
+			why = errcode.New(errcode.Denied, "the store answers, and wants credentials")
+		}
+		r.loop.Post(func() {
+			r.lookups--
+			r.reply(from, &wire.Answer{Question: m.Question, Problem: why, Asked: from.arrived})
+		})
+	})
 }
 
 // awaitLeave returns once the coordinator has let this node download a question's file, or the context has ended.

@@ -26,6 +26,10 @@ const (
 	realmPrefix = "^realm "
 	// reopenFormat is that of the hub's yes to another name. It has the realm, the time, and whether the repository is private.
 	reopenFormat = "^open %s %d %t"
+	// storePrefix, with a realm, is the revision in the report that an S3 prefix is gone. Other stores may have one of its name.
+	storePrefix = "^store "
+	// anyStore stands for the realm of the last such report.
+	anyStore = "*"
 	// maxFollowUps bounds the refusals that are being followed up.
 	maxFollowUps = 64
 	// maxEnclosing bounds the prefixes above a refused one that are noted.
@@ -160,7 +164,7 @@ func (g *gate) recallNames(m *wire.Memory) bool {
 	}
 	switch {
 	case q.Target.URL != "" && ofNames:
-		m.Aliases = g.prefixesAbove(q, realm)
+		m.Aliases, m.Verdicts.Revision = g.prefixesAbove(q, realm), g.ledger.Verdict(goneFrom(q.Target.URL, realm))
 	case q.Target.URL != "":
 		m.Verdicts.Caller = laterOf(g.verdictOn(q.Target, q.Credential), g.verdictOn(source.Target{URL: q.Target.URL + "/"}, q.Credential))
 	case ofNames && realm != "":
@@ -228,7 +232,12 @@ func within(prefix string, credential catalog.Credential) access.Caller {
 	return access.Caller{Repo: access.OwnerOf(prefix + "\nwithin"), Credential: credential}
 }
 
-// enclosing returns those keys for a refusal.
+// goneFrom returns the ledger's key for one store's word that it has nothing at an address.
+func goneFrom(url, realm string) access.Caller {
+	return access.Caller{Repo: access.OwnerOf(url + "\n" + storePrefix + realm)}
+}
+
+// enclosing returns the keys of the prefixes that a refusal is within.
 func enclosing(q wire.Question) (keys []access.Caller) {
 	if q.Target.URL != "" && q.Credential != (catalog.Credential{}) && q.Refusal == wire.TokenRefused {
 		for _, prefix := range prefixesOf(q.Target.URL) {
@@ -248,6 +257,7 @@ func (g *gate) addOtherRefusals(q wire.Question, v *wire.Verdicts) {
 	if q.Target.URL == "" {
 		return
 	}
+	v.Latest = laterOf(v.Latest, g.ledger.Verdict(goneFrom(q.Target.URL, anyStore)))
 	if below := g.ledger.Verdict(within(prefixesOf(q.Target.URL)[0], q.Credential)); !below.At.After(now) {
 		v.Caller = laterOf(v.Caller, below)
 	}

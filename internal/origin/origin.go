@@ -20,6 +20,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -130,6 +131,25 @@ func (c *Client) Owner(target source.Target, token string) string {
 		return kind.Owner(target, token)
 	}
 	return ""
+}
+
+// StoreWorks reports whether an object store gives this machine an answer that is no failure of its own. A refusal will do,
+// since the request is not signed. The address is an Owner.
+func (c *Client) StoreWorks(ctx context.Context, address string, confined bool) bool {
+	if confined && !c.http.Allows(address) {
+		return false
+	}
+	const amazon = ".s3.amazonaws.com"
+	if bucket, ok := strings.CutSuffix(strings.TrimPrefix(address, "https://"), amazon); ok && !strings.Contains(bucket, "/") {
+		address = "https://" + amazon[1:] + "/" + bucket // Amazon's certificate does not cover every bucket's name.
+	}
+	at, err := httpclient.ParseURL(address)
+	if err != nil {
+		return false
+	}
+	status := c.http.Status(ctx, at)
+	return status != 0 && status < http.StatusInternalServerError &&
+		!slices.Contains([]int{http.StatusProxyAuthRequired, http.StatusRequestTimeout, http.StatusTooManyRequests}, status)
 }
 
 // Probe is [hf.Client.Probe].

@@ -41,14 +41,14 @@ type Verdicts struct {
 	Caller Verdict `cbor:"2,keyasint,omitzero"`
 	// Revision is whether the revision exists.
 	Revision Verdict `cbor:"3,keyasint,omitzero"`
-	// Latest is the last refusal of the question's token, under any name.
+	// Latest is the last refusal of the question's token, under any name, or of its S3 prefix by any store.
 	Latest Verdict `cbor:"4,keyasint,omitzero"`
 }
 
 // These revisions, which git does not allow, ask memory about the other names of a repository or an S3 prefix.
 const (
 	// NamesOf, followed by a realm, asks for its names. Alone it asks what the question's own name stands for. For a prefix it
-	// asks for those above it, within one that the credential has had.
+	// asks for those above it, within one that the credential has had, and for the verdict on whether that realm's store still has it.
 	NamesOf = "^names "
 	// VerdictOn asks for the verdict on the credential under one name, and what that name stands for.
 	VerdictOn = "^verdict"

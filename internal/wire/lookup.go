@@ -33,10 +33,12 @@ type Lookup struct {
 	// Confirmed is a listing whose files two members have lately read from this member's hub. They need not be read
 	// again if the revision still names its commit.
 	Confirmed *source.Listing `cbor:"60,keyasint,omitzero"`
-	// ForOthers has a member put a question that it did not ask, with no token.
-	ForOthers bool `cbor:"40,keyasint,omitzero"`
+	// Store is set with ForOthers for a question to an object store. The member only sees whether that address answers.
+	Store *string `cbor:"6,keyasint,omitzero"`
 	// Stamp tells the sender which of its Lookups an Answer is for. It means nothing to the receiver.
 	Stamp int64 `cbor:"2,keyasint,omitzero"`
+	// ForOthers has a member put a question that it did not ask, with no token.
+	ForOthers bool `cbor:"40,keyasint,omitzero"`
 	// Begun is set by a member that was let download the file in an earlier session, and has not failed.
 	Begun bool `cbor:"3,keyasint,omitzero"`
 	// Download lets an agent download a URL's file, as it has asked to.
@@ -64,14 +66,16 @@ type Answer struct {
 	Remembered bool `cbor:"4,keyasint,omitzero"`
 	// NoRoute is set if a remembered listing is given only because the member seems not to reach the hub at all.
 	NoRoute bool `cbor:"9,keyasint,omitzero"`
-	// Lacks has those of an identifier's files that no node which has answered has whole.
-	Lacks Lacks `cbor:"62,keyasint,omitempty"`
-	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
-	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
 	Handed bool `cbor:"60,keyasint,omitzero"`
 	// Dropped is set, with a temporary problem, if the coordinator has no room for the question. The member asks again.
 	Dropped bool `cbor:"8,keyasint,omitzero"`
+	// Lacks has those of an identifier's files that no node which has answered has whole.
+	Lacks Lacks `cbor:"62,keyasint,omitempty"`
+	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
+	Aliases []Alias `cbor:"70,keyasint,omitempty"`
+	// Store is set by an agent whose signed request to an object store has failed for now. It is the address, with no secret.
+	Store *string `cbor:"10,keyasint,omitzero"`
 	// Stamp is that of the Lookup. Age is how long before that Lookup arrived the origin was asked, and is negative if
 	// it was asked afterwards.
 	Stamp int64         `cbor:"5,keyasint,omitzero"`

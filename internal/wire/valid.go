@@ -47,7 +47,7 @@ func valid(m Message) bool {
 	case *Surplus:
 		return len(m.Keys) <= MaxSurplus
 	case *Lookup:
-		return m.Question.Valid() && validListing(m.Confirmed)
+		return m.Question.Valid() && validListing(m.Confirmed) && validStore(m.Store)
 	case *Recall:
 		return m.Question.Valid()
 	case *UsesHub:
@@ -63,7 +63,8 @@ func valid(m Message) bool {
 	case *Correction:
 		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:
-		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil) && validAliases(m.Aliases)
+		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil) &&
+			validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
 		return validListing(m.Listing) && validAliases(m.Aliases)
 	case *SiteStatus:
@@ -132,6 +133,8 @@ func (s Availability) valid() bool {
 func (q Question) Valid() bool {
 	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxString
 }
+
+func validStore(address *string) bool { return address == nil || len(*address) <= maxString }
 
 func validAliases(aliases []Alias) bool {
 	return len(aliases) <= MaxAliases && all(aliases, func(a Alias) bool { return len(a.Revision) <= maxString && len(a.Commit) <= maxString })

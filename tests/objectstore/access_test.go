@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -139,6 +140,85 @@ func TestARefusalCountsUnderAnotherSpellingWhoseMachineWasOff(t *testing.T) {
 	}
 	s.pull(s.as(off.User, "dee"), off, object).ends(0, want)
 	for _, p := range pulls {
+		p.ends(timedOut, nil)
+	}
+}
+
+func TestOneMachinesFailureIsNoOutageOfAStore(t *testing.T) {
+	const prefix = "s3://" + bucket + "/p/"
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("p/model.bin", mib, plain)}
+	s.addUsers("ann", "bob")
+	s.allow(map[string]string{"ann": "*", "bob": "*"})
+	nodes := s.Serve(5)
+	well, cut, skewed, throttled, failed := nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
+	presigned := s.presign("ann", "p/model.bin", time.Hour)
+	s.pull(well.User, well, presigned).ends(0, want)
+	s.pull(s.as(well.User, "ann"), well, prefix).ends(0, want)
+	s.pull(s.as(well.User, "bob"), well, prefix).ends(0, want)
+	s.allow(map[string]string{"bob": "*"})
+	s.inject(func(w http.ResponseWriter, r *http.Request) bool {
+		from := func(n *cluster.Node) bool {
+			return netip.MustParseAddrPort(r.RemoteAddr).Addr() == netip.MustParseAddrPort(n.Listen).Addr()
+		}
+		signed := r.Header.Get("Authorization") != ""
+		switch {
+		case from(cut):
+			panic(http.ErrAbortHandler)
+		case from(skewed) && signed:
+			return refuse(w, http.StatusForbidden, "RequestTimeTooSkewed")
+		case from(throttled) && signed:
+			return refuse(w, http.StatusServiceUnavailable, "SlowDown")
+		}
+		return from(failed) && signed && outage(w, r)
+	})
+	time.Sleep(40 * time.Second) // For so long the store's yes to one machine serves the others.
+	signed := s.pull(cut.User, cut, presigned, "--timeout", "10s")
+	for _, n := range []*cluster.Node{cut, skewed, throttled} {
+		s.pull(s.as(n.User, "ann"), n, prefix, "--timeout", "10s").ends(timedOut, nil)
+	}
+	signed.ends(timedOut, nil)
+
+	// A store that fails a machine which it can hear is at fault itself.
+	s.pull(s.as(failed.User, "bob"), failed, prefix).ends(0, want)
+	waiting := s.pull(s.as(cut.User, "bob"), cut, prefix)
+	time.Sleep(answerLife)
+	s.pull(s.as(well.User, "bob"), well, prefix).ends(0, want)
+	waiting.ends(0, want)
+	s.pull(s.as(cut.User, "bob"), cut, prefix).ends(0, want)
+}
+
+func TestWhatIsGoneFromOneStoreIsGoneFromThatAlone(t *testing.T) {
+	const kept, deleted = "s3://" + bucket + "/kept", "s3://" + bucket + "/deleted"
+	s := startStore(cluster.New(t, 0))
+	want, old := files{"model.bin": s.put("kept/model.bin", mib, plain)}, files{"old.bin": s.put("deleted/old.bin", mib, plain)}
+	s.addUsers("ann")
+	s.allow(map[string]string{"ann": "*"})
+	n := s.Serve(1)[0]
+	root := s.as(n.User, "root")
+	s.pull(root, n, kept).ends(0, want)
+	s.pull(root, n, deleted).ends(0, old)
+	s.pull(s.as(n.User, "ann"), n, deleted).ends(0, old)
+
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead {
+			w.WriteHeader(http.StatusNotFound)
+		} else {
+			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
+		}
+	}))
+	defer other.Close()
+	s.pull(n.User.With("AWS_ENDPOINT_URL="+other.URL, "AWS_EC2_METADATA_DISABLED=true"), n, kept).ends(notFound, nil)
+	s.inject(func(w http.ResponseWriter, _ *http.Request) bool {
+		return refuse(w, http.StatusNotFound, "NoSuchBucket")
+	})
+	s.pull(root, n, deleted).ends(notFound, nil)
+
+	s.inject(outage)
+	time.Sleep(answerLife)
+	refused := []pull{s.pull(root, n, deleted, "--timeout", "10s"), s.pull(s.as(n.User, "ann"), n, deleted, "--timeout", "10s")}
+	s.pull(root, n, kept).ends(0, want)
+	for _, p := range refused {
 		p.ends(timedOut, nil)
 	}
 }

@@ -85,13 +85,16 @@ func (c *Client) Proxy(to *url.URL) string {
 }
 
 // Answers reports whether a server answers a HEAD at all, with any status.
-func (c *Client) Answers(ctx context.Context, at *url.URL) bool {
+func (c *Client) Answers(ctx context.Context, at *url.URL) bool { return c.Status(ctx, at) != 0 }
+
+// Status returns that of a server's answer to a HEAD, or zero if there is none.
+func (c *Client) Status(ctx context.Context, at *url.URL) int {
 	resp, err := c.transport.RoundTrip(Request{Method: http.MethodHead}.hop(ctx, at, ""))
 	if err != nil {
-		return false
+		return 0
 	}
 	_ = resp.Body.Close()
-	return true
+	return resp.StatusCode
 }
 
 // Close ends the client's own requests, and drops the connections that were kept for reuse.

@@ -67,7 +67,9 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 		err.RetryAfter = time.Second
 		return err
 	case "RequestTimeTooSkewed":
-		return r.Fail(errcode.Unavailable, "%s refuses requests from a machine whose clock is wrong; set it", host)
+		err := r.Fail(errcode.Unavailable, "%s refuses requests from a machine whose clock is wrong; set it", host)
+		err.MayBeLocal = true
+		return err
 	case "RequestTimeout":
 		return r.Garbled("%s", reason)
 	case "ExpiredToken", "InvalidToken", "TokenRefreshRequired":

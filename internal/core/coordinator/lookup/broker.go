@@ -6,7 +6,7 @@
 // Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go) that the hub has not refused since, by any name (verdicts.go, names.go). The real lookup goes on meanwhile, and
-// its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go), and
+// its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
 // every answer says how old it is (age.go).
 //
 // The package does no I/O and reads no clock.
@@ -78,6 +78,9 @@ type Broker struct {
 	servedTo []wire.Addr // the last few such members
 	grants   map[grant]time.Time
 
+	// storeUsers are the last few members that an object store has let in.
+	storeUsers []wire.Addr
+
 	regrouping bool
 	turn       int // of the members that ask for others
 	ticked     time.Time
@@ -106,6 +109,9 @@ type query struct {
 	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
 	opinions opinions
+	// store is the address of the object store that the question is for, once an agent has failed there.
+	store         string
+	failedAtStore wire.Addr
 	// problem is why the origin is failing now. It is cleared when the origin sends anything, and when a new wait
 	// begins that will get an attempt of its own, since an old failure says nothing about the present.
 	problem      *errcode.Error
@@ -313,6 +319,7 @@ func (b *Broker) pursue(now time.Time, q *query) {
 		return
 	}
 	b.seekOpinions(now, q)
+	b.probeStore(now, q)
 	byID := q.OfMemory()
 	// Looking up a URL may mean downloading the whole file, so it gets neither a deadline nor a second agent.
 	slow := q.ofHub() && now.Sub(q.moved) > b.progressTimeout(now)
@@ -406,6 +413,9 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 			"%s answered with a listing of something else; check that node", from)}
 	}
 	b.noteAttempt(now, q, from, answer.Problem)
+	if !q.ofHub() {
+		b.noteStore(q, from, answer)
+	}
 	if slices.Contains(q.helpers, from) {
 		q.helpers, q.helped = without(q.helpers, from), true
 		if b.hiddenFromHelper(q, from, answer) {
@@ -427,9 +437,7 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	q.failingSince = time.Time{}
 	q.retryAt = time.Time{}
 	q.backoff = 0
-	if q.ofHub() {
-		b.noteAccess(q, answer)
-	}
+	b.noteAccess(q, answer)
 	if q.ofHub() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)

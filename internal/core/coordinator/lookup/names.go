@@ -24,8 +24,16 @@ func (b *Broker) weighOtherNames(now time.Time, r *recall, found *wire.Memory, d
 	search := func(now time.Time, target source.Target, then func(time.Time, *wire.Memory, bool)) {
 		b.recall(now, wire.Question{Target: target, Credential: r.question.Credential, Saved: true}, r.hub, true, then)
 	}
+	reconsider := func() {
+		best := r.offers.best(r.verdicts)
+		found.Listing, found.Pinned = best.listing, best.pinned
+	}
 	own := source.Target{Repo: l.Repo, URL: l.URL, Revision: wire.NamesOf + l.Realm}
 	search(now, own, func(now time.Time, names *wire.Memory, _ bool) {
+		if refusedSince(names.Verdicts.Revision, r.verdicts.Revision.At) {
+			r.verdicts.Revision = names.Verdicts.Revision
+			reconsider()
+		}
 		others := slices.DeleteFunc(names.Aliases, func(a wire.Alias) bool { return strings.EqualFold(a.Revision, l.Repo) })
 		others = others[:min(len(others), wire.MaxNames)]
 		left := len(others)
@@ -42,8 +50,7 @@ func (b *Broker) weighOtherNames(now time.Time, r *recall, found *wire.Memory, d
 				_, realm, _ := wire.MergeAliases([]wire.Alias{alias}, m.Aliases)[0].Named()
 				if realm == l.Realm && refusedSince(m.Verdicts.Caller, allowed) {
 					r.verdicts.Caller = m.Verdicts.Caller
-					found.Listing = r.offers.best(r.verdicts).listing
-					found.Pinned = found.Listing != nil && found.Listing == r.offers.pinned.listing
+					reconsider()
 				}
 				if left--; left == 0 {
 					done(now)

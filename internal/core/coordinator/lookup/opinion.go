@@ -29,6 +29,9 @@ type opinions struct {
 	pending []wire.Addr
 	// answered is set if the hub has answered one of them, and hidden if it did not show a public listing.
 	answered, hidden bool
+	// agent is the member whose failure at a store is in question, and routed is set if the store has answered its probe.
+	agent  wire.Addr
+	routed bool
 }
 
 func (o *opinions) awaited(now time.Time) bool {
@@ -94,6 +97,10 @@ func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wi
 	}
 	o.pending = without(o.pending, from)
 	if why := answer.Problem; why != nil && why.Passing() {
+		return true
+	}
+	if !q.ofHub() {
+		o.storeAnswered(from)
 		return true
 	}
 	b.noteServed(now, from)

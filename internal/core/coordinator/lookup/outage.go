@@ -54,15 +54,17 @@ func (b *Broker) noteAttempt(now time.Time, q *query, agent wire.Addr, why *errc
 	}
 }
 
-// grant names one token's access to one repository.
+// grant names one token's access to one repository or URL.
 type grant struct {
 	hub, repo  string
 	credential [16]byte
 }
 
-func (q *query) grant() grant { return grant{q.hub, strings.ToLower(q.Target.Repo), q.Credential} }
+func (q *query) grant() grant {
+	return grant{q.hub, strings.ToLower(q.Target.Repo) + q.Target.URL, q.Credential}
+}
 
-// noteAccess takes an answer of the hub that is not a temporary failure.
+// noteAccess takes an answer of the origin that is not a temporary failure.
 func (b *Broker) noteAccess(q *query, answer *wire.Answer) {
 	switch {
 	case answer.Listing == nil && answer.Problem.BadToken: // No earlier yes to this token is passed on any more.
@@ -74,6 +76,7 @@ func (b *Broker) noteAccess(q *query, answer *wire.Answer) {
 		}
 	case answer.Listing == nil:
 		delete(b.grants, q.grant())
+	case !q.ofHub() && len(b.grants) >= maxQuestions/2: // Each presigned URL has a credential of its own.
 	case answer.Listing.Private && len(b.grants) < maxQuestions:
 		b.grants[q.grant()] = answer.Asked.Add(answer.Lasted)
 	}
@@ -133,7 +136,7 @@ func (b *Broker) failsForAll(now time.Time, q *query) bool {
 	if q.problem != nil && q.problem.Exhausted {
 		return false // The request never left the agent's machine.
 	}
-	if q.opinions.awaited(now) && !b.hub.NobodyReaches() {
+	if q.opinions.awaited(now) && (!q.ofHub() || !b.hub.NobodyReaches()) {
 		return false
 	}
 	mayFare := func(member wire.Addr) bool { return !b.failsFor(now, q, member) }
@@ -143,18 +146,18 @@ func (b *Broker) failsForAll(now time.Time, q *query) bool {
 // permit reports whether an answer from memory may give the askers a private listing. If that rests on the hub's yes to
 // another machine, it dates their permission by that yes.
 func (b *Broker) permit(now time.Time, q *query, answer *wire.Answer) bool {
-	if !q.ofHub() {
+	if !q.ofHub() && q.storeAtFault() {
 		return true
 	}
 	serves := q.opinions.answered || now.Sub(b.served) < uplink.LostAfter
-	if !serves && !q.throttled() && b.hubAtFault(now, q) {
+	if q.ofHub() && !serves && !q.throttled() && b.hubAtFault(now, q) {
 		return true
 	}
 	if at, ok := b.grants[q.grant()]; ok && source.Elapsed(at, b.site.WallTime(now)) <= grantLife {
 		answer.Lasted = at.Sub(answer.Asked)
 		return true
 	}
-	if q.problem == nil && q.needsToken == nil {
+	if q.ofHub() && q.problem == nil && q.needsToken == nil {
 		why := errcode.New(errcode.Unavailable, "the hub has not answered this machine, and has not lately confirmed "+
 			"that this token may read %s; check this machine's route to the hub", q.Target.Repo)
 		for _, addr := range q.waiting {

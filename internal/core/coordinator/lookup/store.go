@@ -1,0 +1,60 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// One machine's failure is no more an object store's than the hub's. Credentials never leave their machine, so nobody else
+// can put the question. Instead the agent that failed, and a few others, see whether the store answers a request with no
+// signature. If it answers others and not the agent, private memory needs the store's recent yes to that credential.
+
+// noteStore takes the end of an agent's lookup at an origin other than the hub.
+func (b *Broker) noteStore(q *query, agent wire.Addr, answer *wire.Answer) {
+	if answer.Store != nil {
+		q.store, q.failedAtStore = *answer.Store, agent
+	} else if answer.Listing != nil && answer.Listing.Private {
+		b.storeUsers = append(without(b.storeUsers, agent), agent)
+		b.storeUsers = b.storeUsers[max(len(b.storeUsers)-maxServed, 0):]
+	}
+}
+
+// probeStore is seekOpinions for a store.
+func (b *Broker) probeStore(now time.Time, q *query) {
+	if q.store == "" || q.problem == nil || q.problem.Exhausted || now.Sub(q.opinions.asked) < opinionLife {
+		return
+	}
+	q.opinions = opinions{asked: now, stamp: b.newErrand(now, q, true), agent: q.failedAtStore}
+	o := &q.opinions
+	consider := func(member wire.Addr) {
+		if _, known := b.hubs.of[member]; known && !b.silent[member] && !slices.Contains(o.pending, member) {
+			o.pending = append(o.pending, member)
+			b.site.Send(member, &wire.Lookup{Question: q.Question, ForOthers: true, Store: new(q.store), Stamp: o.stamp})
+		}
+	}
+	consider(o.agent)
+	for _, member := range b.storeUsers {
+		consider(member)
+	}
+	for i := 0; i < len(b.hubs.members) && len(o.pending) <= maxOpinions; i++ {
+		b.turn++
+		consider(b.hubs.members[b.turn%len(b.hubs.members)])
+	}
+}
+
+// storeAnswered takes the news that the store has answered a member's probe.
+func (o *opinions) storeAnswered(member wire.Addr) {
+	if o.answered = true; member == o.agent {
+		o.routed, o.pending = true, nil
+	}
+}
+
+// storeAtFault reports whether a question fails for the store's own sake, and not for that of one machine or one caller.
+func (q *query) storeAtFault() bool {
+	if q.store != "" && q.problem != nil && q.problem.MayBeLocal {
+		return false
+	}
+	return !q.opinions.answered || q.opinions.routed && !q.throttled()
+}

@@ -1,0 +1,19 @@
+# One machine that could not reach its store
+
+Found by: a tester of the clients, on real daemons.
+
+**How it showed.** An S3 key was revoked. Over a minute later, while the store answered others, it got private objects on a machine with no route to the store, and on one whose clock was wrong.
+
+**The cause.** Only for the hub was one machine's failure told from an outage.
+
+**The fix.** The agent names the store's address with its failure. It and up to four others then send that address a `HEAD` with no signature. If only others are answered, or the store is limiting the
+caller, or has blamed the machine's clock, memory needs the store's yes to that key and address from the last 40 seconds, on some machine. Presigned URLs are treated alike.
+A store that answers the agent's `HEAD` and fails its lookup is taken to be failing, as before. A bare 503 to the `HEAD` of an object counts so too, since it gives no reason.
+
+The address is behind a pointer, in room that the two messages had spare. The simulation charges for a message by its size in memory, and 16 more bytes in every lookup drew one of the weak seed's
+[late schedules](tests-that-passed-by-their-seeds.md).
+
+**The cost.** A machine with no route waits for such a yes, as it does for the hub's. A failing store gets up to five more requests for each question, and memory waits up to four seconds for a
+machine whose request hangs. If no machine that is asked has a route, it still looks like an outage.
+
+**The test.** `TestOneMachinesFailureIsNoOutageOfAStore`.
