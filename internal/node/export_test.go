@@ -80,3 +80,9 @@ func (n *Node) HearRefusal(target source.Target, token string) {
 	q.Refusal = wire.TokenRefused
 	n.gate.refused(q)
 }
+
+// FileState reports whether a file is open, and whether the node is about to look at it again.
+func (n *Node) FileState(key source.Key) (open, retrying bool) {
+	_ = n.loop.Call(func() { open, retrying = n.openFiles.slots[key] != nil, n.openFiles.troubles.has(key) })
+	return open, retrying
+}

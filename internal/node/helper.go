@@ -55,6 +55,9 @@ func (l *leases) fetchedInto(sl *slot, piece int, by *route) {
 		err = sl.cache.CopyTo(sl.ctx, file)
 	}
 	l.loop.Post(func() {
+		if sl.cache == nil {
+			l.openFiles.noteLate(sl.key)
+		}
 		current := l.openFiles.slots[sl.key]
 		if current == nil || (current != sl && current != sl.successor) {
 			return

@@ -145,6 +145,7 @@ func (s *sink) outcome() swarm.Outcome {
 			received = status.Bytes{Site: length}
 		}
 		s.counters.receive(s.slot, received)
+		s.openFiles.noteLate(s.piece.Key)
 		s.counters.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
 		return swarm.Stored
 	case wrongBase: // Nobody is blamed: this node may have evicted the base, or either copy may have rotted.

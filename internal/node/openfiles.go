@@ -199,6 +199,15 @@ func (s *openFiles) Close(key source.Key) {
 	})
 }
 
+// noteLate is called for a piece that has been stored. If its file has been closed meanwhile, the core has told the site of
+// that without the piece, or has forgotten it. So the file is looked at again.
+func (s *openFiles) noteLate(key source.Key) {
+	if s.slots[key] == nil {
+		s.retryLater(key, nil)
+		s.retry(key)
+	}
+}
+
 // inTurn runs a job after a file's earlier operations, and before any later opening.
 func (s *openFiles) inTurn(key source.Key, job func()) {
 	t := s.turnsOf(key)
