@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -52,6 +53,19 @@ func TestAKilledDaemonStartsOnADiskWithoutFreeInodes(t *testing.T) {
 	}
 	m.node.Boot()
 	m.user(0).Run(0, "kettle", "rm", public.Name)
+}
+
+func TestADaemonStartsOnADiskThatHasTurnedReadOnly(t *testing.T) {
+	m, disk := newTightMachine(t)
+	m.node.Stop()
+	m.Must(unix.Mount("", disk, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	socket, err := local.Listen(m.node.Data) // It is a daemon's first step.
+	if err == nil {
+		m.Must(socket.Close())
+	} else if !errors.Is(err, unix.EROFS) {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, err)
 }
 
 func TestAPullIsNotRefusedRoomThatIsThere(t *testing.T) {

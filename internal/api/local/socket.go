@@ -13,12 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Names in the data folder.
 const (
-	socketName = "control.sock"
-	lockName   = "control.lock"
+	socketName  = "control.sock"
+	lockName    = "control.lock"
+	ballastName = "control.ballast"
 )
 
 var (
@@ -67,8 +69,15 @@ func listen(data string, embedded bool) (*Socket, error) {
 	if errors.Is(err, unix.ENOSPC) && os.Remove(s.path) == nil { // Only a running node can free space.
 		err = s.bind(socketMode)
 	}
+	spare := ballast(filepath.Join(data, ballastName))
+	for errors.Is(err, unix.ENOSPC) && spare.shed() {
+		err = s.bind(socketMode)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create %s: %w", s.path, err), s.Close())
+	}
+	if !embedded && vfs.NeedsBlocksToCreate(data) {
+		spare.fill()
 	}
 	return s, nil
 }
@@ -76,6 +85,9 @@ func listen(data string, embedded bool) (*Socket, error) {
 // bind makes the socket under another name, so that callers never meet one with
 // the wrong permissions. The rename also replaces what a crash left behind.
 func (s *Socket) bind(mode fs.FileMode) error {
+	if s.listener != nil { // An earlier try has got only so far.
+		_ = s.listener.Close()
+	}
 	fresh := s.path + ".new"
 	if err := os.Remove(fresh); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -64,3 +64,6 @@ func Boot() (id string, known bool) {
 const sinceBoot = unix.CLOCK_MONOTONIC
 
 func bootOffset() time.Duration { return 0 }
+
+// NeedsBlocksToCreate reports whether a path's filesystem makes no file at all once it is full. Only Linux has one that is known to.
+func NeedsBlocksToCreate(string) bool { return false }

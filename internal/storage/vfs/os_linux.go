@@ -103,3 +103,9 @@ var bootOffset = sync.OnceValue(func() time.Duration {
 	_, _ = fmt.Sscan(line, &seconds, &nanoseconds)
 	return time.Duration(seconds)*time.Second + time.Duration(nanoseconds)
 })
+
+// NeedsBlocksToCreate reports whether a path's filesystem makes no file at all once it is full, not even an empty one.
+func NeedsBlocksToCreate(path string) bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(path, &fs) == nil && fs.Type == unix.XFS_SUPER_MAGIC
+}
