@@ -45,7 +45,8 @@ type Error struct {
 	// temporary failure that the origin has put down to this machine.
 	MayBeLocal bool `json:"may_be_local,omitempty"`
 	// Exhausted is set on a temporary failure for which this machine lacked descriptors, memory or ports. It says nothing
-	// about the origin, and a user can bring it about.
+	// about the origin, and a user can bring it about. It is also set if the origin answers, but its files are changing.
+	// Neither is an outage, for which memory could stand in.
 	Exhausted bool `json:"exhausted,omitempty"`
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.

@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,6 +20,9 @@ import (
 
 // roomStep is how far ahead room is made for a download whose size is not known.
 const roomStep = 1 << 20
+
+// briefDownload is how long a download may take for its start to be recent enough for all who ask during it.
+const briefDownload = time.Second
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
 // with that version, as it would with a commit, since looking the URL up again would cost the origin another copy.
@@ -36,8 +40,9 @@ func (n *Node) Begun(target source.Target, key source.Key) (source.Listing, bool
 }
 
 // download stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
-// zero.
-func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64) (record storage.Record, err error) {
+// zero. Asked is the last time at which the URL is known to have led to the file.
+func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64,
+) (record storage.Record, asked time.Time, err error) {
 	files := r.openFiles
 	err = files.collector.WithRoomFor(ctx, size, func() error { return files.store.Spare(size) })
 	mayHave := slices.ContainsFunc(files.store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size })
@@ -45,26 +50,31 @@ func (r *resolver) download(ctx context.Context, target source.Target, token str
 		err = r.fitQuota(ctx, source.Key{Kind: source.SHA256, Size: size})
 	}
 	if err == nil {
-		record, err = r.receive(ctx, target, token, size)
+		record, asked, err = r.receive(ctx, target, token, size)
 	}
 	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {
 		why.Local = true // It is no answer for the other machines that wait for this lookup.
-		return record, why
+		return record, asked, why
 	}
-	return record, err
+	return record, asked, err
 }
 
-func (r *resolver) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, error) {
+func (r *resolver) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
+	asked := time.Now()
 	body, err := r.origin.Files.Download(ctx, target, token, size)
 	if err != nil {
-		return storage.Record{}, err
+		return storage.Record{}, asked, err
 	}
 	defer func() { _ = body.Close() }()
-	return r.openFiles.store.ImportStream(ctx, &watched{
+	record, err := r.openFiles.store.ImportStream(ctx, &watched{
 		body: body, sum: sha256.New(), room: max(size, roomStep),
 		grow:  func(size int64) error { return r.roomForMore(ctx, size) },
 		admit: func(key source.Key) error { return r.fitQuota(ctx, key) },
 	})
+	if ended := time.Now(); err == nil && age(asked) > briefDownload && body.Current() {
+		asked = ended // So those who have asked meanwhile share it.
+	}
+	return record, asked, err
 }
 
 // roomForMore makes room on the disk for the next step of a download that has reached some size, and may never end.

@@ -42,6 +42,11 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	})
 }
 
+// NoteName remembers a file that has been lent under one more name of its commit.
+func (n *Node) NoteName(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string) {
+	n.saves.files(ctx, n.question(target, token), listing, chosen([]source.Entry{entry}))
+}
+
 // Share is [storage.Store.Share].
 func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error {
 	return n.openFiles.store.Share(key, data, verified, to, link)

@@ -166,21 +166,21 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		listing.Files[0].Key, err = source.URLKey(q.Target.URL, `"none"`, unversioned.Size) // Nothing is fetched by this key.
 	} else if ok {
 		var record storage.Record
+		var current time.Time
 		if listing.Private {
 			ctx = r.gate.importing(ctx, access.OwnerOf(r.origin.Owner(q.Target, token)))
 		}
 		awaitLeave()
 		if err = ctx.Err(); err == nil {
-			record, err = r.download(ctx, q.Target, token, unversioned.Size)
+			record, current, err = r.download(ctx, q.Target, token, unversioned.Size)
 		}
-		if err == nil {
+		allowed = time.Now()
+		if asked = allowed; err == nil {
+			asked = current
 			// The server has sent every byte, so it owes no sample of a file that is private elsewhere.
 			listing.Files[0].Key, listing.Files[0].Root = record.Key, record.Root
 			downloaded = []storage.Record{record}
 		}
-		// Whoever asks while the origin is sending the file shares it, since another look would cost another copy.
-		asked = time.Now()
-		allowed = asked
 	}
 	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
 	if err == nil {

@@ -98,7 +98,7 @@ func TestPullsThatOverlapShareOneDownloadOfAnUnversionedFile(t *testing.T) {
 	for name, tag := range map[string]hub.ETag{"weak ETag": hub.WeakETag, "no ETag": hub.NoETag} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			file, empty := hub.BareFile{Path: "w.bin", Size: 3 * mib, ETag: tag}, hub.BareFile{Path: "empty"}
+			file, empty := hub.BareFile{Path: "w.bin", Size: 3 * mib, ETag: tag, Dated: tag == hub.NoETag}, hub.BareFile{Path: "empty"}
 			s := startSite(t, hub.Config{Bare: []hub.BareFile{file, empty}}, 3)
 			release := must(s.hub.Inject(hub.Fault{Kind: hub.Stall, Path: file.Path}))
 			var pulls sync.WaitGroup

@@ -96,6 +96,8 @@ type BareFile struct {
 	ETag    ETag
 	// Unranged makes the server ignore Range.
 	Unranged bool
+	// Dated makes the server say when the file was written, which is a different time for each content.
+	Dated bool
 }
 
 // ETag is the kind of validator that a bare file is served with.

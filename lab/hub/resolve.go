@@ -119,6 +119,10 @@ func (x *exchange) serveBare() {
 		x.set("ETag", "W/"+tag)
 	case NoETag:
 	}
+	if v.Dated {
+		seconds, _ := strconv.ParseInt(v.blob.sha256[:7], 16, 64)
+		x.set("Last-Modified", time.Unix(1e9+seconds, 0).UTC().Format(http.TimeFormat))
+	}
 	// Both headers compare strongly, so a weak tag matches nothing.
 	holds := func(header string) bool {
 		value := x.r.Header.Get(header)

@@ -143,3 +143,19 @@ func TestADownloadingCoordinatorThatIsPausedCostsNoCopy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAMinorityDownloadsNoFileWithoutAnETag(t *testing.T) {
+	var asked atomic.Bool
+	u := newStalledURL(t, func(*stalledURL) { asked.Store(true) })
+	for _, n := range u.others {
+		n.Signal(syscall.SIGKILL)
+	}
+	u.Await("it knows that it is alone", func() bool { return strings.Contains(u.agent.Status(), "nodes can be reached") })
+	u.pull(u.agent)
+	u.Await("it has looked the URL up", asked.Load)
+	if time.Sleep(2 * time.Second); u.underWay.Load() > 0 {
+		t.Fatal("it downloads the file alone")
+	}
+	u.agent.Run(0, "kettle", "give-up", "--data", u.agent.Data)
+	u.awaitDownload()
+}

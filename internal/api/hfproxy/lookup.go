@@ -217,6 +217,9 @@ func (m *Mirror) resolve(q question) work[answer] {
 		if err == nil && q.target.Repo != "" && listing.Commit != q.target.Revision {
 			// The client's next requests will name the commit.
 			q.target.Revision = listing.Commit
+			if q.file == "" {
+				m.leads.add(q, a.asked, listing.Taken)
+			}
 			_, leave := m.listings.join(q, m.keep(a))
 			leave(node.AccessLife)
 			return hold(ctx, offer, a, m.timing.branch)

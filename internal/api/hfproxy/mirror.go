@@ -49,6 +49,7 @@ type Mirror struct {
 	// fresh has the passes under which a whole file was asked for. A job has neither.
 	fresh    *Ledger
 	passes   *passBook
+	leads    *nameBook
 	timing   timing
 	listings *shares[question, answer]
 	loans    *shares[loanName, storage.Excerpt]
@@ -85,6 +86,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 		node: n, hub: hub, transport: newTransport(), check: n.CheckURL, writesFrom: cfg.WritesFrom,
 		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
 		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), passes: newPassBook(),
+		leads: newNameBook(),
 	}
 	m.machine = NewLedger(filepath.Join(cfg.Data, "served", "machine"))
 	m.machine.most = maxResumable

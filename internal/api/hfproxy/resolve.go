@@ -46,7 +46,8 @@ func (x *exchange) serveFile(p place) error {
 		}
 		// The node remembers a listing under the name by which its files are fetched. In an outage, the next client will
 		// ask for the branch again.
-		t.target = x.asked
+		t.target, t.commit = x.asked, question{target: target, token: x.token()}
+		t.names = x.leads.of(t.commit)
 		return t.run()
 	}
 	return t.pin(filePath(listing, path))

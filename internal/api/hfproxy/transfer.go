@@ -39,6 +39,9 @@ type transfer struct {
 	entry   source.Entry
 	span    span
 	sent    int64
+	// names are those that have lately led to the commit, if that is what the request asks for.
+	commit question
+	names  names
 }
 
 func (x *exchange) newTransfer(target source.Target, listing source.Listing, e source.Entry) *transfer {
@@ -80,6 +83,7 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 	if loan.err != nil {
 		return loan.err
 	}
+	t.saveNames()
 	n, err := loan.value.Copy(t, t.span.start+t.sent, t.span.end)
 	t.sent += n
 	if bad, ok := errors.AsType[*storage.BadPieceError](err); ok {

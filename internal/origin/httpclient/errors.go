@@ -30,6 +30,13 @@ func (r Request) misconfigured(format string, args ...any) *errcode.Error {
 	return err
 }
 
+// Unsettled marks the failure of a lookup whose origin has answered, but is being written to. What was listed before is then
+// known to be out of date.
+func Unsettled(why *errcode.Error) *errcode.Error {
+	why.Exhausted = true
+	return why
+}
+
 // Garbled reports an answer that cannot be what was asked for.
 func (r Request) Garbled(format string, args ...any) *errcode.Error {
 	return r.Fail(errcode.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",

@@ -133,9 +133,16 @@ func (b *confirmed) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Body is a whole file on its way.
+type Body interface {
+	io.ReadCloser
+	// Current reports, once all of it has been read, whether the server shows that the URL still leads to this file.
+	Current() bool
+}
+
 // Download reads a whole file with one unranged GET. Stated is as in [UnversionedError]. A cut body is an error, unless the
 // server gives no size at all, and marks the end only by closing the connection.
-func (c *Client) Download(ctx context.Context, target source.Target, token string, stated int64) (io.ReadCloser, error) {
+func (c *Client) Download(ctx context.Context, target source.Target, token string, stated int64) (Body, error) {
 	r, err := newRequest(target.URL, token, target.Confined)
 	if err != nil {
 		return nil, err
@@ -154,7 +161,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	}
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
 	d := &download{Closer: body, client: c, ctx: ctx, request: r, resp: resp, stated: stated}
-	if source.StatedDigest(target.URL).IsZero() {
+	if d.named = !source.StatedDigest(target.URL).IsZero(); !d.named {
 		if body, err = sniff(r, resp, body); err != nil {
 			return nil, err
 		}
@@ -177,6 +184,7 @@ type download struct {
 	body        io.Reader
 	checker     *source.Checker // or nil
 	stated, got int64
+	named       bool // the URL states its digest
 	putOff      bool // the server was too busy to say whether the file had changed
 	end         error
 }
@@ -202,11 +210,34 @@ func (d *download) judge() error {
 		return d.request.Fail(errcode.Corrupt, "the bytes do not match the checksum that came with them; try again, and if "+
 			"this lasts, check the origin and any proxy before it")
 	case d.checker == nil && d.overwritten():
-		return d.request.Garbled("a file that changed on its way")
+		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
 	case d.putOff:
 		return d.request.Garbled("a file, and was then too busy to say whether it changed on its way")
 	}
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
+}
+
+// Current implements Body. It takes the same place, and a time or an ETag that is the same.
+func (d *download) Current() bool {
+	sent, r := d.resp.Header, d.request
+	if d.named || sent.Get("Last-Modified")+sent.Get("ETag") == "" {
+		return d.named
+	}
+	for _, method := range []string{http.MethodHead, http.MethodGet} { // Not every server answers a HEAD.
+		if r.Method = method; method == http.MethodGet {
+			r.Range = httpclient.FirstByte
+		}
+		resp, err := d.client.http.Send(d.ctx, r)
+		if err != nil {
+			continue
+		}
+		httpclient.Discard(resp)
+		if size, err := probedSize(r, resp); err == nil {
+			same := func(name string) bool { return resp.Header.Get(name) == sent.Get(name) }
+			return same("Last-Modified") && same("ETag") && via(r, resp) == via(r, d.resp) && (size == d.got || size <= 0)
+		}
+	}
+	return false
 }
 
 // overwritten reports whether the server now describes another file than it sent: a longer one, or one of another time or

@@ -105,7 +105,7 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, erro
 	}
 	cancelled := ctx.Err() // Wait ends the context in any case.
 	if err = cmp.Or(heads.Wait(), cancelled); errcode.Is(err, errcode.FileNotFound) {
-		return nil, r.Fail(errcode.Unavailable, "objects are being removed from the prefix; waiting for that to end")
+		return nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being removed from the prefix; waiting for that to end"))
 	}
 	return files, err
 }

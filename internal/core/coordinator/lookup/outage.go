@@ -134,7 +134,7 @@ func (b *Broker) seenToFail(now time.Time, q *query, member wire.Addr) bool {
 // failsForAll reports whether nobody who waits, and no helper who is asking for them, can expect an answer.
 func (b *Broker) failsForAll(now time.Time, q *query) bool {
 	if q.problem != nil && q.problem.Exhausted {
-		return false // The request never left the agent's machine.
+		return false // The request never left the agent's machine, or was answered.
 	}
 	if q.opinions.awaited(now) && (!q.ofHub() || !b.hub.NobodyReaches()) {
 		return false
