@@ -77,10 +77,12 @@ func (x *exchange) serveBlob(repo, digest string) error {
 // pin redirects a request for a branch to its commit. The hub's own clients then resume from that address. Other
 // clients ask for the branch again, which may have moved.
 func (t *transfer) pin(location string) error {
-	if isNewWget(t.r) && t.r.URL.RawQuery != "" {
+	asked := strings.Split(t.r.URL.EscapedPath(), "/")
+	name, _ := url.PathUnescape(asked[len(asked)-1]) // EscapedPath is always valid.
+	if parts := strings.Split(t.entry.Path, "/"); isNewWget(t.r) && (t.r.URL.RawQuery != "" || name != parts[len(parts)-1]) {
 		// It may name the file after the last address, and find a part under that name. Then it asks for the rest here.
 		t.describe()
-		t.redirect(t.r.URL.EscapedPath())
+		t.redirect(escape(strings.Split(t.target.Repo, "/"), []string{"resolve", t.target.Revision}, parts))
 		return nil
 	}
 	query := url.Values{}

@@ -70,7 +70,7 @@ func (t *transfer) via(query url.Values) {
 // just to see the headers. Under another name, it is known by the spelling of its own.
 func isNewWget(r *http.Request) bool {
 	h := r.Header
-	return r.Method == http.MethodGet && h.Get("Range") == "" && (strings.HasPrefix(r.UserAgent(), "Wget/") ||
+	return r.Method == http.MethodGet && h.Get("Range") == "" && !isAria(r) && (strings.HasPrefix(r.UserAgent(), "Wget/") ||
 		h.Get("Connection") == "Keep-Alive" && h.Get("Accept-Encoding") == "identity" && h.Get("Accept") == "*/*")
 }
 

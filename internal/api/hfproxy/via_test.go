@@ -180,6 +180,19 @@ func TestNoResumeAfterAPlainGetJoinsWhatAnotherMachineSent(t *testing.T) {
 	w.expectRefusal(w.do("GET "+branchURL, "User-Agent: Mozilla", aria, "Range: bytes=1000-1999"), 409, "")
 }
 
+func TestOnlyWgetPassesForItAndOnlyUnderTheFilesOwnName(t *testing.T) {
+	w := newWorld(t)
+	const wget, aria = "User-Agent: Wget/1.21", "Want-Digest: SHA-512;q=1, SHA-256;q=1, SHA;q=0.1"
+	if location := w.locate(http.MethodGet, wget, aria); !strings.Contains(location, passParameter) {
+		t.Errorf("aria2c was sent to %s", location)
+	}
+	const branch = "/org/model/resolve/main/"
+	last := w.do("GET "+branch+"onnx%2Fa%20b%231.onnx", wget).Request.Response.Request.URL.RequestURI()
+	if last != branch+"onnx/a%20b%231.onnx" {
+		t.Errorf("wget last looked for a part under %s", last)
+	}
+}
+
 func TestNoResumeAfterAFirstByteJoinsTwoVersions(t *testing.T) {
 	w := newWorld(t, impatient)
 	content := w.changedElsewhere()
