@@ -516,6 +516,9 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 		return slices.ContainsFunc(pins, func(pin inventory.Release) bool { return !pin.Private && isOf(item, pin) })
 	}
 	listing, ok := g.catalog.Search(target, isPinned)
+	if !ok && target.Origin() == source.HTTPOrigin {
+		listing, ok = g.catalog.KeptOf(target.URL, isPinned)
+	}
 	if ok && g.lacksSome(listing.Files) { // The origin will not give the rest, so an older commit that is whole serves better.
 		if whole, found := g.catalog.Search(target, func(item catalog.Item) bool { return isPinned(item) && !g.lacksSome(item.Files) }); found {
 			listing = whole

@@ -22,7 +22,7 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 	if r.Action == inventory.Pin && caller.Operator {
 		ctx, cancel := context.WithTimeout(ctx, pinSearchTime) // What is left over is announced later.
 		defer cancel()
-		n.announcePins(ctx, true)
+		n.announcePins(ctx, report.Releases)
 	}
 	return report, err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	wirestatus "github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shadowedPin returns a site in an outage of the hub. Its second node has pinned an addition. Its first has the hub's
@@ -241,6 +242,76 @@ func TestAPinAnswersForItsBranchWhenTheNodeThatPulledThatHasGone(t *testing.T) {
 	old.stop()
 	s.hub.SetAccess(model, hub.Private)
 	must(s.nodes[0].tryPull(t.Context(), model, ""))
+}
+
+func (n *testNode) pin(name string) {
+	n.StallCatalog()() // The listing is saved.
+	must(n.Manage(n.site.t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{name}}, inventory.Caller{Operator: true}))
+}
+
+func TestAPinThatIsHandedOverByOneNameKeepsItsOthers(t *testing.T) {
+	t.Parallel()
+	s := startTwoNames(t, repo(weights).Repos[0], 2)
+	s.detour.set(func(_ http.ResponseWriter, r *http.Request) bool { // The tag names the same commit.
+		r.URL.Path = strings.Replace(r.URL.Path, "/revision/v1", "/revision/main", 1)
+		return false
+	})
+	old, heir := s.nodes[0], s.nodes[1]
+	commit := source.Target{Repo: model, Revision: old.pull(model, 1).listing.Commit}
+	eventually(t, "the site has heard of the pin", func() bool { old.pin(model); return heir.HeardOfPin(commit) })
+	heir.pull(model+"@v1", 1)
+	for range 5 { // A busy node may miss the question. The pin's next announcement is at least half a minute away.
+		if heir.pin(model); heir.PinAnswers(must(source.ParseTarget(model))) {
+			return
+		}
+	}
+	t.Error("the branch would be lost with the old machine")
+}
+
+// servedUntilGone returns the address of a file, and a way to have its server deny it.
+func servedUntilGone(t *testing.T, content []byte) (address string, remove func()) {
+	var gone atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if gone.Load() {
+			http.NotFound(w, r)
+			return
+		}
+		w.Header().Set("ETag", `"one"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+	}))
+	t.Cleanup(server.Close)
+	return server.URL + "/w.bin", func() { gone.Store(true) }
+}
+
+func TestAURLThatWasPinnedByItsIdentifierAnswersForItsAddress(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	content, key := s.content(weights.Path)
+	address, remove := servedUntilGone(t, content)
+	id := must(s.nodes[0].tryPull(t.Context(), address, "")).ids["w.bin"]
+	s.nodes[0].StallCatalog()() // The listing is saved.
+	s.nodes[1].pull(id.String(), 1)
+	s.nodes[1].pin(address)
+	remove()
+	time.Sleep(wire.MaxAnswerAge)
+	for _, n := range s.nodes {
+		if p, err := n.tryPull(t.Context(), address, ""); err != nil || p.sums["w.bin"] != key.Digest.String() {
+			t.Errorf("got %v: %v", p.sums, err)
+		}
+	}
+}
+
+func TestAPinOfAURLAnswersWithAndWithoutItsDigest(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 1)
+	n := s.nodes[0]
+	content, key := s.content(weights.Path)
+	address, remove := servedUntilGone(t, content)
+	must(n.tryPull(t.Context(), address, ""))
+	n.pin(address)
+	remove()
+	_, _, bug := n.Resolve(t.Context(), must(source.ParseTarget(address)).Stating(key.Digest), "", func(string) {})
+	knownissue.Expect(t, bug)
 }
 
 func TestAPinAnswersForATagThatAnotherNodeFirstPullsLater(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -145,7 +146,7 @@ func (n *Node) searchPins(ctx context.Context, q wire.Question) (source.Listing,
 // take turns, since each hears the others.
 func (n *Node) repeatPins(ctx context.Context) {
 	for ctx.Err() == nil {
-		n.announcePins(ctx, false)
+		n.announcePins(ctx, nil)
 		period := n.pinPeriod()
 		_ = sleep(ctx, period+rand.N(period))
 	}
@@ -163,10 +164,13 @@ func (n *Node) heardOfPinLately(target source.Target) bool {
 	return last != nil && time.Since(last.Value()) < n.pinPeriod()
 }
 
-// announcePins tells the fleet of this node's public pins, unless it has lately heard of them itself. With fresh, it also asks for
-// the names of those that it knows by none.
-func (n *Node) announcePins(ctx context.Context, fresh bool) {
+// announcePins tells the fleet of this node's public pins, unless it has lately heard of them itself. For those that have just
+// been made it asks all the same, since another node may have more names for them, and be about to retire.
+func (n *Node) announcePins(ctx context.Context, made []inventory.Summary) {
 	pins, _ := n.gate.pins() // `kettle ls` reports a file of pins that cannot be read.
+	fresh := func(pin inventory.Release) bool {
+		return slices.ContainsFunc(made, func(s inventory.Summary) bool { return pin.Same(inventory.Release{Title: s.Title}) })
+	}
 	var group errgroup.Group
 	group.SetLimit(pinsAtOnce)
 	for _, pin := range pins {
@@ -180,7 +184,7 @@ func (n *Node) announcePins(ctx context.Context, fresh bool) {
 		}
 		target.Revision = pin.Version
 		group.Go(func() error {
-			if !n.heardOfPinLately(target) || fresh && len(n.gate.aliasesOf(target)) == 0 {
+			if !n.heardOfPinLately(target) || fresh(pin) {
 				n.announceCommit(ctx, target)
 			}
 			return nil

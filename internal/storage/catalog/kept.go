@@ -77,6 +77,16 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 	return best, found
 }
 
+// KeptOf returns the newest kept listing of a URL that accept chooses, even one that came by its identifier.
+func (c *Catalog) KeptOf(url string, accept func(Item) bool) (best source.Listing, found bool) {
+	for _, r := range c.keptRecords() {
+		if r.Listing.URL == url && (!found || r.Listing.Taken.After(best.Taken)) && accept(r.item()) {
+			best, found = r.Listing, true
+		}
+	}
+	return best, found
+}
+
 // withRootsByIdentifier returns a commit's files, with the roots of those that were pulled from it by identifier. Such a pull
 // has a record of its own, but a root is as much the sign of a delivery there.
 func (c *Catalog) withRootsByIdentifier(l source.Listing) []source.Entry {

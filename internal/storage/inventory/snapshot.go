@@ -93,6 +93,13 @@ func (s *Snapshot) Add(r Release) {
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
 	known.Parts = append(known.Parts, r.Parts...)
+	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.
+		other := r.ID
+		if len(r.Paths) > len(known.Paths) {
+			known.ID, other = r.ID, known.ID
+		}
+		known.Parts = append(known.Parts, other)
+	}
 	if len(known.Revisions) == 0 && !r.Pinned { // A pin's branch may have moved since.
 		known.Revisions = r.Revisions
 	}

@@ -66,6 +66,23 @@ func TestSelect(t *testing.T) {
 	}
 }
 
+func TestAPartThatWasPulledByItsIdentifierCanBeNamedByIt(t *testing.T) {
+	whole, part := release("org/model", "e", "", false, 0, 1, 2), release("org/model", "e", "", false, 0, 1)
+	whole.ID, part.ID = manifest.Hash{0x11}, manifest.Hash{0x22}
+	for _, order := range [][]inventory.Release{{whole, part}, {part, whole}} {
+		s := snapshot()
+		for _, r := range order {
+			s.Add(r)
+		}
+		for _, r := range order {
+			got, err := s.Select([]string{r.ID.String()}, true)
+			if err != nil || len(got) != 1 || s.Names(got[0], r.ID.String()) != (r.ID == whole.ID) {
+				t.Errorf("%s chose %v: %v", r.ID, got, err)
+			}
+		}
+	}
+}
+
 func TestOthersHoldOnToASharedFile(t *testing.T) {
 	s := snapshot()
 	chosen, _ := s.Select([]string{"org/model@main"}, true)
