@@ -13,3 +13,5 @@ vote along with the leaver's.
 **Cost.** A daemon that is stopped just then takes that much longer.
 
 **Tests.** `TestNoRandomRestartBesideALossStallsASite`.
+
+Goodbyes that wait can then fall due together, and each takes several passes over the roster. So one tick answers 256 at most (`TestOneTickAnswersABoundedNumberOfGoodbyes`).

@@ -13,4 +13,4 @@ Every slot was filled again, and the ignored requests used up the slack that sho
 
 **The cost.** None.
 
-**Tests.** `TestAnOldLeaseIsNoSignThatRangesWorkAgain`. It first showed in `TestAHubFailureDoesNotHideABadUploader`, which is unchanged.
+**Tests.** `TestAnOldLeaseIsNoSignThatRangesWorkAgain` and `TestARevivedLeaseIsNoSignThatRangesWorkAgain`. It first showed in `TestAHubFailureDoesNotHideABadUploader`, which is unchanged.

@@ -15,3 +15,5 @@ A refusal that comes within those seconds is covered by the last lookup; a teste
 (`TestARegistrysRefusalIsFollowedByTwoLookups`).
 
 **The test.** `TestARefusalThatIsOnlyRelayedIsRemembered`.
+
+For a while that fix made a job's endpoint panic when it passed on the refusal of a listing (`TestAJobPassesOnTheRefusalOfAListing`).

@@ -35,3 +35,4 @@ it, so after a restart it can complete a majority on the other side. A cure woul
 but it takes two seconds to find that it is paused.
 
 A schedule in which four of six ports crawl once cost 1.302 copies. It no longer does, nor do 400 variations of it, though nothing was aimed at it.
+`TestASiteKeepsTheBoundWhileFourOfItsSixPortsCrawl` keeps watch on it.

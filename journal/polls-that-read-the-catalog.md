@@ -13,3 +13,6 @@ Found by: a tester of the core, on real daemons.
 **The cost.** A release that has lost both keepers is found one poll later.
 
 **Test.** `TestASiteGoesOnPublishingWhileItLooksForManyReleasesOfAnother`.
+
+The worker's rest is in proportion to its last look, so at first it took none after a look that the clock could not measure. It now rests a millisecond at least
+(`TestRepeatedLooksAtTheCacheRestHoweverQuickTheyAre`).

@@ -23,3 +23,5 @@ from pins and holds.
 pulled takes its space again. `pin` reads the whole release.
 
 **Tests.** `TestRootsWritesReachNoPinnedFile`, and the others in `tests/delivery/overwrite_test.go`.
+
+The other keys of a pinned file follow it to its own inode (`TestTwinsFollowAFileToItsOwnInode`).

@@ -30,3 +30,6 @@ cures this, but such a site then waits with all of its machines present, and the
 
 **Tests.** `TestTheLossOfTheOnlyVotersDiskHidesNoTag`, `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo`, `TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeedOrADrainedMachine`,
 `TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce` and `TestACoordinatorKnowsThatTheLastVoterHasLostItsDisk`.
+
+At first a voter that had crashed just as it was admitted looked wiped, since its disk still had the number of its run before. That number now counts too, unless it is a copy's
+(`TestAVoterThatCrashedAsItWasAdmittedStillHasItsDisk`).

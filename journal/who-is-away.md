@@ -26,7 +26,7 @@ is upgraded keeps an overflow of the old list until `kettle give-up`.
 
 **What is open.** Random stops, crashes and moves on real daemons left one machine away in twelve runs. A new coordinator must assume that an absent machine had the last edition, so one that just missed
 it looks like an old image. To accept an earlier edition would let a snapshot from before an `add` pass, and a wait is better than that. Reading for that showed that a node could keep its old address on its disk
-until the next change of the roster, which is mended.
+until the next change of the roster, which is mended (`TestANewAddressIsSavedWithoutAChangeOfTheRoster`).
 
 **Tests.** `internal/core/membership/away_test.go`, `TestNobodyIsAwayOnceARackIsBack`, `TestAMachineThatReturnsLateAtANewAddressIsNotAway`,
 `TestAGoodbyeIsRememberedThoughTheCoordinatorLeavesNext`, `TestASiteThatWasDrainedBelowItsFirstSizeCanBeginToPublish` and `TestOnlyADrainedMachineWithNoAdditionIsForgotten`.

@@ -141,6 +141,21 @@ func TestTwinsShareOneInode(t *testing.T) {
 	}
 }
 
+func TestTwinsFollowAFileToItsOwnInode(t *testing.T) {
+	fs := vfs.OS{}
+	store := openStore(t, fs, t.TempDir())
+	twin, pinned := openFile(t, store, small.urlKey()), openFile(t, store, small.gitKey())
+	small.finish(t, twin)
+	small.finish(t, pinned)
+	path, delivered := twin.Path(), filepath.Join(t.TempDir(), "delivered")
+	check(t, twin.Close())
+	check(t, os.Link(pinned.Path(), delivered))
+	check(t, pinned.Unshare(t.Context()))
+	if own := inode(t, fs, pinned.Path()); own == inode(t, fs, delivered) || own != inode(t, fs, path) {
+		t.Error("a twin has stayed with the delivery, or the file itself has")
+	}
+}
+
 func TestABadTwinIsNotShared(t *testing.T) {
 	fake := vfstest.New()
 	store := openStore(t, fake, dataDir)

@@ -61,6 +61,20 @@ func TestNoResumeJoinsTheCommitsOfTwoJobs(t *testing.T) {
 	}
 }
 
+func TestAJobPassesOnTheRefusalOfAListing(t *testing.T) {
+	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	defer hub.Close()
+	held := Release{Listing: source.Listing{Repo: "org/model", Commit: strings.Repeat("a", 40)}, Revisions: []string{"main"}}
+	job, err := NewJob([]Release{held}, hub.URL, nil, "", func(context.Context, string) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := httptest.NewRecorder()
+	if job.ServeHTTP(got, httptest.NewRequest(http.MethodGet, "/api/models/org/other/revision/main", nil)); got.Code != http.StatusUnauthorized {
+		t.Errorf("got %d, %s", got.Code, got.Body)
+	}
+}
+
 func TestAJobThatCanRecordNothingResumesNothing(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", "/dev/null")
 	for span, served := range map[string]bool{"bytes=0-": true, "bytes=8-19": true, "bytes=10-": false} {

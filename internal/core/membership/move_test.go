@@ -103,3 +103,20 @@ func TestMostOfASiteMayMoveWhileItsCoordinatorStays(t *testing.T) {
 		t.Error("all seven disks are present, and may not use the origin")
 	}
 }
+
+func TestANewAddressIsSavedWithoutAChangeOfTheRoster(t *testing.T) {
+	net := settled(5, 0)
+	net.kill(3)
+	moved := net.nodes[net.move(3)[0]]
+	if record, changed := moved.Unsaved(); !changed || record.Moved.From != net.nodes[3].cfg.Self {
+		t.Errorf("the move is not saved at the start: %+v", record)
+	}
+	net.start(5)
+	net.pass(settle)
+
+	moved.disk.Self = net.nodes[3].cfg.Self // As when it had its vote before the site had a majority.
+	net.start(5)
+	if net.pass(settle); moved.disk.Self != moved.cfg.Self {
+		t.Errorf("its disk still says that it is at %s", moved.disk.Self)
+	}
+}

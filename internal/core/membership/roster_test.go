@@ -200,3 +200,28 @@ func TestAMemberThatFallsBehindTheChangelogGetsTheWholeRoster(t *testing.T) {
 		t.Errorf("the member's roster is %v", got)
 	}
 }
+
+func TestOneTickAnswersABoundedNumberOfGoodbyes(t *testing.T) {
+	const leavers = 2*maxGoodbyes + 1
+	o := running(t, 3)
+	var links []*wiretest.Link
+	for i := range leavers {
+		addr := wiretest.Addr(len(everyone) + i)
+		links = append(links, wiretest.NewLink(addr, "a", wire.ForSite))
+		o.Roster.join(o.now, links[i], &wire.Join{Member: addr, Term: lastTerm})
+		o.Reported(o.now, o.Sender(links[i]), &wire.Report{})
+	}
+	for _, link := range links {
+		o.Sender(link).goodbye = o.now.Add(-goodbyeWait) // They all fall due together.
+	}
+	for i, want := range []int{maxGoodbyes, maxGoodbyes, 1} {
+		o.pass(step, 0, 1, 2)
+		answered := 0
+		for _, link := range links {
+			answered += len(wiretest.Take[wire.Goodbye](link))
+		}
+		if answered != want {
+			t.Fatalf("tick %d answered %d goodbyes, want %d", i, answered, want)
+		}
+	}
+}

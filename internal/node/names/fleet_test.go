@@ -35,6 +35,8 @@ type machine struct {
 	cache []source.Entry
 	// searchTime is how long it takes to look for a list of files.
 	searchTime time.Duration
+	// onSearch, if set, is called as it begins to.
+	onSearch func()
 	// zone is the part of the network that it is in. Nothing passes between two zones.
 	zone int
 	// closed is set if it cannot be called, and can only call.
@@ -201,6 +203,9 @@ func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()
 }
 func (m *machine) Has([]source.Entry) bool { return m.cache != nil }
 func (m *machine) Files(wire.Binding) []source.Entry {
+	if m.onSearch != nil {
+		m.onSearch()
+	}
 	time.Sleep(m.searchTime)
 	return m.cache
 }

@@ -340,3 +340,30 @@ func TestAPublishSucceedsAsSoonAsRoomHasBeenMade(t *testing.T) {
 		f.mustPublish(site[0], "v1")
 	})
 }
+
+func TestRepeatedLooksAtTheCacheRestHoweverQuickTheyAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const releases = 20
+		f := newFleet(t)
+		m, looks := f.addSite("here", 1)[0], make(chan time.Time, 100*releases)
+		m.onSearch = func() { looks <- time.Now() }
+		f.start(m)
+		var keys []uint64
+		for i := range releases {
+			b := release
+			b.Tag, b.Sequence, b.Generation = "step-"+strconv.Itoa(i), 1, 2
+			b.Sum[0]++
+			m.learn(b)
+			keys = append(keys, registry.Key(b))
+		}
+		m.finds.among(keys)
+		var last time.Time
+		for i := range 2 * releases { // The first round has no rests.
+			at := <-looks
+			if i > releases && at.Sub(last) < time.Millisecond {
+				t.Fatalf("look %d came %v after the one before", i, at.Sub(last))
+			}
+			last = at
+		}
+	})
+}

@@ -469,6 +469,27 @@ func TestMoreIsLeasedAheadWhileSuccessorsAreSlow(t *testing.T) {
 	}
 }
 
+func TestARevivedLeaseIsNoSignThatRangesWorkAgain(t *testing.T) {
+	s := newSite(4)
+	s.want(key, s.members...)
+	s.plan()
+	late := s.members[slices.IndexFunc(s.members, func(m *member) bool { return len(m.leases) > 0 })]
+	old := *late.leases[0]
+	late.hung = true
+	s.pass(tick)
+	s.failure = errcode.New(errcode.Unranged, "the hub ignores Range")
+	s.pass(time.Second)
+	s.silence(late)
+	s.Tracker.SetPresent(late.Member, true)
+	s.pass(tick) // Nobody has taken its lease over, so that is revived.
+	s.hold(late, key, old.First, old.First+old.Count)
+	s.Return(s.now, late.Member, wire.Return{ID: old.ID, Bytes: old.Bytes(), Elapsed: tick})
+	s.asked = 0
+	if s.plan(); s.asked > 1 {
+		t.Errorf("%d requests were sent at once to a hub that ignores Range", s.asked)
+	}
+}
+
 func TestAnOldLeaseIsNoSignThatRangesWorkAgain(t *testing.T) {
 	s := newSite(4)
 	s.want(key, s.members...)

@@ -42,3 +42,17 @@ func TestAfterAllHaveLeftOneLostDiskMayHaveGoneOn(t *testing.T) {
 		t.Error("one new disk of three would make the site wait")
 	}
 }
+
+func TestAVoterThatCrashedAsItWasAdmittedStillHasItsDisk(t *testing.T) {
+	a := wiretest.Addr(1)
+	e := wire.Electorate{Epoch: 5, Chair: a, Voters: []wire.Voter{{Addr: a, Run: 11, Disk: 13}}}
+	for disk, want := range map[uint32]bool{11: false, 13: false, CopyOf(13): true, 99: true} {
+		if got := MayHaveGoneOn(e, []wire.Voter{{Addr: a, Run: 15, Disk: disk}}); got != want {
+			t.Errorf("with disk %d: %t", disk, got)
+		}
+	}
+	e.Voters[0].Disk = CopyOf(13) // Any number of machines may have that copy.
+	if !MayHaveGoneOn(e, []wire.Voter{{Addr: a, Run: 15, Disk: CopyOf(13)}}) {
+		t.Error("a copy passes for the voter's disk")
+	}
+}
