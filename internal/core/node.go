@@ -182,7 +182,7 @@ func (n *Node) saveRoster() {
 	}
 }
 
-// Remembered says that the host is done with the roster of some serial number, and with all before it.
+// Remembered says that the roster of some serial number is on the disk.
 func (n *Node) Remembered(serial uint64) {
 	n.election.Saved(n.now, serial)
 	n.reconcile()

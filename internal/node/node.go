@@ -341,13 +341,14 @@ func (n *Node) leave() {
 	patience := time.AfterFunc(core.LeaveWait, cancel)
 	defer patience.Stop()
 	n.core.Leave()
-	n.loop.Run(ctx, leaver{n.core, cancel, patience}, func(time.Time) {})
+	n.loop.Run(ctx, leaver{n.core, n.roster, cancel, patience}, func(time.Time) {})
 	time.Sleep(leaveTime)
 }
 
 // leaver is the machine of a node that is leaving.
 type leaver struct {
 	*core.Node
+	roster   *rosterFile
 	done     func()
 	patience *time.Timer // calls done
 }
@@ -357,7 +358,7 @@ func (m leaver) Flush() time.Time {
 	due := m.Node.Flush()
 	if m.Left() {
 		m.done()
-	} else if m.SavingGoodbye() {
+	} else if m.SavingGoodbye() && !m.roster.failing {
 		m.patience.Reset(core.LeaveWait)
 	}
 	return due

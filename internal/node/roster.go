@@ -62,8 +62,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 	}
 }
 
-// Remember implements core.Host. The core does not wait for a disk that refuses the roster, or a site whose disks are full
-// could not shrink.
+// Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) (done bool) {
 	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	r.told = false
@@ -74,13 +73,14 @@ func (r *rosterFile) Remember(record membership.Record) (done bool) {
 		func(latest membership.Record) error {
 			err := state.WriteRoster(r.cfg.Data, r.cfg.Site, latest)
 			r.loop.Post(func() {
-				r.failing = err != nil
-				r.remembered(latest.Serial)
+				if r.failing = err != nil; !r.failing {
+					r.remembered(latest.Serial)
+				}
 			})
 			return err
 		},
 		func(err error) {
 			r.cfg.Log.Warn("cannot save the roster, and will keep trying; mend the disk before this node restarts", "error", err)
 		})
-	return r.failing
+	return false
 }

@@ -12,10 +12,10 @@ import (
 //   - A leaver acknowledges its goodbye, or confirms its own as the coordinator. It does so after the write.
 //   - A successor counts its predecessor as agreeing to a change. Heartbeats say which changes that has yet to save.
 
-// writes counts the records that Election.Unsaved has returned, and how many of those the host is done with.
+// writes counts the records that Election.Unsaved has returned, and has the latest of those that is on the disk.
 type writes struct{ begun, ended uint64 }
 
-// Saved says that the host is done with the record of some [Record.Serial], and all before it.
+// Saved says that the record of some [Record.Serial] is on the disk.
 func (e *Election) Saved(now time.Time, serial uint64) {
 	r := e.roster
 	unsaved := r != nil && r.unsavedChanges() > 0

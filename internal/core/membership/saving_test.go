@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // powerCut has a node lose the writes that it has not finished, and return at once on the far side of a cut, with some others.
@@ -57,19 +55,6 @@ func TestVotersThatMissedTheCoordinatorsDiskMakeNoSecondMajority(t *testing.T) {
 	if err := net.twoQuorums(); err != nil {
 		t.Error(err)
 	}
-}
-
-// The daemon says that it is done with a roster that its disk has refused.
-func TestAGoodbyeThatTheDiskRefusedMakesNoSecondMajority(t *testing.T) {
-	net := settled(3, 0)
-	before := net.nodes[1].disk
-	net.split(2)
-	net.stop(t, 0, 1)
-	net.nodes[1].disk = before
-	net.split(0)
-	net.start(1)
-	net.pass(settle)
-	knownissue.Expect(t, net.twoQuorums())
 }
 
 func TestASiteWithSlowDisksShrinksToOneMachine(t *testing.T) {

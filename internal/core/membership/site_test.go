@@ -116,7 +116,8 @@ func (n *node) save() {
 			}
 			n.queued = append(n.queued[:min(len(n.queued), 1)], record)
 		}
-		if len(n.queued) == 0 || n.net.now.Before(n.written) {
+		// A node that has never saved a roster looks wiped after a crash, and other tests are about that.
+		if len(n.queued) == 0 || n.net.now.Before(n.written) && len(n.disk.Members) > 0 {
 			return
 		}
 		n.Saved(n.net.now, n.write())

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -27,6 +28,7 @@ import (
 
 const (
 	rosterFile    = "roster"
+	spare         = ".spare" // A file with this suffix keeps room for the roster.
 	rosterHeading = "kettle roster %d %q"
 	rosterVersion = 2 // Version 1 has no edition, and no members without a vote.
 	editionLine   = "edition %d %d"
@@ -227,12 +229,65 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 		line(stopped)
 	}
 	path := filepath.Join(data, rosterFile)
+	err := replaceAnew(path, text)
+	if err == nil {
+		setAside(path+spare, len(text))
+	} else if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	folder, err := os.OpenRoot(data)
+	if err != nil {
+		return err
+	}
+	return errors.Join(vfs.SyncIn(folder, "."), folder.Close())
+}
+
+// withBirthmark returns a roster's text for the file at some path.
+func withBirthmark(text []byte, path string) []byte {
+	if mark := vfs.Birthmark(path); mark != "" {
+		return fmt.Appendln(slices.Clip(text), checked(inode+mark))
+	}
+	return text
+}
+
+func replaceAnew(path string, text []byte) error {
 	draft := path + ".new"
 	if err := os.WriteFile(draft, nil, 0o600); err != nil {
 		return err
 	}
-	if mark := vfs.Birthmark(draft); mark != "" {
-		line(inode + mark)
+	return vfs.Replace(path, draft, withBirthmark(text, draft))
+}
+
+// setAside keeps room for a roster of some size to grow into. If it cannot, the next write tries again.
+func setAside(path string, size int) {
+	if info, err := os.Stat(path); err != nil || info.Size() < 2*int64(size) {
+		if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+			_, _ = f.Write(bytes.Repeat([]byte("\n"), 2*size))
+			_ = f.Close()
+		}
 	}
-	return vfs.Replace(path, draft, text)
+}
+
+// replaceBySpare writes into the room that was set aside. The old roster becomes the next spare, so no other writer gets its room.
+func replaceBySpare(path string, text []byte) error {
+	f, err := os.OpenFile(path+spare, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	text = withBirthmark(text, path+spare)
+	_, err = f.Write(text)
+	if err := errors.Join(err, f.Truncate(int64(len(text))), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	old := path + ".old"
+	_ = os.Remove(old)
+	_ = os.Link(path, old) // Without it, only the next write on this full disk fails.
+	if err := os.Rename(path+spare, path); err != nil {
+		return err
+	}
+	_ = os.Rename(old, path+spare)
+	return nil
 }

@@ -178,3 +178,16 @@ func TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted(t *testing.T) {
 		t.Errorf("once the disk works, it is %+v", got)
 	}
 }
+
+func TestARosterIsSavedOnAFullDisk(t *testing.T) {
+	data := t.TempDir()
+	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
+	check(t, os.Symlink("/dev/full", filepath.Join(data, rosterFile+".new")))
+	for i := range 4 {
+		record := membership.Record{Members: members[:2-i%2], Edition: wire.Edition{Number: uint64(i + 1)}, Stopped: true}
+		check(t, WriteRoster(data, "oslo", record))
+		if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
+			t.Errorf("it is %+v, not %+v", got, record)
+		}
+	}
+}
