@@ -26,7 +26,8 @@ So the coordinator now notes if the roster that it began with had one voter, and
 **What is open.** A new machine that is no seed leaves no trace, if the rest are as many as before. The present disks and settings are then exactly those of a site that was stopped to have a disk replaced. Always to wait was tried. It
 cures this, but such a site then waits with all of its machines present, and the design says that it recovers by itself: `TestTheLossOfTheOnlyVotersDiskHidesNoTag` and
 `TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced` fail. The other way is to let no sole voter publish with new machines while an old one is away, which would stop every site that scales down and up again.
-`TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers` is expected to fail.
+`TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers` is expected to fail. So is `TestTheLossOfTheChairsDiskHidesNoTagOfANewMachine`, from a tester on real daemons: the coordinator of two wins the tie
+when the other crashes, and what is left then looks like a replaced disk in a site of two.
 
 **Tests.** `TestTheLossOfTheOnlyVotersDiskHidesNoTag`, `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo`, `TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeedOrADrainedMachine`,
 `TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce` and `TestACoordinatorKnowsThatTheLastVoterHasLostItsDisk`.

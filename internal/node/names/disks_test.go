@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -447,4 +449,64 @@ func TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce(t *testin
 			f.wantLatest(site[1], "v2")
 		})
 	}
+}
+
+// The other machine has crashed. The roster may or may not have dropped it.
+func TestTheLossOfOneDiskUndoesNoUnpublish(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		onSite(t, 2, func(f *fleet, site []*machine) {
+			unpublish := func() error {
+				ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+				defer cancel()
+				_, err := site[0].Unpublish(ctx, source.Target{Repo: target.Repo, Revision: "v1"}, func(string) {})
+				return err
+			}
+			if f.kill(site[1]); dropped {
+				f.agree(site[:1], site[0])
+			}
+			if unpublish() == nil {
+				f.t.Fatal("it is confirmed on one disk")
+			}
+			f.start(site[1])
+			f.agree(site, site...)
+			if err := unpublish(); err != nil {
+				f.t.Fatal(err)
+			}
+			f.kill(site...)
+			f.wipe(site[0])
+			f.startAs(site, Site{Peak: 2})
+			if got := f.lookUp(site[1], "v1"); got != "none" {
+				f.t.Errorf("v1 is %q", got)
+			}
+		})
+	}
+}
+
+func TestTheLastMachineOfASiteMayUnpublish(t *testing.T) {
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		f.stop(site[1])
+		site[0].met = nil // It was drained, or has been given up.
+		f.agree(site[:1], site[0])
+		if _, err := site[0].Unpublish(f.t.Context(), source.Target{Repo: target.Repo, Revision: "v1"}, func(string) {}); err != nil {
+			f.t.Error(err)
+		}
+	})
+}
+
+// The second machine has crashed, and sees only that the first is back with a new disk.
+func TestTheLossOfTheChairsDiskHidesNoTagOfANewMachine(t *testing.T) {
+	var bug error
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		f.kill(site[1])
+		later := []*machine{site[0], f.addSite("here", 1)[0]}
+		f.start(later[1])
+		f.agree(f.machines, later...)
+		f.mustPublish(later[1], "v2")
+		f.kill(later[1])
+		f.wipe(site[0])
+		if f.startAs(site, Site{Peak: 2}); f.lookUp(site[1], "v2") == "none" {
+			bug = errors.New("v2 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -119,10 +120,49 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		s.learn(ended...)
 		heard, err = s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 	}
-	s.copies.review(ctx) // On a full disk, this makes the room for the save.
-	s.saveOrWarn()       // The majority counted this node only if it could save.
+	s.copies.review(ctx)                                             // On a full disk, this makes the room for the save.
+	s.saveOrWarn()                                                   // The majority counted this node only if it could save.
+	if err == nil && len(heard.Unanswered) >= len(s.cfg.Remotes()) { // No other site has saved it.
+		err = s.awaitSecondDisk(ctx, waiting)
+	}
 	d := s.doubtAfter(heard)
 	return Outcome{Bindings: tagged, Unanswered: d.unanswered, Caveat: d.caveat}, err
+}
+
+// awaitSecondDisk returns once two machines have saved the table, or no other is left to bring back an older one. One can be a
+// majority, and a site recovers from the loss of its disk with whatever the rest remember.
+func (s *Service) awaitSecondDisk(ctx context.Context, waiting func(reason string)) error {
+	if registry.Serving(s.electorate()) > 2 {
+		return nil
+	}
+	for {
+		s.mu.Lock()
+		site := s.site
+		s.mu.Unlock()
+		others := slices.DeleteFunc(slices.Clone(site.Roster), func(a wire.Addr) bool { return a == s.cfg.Self })
+		if len(others)+site.Voteless+len(s.mayKnowMore(true)) == 0 {
+			return nil
+		}
+		disks := 0
+		if s.save() == nil {
+			disks++
+		}
+		for _, addr := range others {
+			brief, cancel := context.WithTimeout(ctx, memberTimeout)
+			reply, err := s.exchange(brief, peer{addr: addr, site: s.cfg.Site}, wire.NameSync{Spread: true}, 0)
+			if cancel(); err == nil && len(reply.Unanswered) == 0 {
+				disks++
+			}
+			if disks >= 2 {
+				return nil
+			}
+		}
+		waiting(fmt.Sprintf("only one machine has saved the change, so the loss of its disk would undo it; start another machine "+
+			"of site %s, or run `%s` if the others are lost for good", s.cfg.Site, giveUpCommand))
+		if !pause(ctx, retryPatience, nil) {
+			return ctx.Err()
+		}
+	}
 }
 
 // withMajority is catchUp for a change. It waits until this node's own site is among those that answer.
