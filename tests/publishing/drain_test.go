@@ -183,3 +183,27 @@ func TestADrainPassesAPinnedFileThatOthersKeep(t *testing.T) {
 		}
 	}
 }
+
+// The endpoint sends an empty file without storing it.
+func TestADrainHandsOverADownloadedCopyThatHasAnEmptyFile(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	files := checkpoint("one")
+	files["__init__.py"] = nil
+	keepers := f.awaitTwo(f.kettle(0, f.here[0], "publish", f.write(files), "team/policy@v1").Stdout, f.here)
+	leaving := without(f.here, keepers...)[0]
+	for path, want := range files {
+		if _, body := f.request("GET", leaving.URL+"/team/policy/resolve/v1/"+path); string(body) != string(want) {
+			t.Fatalf("the endpoint sent %d bytes of %s", len(body), path)
+		}
+	}
+	for _, n := range keepers {
+		f.wipe(n)
+	}
+	for _, n := range keepers {
+		n.Boot()
+	}
+	f.Settle()
+	f.kettle(0, leaving, "drain")
+	f.wipe(leaving)
+	f.expect(keepers[0], "team/policy", "one")
+}

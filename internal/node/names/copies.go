@@ -501,10 +501,10 @@ func (s *Service) asKeeper() wire.Keeper {
 	return wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack}
 }
 
-// cached reports whether the store has all of a release.
+// cached reports whether the store has all of a release. The endpoint sends an empty file without storing it.
 func (s *Service) cached(b wire.Binding) bool {
 	files := s.localFiles(b.Sum)
-	return files != nil && s.host.Has(files)
+	return files != nil && s.host.Has(slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return e.Key.Size == 0 }))
 }
 
 // files returns the list with a sum, if some copy has it.
