@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,46 @@ func TestACoordinatorThatCannotDialHoldsUpNoPublish(t *testing.T) {
 		time.Sleep(time.Minute)
 		if said := site[1].Warnings(); len(said) > 0 {
 			f.t.Errorf("once it can dial again, the warnings are: %s", said)
+		}
+	})
+}
+
+// The other site has published the same files again behind a firewall, which is lifted as the unpublish begins to spread.
+func TestAnUnpublishEndsWhatASiteThatAnswersLateHasPublished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 2), f.addSite("there", 2)
+		off := &machine{fleet: f}
+		refuse := func(refuses bool) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			for _, m := range f.machines {
+				m.forwarded = map[wire.Addr]*machine{}
+				for _, other := range f.machines {
+					if refuses && other.config.Site != m.config.Site {
+						m.forwarded[other.config.Self] = off
+					}
+				}
+			}
+		}
+		var unpublishing atomic.Pointer[Service]
+		here[0].beforeSend = func() {
+			if s := unpublishing.Load(); s != nil && !s.Published(release.ID) {
+				refuse(false)
+			}
+		}
+		for _, publisher := range []*machine{here[0], there[0]} {
+			f.kill(f.machines...)
+			refuse(publisher == there[0])
+			f.start(f.machines...)
+			f.agree(here, here...)
+			f.agree(there, there...)
+			f.mustPublish(publisher, "v1")
+		}
+		unpublishing.Store(here[0].Service)
+		outcome, err := here[0].Unpublish(t.Context(), source.Target{Repo: target.Repo, Revision: "v1"}, func(string) {})
+		if err != nil || len(outcome.Unanswered) == 0 && f.lookUp(there[0], "v1") != "none" {
+			t.Errorf("the tag is still there, no site is named, and the unpublish ends with %v", err)
 		}
 	})
 }

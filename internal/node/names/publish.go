@@ -111,14 +111,15 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		return Outcome{}, s.doubtAfter(heard).notFound(errcode.New(errcode.RevisionNotFound,
 			"%s was never published; check the name and the tag", target))
 	}
-	// The first round does not wait for a majority, which may need the room that it frees. If the table was behind, a
-	// second ends what the majority knows besides.
-	for behind := true; behind && err == nil; {
-		behind = slices.Contains(heard.Unanswered, s.cfg.Site)
+	// The first round does not wait for a majority, which may need the room that it frees. Whenever a site answers for
+	// the first time, another round ends what that knows besides.
+	for unheard, behind := heard.Unanswered, true; behind && err == nil; {
 		var ended []wire.Binding
 		s.read(func(t *registry.Table) { ended = t.Unpublish(target.Repo, target.Revision) })
 		s.learn(ended...)
 		heard, err = s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
+		still := slices.DeleteFunc(slices.Clone(unheard), func(site string) bool { return !slices.Contains(heard.Unanswered, site) })
+		unheard, behind = still, len(still) < len(unheard)
 	}
 	s.copies.review(ctx)                                             // On a full disk, this makes the room for the save.
 	s.saveOrWarn()                                                   // The majority counted this node only if it could save.
