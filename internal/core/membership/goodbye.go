@@ -72,8 +72,10 @@ func (e *Election) endSavedGoodbye(now time.Time) {
 	case e.session.link != nil:
 		e.leaving = left
 		e.session.link.Send(&wire.Goodbye{Heard: true})
-	default: // Another coordinator must hear it.
+	case slices.Contains(e.memory.line.unconfirmed(), e.cfg.Self): // Another coordinator must hear it.
 		e.leaving = sayingGoodbye
+	default:
+		e.leaving = left
 	}
 	e.loseSession(now)
 }

@@ -92,7 +92,10 @@ func (h *history) run() error {
 	if err := h.wait(shortDeadAfter); err != nil {
 		return err
 	}
-	for h.slowDisks && slices.ContainsFunc(h.nodes, func(n *node) bool { return !n.stopBy.IsZero() }) {
+	for began := h.now; h.slowDisks && slices.ContainsFunc(h.nodes, func(n *node) bool { return !n.stopBy.IsZero() }); {
+		if h.now.Sub(began) > time.Minute {
+			return errors.New("a goodbye never ends")
+		}
 		if err := h.wait(time.Second); err != nil {
 			return err
 		}

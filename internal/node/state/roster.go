@@ -263,11 +263,9 @@ func replaceAnew(path string, text []byte) error {
 
 // setAside keeps room for a roster of some size to grow into. If it cannot, the next write tries again.
 func setAside(path string, size int) {
-	if info, err := os.Stat(path); err != nil || info.Size() < 2*int64(size) {
-		if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
-			_, _ = f.Write(bytes.Repeat([]byte("\n"), 2*size))
-			_ = f.Close()
-		}
+	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		vfs.ReserveIn(f, 2*int64(size))
+		_ = f.Close()
 	}
 }
 

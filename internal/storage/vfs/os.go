@@ -172,6 +172,9 @@ func HasWriter(f *os.File) bool { return osFile{File: f}.HasWriter() }
 // Evict is [File.Evict] for an open file of the machine's own filesystem.
 func Evict(f *os.File) { osFile{File: f}.Evict() }
 
+// ReserveIn is [Reserve] for a file that is not in a store.
+func ReserveIn(f *os.File, size int64) { Reserve(osFile{File: f}, size) }
+
 // Describe describes an open file of the machine's own filesystem.
 func Describe(f *os.File) (Info, error) { return describe(f.Stat()) }
 
