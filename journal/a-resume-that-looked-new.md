@@ -15,7 +15,7 @@ So did a Node program that asked for `bytes=0-0` and then resumed, on one machin
 - `wget` and `aria2c` are known by their headers, whatever they call themselves.
 
 A tester of this fix found two ways round it: `aria2c -U Wget/1.21`, and a path with `%2F`, which `wget` names otherwise than the commit's. So the headers of `aria2c` outrank its name, and
-`wget` is also sent to the branch's usual spelling (`TestOnlyWgetPassesForItAndOnlyUnderTheFilesOwnName`).
+`wget` is also sent to the branch's usual spelling (`TestOnlyWgetPassesForItAndOnlyUnderTheFilesOwnName`). On a machine that has sent another version, a `wget` under another name still gets a query.
 
 **The cost.** If the fleet remembers an earlier version, an unknown client, or `aria2c -U`, cannot go on after a break without `If-Range`. That was so only on a machine that had sent the earlier one. Nor can `axel` be run
 again on its part there. A JavaScript program of its own cannot read the last slice of a changed file at the address that the branch led to. `wget` with a query follows one more redirect.

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -39,7 +41,8 @@ func (n *Node) HadOther(ctx context.Context, f Former) bool {
 	}
 	q := wire.Question{Target: source.Target{Repo: f.Repo, Revision: formerPrefix + string(text)}, Saved: true}
 	// A reader that seeks would cost a search each time.
-	file := source.Target{Repo: f.Repo, Revision: f.Revision + ":" + f.Path, ID: f.Key.Digest}
+	span := fmt.Sprint(f.After.IsZero(), f.Before.Truncate(time.Minute).Unix())
+	file := source.Target{Repo: f.Repo, Revision: f.Revision + ":" + f.Path + ":" + span, ID: f.Key.Digest}
 	if n.gate.unchanged.has(file, catalog.Credential{}, accessLimit) {
 		return false
 	}
@@ -53,7 +56,7 @@ func (n *Node) HadOther(ctx context.Context, f Former) bool {
 			cancel()
 		}
 	})
-	if err != nil && ctx.Err() == nil {
+	if errcode.Is(err, errcode.FileNotFound) { // Everybody has answered.
 		n.gate.unchanged.add(file, catalog.Credential{})
 	}
 	return err == nil

@@ -41,3 +41,23 @@ func TestAnotherMachineKnowsWhatABranchHad(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchThatAMachineMissedIsNotRemembered(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	s.nodes[0].ShareLedger(func(node.Former) bool { return true })
+	_, key := s.content(weights.Path)
+	f := node.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Key: key, Before: time.Now()}
+	resume := s.nodes[0].StallCatalog()
+	missed := !s.nodes[1].HadOther(t.Context(), f)
+	resume()
+	if !missed {
+		t.Fatal("a machine whose disk hangs has answered")
+	}
+	// On a busy machine, a search may end before the other node has answered. A no would be kept for longer than this.
+	for began := time.Now(); !s.nodes[1].HadOther(t.Context(), f); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 40*time.Second {
+			t.Fatal("the machine is back, and is not asked")
+		}
+	}
+}

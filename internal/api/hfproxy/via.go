@@ -47,7 +47,11 @@ const (
 // via adds to the query of a redirect from a branch.
 func (t *transfer) via(query url.Values) {
 	// The hub's JavaScript client opens a file with that media type, to read it in place.
-	if readsInPlace(t.r) || isNewWget(t.r) || strings.Contains(t.r.Header.Get("Accept"), "application/vnd.xet-fileinfo+json") {
+	if readsInPlace(t.r) || strings.Contains(t.r.Header.Get("Accept"), "application/vnd.xet-fileinfo+json") {
+		return
+	}
+	changed := t.sentOther()
+	if isNewWget(t.r) && (!changed || strings.HasPrefix(t.r.UserAgent(), "Wget/")) { // Its headers alone are weaker evidence.
 		return
 	}
 	query.Set(viaParameter, t.target.Revision)
@@ -56,7 +60,7 @@ func (t *transfer) via(query url.Values) {
 	if t.r.Method == http.MethodGet && t.span.start > 0 {
 		query.Set(admittedParameter, t.span.String())
 	}
-	if t.sentOther() {
+	if changed {
 		query.Set(changedParameter, "1")
 	}
 	if t.r.Header.Get("Range") == "bytes=0-0" && isJavaScript(t.r) {

@@ -1,0 +1,13 @@
+# A search that a machine missed
+
+Found by: the recorded check of the promises.
+
+**How it showed.** The machine that had sent a download's first part was cut off while somebody else resumed that file. Fifteen seconds after it was back, `wget -c` joined two versions.
+
+**The cause.** A search that found no earlier version was remembered for 45 s, even if some machine had not answered, and whatever span of time it had asked about.
+
+**The fix.** It is remembered only if everybody answered, and only for searches about the same minute.
+
+**The cost.** While a machine or a site does not answer, every resume by a branch's name makes its own search, of up to 2.5 s. A player that seeks by open ranges pays that each time.
+
+**The test.** `TestASearchThatAMachineMissedIsNotRemembered`.
