@@ -11,6 +11,8 @@ another spelling of a prefix.
 then for the verdict under each. The name by which the hub described a listing counts too, and one that has passed to another repository does not. For S3, the other names are the prefixes above that the key has had, and every node keeps a refusal
 under each prefix that encloses it, down to the eighth.
 
+If a machine that answered the first search misses a later one, they all begin again (`TestAMemberThatIsLateWithTheOtherNamesOpensNothing`).
+
 Keeping verdicts by `_id` would not have done, since the machines that hear a refusal may not know it.
 
 **The cost.** Up to two more rounds of searches for such a token's lookups in an outage. A reply has one more field, and the refusal of a prefix takes up to nine more lines of the access log.

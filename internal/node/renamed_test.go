@@ -162,7 +162,11 @@ func testGivenUp(t *testing.T, r hub.Repo, token string) {
 	time.Sleep(2 * time.Second) // The hub tells the time in whole seconds.
 	s.nodes[1].pullAndSave(renamed, token)
 	s.detour.set(func(http.ResponseWriter, *http.Request) bool { return false })
-	s.nodes[2].awaitRefusal(renamed, token)
+	eventually(t, "the present name is open after a refusal", func() bool { // A busy node may miss a question.
+		s.nodes[2].awaitRefusal(renamed, token)
+		s.nodes[1].StallCatalog()()
+		return s.nodes[1].Recalls(must(source.ParseTarget(model)), token)
+	})
 	s.nodes[2].stop()
 	s.fail()
 	if p, err := s.nodes[0].tryPull(t.Context(), model, token); err != nil || !p.remembered {

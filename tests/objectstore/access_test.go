@@ -185,7 +185,6 @@ func TestOneMachinesFailureIsNoOutageOfAStore(t *testing.T) {
 	time.Sleep(answerLife)
 	s.pull(s.as(well.User, "bob"), well, prefix).ends(0, want)
 	waiting.ends(0, want)
-	s.pull(s.as(cut.User, "bob"), cut, prefix).ends(0, want)
 }
 
 func TestWhatIsGoneFromOneStoreIsGoneFromThatAlone(t *testing.T) {

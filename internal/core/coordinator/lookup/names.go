@@ -21,15 +21,29 @@ func (b *Broker) weighOtherNames(now time.Time, r *recall, found *wire.Memory, d
 		done(now)
 		return
 	}
-	search := func(now time.Time, target source.Target, then func(time.Time, *wire.Memory, bool)) {
-		b.recall(now, wire.Question{Target: target, Credential: r.question.Credential, Saved: true}, r.hub, true, then)
+	missed := false // One that is late now may be the one that knows, so the whole search is made again.
+	search := func(now time.Time, target source.Target, then func(time.Time, *wire.Memory)) {
+		var next *recall
+		question := wire.Question{Target: target, Credential: r.question.Credential, Saved: true}
+		next = b.recall(now, question, r.hub, true, func(now time.Time, m *wire.Memory, _ bool) {
+			for member := range r.replied {
+				missed = missed || !next.replied[member]
+			}
+			then(now, m)
+		})
+	}
+	finish := func(now time.Time) {
+		if missed {
+			found.Listing = nil
+		}
+		done(now)
 	}
 	reconsider := func() {
 		best := r.offers.best(r.verdicts)
 		found.Listing, found.Pinned = best.listing, best.pinned
 	}
 	own := source.Target{Repo: l.Repo, URL: l.URL, Revision: wire.NamesOf + l.Realm}
-	search(now, own, func(now time.Time, names *wire.Memory, _ bool) {
+	search(now, own, func(now time.Time, names *wire.Memory) {
 		if refusedSince(names.Verdicts.Revision, r.verdicts.Revision.At) {
 			r.verdicts.Revision = names.Verdicts.Revision
 			reconsider()
@@ -38,14 +52,14 @@ func (b *Broker) weighOtherNames(now time.Time, r *recall, found *wire.Memory, d
 		others = others[:min(len(others), wire.MaxNames)]
 		left := len(others)
 		if left == 0 {
-			done(now)
+			finish(now)
 		}
 		for _, alias := range others {
 			other := source.Target{Repo: alias.Revision, Revision: wire.VerdictOn}
 			if l.URL != "" {
 				other.Repo, other.URL = "", alias.Revision
 			}
-			search(now, other, func(now time.Time, m *wire.Memory, _ bool) {
+			search(now, other, func(now time.Time, m *wire.Memory) {
 				// The name may have passed to another repository since.
 				_, realm, _ := wire.MergeAliases([]wire.Alias{alias}, m.Aliases)[0].Named()
 				if realm == l.Realm && refusedSince(m.Verdicts.Caller, allowed) {
@@ -53,7 +67,7 @@ func (b *Broker) weighOtherNames(now time.Time, r *recall, found *wire.Memory, d
 					reconsider()
 				}
 				if left--; left == 0 {
-					done(now)
+					finish(now)
 				}
 			})
 		}
