@@ -266,6 +266,20 @@ func TestTheEndpointForgetsAnUnpublishedCommitAsSoonAsABranch(t *testing.T) {
 	}
 }
 
+func TestTheEndpointDeniesNoTagThatHasJustBeenPublished(t *testing.T) {
+	f := start(t, 2, 0, "--bootstrap-expect", "2")
+	for _, tag := range []string{"v1", "v2"} { // First the name is new, and then the tag.
+		file := f.here[0].URL + "/team/policy/resolve/" + tag + "/config.json"
+		if response, _ := f.request("GET", file); !strings.HasSuffix(response.Header.Get("X-Error-Code"), "NotFound") {
+			t.Fatalf("the endpoint answered %s before the publish", response.Status)
+		}
+		f.publish(f.here[1], tag, "team/policy@"+tag)
+		if response, body := f.request("GET", file); string(body) != tag {
+			t.Errorf("the endpoint answered %s for %s", response.Status, tag)
+		}
+	}
+}
+
 func TestANewMachineNeverAsksTheHub(t *testing.T) {
 	f := start(t, 2, 0)
 	f.publish(f.here[0], "one", "team/policy@v1")

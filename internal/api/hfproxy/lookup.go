@@ -214,6 +214,9 @@ func (m *Mirror) resolve(q question) work[answer] {
 			return err
 		}
 		a := answer{listing: listing, remembered: remembered, err: err, asked: q.target, began: began}
+		if err != nil && m.isOwn(timed, q.target.Repo) { // A publish may lift it at any moment, and asking costs the hub nothing.
+			return hold(ctx, offer, a, 0)
+		}
 		if err == nil && q.target.Repo != "" && listing.Commit != q.target.Revision {
 			// The client's next requests will name the commit.
 			q.target.Revision = listing.Commit
@@ -226,6 +229,11 @@ func (m *Mirror) resolve(q question) work[answer] {
 		}
 		return m.keep(a)(ctx, offer)
 	}
+}
+
+func (m *Mirror) isOwn(ctx context.Context, repo string) bool {
+	own, _ := m.node.OwnsName(ctx, repo, func(string) {}) // It fails only if the lookup has been given up.
+	return own
 }
 
 // askNode puts a question to the node, until the context ends.
