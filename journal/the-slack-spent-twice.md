@@ -18,3 +18,6 @@ file is evicted and fetched anew, and the budget is then lost.
 
 **Tests.** `TestALiveHolderKeepsTheBound`. If all those disks are lost together the slack is still spent twice:
 `TestTheSlackIsSpentOnceThoughEveryRecordOfItIsLost` is expected to fail.
+
+A tester found a cheaper case on real daemons, which cost 1.38 copies. The coordinator keeps no receipts of its own budget. So in a site of three whose holder is paused, the fetcher has the only one once the coordinator has restarted.
+To have the coordinator keep them too has not been tried. It must then also drop them when a file is gone, or a later download has no slack. `TestTheSlackIsSpentOnceThoughItsFetcherLosesItsDisk` is expected to fail.
