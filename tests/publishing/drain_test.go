@@ -207,3 +207,21 @@ func TestADrainHandsOverADownloadedCopyThatHasAnEmptyFile(t *testing.T) {
 	f.wipe(leaving)
 	f.expect(keepers[0], "team/policy", "one")
 }
+
+// The one keeper that is left may have a damaged copy.
+func TestADrainHandsOverAPulledCopyThatHasOnlyOneKeeper(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	leaving := without(f.here, keepers...)[0]
+	f.expect(leaving, "team/policy", "one")
+	f.wipe(keepers[0])
+	keepers[0].Boot()
+	f.Settle()
+	said := f.kettle(0, leaving, "drain")
+	if !strings.Contains(said.Stdout+said.Stderr, "team/policy@v1") && len(f.keepers(keepers)[id[:40]]) < 2 {
+		t.Fatalf("nothing was handed over: %+v", said)
+	}
+	f.wipe(leaving)
+	f.awaitTwo(id, keepers)
+}

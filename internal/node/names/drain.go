@@ -94,12 +94,12 @@ func (s *Service) whilePublished(key uint64) func() (bool, error) {
 	}
 }
 
-// dependants returns the releases that this node keeps, and those that it has pulled and no other node keeps.
+// dependants returns the releases that this node keeps, and those that it has pulled and that lack a keeper.
 func (s *Service) dependants(index *registry.CopyIndex) []wire.Binding {
 	var bindings map[uint64]wire.Binding
 	s.read(func(t *registry.Table) { bindings = maps.Collect(t.All()) })
 	maps.DeleteFunc(bindings, func(key uint64, b wire.Binding) bool {
-		return !b.Live() || !s.copies.has(key) && (len(index.Having(key, wire.CopyWhole)) > 0 || !s.cached(b))
+		return !b.Live() || !s.copies.has(key) && (len(index.Having(key, wire.CopyWhole)) >= registry.Copies || !s.cached(b))
 	})
 	return slices.Collect(maps.Values(bindings))
 }

@@ -1,0 +1,15 @@
+# A drain that trusted one keeper
+
+Found by: a tester of operations, on real daemons.
+
+2027-01-06
+
+**How it showed.** One keeper had died, and the other had a flipped bit. A third machine had pulled the release, and `drain` exited 0 on it. Once that was off, a piece was gone for good.
+
+**The cause.** A release that was only pulled counted as safe if a single keeper said that its copy was whole. Nothing was hashed.
+
+**The fix.** With fewer than two whole keepers it is handed over like a kept one. Two other machines then hash their copies, and repair them from this one.
+
+**The cost.** The drain waits for a second keeper, as it does on a keeper.
+
+**Test.** `TestADrainHandsOverAPulledCopyThatHasOnlyOneKeeper`.
