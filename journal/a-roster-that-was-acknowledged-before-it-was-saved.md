@@ -11,6 +11,7 @@ the reports that confirm any other change, and a successor's trust that its pred
 
 **The fix.** The daemon tells the core when a write has ended. A leaver acknowledges after that, and counts in the earlier rosters for as long as it goes on reporting. A coordinator confirms its own goodbye
 after that too. If it takes over 1.5 s, it resigns, and tells its successor later. A report says if a write is under way, and then confirms nothing. A heartbeat says how many changes the coordinator has yet to save.
+If a leaver's session ends during the write and its change is unconfirmed, it says goodbye again, three times at most. Without those limits the search found goodbyes that never ended (`TestAGoodbyeOnASlowDiskEnds`).
 The loop waits for none of this.
 
 **The cost.** `Report` and `Heartbeat` have one more field each. A goodbye takes one or two writes longer, and on a very slow disk up to a minute in place of 4 s. A change stays unconfirmed until a quorum has

@@ -27,6 +27,7 @@ type Election struct {
 	leaving     leaving
 	retiring    bool      // see Retire
 	toldGoodbye wire.Link // the session on which it last said goodbye
+	repeats     int       // how often it has lost that while it saved the answer
 
 	askers []wire.Link // nodes that want to be told when this one follows another coordinator
 	probes probes      // to missing seeds

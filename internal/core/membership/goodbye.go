@@ -72,8 +72,9 @@ func (e *Election) endSavedGoodbye(now time.Time) {
 	case e.session.link != nil:
 		e.leaving = left
 		e.session.link.Send(&wire.Goodbye{Heard: true})
-	case slices.Contains(e.memory.line.unconfirmed(), e.cfg.Self): // Another coordinator must hear it.
+	case slices.Contains(e.memory.line.unconfirmed(), e.cfg.Self) && e.repeats < maxRepeats: // Another coordinator must hear it.
 		e.leaving = sayingGoodbye
+		e.repeats++
 	default:
 		e.leaving = left
 	}

@@ -81,3 +81,12 @@ func TestASiteWithSlowDisksShrinksToOneMachine(t *testing.T) {
 		}
 	}
 }
+
+// In these, a leaver lost its session during each write, and began again for ever.
+func TestAGoodbyeOnASlowDiskEnds(t *testing.T) {
+	for _, seed := range []uint64{1054, 8005881} {
+		if err := newHistory(seed).withSlowDisks(seed).run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -45,6 +45,8 @@ const (
 	smallSite = 8
 	// maxGoodbyes is how many goodbyes one tick looks at, since each takes several passes over the roster.
 	maxGoodbyes = 256
+	// maxRepeats is how often a leaver begins its goodbye again, because its session has ended while it saved the answer.
+	maxRepeats = 3
 	// strayPatience is how many times Config.DeadAfter a member that answers probes has to join. Its link may be slow.
 	strayPatience = 3
 	// maxDoublings limits how many silent candidates a search waits for at once: 1 at first, and 64 in the end.
