@@ -10,7 +10,11 @@ the hub no longer had. And a job that held an old commit pruned, from a shared c
 **Fix.** A folder is not pruned by an answer that may be out of date, unless the target names a commit, an identifier or a published tag. The files are named. A pull of a name
 that its job holds prunes no cache, and says so. It also says if the cache's ref means another commit.
 
-**Cost.** In an outage a folder keeps another revision's files until the next pull, and a pull fails if one is in its way. The paths that were asked for are still replaced.
-To prune a cache in a job, name the commit.
+A tester of this fix found two more ways into a folder: a slow pull that ended after a later one, and a job. So nothing is pruned if another pull has recorded a
+leftover since this one's lookup. And a job asks the origin whether the name still means its commit.
 
-**Tests.** `TestAnAnswerFromMemoryPrunesNoFolder` and `TestAJobPrunesNoLaterJobsSnapshot`.
+**Cost.** In an outage a folder keeps another revision's files until the next pull, and a pull fails if one is in its way. The paths that were asked for are still replaced.
+To prune a cache in a job, name the commit. A job's `--prune` of a folder costs a lookup, and up to 30 s in an outage.
+
+**Tests.** `TestAnAnswerFromMemoryPrunesNoFolder`, `TestAJobPrunesNoLaterJobsSnapshot`, `TestASlowPullPrunesNoLaterRevisionFromAFolder` and
+`TestAJobPrunesAFolderOnlyWhileItsCommitIsCurrent`.

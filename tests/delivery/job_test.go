@@ -188,6 +188,29 @@ func TestAPullInAJobGetsTheCommitThatTheJobHolds(t *testing.T) {
 	}
 }
 
+func TestAJobsCacheGivesEverySpellingOfANameTheHeldCommit(t *testing.T) {
+	m := newMachine(t, daemonUID, public)
+	held := m.Hub.Versions(public.Name, hub.DefaultBranch)[0].Commit
+	alice := m.user(aliceUID)
+	alice.Run(0, "sh", "-c", "mkdir -p mine/models--ORG--Public/refs; echo older >mine/models--ORG--Public/refs/main")
+	alice = alice.With("HF_HUB_CACHE=" + filepath.Join(alice.Home, "mine"))
+	if got := alice.Run(0, "kettle", "run", public.Name, "--", "sh", "-c", "cat $HF_HUB_CACHE/models--ORG--Public/refs/main").Stdout; got != held {
+		t.Errorf("the job holds %s, and the other spelling means %s", held, got)
+	}
+}
+
+func TestAHoldOfARepositorysFolderHasOnlyTheNamedFiles(t *testing.T) {
+	m := newMachine(t, daemonUID, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "top", Size: 9}, {Path: "sub/a", Size: 9}, {Path: "sub/b", Size: 9}}})
+	alice := m.user(aliceUID)
+	dir := alice.Run(0, "kettle", "path", "hf://org/model/sub", "sub/a").Stdout
+	if got := alice.Run(0, "sh", "-c", `cd "$0" && find . -type f`, dir).Stdout; got != "./sub/a" {
+		t.Errorf("the folder has %q", got)
+	}
+	alice.Run(3, "kettle", "path", "hf://org/model/sub", "sub/missing")
+	alice.Run(3, "kettle", "path", "hf://org/model/sub", "top")
+	alice.Run(0, "kettle", "path", "hf://org/model/top", "top")
+}
+
 func TestWhatANameMeansInAJobIsSaidAndNotWrittenToAnotherCache(t *testing.T) {
 	m := newMachine(t, daemonUID, public)
 	held := m.Hub.Versions(public.Name, hub.DefaultBranch)[0].Commit

@@ -123,6 +123,7 @@ func addSnapshot(cache string, held hfproxy.Release) error {
 func addUsersRepos(cache string) {
 	root, _ := hfcache.Root() // A user with no home has no cache.
 	roots := []string{root}
+	held, _ := os.ReadDir(cache)
 	for _, name := range legacyCaches {
 		roots = append(roots, os.Getenv(name))
 	}
@@ -130,6 +131,10 @@ func addUsersRepos(cache string) {
 		entries, _ := os.ReadDir(root)
 		for _, e := range entries {
 			target, err := filepath.Abs(filepath.Join(root, e.Name()))
+			// The hub ignores the case of a name, so another spelling of a held one must mean the same.
+			if i := slices.IndexFunc(held, func(h os.DirEntry) bool { return strings.EqualFold(h.Name(), e.Name()) }); i >= 0 {
+				target = held[i].Name()
+			}
 			if err == nil && strings.Contains(e.Name(), "--") {
 				_ = os.Symlink(target, filepath.Join(cache, e.Name())) // A held repository keeps its name.
 			}

@@ -47,12 +47,19 @@ func isCurrent(r local.Resolved) bool {
 	return !r.Remembered && (published == nil || len(published.Unanswered) == 0 || published.Quorate)
 }
 
-// mayMove reports whether the target can come to mean other files than a listing's.
-func (r Request) mayMove(listing source.Listing) bool {
-	if listing.Published != nil {
-		return r.Commit == "" && source.MeansLatest(r.Target.Revision)
+// mayHaveMoved reports whether the target may mean a later revision than an answer's. For the commit that a job holds, it asks
+// the origin, if anything depends on that.
+func (r Request) mayHaveMoved(ctx context.Context, node local.Client, answer local.Resolved) bool {
+	switch {
+	case !r.Target.ID.IsZero() || r.Target.NamesCommit() || answer.Listing.Published != nil && !source.MeansLatest(r.Target.Revision):
+		return false
+	case r.Commit == "":
+		return !isCurrent(answer)
+	case r.Prune:
+		current, _ := r.stillMeans(ctx, node, r.Commit)
+		return !current
 	}
-	return r.Commit == "" && r.Target.ID.IsZero() && !r.Target.NamesCommit()
+	return false
 }
 
 // moveRef points the revision at the snapshot, unless the cache may know a later commit. It reports whether the revision

@@ -1,6 +1,7 @@
 package pull_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -178,6 +179,61 @@ func TestAnAnswerFromMemoryPrunesNoFolder(t *testing.T) {
 	_, err = run(t, pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: old, Remembered: true})
 	must(t, err)
 	wantFiles(t, r.To, old)
+}
+
+func TestASlowPullPrunesNoLaterRevisionFromAFolder(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	slow, old := pull.New(r, new(notes)), &localtest.Node{Commit: commit, Files: map[string]string{"old": "1"}}
+	runUntil(t, slow, old, "old")
+	pullNotes(t, r, nextCommit, map[string]string{"new": "2"})
+	_, err := run(t, slow, &localtest.Node{Commit: commit, Files: old.Files})
+	must(t, err)
+	wantFiles(t, r.To, map[string]string{"old": "1", "new": "2"})
+	pullNotes(t, r, nextCommit, map[string]string{"new": "2"}, `earlier revision: "old"`)
+}
+
+func TestAJobPrunesAFolderOnlyWhileItsCommitIsCurrent(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	pullNotes(t, r, nextCommit, map[string]string{"other": "2"})
+	r.Commit = commit
+	node := &localtest.Node{Commit: commit, Files: map[string]string{"held": "1"}}
+	node.OnResolve = func(_ context.Context, target source.Target, _ string, _ func(string)) error {
+		if node.Commit = commit; !target.NamesCommit() {
+			node.Commit = nextCommit
+		}
+		return nil
+	}
+	_, err := run(t, pull.New(r, new(notes)), node)
+	must(t, err)
+	wantFiles(t, r.To, map[string]string{"held": "1", "other": "2"})
+	pullNotes(t, r, commit, node.Files, "holds as "+repo.String(), `earlier revision: "other"`)
+}
+
+func TestASingleFileThatWasDeletedSparesNothing(t *testing.T) {
+	r, files := pull.Request{Target: repo, To: t.TempDir(), Prune: true}, map[string]string{"weights": "1"}
+	pullNotes(t, pull.Request{Target: repo, Path: "weights", To: r.To}, commit, files)
+	must(t, os.Remove(filepath.Join(r.To, "weights")))
+	pullNotes(t, r, commit, files)
+	pullNotes(t, r, nextCommit, map[string]string{"shard": "2"}, `earlier revision: "weights"`)
+}
+
+func TestSingleFilesCrowdOutNoRecord(t *testing.T) {
+	r, _ := pullManySingly(t)
+	if unix.Setxattr(t.TempDir(), "user.probe", make([]byte, 3<<10), 0) != nil {
+		t.Skip("this filesystem has no room for a record")
+	}
+	many := map[string]string{"old": "1"}
+	for i := range 45 {
+		many[fmt.Sprint("file-", i)] = fmt.Sprint(i)
+	}
+	other := pull.Request{Target: source.Target{Repo: "org/third", Revision: "main"}, To: r.To}
+	_, err := run(t, pull.New(other, new(notes)), &localtest.Node{Commit: commit, Files: many})
+	must(t, err)
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	_, err = run(t, pull.New(r, new(notes)), &localtest.Node{Commit: nextCommit, Files: map[string]string{"new": "1"}})
+	must(t, err)
+	_, err = os.Stat(filepath.Join(r.To, "old"))
+	must(t, err)
 }
 
 func TestAJobPrunesNoLaterJobsSnapshot(t *testing.T) {

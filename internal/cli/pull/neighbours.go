@@ -45,6 +45,40 @@ const maxListed = 1 << 10
 
 func memoName(name string) string { return "1" + shortHash([]byte(name))[:12] }
 
+func isMemo(name string) bool { return len(name) == len(memoName("")) && name[0] == '1' }
+
+// dropMemo forgets a single file that has gone.
+func (f *folder) dropMemo(rel string) {
+	dir, err := openExisting(f.path, path.Dir(rel))
+	if err != nil {
+		return
+	}
+	defer dir.close()
+	for _, store := range dir.recordStores() {
+		_ = store.remove(memoName(path.Base(rel))) // there is usually none
+	}
+}
+
+// displaceMemos calls put, which has found no room among a folder's attributes, with the memos moved to the state folder. If
+// that does not help, they come back.
+func (f parent) displaceMemos(put func() error) error {
+	here, moved := attributes{f.file}, map[string][]byte{}
+	for _, state := range f.stateStores() {
+		for name, value := range here.all() {
+			if isMemo(name) && state.put(name, value) == nil && here.remove(name) == nil {
+				moved[name] = value
+			}
+		}
+	}
+	err := put()
+	if err != nil {
+		for name, value := range moved {
+			_ = here.put(name, value) // The state folder has it too.
+		}
+	}
+	return err
+}
+
 // saveMemo notes that a file has been pulled singly.
 func (f *folder) saveMemo(e source.Entry) error {
 	dir, err := openExisting(f.path, path.Dir(e.Path))

@@ -2,6 +2,7 @@ package pull
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
@@ -21,7 +22,11 @@ func (p *Pull) narrow(remote *local.Pull) error {
 		return nil
 	}
 	if p.request.Hold != nil { // A held file keeps its path in the repository.
-		p.request.Filter.Paths = []string{path}
+		if len(p.request.Filter.Paths) == 0 {
+			p.request.Filter.Paths = []string{path}
+		} else if !slices.Equal(p.request.Filter.Paths, []string{path}) {
+			p.request.Filter.Folder = path
+		}
 		return nil
 	}
 	for i, e := range remote.Listing.Files {

@@ -66,16 +66,17 @@ type Request struct {
 
 // Pull is one request being carried out.
 type Pull struct {
-	request     Request
-	observer    Observer
-	node        local.Client
-	restarts    int  // of this commit
-	drops       int  // of commits by the hub
-	outdated    bool // It is starting over, and needs a new listing.
-	copyNote    sync.Once
-	waitNote    sync.Once
-	held        Held
-	cacheBefore cacheBefore
+	request      Request
+	observer     Observer
+	node         local.Client
+	restarts     int  // of this commit
+	drops        int  // of commits by the hub
+	outdated     bool // It is starting over, and needs a new listing.
+	copyNote     sync.Once
+	waitNote     sync.Once
+	held         Held
+	cacheBefore  cacheBefore
+	folderBefore []string // as in folder
 	// copyFailed is set once weights could not be placed, and reckonedAgain once the room for them has been made afresh.
 	copyFailed    atomic.Bool
 	reckonedAgain bool
@@ -178,7 +179,7 @@ func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, err
 		target.Revision = p.plan.Commit
 	} else {
 		target.Revision = cmp.Or(p.request.Commit, target.Revision)
-		p.cacheBefore = p.request.lookAtCache()
+		p.cacheBefore, p.folderBefore = p.request.lookAtCache(), p.request.lookAtFolder()
 	}
 	reason := "the node has not listed the files yet"
 	if target.Origin() == source.HTTPOrigin {
@@ -348,7 +349,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 			c.before, c.current = p.cacheBefore, isCurrent(resolved)
 			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
 		} else if f, ok := p.destination.(*folder); ok {
-			f.written, f.doubtful = &p.written, !isCurrent(resolved) && p.request.mayMove(resolved.Listing)
+			f.written, f.before, f.doubtful = &p.written, p.folderBefore, p.request.mayHaveMoved(ctx, p.node, resolved)
 		}
 		if err == nil {
 			err = p.destination.open(ctx, resolved.Listing, files, data)

@@ -104,7 +104,11 @@ func decodeRecord(packed []byte) (r record, ok bool) {
 func (r record) saveIn(dir parent) (err error) {
 	packed := r.encode()
 	for _, store := range dir.recordStores() {
-		if err = store.put(r.name, packed); err == nil {
+		put := func() error { return store.put(r.name, packed) }
+		if err = put(); errors.Is(err, unix.ENOSPC) && store == (attributes{dir.file}) {
+			err = dir.displaceMemos(put)
+		}
+		if err == nil {
 			break
 		}
 	}

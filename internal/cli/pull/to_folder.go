@@ -37,6 +37,8 @@ type folder struct {
 	written *sync.Map
 	// doubtful is set if the target may mean a later revision by now, which may be the one that the folder has.
 	doubtful bool
+	// before has the names of the folder's records from before the lookup.
+	before []string
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
@@ -113,7 +115,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 	if f.single {
 		return nil
 	}
-	if err := f.takeBack(ctx); err != nil || !f.prune || f.doubtful {
+	if err := f.takeBack(ctx); err != nil || !f.prune {
 		return err
 	}
 	needed := map[string]bool{}
@@ -122,7 +124,11 @@ func (f *folder) clearWay(ctx context.Context) error {
 			needed[dir] = true
 		}
 	}
-	earlier, _ := f.leftovers(f.records())
+	records := f.records()
+	earlier, _ := f.leftovers(records)
+	if f.mayBeLater(earlier, records) {
+		return nil
+	}
 	blocking := slices.DeleteFunc(earlier, func(l leftover) bool {
 		for dir := path.Dir(l.path); dir != "."; dir = path.Dir(dir) {
 			if f.chosen[dir] {
@@ -162,6 +168,9 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 		}
 	}
 	isNew := !f.has(e.Path) // A file that is right already may be replaced too, by a link.
+	if isNew {
+		f.dropMemo(e.Path)
+	}
 	method, err := put()
 	if err == nil && isNew && method != Present {
 		f.written.Store(e.Path, nil)
@@ -223,7 +232,8 @@ func (f *folder) finish(ctx context.Context) error {
 		return !l.isKnown()
 	})
 	noteAbout(f.observer, unknown, "An earlier revision left files in this folder. No pull recorded their content, so --prune leaves them")
-	if f.prune && !f.doubtful {
+	doubtful := f.mayBeLater(earlier, records)
+	if f.prune && !doubtful {
 		removed, modified, err := prune(ctx, f.path, earlier)
 		if err != nil {
 			return err
@@ -236,12 +246,12 @@ func (f *folder) finish(ctx context.Context) error {
 			paths = append(paths, l.path)
 		}
 		sentence := "An earlier revision left files in this folder, which --prune would remove"
-		if f.doubtful {
+		if doubtful {
 			sentence = "This folder also has files of another revision. That may be later than this one, so --prune leaves them for now"
 		}
 		noteAbout(f.observer, paths, sentence)
 	}
-	noteAbout(f.observer, foreign, "This folder also has files from another repository, which --prune leaves")
+	noteAbout(f.observer, foreign, "This folder also has files that were pulled singly or from another repository, which --prune leaves")
 	noteAbout(f.observer, f.unrecorded(),
 		"This folder also has files that are not in this revision. No pull recorded them, so --prune leaves them")
 	f.tidy(ctx, records)
@@ -273,6 +283,30 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 		}
 	}
 	return earlier, slices.Collect(maps.Keys(others))
+}
+
+// mayBeLater reports whether some leftovers may be of a later revision than this pull's: its answer is in doubt, or another
+// pull has recorded them since it asked.
+func (f *folder) mayBeLater(leftovers []leftover, records []record) bool {
+	since := map[string]bool{}
+	for _, r := range records {
+		if f.prune && r.Repo == f.own.Repo && r.name != f.own.name && !slices.Contains(f.before, r.name) {
+			for _, file := range r.Files {
+				since[file.Path] = true
+			}
+		}
+	}
+	return f.doubtful || slices.ContainsFunc(leftovers, func(l leftover) bool { return since[l.path] })
+}
+
+// lookAtFolder returns the names of the records in the folder that a pull may go to. It must be called before the lookup.
+func (r Request) lookAtFolder() (names []string) {
+	if dir, err := filepath.Abs(cmp.Or(r.To, ".")); err == nil && r.Prune && r.Hold == nil {
+		for _, record := range (&folder{path: dir}).records() {
+			names = append(names, record.name)
+		}
+	}
+	return names
 }
 
 // unrecorded returns the files beside the chosen ones in a folder that was filled by something that left no
