@@ -15,9 +15,12 @@ import (
 func mountXFS(c *cluster.Cluster, u cluster.User) {
 	c.User(aliceUID) // skips the test without root
 	image := filepath.Join(c.TempDir(), "image")
-	script := `truncate -s 320M "$0" && mkfs.xfs -q "$0" && mount -o loop "$0" "$1"`
-	if out, err := exec.CommandContext(c.Context(), "sh", "-c", script, image, u.Home).CombinedOutput(); err != nil {
-		c.Skipf("this machine cannot make and mount an XFS: %s", out)
+	if _, err := exec.LookPath("mkfs.xfs"); err != nil {
+		cluster.Missing(c.T, "mkfs.xfs")
+	}
+	u.Run(0, "sh", "-c", `truncate -s 320M "$0" && "$1" -q "$0"`, image, u.Command("mkfs.xfs").Path)
+	if out, err := exec.CommandContext(c.Context(), "mount", "-o", "loop", image, u.Home).CombinedOutput(); err != nil {
+		c.Skipf("this kernel cannot mount an XFS on a loop device: %s", out)
 	}
 	c.Cleanup(func() { _ = unix.Unmount(u.Home, unix.MNT_DETACH) })
 }

@@ -1,7 +1,6 @@
 package pull_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -196,13 +195,7 @@ func TestAJobPrunesAFolderOnlyWhileItsCommitIsCurrent(t *testing.T) {
 	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
 	pullNotes(t, r, nextCommit, map[string]string{"other": "2"})
 	r.Commit = commit
-	node := &localtest.Node{Commit: commit, Files: map[string]string{"held": "1"}}
-	node.OnResolve = func(_ context.Context, target source.Target, _ string, _ func(string)) error {
-		if node.Commit = commit; !target.NamesCommit() {
-			node.Commit = nextCommit
-		}
-		return nil
-	}
+	node := &localtest.Node{Commit: commit, Moved: nextCommit, Files: map[string]string{"held": "1"}}
 	_, err := run(t, pull.New(r, new(notes)), node)
 	must(t, err)
 	wantFiles(t, r.To, map[string]string{"held": "1", "other": "2"})

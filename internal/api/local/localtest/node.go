@@ -26,6 +26,8 @@ type Node struct {
 	Commit     string
 	Files      map[string]string
 	Remembered bool
+	// Moved, if set, is the commit for a target that names none.
+	Moved string
 	// OnResolve, if set, can hold up or refuse a lookup.
 	OnResolve func(ctx context.Context, target source.Target, token string, waiting func(string)) error
 	// OnSealed, if set, runs after a file is sealed and before that is reported.
@@ -66,6 +68,9 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 		}
 	}
 	l := source.Listing{Repo: target.Repo, Commit: n.Commit, URL: target.URL}
+	if n.Moved != "" && !target.NamesCommit() {
+		l.Commit = n.Moved
+	}
 	for _, path := range slices.Sorted(maps.Keys(n.Files)) {
 		content := []byte(n.Files[path])
 		key := source.Key{Kind: source.SHA256, Digest: sha256.Sum256(content), Size: int64(len(content))}
