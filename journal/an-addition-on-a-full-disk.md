@@ -17,5 +17,4 @@ still costs the eviction, as an interrupted command does.
 
 **Tests.** `TestAnAdditionEvictsForTheDiskButNotInVain`, `TestAnAdditionThatIsStoredOrWillBeRefusedEvictsNothing` and `TestAFileThatIsStillBeingWrittenEvictsNothing`.
 
-**What is left.** Room is made for a file's bytes, and not for its two ledgers. If the disk runs out at one of those, no shortage is seen and the command exits 6. Asking for a
-margin at the second try should cure it, and has not been tried. `TestAnAdditionOfSmallFilesMakesRoomOnAFullDisk` is expected to fail.
+Room was at first made for a file's bytes, and [not for its ledgers](no-room-for-a-ledger.md).

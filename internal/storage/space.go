@@ -54,16 +54,17 @@ func (s *Store) headroom(unwritten map[source.Key]int64) (room int64) {
 		perFile = 12 << 10
 	)
 	var files int
-	for _, bytes := range unwritten {
+	var repair bool
+	for key, bytes := range unwritten {
 		if bytes > 0 {
-			files++
+			files, repair = files+1, s.needsCopy[key]
 			room += perFile + bytes/manifest.MinPieceLength*entrySize
 		}
 	}
 	if s.margin > 0 && files > 0 {
 		return room + fixed
 	}
-	if files < 2 { // With no margin to keep, one file may have the last byte. Many would run out together, in mid-write.
+	if files == 1 && repair { // It has its ledger.
 		return 0
 	}
 	return room

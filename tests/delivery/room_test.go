@@ -461,23 +461,32 @@ func TestAnAdditionThatIsRefusedAsPrivateEvictsNothingForTheQuota(t *testing.T) 
 	me.Run(0, "kettle", "add", "--private", "both")
 }
 
+func TestAFileThatFitsWithoutItsLedgerMakesRoom(t *testing.T) {
+	const size, block = 1 << 20, 4 << 10
+	weights := []hub.File{{Path: shard, Size: size}}
+	m, disk := newTightMachine(t, hub.Repo{Name: "org/old", Files: weights}, hub.Repo{Name: "org/new", Files: weights})
+	root, filler := m.user(0), filepath.Join(disk, "filler")
+	for spare := range 6 { // The listing takes some of it.
+		root.Run(0, "kettle", "pull", "org/old", "--to", fmt.Sprint("old", spare))
+		var fs unix.Statfs_t
+		m.Must(unix.Statfs(disk, &fs))
+		m.Must(os.WriteFile(filler, make([]byte, int(fs.Bavail)*int(fs.Bsize)-size-spare*block), 0o600))
+		root.Run(0, "kettle", "pull", "org/new", "--to", fmt.Sprint("new", spare))
+		m.Must(os.Remove(filler))
+		root.Run(0, "kettle", "rm", "org/new")
+	}
+}
+
 func TestAnAdditionOfSmallFilesMakesRoomOnAFullDisk(t *testing.T) {
 	m, _ := newTightMachine(t, hub.Repo{Name: "org/old", Files: []hub.File{{Path: shard, Size: 22 << 20}}})
 	root := m.user(0)
 	root.Run(0, "kettle", "pull", "org/old")
 	// Each takes one block for its data, and two for its ledgers. So the disk runs out at a ledger in most tries.
-	var bug error
-	for try := 0; try < 12 && bug == nil; try++ {
+	for try := range 12 {
 		root.Run(0, "sh", "-c", `rm -rf small; mkdir small; head -c 4K /dev/zero >>"$0/filler"; for i in $(seq 200); do echo $1 $i >small/$i; done`,
 			m.node.Data, fmt.Sprint(try))
-		if r := root.Start("kettle", "add", "small")(); r.Code == 6 {
-			bug = errors.New(r.Stderr)
-		} else if r.Code != 0 {
-			t.Fatalf("the addition exits %d: %s", r.Code, r.Stderr)
-		} else {
-			root.Run(0, "kettle", "gc", "--unused-for", "1ns")
-			root.Run(0, "kettle", "pull", "org/old", "--to", fmt.Sprint(try))
-		}
+		root.Run(0, "kettle", "add", "small")
+		root.Run(0, "kettle", "gc", "--unused-for", "1ns")
+		root.Run(0, "kettle", "pull", "org/old", "--to", fmt.Sprint(try))
 	}
-	knownissue.Expect(t, bug)
 }
