@@ -161,16 +161,17 @@ func (r *Roster) hadMajorityFor(now time.Time, d time.Duration) bool {
 func (r *Roster) isDead(now time.Time, m *Entry) bool {
 	grace := r.cfg.RestartGrace
 	gone := m.stayedDown(now, grace) || (m.left && m.quietFor(now, grace))
+	// A daemon that was paused until it was killed has the usual time to restart.
+	silent := m.quietFor(now, r.cfg.DeadAfter) && (!m.exited() || now.Sub(m.accepting) > r.cfg.DeadAfter)
 	switch {
 	case m.role == presumedVoter && r.phase.firstBoot() && gone:
 		return true
 	case m.role == presumedVoter && !r.phase.firstBoot(): // It is not in the agreed roster, so that does not change.
 		return m.quietFor(now, r.cfg.DeadAfter)
 	case !m.hasVote() && m.role != presumedVoter && r.authority != minority && !r.hasMajority:
-		return gone || m.quietFor(now, r.cfg.DeadAfter)
+		return gone || silent
 	default:
-		return (gone && r.hadMajorityFor(now, grace)) ||
-			(m.quietFor(now, r.cfg.DeadAfter) && r.hadMajorityFor(now, r.cfg.DeadAfter))
+		return (gone && r.hadMajorityFor(now, grace)) || (silent && r.hadMajorityFor(now, r.cfg.DeadAfter))
 	}
 }
 
