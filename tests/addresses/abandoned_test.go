@@ -38,3 +38,44 @@ func TestAnAnswerThatComesTooLateCostsNoCopy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+// costOfTwoPulls pulls a file twice on one machine, and returns an error if its server has sent over 1.3 times its size.
+func costOfTwoPulls(t *testing.T, etag string, cutFirst bool) error {
+	content := bytes.Repeat([]byte{0, 1}, 2<<20)
+	var sent atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", etag)
+		w.Header().Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
+		w.Header().Set("Content-Length", fmt.Sprint(len(content)))
+		if body := content; r.Method == http.MethodGet {
+			if cutFirst && sent.Load() == 0 {
+				body = body[:len(body)*3/4]
+			}
+			sent.Add(int64(len(body)))
+			w.Write(body)
+		}
+	}))
+	t.Cleanup(server.Close)
+	n := cluster.New(t, 0).Serve(1)[0]
+	for range 2 {
+		n.Run(0, "kettle", "pull", "--data", n.Data, server.URL+"/model.bin")
+	}
+	if copies := float64(sent.Load()) / float64(len(content)); copies > 1.3 {
+		return fmt.Errorf("the origin sent %.2f copies", copies)
+	}
+	return nil
+}
+
+func TestALaterPullOfAURLWithoutAnETagCostsNoCopy(t *testing.T) {
+	knownissue.Expect(t, costOfTwoPulls(t, "", false))
+}
+
+func TestABreakCostsNoCopyThoughItsServerIgnoresRange(t *testing.T) {
+	knownissue.Expect(t, costOfTwoPulls(t, `"1"`, true))
+}
+
+func TestAServerThatIgnoresRangeSendsOneCopy(t *testing.T) {
+	if err := costOfTwoPulls(t, `"1"`, false); err != nil {
+		t.Error(err)
+	}
+}
