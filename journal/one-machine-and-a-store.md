@@ -10,10 +10,20 @@ Found by: a tester of the clients, on real daemons.
 caller, or has blamed the machine's clock, memory needs the store's yes to that key and address from the last 40 seconds, on some machine. Presigned URLs are treated alike.
 A store that answers the agent's `HEAD` and fails its lookup is taken to be failing, as before. A bare 503 to the `HEAD` of an object counts so too, since it gives no reason.
 
+A tester of that found four faults, which are mended.
+
+- A machine that was cut off from its site took its own silence for an outage. That now needs a majority, or the store's own word that it is failing (`TestAMinorityDoesNotTakeAStoresSilenceForAnOutage`).
+- Amazon was probed at its global address, and not in the region. And a bystander's proxy that refused an `http://` store passed for the store, which kept memory from the site in a real outage. Such an answer
+  now needs `x-amz-request-id` (`TestAStoreIsProbedInItsRegionAndAProxyDoesNotAnswerForIt`).
+- The users of other stores crowded out the one machine with a route. They are now kept by store (`TestThoseWhomAStoreHasLetInAreAskedWhetherItAnswers`).
+
 The address is behind a pointer, in room that the two messages had spare. The simulation charges for a message by its size in memory, and 16 more bytes in every lookup drew one of the weak seed's
 [late schedules](tests-that-passed-by-their-seeds.md).
 
 **The cost.** A machine with no route waits for such a yes, as it does for the hub's. A failing store gets up to five more requests for each question, and memory waits up to four seconds for a
-machine whose request hangs. If no machine that is asked has a route, it still looks like an outage.
+machine whose request hangs.
+
+**Still open.** If no machine that is asked has a route, it looks like an outage (`TestAStoreThatAnswersOnlyAMachineThatHasNotUsedItIsNotFailing`). Asking all would send a failing store a request from every
+machine for each question. Machines could instead say which stores they have used as they join, which has not been tried.
 
 **The test.** `TestOneMachinesFailureIsNoOutageOfAStore`.

@@ -186,7 +186,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	if err == nil {
 		answer.Listing = &listing
 	} else if q.Target.URL != "" && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
-		if store := r.origin.Owner(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
+		if store := r.origin.StoreOf(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
 			answer.Store = &store
 		}
 	}
@@ -204,8 +204,10 @@ func (r *resolver) probeStore(m *wire.Lookup) {
 		ctx, cancel := context.WithTimeout(r.loop.Context(), storeProbeTime)
 		defer cancel()
 		why := errcode.New(errcode.Unavailable, "the store does not answer")
-		if r.origin.StoreWorks(ctx, *m.Store, m.Question.Target.Confined) {
+		if answers, works := r.origin.ProbeStore(ctx, *m.Store, m.Question.Target.Confined); works {
 			why = errcode.New(errcode.Denied, "the store answers, and wants credentials")
+		} else if answers {
+			why = errcode.New(errcode.Throttled, "the store answers that it is failing")
 		}
 		r.loop.Post(func() {
 			r.lookups--

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jellydator/ttlcache/v3"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -100,28 +101,52 @@ func (n *Node) settleOtherNames(ctx context.Context, q followUp, token string) {
 		return
 	}
 	names := search(realm)
-	for _, alias := range names[:min(len(names), wire.MaxNames)] {
-		name, _, commit := alias.Named()
-		if strings.EqualFold(name, q.Target.Repo) || n.names.Owns(name) {
-			continue
-		}
-		// A commit is asked for, since news of a branch that has moved would change what memory answers.
-		if l, ok := n.allowedNow(ctx, source.Target{Repo: name, Revision: commit}, token); ok && l.Realm == realm {
+	for _, l := range n.allowedAmong(ctx, names[:min(len(names), wire.MaxNames)], q.Target.Repo, token) {
+		if l.Realm == realm {
 			n.gate.allowed(l, q.Credential, false)
-			report(name, fmt.Sprintf(reopenFormat, realm, l.Allowed.UnixNano(), l.Private))
+			report(l.Repo, fmt.Sprintf(reopenFormat, realm, l.Allowed.UnixNano(), l.Private))
 		}
 	}
 }
 
-// allowedNow returns the listing that the hub, asked after this call began, gives a token.
-func (n *Node) allowedNow(ctx context.Context, target source.Target, token string) (source.Listing, bool) {
+// allowedAmong asks the hub about the names other than one, and reports its refusals, with no follow-up. Those close the rest
+// again, so the listings that it returns are from after them.
+func (n *Node) allowedAmong(ctx context.Context, names []wire.Alias, except, token string) (allowed []source.Listing) {
+	var reported time.Time
+	for _, alias := range names {
+		name, _, commit := alias.Named()
+		if strings.EqualFold(name, except) || n.names.Owns(name) {
+			continue
+		}
+		// A commit is asked for, since news of a branch that has moved would change what memory answers.
+		q := n.question(source.Target{Repo: name, Revision: commit}, token)
+		if l, ok, err := n.allowedNow(ctx, q.Target, token); ok {
+			allowed = append(allowed, l)
+		} else if revokes(err, token) && !errcode.From(err).Local {
+			q.Refusal = n.extentOf(ctx, q.Target, token, err)
+			_, _, _ = n.reportRefusal(ctx, q, err)
+			reported = time.Now()
+		}
+	}
+	for i, l := range allowed {
+		if l.Allowed.Before(reported) {
+			allowed[i], _, _ = n.allowedNow(ctx, l.Target(), token)
+		}
+	}
+	return allowed
+}
+
+// allowedNow returns the listing that the hub, asked after this call began, gives a token, or else an empty one.
+func (n *Node) allowedNow(ctx context.Context, target source.Target, token string) (_ source.Listing, ok bool, _ error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, AccessLife)
 	defer cancel()
 	for {
 		listing, remembered, err := n.lookUp(ctx, n.question(target, token), token, func(string) {})
-		if err != nil || remembered || !listing.Allowed.Before(began) {
-			return listing, err == nil && !remembered
+		if err != nil || remembered {
+			return source.Listing{}, false, err
+		} else if !listing.Allowed.Before(began) {
+			return listing, true, nil
 		}
 	}
 }

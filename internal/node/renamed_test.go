@@ -76,6 +76,9 @@ func (s twoNames) fail() {
 
 // letsGuestIn reports whether memory gives the guest a name. The owner asks later, and has to get it.
 func (n *testNode) letsGuestIn(name string) bool {
+	for _, member := range n.site.nodes {
+		member.StallCatalog()() // No search has to wait for a disk.
+	}
 	ctx, cancel := context.WithCancel(n.site.t.Context())
 	defer cancel()
 	guest := make(chan error)
@@ -175,6 +178,71 @@ func testGivenUp(t *testing.T, r hub.Repo, token string) {
 	if s.nodes[1].Recalls(must(source.ParseTarget(renamed)), token) {
 		t.Error("memory offers it by the name that was refused")
 	}
+}
+
+func TestTheRefusalOfAnotherNameIsReportedToo(t *testing.T) {
+	t.Parallel()
+	s := startTwoNames(t, repo(config).Repos[0], 1)
+	n := s.nodes[0]
+	n.pullAndSave(renamed, "")
+	time.Sleep(2 * time.Second) // The hub tells the time in whole seconds.
+	n.pullAndSave(model, "")
+	s.hub.SetAccess(model, hub.Private)
+	eventually(t, "the present name is closed", func() bool {
+		n.awaitRefusal(renamed, "")
+		return !n.Recalls(must(source.ParseTarget(model)), "")
+	})
+}
+
+func TestTwoNamesThatAreGivenUpCloseNoThird(t *testing.T) {
+	t.Parallel()
+	const oldest = "org/oldest" // It is asked about after the present one.
+	s := startTwoNames(t, privateRepo(model), 1)
+	n := s.nodes[0]
+	s.detour.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.NewReplacer(renamed, model, oldest, model).Replace(r.URL.Path)
+		return false
+	})
+	for _, name := range []string{oldest, renamed, model} {
+		n.pullAndSave(name, "guest")
+	}
+	s.detour.set(func(http.ResponseWriter, *http.Request) bool { return false })
+	eventually(t, "only the present name is open", func() bool {
+		n.awaitRefusal(renamed, "guest")
+		return n.Recalls(must(source.ParseTarget(model)), "guest") && !n.Recalls(must(source.ParseTarget(oldest)), "guest")
+	})
+}
+
+// guestWaits returns an error if the guest, who has never lost access, waits in an outage.
+func (s twoNames) guestWaits() error {
+	if s.fail(); !s.nodes[0].letsGuestIn(model) {
+		return errors.New("memory does not give the guest what it has had")
+	}
+	return nil
+}
+
+func TestARefusalOfANameThatDidNotExistYetClosesNothing(t *testing.T) {
+	t.Parallel()
+	s := startTwoNames(t, privateRepo(model), 1)
+	n, rename := s.nodes[0], *s.detour.handler.Load()
+	s.detour.set(func(http.ResponseWriter, *http.Request) bool { return false })
+	n.pullAndSave(model, "guest", "owner")
+	n.awaitRefusal(renamed, "guest")
+	s.detour.set(rename)
+	n.pullAndSave(renamed, "owner")
+	knownissue.Expect(t, s.guestWaits())
+}
+
+func TestARefusalThatOneMachineHearsLateClosesNoNameThatTheHubHasConfirmed(t *testing.T) {
+	t.Parallel()
+	s := startTwoNames(t, privateRepo(model), 2)
+	n := s.nodes[0]
+	n.pullAndSave(renamed, "guest")
+	n.pullAndSave(model, "guest", "owner")
+	s.detour.set(func(http.ResponseWriter, *http.Request) bool { return false })
+	n.awaitRefusal(renamed, "guest")
+	s.nodes[1].HearRefusal(must(source.ParseTarget(renamed)), "guest") // It has been paused.
+	knownissue.Expect(t, s.guestWaits())
 }
 
 func TestANameThatHasPassedToAnotherRepositoryClosesNothing(t *testing.T) {

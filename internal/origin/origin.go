@@ -20,7 +20,6 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -133,23 +132,28 @@ func (c *Client) Owner(target source.Target, token string) string {
 	return ""
 }
 
-// StoreWorks reports whether an object store gives this machine an answer that is no failure of its own. A refusal will do,
-// since the request is not signed. The address is an Owner.
-func (c *Client) StoreWorks(ctx context.Context, address string, confined bool) bool {
-	if confined && !c.http.Allows(address) {
-		return false
+// StoreOf returns what [Client.ProbeStore] needs to find a target's server: its Owner, and for Amazon "#" and the region.
+func (c *Client) StoreOf(target source.Target, token string) string {
+	if store, ok := c.kinds[target.Origin()].(*s3.Client); ok {
+		return store.Locator(target, token)
 	}
-	const amazon = ".s3.amazonaws.com"
-	if bucket, ok := strings.CutSuffix(strings.TrimPrefix(address, "https://"), amazon); ok && !strings.Contains(bucket, "/") {
-		address = "https://" + amazon[1:] + "/" + bucket // Amazon's certificate does not cover every bucket's name.
+	address, _, _ := strings.Cut(c.Owner(target, token), "#")
+	return address
+}
+
+// ProbeStore sends an object store a request that is not signed. It reports whether the store answers this machine, and whether
+// that answer is no failure of its own. A refusal will do.
+func (c *Client) ProbeStore(ctx context.Context, store string, confined bool) (answers, works bool) {
+	owner, region, _ := strings.Cut(store, "#")
+	at, err := httpclient.ParseURL(s3.AddressIn(owner, region))
+	if err != nil || confined && !c.http.Allows(owner) {
+		return false, false
 	}
-	at, err := httpclient.ParseURL(address)
-	if err != nil {
-		return false
+	status, header := c.http.Status(ctx, at)
+	if status == 0 || at.Scheme == "http" && c.http.Proxy(at) != "" && header.Get("X-Amz-Request-Id") == "" {
+		return false, false // Without TLS, a proxy can answer in its place.
 	}
-	status := c.http.Status(ctx, at)
-	return status != 0 && status < http.StatusInternalServerError &&
-		!slices.Contains([]int{http.StatusProxyAuthRequired, http.StatusRequestTimeout, http.StatusTooManyRequests}, status)
+	return true, status < http.StatusInternalServerError && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
 }
 
 // Probe is [hf.Client.Probe].

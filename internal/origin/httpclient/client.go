@@ -85,16 +85,19 @@ func (c *Client) Proxy(to *url.URL) string {
 }
 
 // Answers reports whether a server answers a HEAD at all, with any status.
-func (c *Client) Answers(ctx context.Context, at *url.URL) bool { return c.Status(ctx, at) != 0 }
+func (c *Client) Answers(ctx context.Context, at *url.URL) bool {
+	status, _ := c.Status(ctx, at)
+	return status != 0
+}
 
-// Status returns that of a server's answer to a HEAD, or zero if there is none.
-func (c *Client) Status(ctx context.Context, at *url.URL) int {
+// Status returns that of a server's answer to a HEAD, with its header, or zero if there is none.
+func (c *Client) Status(ctx context.Context, at *url.URL) (int, http.Header) {
 	resp, err := c.transport.RoundTrip(Request{Method: http.MethodHead}.hop(ctx, at, ""))
 	if err != nil {
-		return 0
+		return 0, nil
 	}
 	_ = resp.Body.Close()
-	return resp.StatusCode
+	return resp.StatusCode, resp.Header
 }
 
 // Close ends the client's own requests, and drops the connections that were kept for reuse.

@@ -41,6 +41,24 @@ func (c *Client) Owner(target source.Target, token string) string {
 	return b.address
 }
 
+// Locator returns a target's Owner and, if that is at Amazon, "#" and the region to which its requests go.
+func (c *Client) Locator(target source.Target, token string) string {
+	b, err := c.bucket(target.URL, token, false)
+	if err != nil || b.Endpoint != "" {
+		return b.address
+	}
+	return b.address + "#" + c.region(b)
+}
+
+// AddressIn returns the URL to which requests go, given the two parts of a Locator.
+func AddressIn(owner, region string) string {
+	name, atAmazon := strings.CutSuffix(strings.TrimPrefix(owner, "https://"), ".s3."+amazonDomain(region))
+	if !atAmazon || !validRegion(region) || strings.ContainsAny(name, "/?@:") {
+		return owner
+	}
+	return bucket{name: name}.addressIn(region)
+}
+
 // Open implements origin.Origin. Every range is asked for on condition that the object still has the listed ETag, and
 // the response is checked against it too, so pieces of two versions cannot meet in one file.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,

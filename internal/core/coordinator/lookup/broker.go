@@ -78,8 +78,8 @@ type Broker struct {
 	servedTo []wire.Addr // the last few such members
 	grants   map[grant]time.Time
 
-	// storeUsers are the last few members that an object store has let in.
-	storeUsers []wire.Addr
+	// storeUsers are the last few members that each object store has let in, by realm.
+	storeUsers map[string][]wire.Addr
 
 	regrouping bool
 	blocked    string
@@ -143,7 +143,7 @@ type query struct {
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
 	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, grants: map[grant]time.Time{}}
-	b.silent = map[wire.Addr]bool{}
+	b.silent, b.storeUsers = map[wire.Addr]bool{}, map[string][]wire.Addr{}
 	hub.Foreign = b.hubs.foreign
 	return b
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type opinions struct {
 	// agent is the member whose failure at a store is in question, and routed is set if the store has answered its probe.
 	agent  wire.Addr
 	routed bool
+	// failing is set if the store has answered some probe with a failure of its own.
+	failing bool
 }
 
 func (o *opinions) awaited(now time.Time) bool {
@@ -97,6 +100,7 @@ func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wi
 	}
 	o.pending = without(o.pending, from)
 	if why := answer.Problem; why != nil && why.Passing() {
+		o.failing = o.failing || why.Kind == errcode.Throttled
 		return true
 	}
 	if !q.ofHub() {

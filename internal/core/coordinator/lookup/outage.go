@@ -146,7 +146,7 @@ func (b *Broker) failsForAll(now time.Time, q *query) bool {
 // permit reports whether an answer from memory may give the askers a private listing. If that rests on the hub's yes to
 // another machine, it dates their permission by that yes.
 func (b *Broker) permit(now time.Time, q *query, answer *wire.Answer) bool {
-	if !q.ofHub() && q.storeAtFault() {
+	if !q.ofHub() && b.storeAtFault(q) {
 		return true
 	}
 	serves := q.opinions.answered || now.Sub(b.served) < uplink.LostAfter

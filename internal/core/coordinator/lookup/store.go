@@ -2,8 +2,10 @@ package lookup
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -11,13 +13,20 @@ import (
 // can put the question. Instead the agent that failed, and a few others, see whether the store answers a request with no
 // signature. If it answers others and not the agent, private memory needs the store's recent yes to that credential.
 
+// maxStores bounds those whose users are remembered.
+const maxStores = 256
+
 // noteStore takes the end of an agent's lookup at an origin other than the hub.
 func (b *Broker) noteStore(q *query, agent wire.Addr, answer *wire.Answer) {
 	if answer.Store != nil {
 		q.store, q.failedAtStore = *answer.Store, agent
 	} else if answer.Listing != nil && answer.Listing.Private {
-		b.storeUsers = append(without(b.storeUsers, agent), agent)
-		b.storeUsers = b.storeUsers[max(len(b.storeUsers)-maxServed, 0):]
+		realm := answer.Listing.Realm
+		if len(b.storeUsers) == maxStores && b.storeUsers[realm] == nil {
+			clear(b.storeUsers)
+		}
+		users := append(without(b.storeUsers[realm], agent), agent)
+		b.storeUsers[realm] = users[max(len(users)-maxServed, 0):]
 	}
 }
 
@@ -35,7 +44,11 @@ func (b *Broker) probeStore(now time.Time, q *query) {
 		}
 	}
 	consider(o.agent)
-	for _, member := range b.storeUsers {
+	realm := "" // A presigned URL has none.
+	if owner, _, _ := strings.Cut(q.store, "#"); q.Target.Origin() == source.S3Origin {
+		realm = source.RealmOf(owner)
+	}
+	for _, member := range b.storeUsers[realm] {
 		consider(member)
 	}
 	for i := 0; i < len(b.hubs.members) && len(o.pending) <= maxOpinions; i++ {
@@ -52,9 +65,14 @@ func (o *opinions) storeAnswered(member wire.Addr) {
 }
 
 // storeAtFault reports whether a question fails for the store's own sake, and not for that of one machine or one caller.
-func (q *query) storeAtFault() bool {
+// A minority cannot tell the store's silence from its own cut.
+func (b *Broker) storeAtFault(q *query) bool {
 	if q.store != "" && q.problem != nil && q.problem.MayBeLocal {
 		return false
 	}
-	return !q.opinions.answered || q.opinions.routed && !q.throttled()
+	if q.opinions.answered {
+		return q.opinions.routed && !q.throttled()
+	}
+	quorum, _ := b.site.Attendance()
+	return quorum || q.opinions.failing
 }

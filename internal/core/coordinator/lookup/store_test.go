@@ -1,0 +1,91 @@
+package lookup_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+const storeAddress = "https://store.example/bucket"
+
+func inStore(address string) *source.Listing {
+	return &source.Listing{URL: "s3://bucket/p", Realm: source.RealmOf(address), Private: true}
+}
+
+// storeSite has many members, of which only the first few have saved listings.
+func storeSite() *site {
+	s := newSite()
+	for n := range 20 {
+		s.links[wiretest.Addr(n)] = new(wiretest.Link)
+		s.UsesHub(wiretest.Addr(n), "hub")
+	}
+	return s
+}
+
+// letIn has a store give a member a listing, for a key of its own.
+func (s *site) letIn(member int, address string) {
+	q := wire.Question{Target: inStore(address).Target(), Credential: [16]byte{2, byte(member)}}
+	s.ask(q, member)
+	s.links[wiretest.Addr(member)].Sent = nil
+	s.Answered(s.now, wiretest.Addr(member), &wire.Answer{Question: q, Listing: inStore(address)})
+}
+
+// remembersStore reports whether member 0, whose lookups fail, is answered from memory. The probes of those in routed end with
+// a kind of problem, and the others are not answered.
+func (s *site) remembersStore(kind errcode.Kind, routed ...int) bool {
+	saved := inStore(storeAddress)
+	q := wire.Question{Target: saved.Target(), Credential: [16]byte{1}}
+	s.ask(q, 0)
+	return s.passUntil(time.Minute, func() bool {
+		s.remember(q, saved, saved, saved, saved)
+		for n := range len(s.links) {
+			for _, order := range wiretest.Take[wire.Lookup](s.links[wiretest.Addr(n)]) {
+				answer := &wire.Answer{Question: q, Problem: down, Stamp: order.Stamp}
+				if !order.ForOthers {
+					answer.Store = new(storeAddress)
+				} else if slices.Contains(routed, n) {
+					answer.Problem = errcode.New(kind, "the store's answer")
+				}
+				s.Broker.Answered(s.now, wiretest.Addr(n), answer)
+			}
+		}
+		return s.answer(0).Listing != nil
+	})
+}
+
+func TestAMinorityDoesNotTakeAStoresSilenceForAnOutage(t *testing.T) {
+	if !storeSite().remembersStore(errcode.Denied) {
+		t.Error("memory does not stand in for a store that answers nobody")
+	}
+	for given, routed := range map[bool][]int{false: nil, true: {0}} {
+		s := storeSite()
+		if s.minority = true; s.remembersStore(errcode.Throttled, routed...) != given {
+			t.Errorf("if the store tells %v that it is failing, that a minority uses memory is %t", routed, !given)
+		}
+	}
+}
+
+func TestThoseWhomAStoreHasLetInAreAskedWhetherItAnswers(t *testing.T) {
+	s := storeSite()
+	s.letIn(19, storeAddress)
+	s.letIn(5, "https://other.example/bucket")
+	s.letIn(6, "https://other.example/bucket")
+	if s.remembersStore(errcode.Denied, 19) {
+		t.Error("memory stands in for a store that answers its one user")
+	}
+}
+
+func TestAStoreThatAnswersOnlyAMachineThatHasNotUsedItIsNotFailing(t *testing.T) {
+	var bug error
+	if storeSite().remembersStore(errcode.Denied, 19) {
+		bug = errors.New("memory stands in for a store that would answer one member")
+	}
+	knownissue.Expect(t, bug)
+}
