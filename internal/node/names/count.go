@@ -160,9 +160,13 @@ func (c *rollCall) until(enough func() bool) bool {
 	return true
 }
 
-// hasMajority reports whether most voters have answered. Any reply may bring a later electorate.
+// hasMajority reports whether most voters have answered. Any reply may bring a later electorate. The chair wins a tie only once
+// the other half has had its chance, since the operator may have let that go on alone.
 func (c *rollCall) hasMajority() bool {
 	e := c.electorate()
+	if len(c.pending) > 0 {
+		e.Chair = wire.Addr{}
+	}
 	return 2*len(c.heard) >= registry.Serving(e) && registry.Majority(e, c.heard) // The first test saves time.
 }
 

@@ -84,3 +84,28 @@ func TestARegistrarThatRefusesConnectionsGivesNoOldAnswer(t *testing.T) {
 		}
 	})
 }
+
+// The chair of two was paused and given up. When it wakes, it still takes itself for the coordinator of a majority.
+func TestAChairThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		chair, rest := site[0], slices.Concat(site[1:], f.addSite("here", 1))
+		f.move(1, chair)
+		rest[0].met = nil
+		f.agree(rest[:1], rest[0])
+		rest[0].GiveUp(f.t.Context())
+		f.start(rest[1])
+		f.agree(rest, rest...)
+		f.mustPublish(rest[0], "v2")
+		f.move(0, chair)
+		f.mu.Lock()
+		links := slices.Clone(chair.links)
+		f.mu.Unlock()
+		for _, link := range links { // Or a call would wait for a message that was lost, as none is in a pause.
+			link.other.Close()
+		}
+		synctest.Wait()
+		if got := f.lookUp(chair, source.DefaultRevision); got == "v1" {
+			f.t.Error("the latest tag is v1, with no warning")
+		}
+	})
+}
