@@ -210,11 +210,19 @@ func TestADrainHandsOverADownloadedCopyThatHasAnEmptyFile(t *testing.T) {
 
 // The one keeper that is left may have a damaged copy.
 func TestADrainHandsOverAPulledCopyThatHasOnlyOneKeeper(t *testing.T) {
+	drainBesideOneKeeper(t)
+}
+
+func TestADrainHandsOverAReleaseOfWhichItHasAPart(t *testing.T) {
+	drainBesideOneKeeper(t, "--include", "config.json")
+}
+
+func drainBesideOneKeeper(t *testing.T, pullFlags ...string) {
 	f := start(t, 3, 0, patient...)
 	id := f.publish(f.here[0], "one", "team/policy@v1")
 	keepers := f.awaitTwo(id, f.here)
 	leaving := without(f.here, keepers...)[0]
-	f.expect(leaving, "team/policy", "one")
+	f.kettle(0, leaving, "pull", append([]string{"team/policy", "--to", f.Me().Home}, pullFlags...)...)
 	f.wipe(keepers[0])
 	keepers[0].Boot()
 	f.Settle()

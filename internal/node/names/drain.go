@@ -10,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -99,7 +100,15 @@ func (s *Service) dependants(index *registry.CopyIndex) []wire.Binding {
 	var bindings map[uint64]wire.Binding
 	s.read(func(t *registry.Table) { bindings = maps.Collect(t.All()) })
 	maps.DeleteFunc(bindings, func(key uint64, b wire.Binding) bool {
-		return !b.Live() || !s.copies.has(key) && (len(index.Having(key, wire.CopyWhole)) >= registry.Copies || !s.cached(b))
+		switch keepers := len(index.Having(key, wire.CopyWhole)); {
+		case !b.Live() || s.copies.has(key):
+			return !b.Live()
+		case keepers == 0:
+			return !s.cached(b)
+		default: // The one keeper may need any of its files for a repair.
+			stored := func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) }
+			return keepers >= registry.Copies || !slices.ContainsFunc(s.localFiles(b.Sum), stored)
+		}
 	})
 	return slices.Collect(maps.Values(bindings))
 }
