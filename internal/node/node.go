@@ -224,6 +224,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
+	n.saves.titles = n.names.Titles
 	n.markEarlierAdditions()
 	n.openCollector(files, listings)
 	n.openFiles.private = n.gate.ledger

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type deliveredFile struct{ root, id manifest.Hash }
 type saveQueue struct {
 	resolver *resolver
 	slots    chan struct{}
+	// titles returns the names that some files are published under, or were. It is set last.
+	titles func(sum manifest.Hash) []inventory.Title
 
 	mu      sync.Mutex
 	waiting map[saveName]map[string]deliveredFile // by path
@@ -48,7 +51,11 @@ func (s *saveQueue) release(ctx context.Context, q wire.Question, listing source
 	if s.enter(ctx) {
 		s.inTurn(func() {
 			listing, ids := withRoots(listing, sealed)
-			s.resolver.store(q, listing, ids, s.resolver.catalog.Save)
+			save := s.resolver.catalog.Save
+			if !q.Target.ID.IsZero() && listing.Origin() == source.NoOrigin && len(s.titles(listing.Sum())) == 0 {
+				save = s.resolver.catalog.SavePulledAddition // A later publish of the same files must not take them with it.
+			}
+			s.resolver.store(q, listing, ids, save)
 		})
 	}
 }

@@ -104,6 +104,22 @@ func unpublishAnAddition(t *testing.T, afterAdding func(*fleet, *cluster.Node)) 
 	f.expect(f.here[0], id, "one")
 }
 
+func TestAPulledAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) {
+	f := start(t, 2, 0, patient...)
+	adder, puller := f.here[0], f.here[1]
+	id := f.kettle(0, adder, "add", f.write(checkpoint("one"))).Stdout
+	f.expect(puller, id, "one")
+	f.kettle(0, adder, "rm", id)
+	f.publish(adder, "one", "team/policy@v1")
+	f.kettle(0, puller, "unpublish", "team/policy@v1") // It gives up its own copy before it ends.
+	f.Await("the copies have been given up", func() bool {
+		return !slices.ContainsFunc(f.here, func(n *cluster.Node) bool {
+			return slices.ContainsFunc(f.releases(n), func(r inventory.Summary) bool { return r.Published || r.Name == "team/policy" && n != puller })
+		})
+	})
+	f.kettle(0, puller, "pin", id) // That fails unless it is whole.
+}
+
 func TestGCKeepsAFileWhoseLedgerHasDecayed(t *testing.T) {
 	f := start(t, 1, 0)
 	n := f.here[0]

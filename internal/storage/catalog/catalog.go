@@ -88,12 +88,17 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 
 // SaveAdded is Save for files that were added by hand.
 func (c *Catalog) SaveAdded(credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
-	news, err := newRecord(source.Target{}, credential, l, ids)
+	return c.SavePulledAddition(source.Target{}, credential, l, ids)
+}
+
+// SavePulledAddition is Save for files that were added by hand on any machine.
+func (c *Catalog) SavePulledAddition(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, credential, l, ids)
 	if err != nil {
 		return err
 	}
 	news.Added = true
-	return c.save(source.Target{}, news)
+	return c.save(target, news)
 }
 
 // SaveFiles is Save for files that were sealed one by one. They do not become a release of their own. A file that

@@ -32,7 +32,7 @@ func (i Item) Allows(credential Credential) bool {
 // Credentials returns who may see the item, if it is private.
 func (i Item) Credentials() []Credential { return i.credentials }
 
-// Added reports whether the listing is of files that somebody has added by hand on this machine.
+// Added reports whether the listing is of files that somebody has added by hand, on this machine or on one that it pulled them from.
 func (i Item) Added() bool { return i.record.Added }
 
 // MarkAdded makes an item count as added from now on.
