@@ -96,11 +96,10 @@ type Entry struct {
 	addedBefore uint64
 	// arrivedWith is the edition of the roster that it had when its session began.
 	arrivedWith uint64
-	stamp       uint64    // of the roster that it has, as it last reported
-	stamped     time.Time // when that last changed within a session
-	saving      bool      // as in its last report
-	cursor      int       // how much of the changelog it has been sent
-	revision    int       // of the unconfirmed changes, as they were last sent
+	stamp       uint64 // of the roster that it has, as it last reported
+	saving      bool   // as in its last report
+	cursor      int    // how much of the changelog it has been sent
+	revision    int    // of the unconfirmed changes, as they were last sent
 }
 
 // Present reports whether the member can be reached.

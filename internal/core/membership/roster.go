@@ -35,6 +35,8 @@ type Roster struct {
 	edition        edition
 	coverage       Coverage
 
+	// stamps has when each was last the roster's own, while there are unconfirmed changes.
+	stamps map[uint64]time.Time
 	// moved has the new address for each that followMoves has replaced.
 	moved map[wire.Addr]wire.Addr
 
@@ -65,7 +67,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{}, ranOlder: map[wire.Addr]bool{},
-		writes: &known.writes,
+		writes: &known.writes, stamps: map[uint64]time.Time{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))

@@ -73,9 +73,6 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
 	m.heard, m.reported, m.slept = now, now, 0
-	if m.stamp != 0 && report.Roster != 0 && report.Roster != m.stamp {
-		m.stamped = now
-	}
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	m.saving = report.Saving
 	r.coverage.hearReport(m, report.Term, first)

@@ -112,6 +112,9 @@ func (r *Roster) takeVote(now time.Time, m *Entry, leaver wire.Addr) {
 // confirmVotes confirms the changes that the majority has heard of. Either it has reported that it has this roster, or it
 // has stayed for longer than it takes to notice a cut.
 func (r *Roster) confirmVotes(now time.Time) {
+	if len(r.line.changes) == 0 || len(r.stamps) > maxChangelog {
+		clear(r.stamps)
+	}
 	if len(r.line.changes) == 0 || !r.hasMajority {
 		return
 	}
@@ -120,12 +123,16 @@ func (r *Roster) confirmVotes(now time.Time) {
 	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
 	// It must be the incumbent first, or at a first boot it would lose the tie that it wins beside new voters.
 	known := r.agreed() && r.authority == incumbent && r.hasQuorum(func(m *Entry) bool { return m.stamp == current && !m.saving })
-	oldest := r.line.changes[0].at
-	// One whose heartbeats have been irregular reports for longer, so it must also have taken some roster since.
-	listens := func(m *Entry) bool {
-		return !m.saving && (m.stamp == 0 || m.stamp == current || m.stamped.After(oldest))
+	r.stamps[current] = now
+	var due time.Time // of the latest change that is old enough
+	for _, c := range r.line.changes {
+		if c.at.Before(heardOf) && c.at.After(due) {
+			due = c.at
+		}
 	}
-	stayed := !known && oldest.Before(heardOf) && r.lackedMajority.Before(heardOf) && r.hasQuorum(listens)
+	// One whose heartbeats have been irregular reports for longer, so it must also have a roster from after the change.
+	listens := func(m *Entry) bool { return !m.saving && (m.stamp == 0 || r.stamps[m.stamp].After(due)) }
+	stayed := !known && !due.IsZero() && r.lackedMajority.Before(heardOf) && r.hasQuorum(listens)
 	r.line.confirm(func(c voteChange) bool { return known || (stayed && c.at.Before(heardOf)) })
 }
 

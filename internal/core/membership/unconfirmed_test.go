@@ -119,3 +119,10 @@ func TestAMemberThatHearsNothingConfirmsNoVote(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Two of four take one last roster, and stop hearing the coordinator just before it gives a vote back.
+func TestAMemberThatReportsAnEarlierRosterConfirmsNoVote(t *testing.T) {
+	if err := newHistory(8138276).run(); err != nil {
+		t.Error(err)
+	}
+}
