@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // In these tests the membership has gone wrong, and tells both sides of a cut that they have a majority.
@@ -108,4 +109,23 @@ func TestAChairThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
 			f.t.Error("the latest tag is v1, with no warning")
 		}
 	})
+}
+
+// The coordinator takes the refusals for the end of the second machine's daemon, and drops its vote.
+func TestASiteOfThreeOutlivesACrashJustAfterAFirewall(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.mu.Lock()
+		site[0].forwarded = map[wire.Addr]*machine{site[1].config.Self: {fleet: f}}
+		links := slices.DeleteFunc(slices.Clone(site[0].links), func(link *wireEnd) bool { return link.other.at != site[1] })
+		f.mu.Unlock()
+		for _, link := range links {
+			link.other.Close()
+		}
+		time.Sleep(callTimeout)
+		f.kill(site[0])
+		f.agree(site[1:], site[1:]...)
+		bug = f.publish(site[1], "v2")
+	})
+	knownissue.Expect(t, bug)
 }
