@@ -1,15 +1,22 @@
 package publishing
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shards writes so many files of 2 MiB, the same ones each time.
@@ -136,6 +143,40 @@ func TestAPublishEvictsNothingWhileOneMachineIsFullAndAnotherIsOff(t *testing.T)
 	if r := finish(); r.Code != 0 {
 		t.Errorf("the publish exits %d", r.Code)
 	}
+}
+
+func TestAPublishWhoseSecondMachineFillsUpEvictsNothing(t *testing.T) {
+	f, added := crowded(t)
+	dir := f.shards(4)
+	var files []local.Addition
+	for _, name := range []string{"0", "1", "2", "3"} {
+		files = append(files, local.Addition{Path: name, Open: func() (*os.File, error) { return os.Open(filepath.Join(dir, name)) }})
+	}
+	fill := sync.OnceFunc(func() { // Another publish can take the room likewise.
+		f.kettle(0, f.here[1], "pull", "org/model", "--to", f.Me().Home)
+		f.kettle(0, f.here[1], "pin", "org/model")
+	})
+	target, err := source.ParsePublished("team/large@1")
+	f.Must(err)
+	stored := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(f.here[0].Data, "store", "content", "*.sealed"))
+		return paths
+	}
+	before := stored()
+	_, err = local.Client{Data: f.here[0].Data}.Publish(t.Context(), target, files, true, func(string) {}, func() error {
+		if !slices.Equal(stored(), before) { // It also asks after a wait for the site.
+			fill()
+		}
+		return nil
+	})
+	if !errcode.Is(err, errcode.NoSpace) {
+		t.Fatalf("the publish ends with %v", err)
+	}
+	var bug error
+	if f.here[0].Start("kettle", "pin", "--data", f.here[0].Data, added)().Code != 0 {
+		bug = errors.New("the only copy of an addition was evicted for a publish that found no room for its second copy")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAPublishOnADrainedMachineEvictsNothing(t *testing.T) {
