@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -45,7 +46,7 @@ func pullLate(t *testing.T, version int32, describe func(http.Header), redirects
 		io.WriteString(w, "version "+sent)
 	}))
 	t.Cleanup(server.Close)
-	c := cluster.New(t, 0)
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: files[:1]})
 	nodes := c.Serve(2)
 	pull := func(n *cluster.Node) func() cluster.Result {
 		return n.Start("kettle", "pull", "--data", n.Data, server.URL+"/model.bin")
@@ -56,6 +57,8 @@ func pullLate(t *testing.T, version int32, describe func(http.Header), redirects
 	time.Sleep(wire.MaxAnswerAge + time.Second)
 	second := pull(nodes[1])
 	c.Await("the second pull waits", func() bool { return strings.Contains(nodes[1].Status(), "waiting for a listing") })
+	// The coordinator hears a member in order, so after this it has the second question.
+	nodes[1].Run(0, "kettle", "pull", "--data", nodes[1].Data, "org/model")
 	close(finish)
 	first()
 	content, err := os.ReadFile(second().Stdout)
