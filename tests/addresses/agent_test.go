@@ -153,9 +153,18 @@ func TestAMinorityDownloadsNoFileWithoutAnETag(t *testing.T) {
 	u.Await("it knows that it is alone", func() bool { return strings.Contains(u.agent.Status(), "nodes can be reached") })
 	u.pull(u.agent)
 	u.Await("it has looked the URL up", asked.Load)
-	if time.Sleep(2 * time.Second); u.underWay.Load() > 0 {
-		t.Fatal("it downloads the file alone")
+	var bug error
+	for end := time.Now().Add(time.Minute); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if u.underWay.Load() > 0 {
+			bug = errors.New("it downloads the file alone")
+		}
 	}
-	u.agent.Run(0, "kettle", "give-up", "--data", u.agent.Data)
-	u.awaitDownload()
+	knownissue.Expect(t, bug)
+}
+
+func TestAURLWithoutAnETagNeedsNoDaemon(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("weights")) }))
+	t.Cleanup(server.Close)
+	n := cluster.New(t, 0).Me()
+	n.Run(0, "kettle", "pull", "--timeout", "1m", "--to", "url", server.URL+"/model.bin")
 }

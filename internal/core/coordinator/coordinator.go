@@ -111,7 +111,6 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))
-	c.lookups.SetBlocked("the coordinator has only just begun") // until its first tick
 	c.board = newBoard(c)
 	return c
 }
@@ -226,7 +225,6 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.reviewPaused(now)
 	c.probe(now)
 	c.lookups.SetRegrouping(c.regrouping(now))
-	c.lookups.SetBlocked(c.roster.Blocked(now))
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)

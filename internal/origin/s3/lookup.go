@@ -27,6 +27,8 @@ const (
 	maxPathBytes = 16 << 20
 	maxPages     = 10_000
 	maxPageSize  = 8 << 20
+	// maxListedETag is how much of an ETag in a list is compared.
+	maxListedETag = 128
 )
 
 const (
@@ -95,6 +97,7 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, erro
 	if err := b.checkPaths(prefix, files); err != nil {
 		return nil, err
 	}
+	listed, whole := slices.Clone(files), ctx
 	heads, ctx := errgroup.WithContext(ctx)
 	heads.SetLimit(parallelHeads)
 	for i := 0; i < len(files) && ctx.Err() == nil; i++ {
@@ -106,8 +109,32 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, erro
 	cancelled := ctx.Err() // Wait ends the context in any case.
 	if err = cmp.Or(heads.Wait(), cancelled); errcode.Is(err, errcode.FileNotFound) {
 		return nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being removed from the prefix; waiting for that to end"))
+	} else if err != nil || len(files) == 1 {
+		return files, err
 	}
-	return files, err
+	return files, b.confirm(whole, r, prefix, listed)
+}
+
+// confirm fails if a second list shows that an object has changed. Each was asked about at another time, so together they
+// might be a folder that never was. A list of one page is of one moment, and what has been added since does not matter.
+func (b bucket) confirm(ctx context.Context, r httpclient.Request, prefix string, listed []source.Entry) error {
+	const onePage = 1000
+	again, err := b.list(ctx, r, prefix)
+	if err != nil {
+		return err
+	}
+	etags := make(map[string]string, len(again))
+	for _, e := range again {
+		etags[e.Path] = e.ETag
+	}
+	changed := func(e source.Entry) bool {
+		etag, there := etags[e.Path]
+		return !there || etag != e.ETag
+	}
+	if slices.ContainsFunc(listed, changed) || len(listed) > onePage && len(again) != len(listed) {
+		return httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects under the prefix are being replaced; waiting for that to end"))
+	}
+	return nil
 }
 
 func (b bucket) checkPaths(key string, files []source.Entry) error {
@@ -121,14 +148,14 @@ func (b bucket) checkPaths(key string, files []source.Entry) error {
 // page is one answer to ListObjectsV2.
 type page struct {
 	XMLName  xml.Name `xml:"ListBucketResult"`
-	Contents []struct{ Key string }
+	Contents []struct{ Key, ETag string }
 	// EncodingType is "url" if the store has escaped the keys, as it was asked to.
 	EncodingType          string
 	IsTruncated           bool
 	NextContinuationToken string
 }
 
-// list returns an entry for each object under a prefix, with only its path.
+// list returns an entry for each object under a prefix, with only its path and the ETag as the list spells it.
 func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (files []source.Entry, err error) {
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
 	pathBytes := 0
@@ -149,7 +176,8 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			}
 			// Consoles make objects that stand for folders, and the hub's client leaves its notes in what it downloads.
 			if !strings.HasSuffix(key, "/") && !strings.Contains("/"+path, "/.cache/huggingface/") {
-				files = append(files, source.Entry{Path: path})
+				etag := strings.Clone(object.ETag[:min(len(object.ETag), maxListedETag)])
+				files = append(files, source.Entry{Path: path, ETag: etag})
 				pathBytes += len(path)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -127,5 +128,26 @@ func TestAnswersToALookup(t *testing.T) {
 				t.Errorf("got %#v, want a problem of kind %s that shows no secret", err, test.want)
 			}
 		})
+	}
+}
+
+func TestNoLookupJoinsObjectsOfTwoUploads(t *testing.T) {
+	var replaced atomic.Bool
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprintf(w, `<ListBucketResult><Contents><Key>run/a</Key><ETag>"%[1]t"</ETag></Contents>`+
+				`<Contents><Key>run/b</Key><ETag>"%[1]t"</ETag></Contents></ListBucketResult>`, replaced.Load())
+			return
+		}
+		w.Header().Set("ETag", fmt.Sprintf(`"%t"`, replaced.Swap(true))) // Both are replaced once one has been asked about.
+		w.Header().Set("Content-Length", "9")
+	}))
+	defer store.Close()
+	c, token := newClient(t), tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
+	if l, err := c.Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err == nil || !errcode.From(err).Exhausted {
+		t.Errorf("got %+v, %v", l.Files, err)
+	}
+	if l, err := c.Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || l.Files[0].ETag != l.Files[1].ETag {
+		t.Errorf("afterwards, got %+v, %v", l.Files, err)
 	}
 }

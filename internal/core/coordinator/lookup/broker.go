@@ -82,7 +82,6 @@ type Broker struct {
 	storeUsers map[string][]wire.Addr
 
 	regrouping bool
-	blocked    string
 	turn       int // of the members that ask for others
 	ticked     time.Time
 }
@@ -106,8 +105,6 @@ type query struct {
 
 	// downloader is the agent that is known to be reading a URL's file.
 	downloader wire.Addr
-	// withheld is the agent that waits to do so until the site may use the origin.
-	withheld wire.Addr
 
 	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
@@ -211,7 +208,6 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	if q.problem != nil {
 		b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
 	}
-	b.explainWait(q, from)
 	if m.Begun {
 		b.adopt(now, q, from)
 	}
@@ -284,9 +280,6 @@ func (q *query) dismiss(addr wire.Addr) {
 	if q.downloader == addr {
 		q.downloader = wire.Addr{}
 	}
-	if q.withheld == addr {
-		q.withheld = wire.Addr{}
-	}
 }
 
 func (q *query) makeLate(agents ...wire.Addr) {
@@ -314,9 +307,6 @@ func (b *Broker) Tick(now time.Time) {
 	b.expireGrants(now)
 	b.disputes.expire(now)
 	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool {
-		if q.withheld.IsValid() && b.blocked == "" {
-			b.WouldDownload(now, q.withheld, q.Question)
-		}
 		b.pursue(now, q)
 		return len(q.waiting) == 0 && now.Sub(q.touched) > forgetAfter
 	})
@@ -555,7 +545,7 @@ func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
 	q.makeLate(q.agents...)
 	q.waiting = nil
 	q.agents = nil
-	q.downloader, q.withheld = wire.Addr{}, wire.Addr{}
+	q.downloader = wire.Addr{}
 	q.hedgeAt = time.Time{}
 	q.nextRecall = time.Time{}
 	b.keep(q)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -20,10 +19,6 @@ const sessionPatience = time.Second
 // for a URL, since one of them may be downloading it.
 func (b *Broker) SetRegrouping(regrouping bool) { b.regrouping = regrouping }
 
-// SetBlocked says why the site may not use the origin, or nothing if it may. Meanwhile no download begins, since the other
-// side of a split may be making it.
-func (b *Broker) SetBlocked(reason string) { b.blocked = reason }
-
 func (q *query) ofURL() bool { return q.Target.Origin() == source.HTTPOrigin }
 
 // WouldDownload takes a member's request to download a question's file. It is granted to one agent at a time.
@@ -33,23 +28,9 @@ func (b *Broker) WouldDownload(now time.Time, from wire.Addr, question wire.Ques
 	case q == nil || !q.ofURL() || !slices.Contains(q.agents, from):
 	case q.downloader.IsValid() && q.downloader != from:
 		q.dismiss(from)
-	case b.blocked != "":
-		q.withheld = from
-		b.explainWait(q, q.waiting...)
 	default:
-		q.withheld = wire.Addr{}
 		b.Progressed(now, from, question)
 		b.sendAgent(now, q, from, &wire.Lookup{Question: question, Download: true})
-	}
-}
-
-// explainWait tells members why a download has not begun.
-func (b *Broker) explainWait(q *query, members ...wire.Addr) {
-	if !q.withheld.IsValid() || b.blocked == "" {
-		return
-	}
-	for _, member := range members {
-		b.site.Send(member, &wire.Answer{Question: q.Question, Problem: errcode.New(errcode.Unavailable, "%s", b.blocked)})
 	}
 }
 
