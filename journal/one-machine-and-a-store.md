@@ -17,13 +17,13 @@ A tester of that found four faults, which are mended.
   now needs `x-amz-request-id` (`TestAStoreIsProbedInItsRegionAndAProxyDoesNotAnswerForIt`).
 - The users of other stores crowded out the one machine with a route. They are now kept by store (`TestThoseWhomAStoreHasLetInAreAskedWhetherItAnswers`).
 
+That left a site in which no machine that was asked had a route. So if the store gives the first few no answer at all, every member is asked
+(`TestAStoreThatAnswersOnlyAMachineThatHasNotUsedItIsNotFailing`). One that says that it is failing is spared that (`TestOnlyAFewProbeAStoreThatSaysThatItIsFailing`).
+
 The address is behind a pointer, in room that the two messages had spare. The simulation charges for a message by its size in memory, and 16 more bytes in every lookup drew one of the weak seed's
 [late schedules](tests-that-passed-by-their-seeds.md).
 
 **The cost.** A machine with no route waits for such a yes, as it does for the hub's. A failing store gets up to five more requests for each question, and memory waits up to four seconds for a
-machine whose request hangs.
-
-**Still open.** If no machine that is asked has a route, it looks like an outage (`TestAStoreThatAnswersOnlyAMachineThatHasNotUsedItIsNotFailing`). Asking all would send a failing store a request from every
-machine for each question. Machines could instead say which stores they have used as they join, which has not been tried.
+machine whose request hangs. In a site of over five, a store that is silent is tried by every member, and memory waits up to eight seconds.
 
 **The test.** `TestOneMachinesFailureIsNoOutageOfAStore`.

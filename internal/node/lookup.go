@@ -26,6 +26,8 @@ const (
 	maxOvertaken = 1 << 10
 	// storeProbeTime is how long an object store has to answer a probe.
 	storeProbeTime = 10 * time.Second
+	// maxStoreProbes bounds those that are under way.
+	maxStoreProbes = 256
 	// maxCorrections bounds the corrections that wait for the disk. The coordinator repeats one that is dropped.
 	maxCorrections = 1 << 10
 	// lookupProgressPause is the least time between two reports to the coordinator that a lookup is making progress.
@@ -195,10 +197,10 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 
 // probeStore tells the coordinator whether an object store answers this node. Only the kind of the problem says so.
 func (r *resolver) probeStore(m *wire.Lookup) {
-	if r.lookups >= maxOvertaken {
+	if r.storeProbes >= maxStoreProbes {
 		return
 	}
-	r.lookups++
+	r.storeProbes++
 	from := order{m.Stamp, time.Now()}
 	r.loop.Work(func() {
 		ctx, cancel := context.WithTimeout(r.loop.Context(), storeProbeTime)
@@ -210,7 +212,7 @@ func (r *resolver) probeStore(m *wire.Lookup) {
 			why = errcode.New(errcode.Throttled, "the store answers that it is failing")
 		}
 		r.loop.Post(func() {
-			r.lookups--
+			r.storeProbes--
 			r.reply(from, &wire.Answer{Question: m.Question, Problem: why, Asked: from.arrived})
 		})
 	})

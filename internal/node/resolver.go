@@ -41,6 +41,8 @@ type resolver struct {
 	turns   loop.Turns
 	recalls int // waiting their turn
 	probes  int // under way
+	// storeProbes are under way too. They are counted apart, so that a silent store keeps nobody from the hub.
+	storeProbes int
 	// lookups counts this node's own lookups that are under way, and read has what the latest ones read from the hub.
 	lookups     int
 	read        []readListing

@@ -30,6 +30,7 @@ type site struct {
 	links    map[wire.Addr]*wiretest.Link
 	stamps   map[wire.Addr]int64 // of the last Lookup that each member was sent
 	recalls  int
+	probes   int // of an object store
 	everyone bool
 
 	minority bool

@@ -35,6 +35,9 @@ type opinions struct {
 	routed bool
 	// failing is set if the store has answered some probe with a failure of its own.
 	failing bool
+	// probed are the members that have been asked for a probe, and everyone is set once that is all of them.
+	probed   map[wire.Addr]bool
+	everyone bool
 }
 
 func (o *opinions) awaited(now time.Time) bool {

@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -30,19 +29,29 @@ func (b *Broker) noteStore(q *query, agent wire.Addr, answer *wire.Answer) {
 	}
 }
 
-// probeStore is seekOpinions for a store.
+// probeStore is seekOpinions for a store. If it gives the first few no answer at all, the rest are asked too, since any one
+// may be the only machine with a route.
 func (b *Broker) probeStore(now time.Time, q *query) {
-	if q.store == "" || q.problem == nil || q.problem.Exhausted || now.Sub(q.opinions.asked) < opinionLife {
+	if q.store == "" || q.problem == nil || q.problem.Exhausted {
 		return
 	}
-	q.opinions = opinions{asked: now, stamp: b.newErrand(now, q, true), agent: q.failedAtStore}
 	o := &q.opinions
 	consider := func(member wire.Addr) {
-		if _, known := b.hubs.of[member]; known && !b.silent[member] && !slices.Contains(o.pending, member) {
-			o.pending = append(o.pending, member)
+		if _, known := b.hubs.of[member]; known && !b.silent[member] && !o.probed[member] {
+			o.probed[member], o.pending, o.asked = true, append(o.pending, member), now
 			b.site.Send(member, &wire.Lookup{Question: q.Question, ForOthers: true, Store: new(q.store), Stamp: o.stamp})
 		}
 	}
+	if now.Sub(o.asked) < opinionLife {
+		if !o.answered && !o.failing && !o.everyone && !o.awaited(now) {
+			o.everyone = true
+			for _, member := range b.hubs.members {
+				consider(member)
+			}
+		}
+		return
+	}
+	*o = opinions{asked: now, stamp: b.newErrand(now, q, true), agent: q.failedAtStore, probed: map[wire.Addr]bool{}}
 	consider(o.agent)
 	realm := "" // A presigned URL has none.
 	if owner, _, _ := strings.Cut(q.store, "#"); q.Target.Origin() == source.S3Origin {

@@ -1,7 +1,6 @@
 package lookup_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const storeAddress = "https://store.example/bucket"
@@ -50,7 +48,7 @@ func (s *site) remembersStore(kind errcode.Kind, routed ...int) bool {
 				answer := &wire.Answer{Question: q, Problem: down, Stamp: order.Stamp}
 				if !order.ForOthers {
 					answer.Store = new(storeAddress)
-				} else if slices.Contains(routed, n) {
+				} else if s.probes++; slices.Contains(routed, n) {
 					answer.Problem = errcode.New(kind, "the store's answer")
 				}
 				s.Broker.Answered(s.now, wiretest.Addr(n), answer)
@@ -80,12 +78,20 @@ func TestThoseWhomAStoreHasLetInAreAskedWhetherItAnswers(t *testing.T) {
 	if s.remembersStore(errcode.Denied, 19) {
 		t.Error("memory stands in for a store that answers its one user")
 	}
+	if s.probes > 30 { // That is five in each round.
+		t.Errorf("%d probes were needed to find that user", s.probes)
+	}
 }
 
 func TestAStoreThatAnswersOnlyAMachineThatHasNotUsedItIsNotFailing(t *testing.T) {
-	var bug error
 	if storeSite().remembersStore(errcode.Denied, 19) {
-		bug = errors.New("memory stands in for a store that would answer one member")
+		t.Error("memory stands in for a store that would answer one member")
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestOnlyAFewProbeAStoreThatSaysThatItIsFailing(t *testing.T) {
+	s := storeSite()
+	if !s.remembersStore(errcode.Throttled, 0) || len(s.stamps) > 5 {
+		t.Errorf("memory was not used, or %d members were asked", len(s.stamps))
+	}
 }
