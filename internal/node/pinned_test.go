@@ -268,6 +268,33 @@ func TestAPinThatIsHandedOverByOneNameKeepsItsOthers(t *testing.T) {
 	t.Error("the branch would be lost with the old machine")
 }
 
+func TestAPinLearnsItsBranchFromAMachineThatStartsJustAfterIt(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	holder, other := s.nodes[0], s.nodes[1]
+	id := other.pull(model, 1).ids[weights.Path]
+	other.StallCatalog()() // The listing is saved.
+	holder.pull(id.String(), 1)
+	other.stop()
+	holder.pin(model)
+	for range 3 { // A busy machine may miss its chance.
+		holder.stop()
+		holder.start()
+		began := time.Now()
+		_, _ = holder.tryPull(t.Context(), model+"@unknown", "") // Its site has formed without the other.
+		time.Sleep(2 * time.Second)
+		other.start()
+		for time.Since(began) < 25*time.Second { // The next announcement of all pins takes longer.
+			if holder.PinAnswers(must(source.ParseTarget(model))) {
+				return
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		other.stop()
+	}
+	t.Error("the pin does not know its branch")
+}
+
 // servedUntilGone returns the address of a file, and a way to have its server deny it.
 func servedUntilGone(t *testing.T, content []byte) (address string, remove func()) {
 	var gone atomic.Bool

@@ -145,10 +145,30 @@ func (n *Node) searchPins(ctx context.Context, q wire.Question) (source.Listing,
 // repeatPins announces the pins now and then, for the machines and sites that are new or were away. Nodes with the same pin
 // take turns, since each hears the others.
 func (n *Node) repeatPins(ctx context.Context) {
-	for ctx.Err() == nil {
+	for pause := time.Second; ctx.Err() == nil; {
 		n.announcePins(ctx, nil)
 		period := n.pinPeriod()
-		_ = sleep(ctx, period+rand.N(period))
+		rest := period + rand.N(period)
+		for ; pause < minPinPeriod/2 && sleep(ctx, pause) == nil; pause *= 2 {
+			rest -= pause
+			n.nameNamelessPins(ctx)
+		}
+		_ = sleep(ctx, rest)
+	}
+}
+
+// nameNamelessPins asks again for the names of the pinned commits that this node knows by none. The first announcement may
+// have come before its site had formed.
+func (n *Node) nameNamelessPins(ctx context.Context) {
+	pins, _ := n.gate.pins()
+	var nameless []inventory.Summary
+	for _, pin := range pins {
+		if commit := (source.Target{Repo: pin.Name, Revision: pin.Version}); commit.NamesCommit() && len(n.gate.aliasesOf(commit)) == 0 {
+			nameless = append(nameless, inventory.Summary{Title: pin.Title})
+		}
+	}
+	if len(nameless) > 0 {
+		n.announcePins(ctx, nameless)
 	}
 }
 
