@@ -9,7 +9,7 @@ resume got the new version's tail, since the machine had no record of the old on
 
 **The fix.** Before a resume, the fleet is asked whether the branch had an earlier version of that file. If so it gets 409. A file that has never changed is
 resumed anywhere, which [an earlier cure](a-resume-that-did-not-start-over.md) did not allow. If the machine has sent the present version, the download has probably begun there, so only
-a version of the last week counts. A later version never counts, so a job is not disturbed by a branch that moves on.
+a version of the last week counts. Nor does a later version count then, so a job is not disturbed by a branch that moves on.
 
 A tester found that a listing is gone after `rm`, and that none is saved while the API's quota is spent. So each machine also searches its endpoint's ledger
 (`TestAnotherMachinesEndpointKnowsWhatNoListingDoes`).

@@ -17,6 +17,8 @@ headers. `wget` never does that with a GET, so its GET counts too. Such a pass i
 **What is left, and why.** `aria2c` begins a resume and a new download with the same GET, and after a break it asks the branch again, with no pass. A cookie could tie the two together, but would not say whether
 the first answer was read or thrown away. It fails loudly (`TestANewDownloadByAriaOutlastsABreak`).
 
+A job's endpoint answers a GET by the branch in place, so there is no pass, and `wget` and `axel` fare as before (`TestANewDownloadInAJobOutlastsABreak`). To redirect there too has not been tried.
+
 A true resume by `axel` has to be refused, and nothing makes `axel` 2.17 give up a range. It was tried with 200, 204, 302, 400, 401, 403, 404, 409, 410, 412, 416, 429, 500 and 503, a closed connection
 and a garbled answer. It gives up only if its first request fails, and that is the same in a new download. To refuse it there would refuse all of its downloads for a week after each push
 (`TestAxelIsToldInTimeThatItMayNotResume`).

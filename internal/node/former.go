@@ -41,7 +41,7 @@ func (n *Node) HadOther(ctx context.Context, f Former) bool {
 	}
 	q := wire.Question{Target: source.Target{Repo: f.Repo, Revision: formerPrefix + string(text)}, Saved: true}
 	// A reader that seeks would cost a search each time.
-	span := fmt.Sprint(f.After.IsZero(), f.Before.Truncate(time.Minute).Unix())
+	span := fmt.Sprint(f.After.IsZero(), f.Before.UnixNano())
 	file := source.Target{Repo: f.Repo, Revision: f.Revision + ":" + f.Path + ":" + span, ID: f.Key.Digest}
 	if n.gate.unchanged.has(file, catalog.Credential{}, accessLimit) {
 		return false

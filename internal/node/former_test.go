@@ -61,3 +61,17 @@ func TestASearchThatAMachineMissedIsNotRemembered(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchIsNotRememberedForALaterLookup(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(weights), 1).nodes[0]
+	n.pull(model, 1) // So the site has formed, and its no is final.
+	f := node.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Before: time.Unix(60, 0)}
+	if n.HadOther(t.Context(), f) {
+		t.Fatal("nothing has been sent yet")
+	}
+	n.ShareLedger(func(node.Former) bool { return true }) // The branch has moved, and is back.
+	if f.Before = f.Before.Add(time.Second); !n.HadOther(t.Context(), f) {
+		t.Error("the version in between was missed")
+	}
+}

@@ -111,6 +111,8 @@ func (m *Mirror) admitSending(ctx context.Context, s sending) bool {
 	if s.Former != nil {
 		if m.machine.Sent(s.Name, s.Version) { // The download may well have begun here, so only a recent change counts.
 			s.Former.After = time.Now().Add(-Memory)
+		} else if now := time.Now(); now.After(s.Former.Before) { // It began elsewhere, perhaps with a later version than a job holds.
+			s.Former.Before = now
 		}
 		return !m.node.HadOther(ctx, *s.Former)
 	}

@@ -270,3 +270,42 @@ func TestNoResumeJoinsAVersionThatOnlyAListingRemembers(t *testing.T) {
 		w.expect(w.do("GET "+branchURL), 200, content)
 	}
 }
+
+// overtaken returns an address that the branch led to before it moved, as a long job's does. Another machine has sent the later version.
+func (w *world) overtaken() string {
+	location := w.locate(http.MethodHead)
+	w.moveBranch()
+	w.do("GET " + branchURL)
+	w.restart()
+	w.must(os.RemoveAll(filepath.Join(w.data, "served")))
+	return location
+}
+
+func TestNoResumeJoinsALaterVersion(t *testing.T) {
+	w := newWorld(t, impatient)
+	location := w.overtaken()
+	w.expectRefusal(w.do("GET "+location, "Range: bytes=1000-"), 409, "")
+}
+
+func TestNoResumeJoinsALaterVersionWhereTheEarlierWasSent(t *testing.T) {
+	w := newWorld(t, impatient)
+	location := w.overtaken()
+	w.do("GET " + location)
+	var bug error
+	if w.do("GET "+location, "Range: bytes=1000-").StatusCode == http.StatusPartialContent {
+		bug = errors.New("a download of the later version was finished with the earlier one")
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestANewDownloadInAJobOutlastsABreak(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	old, present := strings.Repeat("a", 40), strings.Repeat("b", 40)
+	getInJob(t, old, "the job's", "bytes=0-", "Axel/2.17")
+	getInJob(t, present, "the job's", "bytes=0-39", "Axel/2.17")
+	var bug error
+	if status, _ := getInJob(t, present, "the job's", "bytes=10-39", "Axel/2.17"); status == http.StatusConflict {
+		bug = errors.New("a client that has only the new version's bytes may not go on")
+	}
+	knownissue.Expect(t, bug)
+}
