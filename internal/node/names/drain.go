@@ -103,9 +103,9 @@ func (s *Service) dependants(index *registry.CopyIndex) []wire.Binding {
 		switch keepers := len(index.Having(key, wire.CopyWhole)); {
 		case !b.Live() || s.copies.has(key):
 			return !b.Live()
-		case keepers == 0:
+		case len(index.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)) == 0:
 			return !s.cached(b)
-		default: // The one keeper may need any of its files for a repair.
+		default: // A keeper may need any of its files for a repair.
 			stored := func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) }
 			return keepers >= registry.Copies || !slices.ContainsFunc(s.localFiles(b.Sum), stored)
 		}

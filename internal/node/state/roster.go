@@ -230,14 +230,13 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	}
 	path := filepath.Join(data, rosterFile)
 	err := replaceAnew(path, text)
-	if err == nil {
-		setAside(path+spare, len(text))
-	} else if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
 		err = nil
 	}
 	if err != nil {
 		return err
 	}
+	defer setAside(path+spare, len(text))
 	folder, err := os.OpenRoot(data)
 	if err != nil {
 		return err
@@ -269,7 +268,8 @@ func setAside(path string, size int) {
 	}
 }
 
-// replaceBySpare writes into the room that was set aside. The old roster becomes the next spare, so no other writer gets its room.
+// replaceBySpare writes into the room that was set aside. The old roster must not become the next spare, or a backup of it
+// would later have the right birthmark again.
 func replaceBySpare(path string, text []byte) error {
 	f, err := os.OpenFile(path+spare, os.O_WRONLY, 0)
 	if err != nil {
@@ -280,12 +280,5 @@ func replaceBySpare(path string, text []byte) error {
 	if err := errors.Join(err, f.Truncate(int64(len(text))), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	old := path + ".old"
-	_ = os.Remove(old)
-	_ = os.Link(path, old) // Without it, only the next write on this full disk fails.
-	if err := os.Rename(path+spare, path); err != nil {
-		return err
-	}
-	_ = os.Rename(old, path+spare)
-	return nil
+	return os.Rename(path+spare, path)
 }

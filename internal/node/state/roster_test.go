@@ -191,3 +191,25 @@ func TestARosterIsSavedOnAFullDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupIsRecognisedAfterWritesOnAFullDisk(t *testing.T) {
+	for writes := 1; writes <= 4; writes++ {
+		data := t.TempDir()
+		path := filepath.Join(data, rosterFile)
+		check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
+		if vfs.Birthmark(path) == "" {
+			t.Skip("this filesystem does not say when a file was made")
+		}
+		backup, err := os.ReadFile(path)
+		check(t, err)
+		check(t, os.Link(path, path+".kept")) // Or a new file could get its number within one tick of the clock.
+		check(t, os.Symlink("/dev/full", path+".new"))
+		for range writes {
+			check(t, WriteRoster(data, "oslo", membership.Record{Members: members}))
+		}
+		check(t, os.WriteFile(path, backup, 0o600))
+		if !ReadRoster(data, "oslo").Copied {
+			t.Errorf("after %d writes, the backup passes for the original", writes)
+		}
+	}
+}

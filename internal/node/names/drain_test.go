@@ -1,0 +1,38 @@
+package names
+
+import (
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// partHolder is a host that has each file of a release when asked for it alone, and never all at once.
+type partHolder struct{ Host }
+
+func (partHolder) Has(files []source.Entry) bool { return len(files) == 1 }
+
+func (partHolder) Files(wire.Binding) []source.Entry {
+	return []source.Entry{{Path: "a", Key: source.Key{Size: 1}}, {Path: "b", Key: source.Key{Size: 2}}}
+}
+
+func TestAKeeperUnderRepairDependsOnWhoeverHasAPart(t *testing.T) {
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		config := site[0].config
+		config.Data = f.t.TempDir()
+		s, err := Open(config, partHolder{site[0]})
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		defer s.stop()
+		b := site[0].tagged("v1")[0]
+		s.learn(b)
+		for _, state := range []wire.CopyState{wire.CopyWhole, wire.CopyFilling, wire.CopyStalled} {
+			keeper := wire.Keeper{Addr: site[1].config.Self, Copies: []wire.Copy{{Key: registry.Key(b), State: state}}}
+			if len(s.dependants(registry.NewCopyIndex([]wire.Keeper{keeper}))) != 1 {
+				f.t.Errorf("nothing depends on it if the only keeper's copy is in state %d", state)
+			}
+		}
+	})
+}
