@@ -81,60 +81,57 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	return listing, nil
 }
 
-// folder describes the objects under a prefix. It asks about each one, because a list has no digests, and because the
-// right to list objects is not the right to read them.
+// folder describes the objects under a prefix. Each is asked about at another time, so together they might be a folder that
+// never was. It therefore lists them again, and asks again about those that have changed. The result is the folder of that second
+// list, unless an object is written twice meanwhile.
 func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, error) {
+	described := map[listedObject]source.Entry{}
+	files, err := b.sweep(ctx, prefix, described)
+	if err != nil || len(files) == 1 {
+		return files, err
+	}
+	return b.sweep(ctx, prefix, described)
+}
+
+// listedObject is a version of an object, as a list spells it.
+type listedObject struct{ path, etag string }
+
+// sweep lists a prefix, and adds to described the objects that it lacks. It asks about each one, because a list has no
+// digests, and because the right to list objects is not the right to read them.
+func (b bucket) sweep(ctx context.Context, prefix string, described map[listedObject]source.Entry) ([]source.Entry, error) {
 	r := b.request(http.MethodGet, prefix)
-	files, err := b.list(ctx, r, prefix)
+	listed, err := b.list(ctx, r, prefix)
 	if err != nil {
 		return nil, err
 	}
-	if len(files) == 0 {
+	if len(listed) == 0 {
 		return nil, r.Fail(errcode.FileNotFound,
 			"the bucket has no such object, and none under that prefix; check the name")
 	}
-	slices.SortFunc(files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
-	if err := b.checkPaths(prefix, files); err != nil {
+	slices.SortFunc(listed, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
+	if err := b.checkPaths(prefix, listed); err != nil {
 		return nil, err
 	}
-	listed, whole := slices.Clone(files), ctx
+	files := make([]source.Entry, len(listed))
 	heads, ctx := errgroup.WithContext(ctx)
 	heads.SetLimit(parallelHeads)
 	for i := 0; i < len(files) && ctx.Err() == nil; i++ {
-		heads.Go(func() (err error) {
-			files[i], err = b.describe(ctx, prefix+files[i].Path, files[i].Path)
-			return err
-		})
+		var known bool
+		if files[i], known = described[listedObject{listed[i].Path, listed[i].ETag}]; !known {
+			heads.Go(func() (err error) {
+				files[i], err = b.describe(ctx, prefix+listed[i].Path, listed[i].Path)
+				return err
+			})
+		}
 	}
 	cancelled := ctx.Err() // Wait ends the context in any case.
 	if err = cmp.Or(heads.Wait(), cancelled); errcode.Is(err, errcode.FileNotFound) {
 		return nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being removed from the prefix; waiting for that to end"))
-	} else if err != nil || len(files) == 1 {
-		return files, err
 	}
-	return files, b.confirm(whole, r, prefix, listed)
-}
-
-// confirm fails if a second list shows that an object has changed. Each was asked about at another time, so together they
-// might be a folder that never was. A list of one page is of one moment, and what has been added since does not matter.
-func (b bucket) confirm(ctx context.Context, r httpclient.Request, prefix string, listed []source.Entry) error {
-	const onePage = 1000
-	again, err := b.list(ctx, r, prefix)
-	if err != nil {
-		return err
+	for i, e := range listed {
+		described[listedObject{e.Path, e.ETag}] = files[i]
 	}
-	etags := make(map[string]string, len(again))
-	for _, e := range again {
-		etags[e.Path] = e.ETag
-	}
-	changed := func(e source.Entry) bool {
-		etag, there := etags[e.Path]
-		return !there || etag != e.ETag
-	}
-	if slices.ContainsFunc(listed, changed) || len(listed) > onePage && len(again) != len(listed) {
-		return httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects under the prefix are being replaced; waiting for that to end"))
-	}
-	return nil
+	return files, err
 }
 
 func (b bucket) checkPaths(key string, files []source.Entry) error {

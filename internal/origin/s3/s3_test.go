@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // These tests have the answers that a real store does not give on request. tests/objectstore has the rest.
@@ -144,10 +145,50 @@ func TestNoLookupJoinsObjectsOfTwoUploads(t *testing.T) {
 	}))
 	defer store.Close()
 	c, token := newClient(t), tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
-	if l, err := c.Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err == nil || !errcode.From(err).Exhausted {
+	if l, err := c.Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || l.Files[0].ETag != l.Files[1].ETag {
 		t.Errorf("got %+v, %v", l.Files, err)
 	}
-	if l, err := c.Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || l.Files[0].ETag != l.Files[1].ETag {
-		t.Errorf("afterwards, got %+v, %v", l.Files, err)
+}
+
+func TestLogsThatKeepChangingHoldUpNoLookup(t *testing.T) {
+	var writes atomic.Int32
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprintf(w, `<ListBucketResult><Contents><Key>run/a.log</Key><ETag>"%[1]d"</ETag></Contents>`+
+				`<Contents><Key>run/b.log</Key><ETag>"%[1]d"</ETag></Contents></ListBucketResult>`, writes.Add(1))
+			return
+		}
+		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, writes.Add(1)))
+		w.Header().Set("Content-Length", "9")
+	}))
+	defer store.Close()
+	token := tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
+	if l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || len(l.Files) != 2 {
+		t.Errorf("got %+v, %v", l.Files, err)
 	}
+}
+
+func TestNoLookupJoinsObjectsThatAreWrittenTwice(t *testing.T) {
+	var lists atomic.Int32
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodGet:
+			fmt.Fprintf(w, `<ListBucketResult><Contents><Key>run/a</Key><ETag>"1"</ETag></Contents>`+
+				`<Contents><Key>run/marker</Key><ETag>"%d"</ETag></Contents></ListBucketResult>`, lists.Add(1))
+		case strings.HasSuffix(r.URL.Path, "marker") && lists.Load() > 1:
+			w.Header().Set("ETag", `"3"`) // It has been written once more, and the other object before it.
+		default:
+			w.Header().Set("ETag", `"1"`)
+		}
+		if r.Method == http.MethodHead {
+			w.Header().Set("Content-Length", "9")
+		}
+	}))
+	defer store.Close()
+	token := tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
+	var bug error
+	if l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err == nil && l.Files[0].ETag != l.Files[1].ETag {
+		bug = fmt.Errorf("got %s with %s", l.Files[0].ETag, l.Files[1].ETag)
+	}
+	knownissue.Expect(t, bug)
 }
