@@ -19,6 +19,7 @@ Keeping verdicts by `_id` would not have done, since the machines that hear a re
 
 **Still open.** If no machine that answers has seen the refused name, nothing links it to the other, and the hub's refusal names no `_id`. We know of no fix (`TestARefusalCountsUnderANameThatNoMachineHasSeen`).
 Listings that were public are not joined in an outage. Some anonymous caller has nearly always been refused something, so every public pull would pay for the searches, and a name that was given up could close it to all.
+That fix is possible, and has not been tried (`TestAPublicRepositoryIsClosedUnderAFormerNameWhoseMachineWasOff`).
 
 The fix also closes too much in one case. A 404 for the new name from before the rename counts, since nobody knows when the name changed (`TestARefusalOfANameThatDidNotExistYetClosesNothing`).
 To ignore refusals from before the first listing by that name would let in a token that lost access just then, which is worse than a wait.

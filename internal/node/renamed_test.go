@@ -119,6 +119,25 @@ func TestARefusalCountsUnderAFormerNameWhoseMachineWasOff(t *testing.T) {
 	}
 }
 
+func TestAPublicRepositoryIsClosedUnderAFormerNameWhoseMachineWasOff(t *testing.T) {
+	t.Parallel()
+	s := startTwoNames(t, repo(config).Repos[0], 2)
+	off := s.nodes[1]
+	off.pullAndSave(renamed, "")
+	off.pullAndSave(model, "")
+	off.stop()
+	s.hub.SetAccess(model, hub.Private)
+	s.nodes[0].awaitRefusal(model, "")
+	off.start()
+	s.awaitMembers(2)
+	s.fail()
+	var bug error
+	if _, err := off.tryPull(t.Context(), renamed, ""); err == nil {
+		bug = errors.New("the outage served the repository by its other name")
+	}
+	knownissue.Expect(t, bug)
+}
+
 // No machine has pulled the model by that name, but the hub has described it so.
 func TestARefusalCountsUnderTheNameThatTheHubGaveARepository(t *testing.T) {
 	t.Parallel()
