@@ -103,7 +103,7 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		holds, locks = append(holds, held), append(locks, held.Lock)
 		opts.names.Add(held.Target.Repo, held.Target.Revision, held.Listing.Commit) // It may move before the next target.
 	}
-	hubs, err := jobHubs(ctx, cmd)
+	hubs, err := jobHubs(ctx, cmd, opts.timeout)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 }
 
 // jobHubs says where a job's requests go if they are not for what it holds.
-func jobHubs(ctx context.Context, cmd *cobra.Command) (job.Hubs, error) {
+func jobHubs(ctx context.Context, cmd *cobra.Command, timeout time.Duration) (job.Hubs, error) {
 	settings, err := config.LoadForClient(cmd.Flags(), func(error) {}) // The pulls have warned.
 	ask := func(ctx context.Context, use func(context.Context, local.Client) error) error {
 		ctx, cancel := context.WithTimeout(ctx, restartPatience)
@@ -160,6 +160,9 @@ func jobHubs(ctx context.Context, cmd *cobra.Command) (job.Hubs, error) {
 		hubs.Own, err = daemon.Hub(ctx)
 		return err
 	})
+	if err != nil {
+		err = explainEnd(ctx, err, timeout, "the files were ready, but the daemon had not said which hub it uses")
+	}
 	return hubs, err
 }
 
