@@ -10,6 +10,6 @@ Found by: a tester, on real daemons.
 is dated by its start, and those who came over five seconds later ask again. The first pull keeps its file.
 
 **The cost.** One more request. Late pulls cost a second download, which they share, if the server has no date or ETag, makes them up, or redirects to another mirror each time. Only reading the file
-again can tell such a server's unchanged file from a changed one (`TestALatePullOfAFileWithNoDateCostsNoCopy`). The servers of two older tests of sharing now give a date.
+again can tell such a server's unchanged file from a changed one (`TestALatePullOfAFileWithNoDateCostsNoCopy`).
 
 **The tests.** `TestALatePullGetsNoFileThatItsURLHasLeft`, `TestALatePullGetsNoFileThatWasReplacedWithoutASign` and `TestALatePullSharesAFileThatIsShownToBeUnchanged`.

@@ -13,4 +13,4 @@ Found by: the recorded check of the promises.
 **The tests.** `TestASearchThatAMachineMissedIsNotRemembered` and `TestASearchIsNotRememberedForALaterLookup`.
 
 **What is left.** The search itself still lets a resume through if the one machine with a record misses it, as the check saw while that machine's site was electing a coordinator. A 503 after every incomplete
-search would close that, and has not been built: one machine that is off, or one site out of reach, would then stop all resumes by a branch. It is part of [a first part from elsewhere](a-first-part-from-elsewhere.md).
+search would close that, and has not been built: one machine that is off, or one site out of reach, would then stop all resumes by a branch. `TestNoResumePassesWhileTheMachineWithItsRecordIsSlow` shows it.

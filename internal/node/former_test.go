@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnotherMachinesEndpointKnowsWhatNoListingDoes(t *testing.T) {
@@ -74,4 +76,16 @@ func TestASearchIsNotRememberedForALaterLookup(t *testing.T) {
 	if f.Before = f.Before.Add(time.Second); !n.HadOther(t.Context(), f) {
 		t.Error("the version in between was missed")
 	}
+}
+
+func TestNoResumePassesWhileTheMachineWithItsRecordIsSlow(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	s.nodes[0].ShareLedger(func(node.Former) bool { return true })
+	defer s.nodes[0].StallCatalog()()
+	var bug error
+	if !s.nodes[1].HadOther(t.Context(), node.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Before: time.Now()}) {
+		bug = errors.New("a search that a live machine has missed lets the resume through")
+	}
+	knownissue.Expect(t, bug)
 }

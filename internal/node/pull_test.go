@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -95,22 +96,24 @@ func TestBareOrigins(t *testing.T) {
 // Nothing shows that a file without a strong ETag is unchanged, so a pull that asks after its download pays again.
 func TestPullsThatOverlapShareOneDownloadOfAnUnversionedFile(t *testing.T) {
 	t.Parallel()
-	for name, tag := range map[string]hub.ETag{"weak ETag": hub.WeakETag, "no ETag": hub.NoETag} {
+	for name, tag := range map[string]hub.ETag{"weak ETag": hub.WeakETag, "no ETag": hub.NoETag, "only a date": hub.NoETag} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			file, empty := hub.BareFile{Path: "w.bin", Size: 3 * mib, ETag: tag, Dated: tag == hub.NoETag}, hub.BareFile{Path: "empty"}
+			file, empty := hub.BareFile{Path: "w.bin", Size: 3 * mib, ETag: tag, Dated: name == "only a date"}, hub.BareFile{Path: "empty"}
 			s := startSite(t, hub.Config{Bare: []hub.BareFile{file, empty}}, 3)
 			release := must(s.hub.Inject(hub.Fault{Kind: hub.Stall, Path: file.Path}))
 			var pulls sync.WaitGroup
 			defer pulls.Wait()
 			defer release()
-			results := make([]pulled, len(s.nodes))
+			results, began := make([]pulled, len(s.nodes)), time.Now()
 			for i, n := range s.nodes {
 				pulls.Go(func() { results[i] = n.pull(s.hub.BareURL(siteName, file.Path), 1) })
 				eventually(t, "the node has asked", n.AwaitsAnswer)
 				// The coordinator hears a node's questions in order, so it has the first once it answers a second.
 				n.pull(s.hub.BareURL(siteName, empty.Path), 1)
 			}
+			// With no ETag and no date, only those share it who have asked soon after it began.
+			mustShare := name != "no ETag" || time.Since(began) < wire.MaxAnswerAge/2
 			release()
 			pulls.Wait()
 			for _, p := range results[1:] {
@@ -118,7 +121,7 @@ func TestPullsThatOverlapShareOneDownloadOfAnUnversionedFile(t *testing.T) {
 					t.Errorf("nodes disagree on identifiers:\n%v\n%v", p.ids, results[0].ids)
 				}
 			}
-			if sent := s.hub.Sent(siteName); sent > file.Size*13/10 {
+			if sent := s.hub.Sent(siteName); mustShare && sent > file.Size*13/10 {
 				t.Errorf("the origin sent %d bytes for a file of %d", sent, file.Size)
 			}
 		})

@@ -167,6 +167,9 @@ func TestAFileThatIsOverwrittenOnItsWayIsRefused(t *testing.T) {
 		}) + "/model.bin"
 		_, err := fetchURL(t, newClient(t, ""), url)
 		wantKind(t, err, want)
+		if why := errcode.From(err); why != nil && why.Passing() && !why.Exhausted {
+			t.Errorf("%s: it passes for an outage, in which the old file would be used", name)
+		}
 		_, err = fetchURL(t, newClient(t, ""), url)
 		must(t, err)
 	}

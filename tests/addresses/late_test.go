@@ -22,6 +22,13 @@ import (
 // pullLate pulls a URL without an ETag long after another machine's download of it has begun, and before that ends. The file has
 // become the given version in between. The server may send the client on to a place of that version's own.
 func pullLate(t *testing.T, version int32, describe func(http.Header), redirects bool) (got string, downloads int32) {
+	got, downloads, _ = pullAfter(t, wire.MaxAnswerAge+time.Second, version, describe, redirects)
+	return got, downloads
+}
+
+// pullAfter is pullLate for any delay. It also returns the most by which the second pull has followed the first.
+func pullAfter(t *testing.T, delay time.Duration, version int32, describe func(http.Header), redirects bool,
+) (got string, downloads int32, apart time.Duration) {
 	var latest, begun atomic.Int32
 	latest.Store(1)
 	finish := make(chan struct{})
@@ -51,19 +58,21 @@ func pullLate(t *testing.T, version int32, describe func(http.Header), redirects
 	pull := func(n *cluster.Node) func() cluster.Result {
 		return n.Start("kettle", "pull", "--data", n.Data, server.URL+"/model.bin")
 	}
+	began := time.Now()
 	first := pull(nodes[0])
 	c.Await("the download has begun", func() bool { return begun.Load() > 0 })
 	latest.Store(version)
-	time.Sleep(wire.MaxAnswerAge + time.Second)
+	time.Sleep(delay)
 	second := pull(nodes[1])
 	c.Await("the second pull waits", func() bool { return strings.Contains(nodes[1].Status(), "waiting for a listing") })
 	// The coordinator hears a member in order, so after this it has the second question.
 	nodes[1].Run(0, "kettle", "pull", "--data", nodes[1].Data, "org/model")
+	apart = time.Since(began)
 	close(finish)
 	first()
 	content, err := os.ReadFile(second().Stdout)
 	c.Must(err)
-	return string(content), begun.Load()
+	return string(content), begun.Load(), apart
 }
 
 func dated(h http.Header) { h.Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT") }
@@ -85,6 +94,12 @@ func TestALatePullGetsNoFileThatWasReplacedWithoutASign(t *testing.T) {
 func TestALatePullSharesAFileThatIsShownToBeUnchanged(t *testing.T) {
 	if got, downloads := pullLate(t, 1, dated, true); got != "version 1" || downloads != 1 {
 		t.Errorf("got %q, by %d downloads", got, downloads)
+	}
+}
+
+func TestAPromptPullSharesAFileWithNoDate(t *testing.T) {
+	if _, downloads, apart := pullAfter(t, time.Second, 1, undated, false); downloads != 1 && apart < wire.MaxAnswerAge*4/5 {
+		t.Errorf("two pulls within %s made %d downloads", apart, downloads)
 	}
 }
 

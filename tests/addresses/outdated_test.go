@@ -37,7 +37,6 @@ func shareDownload(t *testing.T, size int) *sharedDownload {
 	rand.Read(content)
 	answer := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
 		if w.Header().Set("Content-Length", fmt.Sprint(len(content))); r.Method == http.MethodGet {
 			d.downloads.Add(1)
 			select {

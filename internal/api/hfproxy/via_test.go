@@ -309,3 +309,13 @@ func TestANewDownloadInAJobOutlastsABreak(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestWgetsHeadersAloneEarnNoTrustWhereAnotherVersionWasSent(t *testing.T) {
+	w := newWorld(t, impatient)
+	w.do("GET " + branchURL)
+	w.moveBranch()
+	location := w.locate(http.MethodGet, "User-Agent: Mozilla", "Accept: */*", "Accept-Encoding: identity", "Connection: Keep-Alive")
+	if !strings.Contains(location, passParameter) {
+		t.Errorf("it was sent to %s", location)
+	}
+}
