@@ -22,6 +22,6 @@ At first the two changed places. A tester found that a backup then had the right
 That does not help on a disk that is read-only, or copies on write, or once the roster has outgrown its blocks, or another writer has been quicker to take them. Such a daemon takes 4 s to stop. If most of a site is like that, and half of it stops, the rest wait for `kettle give-up`.
 The folder is now flushed after each write, too. A seed that crashes before its very first write is [a seed with an empty disk](a-seed-with-an-empty-disk.md).
 
-**Tests.** `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority`, `TestADeathThatMissedTheDiskMakesNoSecondMajority`, `TestVotersThatMissedTheCoordinatorsDiskMakeNoSecondMajority` and
+**Tests.** `TestANodeAcknowledgesNothingUntilItsHostHasSavedIt`, `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority`, `TestADeathThatMissedTheDiskMakesNoSecondMajority`, `TestVotersThatMissedTheCoordinatorsDiskMakeNoSecondMajority` and
 `TestASiteWithSlowDisksShrinksToOneMachine`, and on disks that refuse, `TestARosterThatTheDiskRefusesIsNotAcknowledged` and `TestARosterIsSavedOnAFullDisk`.
 `TestNoRandomHistoryWithSlowDisksMakesTwoQuorums` failed in about one history of 350 without the fix.

@@ -30,7 +30,7 @@ cures this, but such a site then waits with all of its machines present, and the
 when the other crashes, and what is left then looks like a replaced disk in a site of two.
 
 **Tests.** `TestTheLossOfTheOnlyVotersDiskHidesNoTag`, `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo`, `TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeedOrADrainedMachine`,
-`TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce` and `TestACoordinatorKnowsThatTheLastVoterHasLostItsDisk`.
+`TestTheLossOfTheLastVotersDiskHidesNoTagAfterAllHaveStoppedAtOnce`, `TestNamesWaitIfOnlyTheRosterKnowsWhoseLostDiskWasTheLastVoters` and `TestACoordinatorKnowsThatTheLastVoterHasLostItsDisk`.
 
 At first a voter that had crashed just as it was admitted looked wiped, since its disk still had the number of its run before. That number now counts too, unless it is a copy's
 (`TestAVoterThatCrashedAsItWasAdmittedStillHasItsDisk`).

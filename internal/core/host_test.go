@@ -25,6 +25,9 @@ type strictHost struct {
 	aborted []wire.LeaseID
 	// wrongDigest decides how each seal ends.
 	wrongDigest func() bool
+	// roster is the latest to be saved. With slowDisk, the test says when that is done.
+	roster   membership.Record
+	slowDisk bool
 }
 
 type file struct {
@@ -159,4 +162,8 @@ func (h *strictHost) Answered(a *wire.Answer)               { h.answers = append
 func (h *strictHost) Failed(source.Key, *errcode.Error)     {}
 func (h *strictHost) KeepLoans([]core.Loan)                 {}
 func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
-func (h *strictHost) Remember(membership.Record) bool       { return true }
+
+func (h *strictHost) Remember(record membership.Record) bool {
+	h.roster = record
+	return !h.slowDisk
+}
