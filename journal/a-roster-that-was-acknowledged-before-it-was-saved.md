@@ -17,9 +17,11 @@ The loop waits for none of this.
 **The cost.** `Report` and `Heartbeat` have one more field each. A goodbye takes one or two writes longer, and on a very slow disk up to a minute in place of 4 s. A change stays unconfirmed until a quorum has
 saved it, so a site with slow disks is exposed for longer to a second failure that makes it wait. A new site waits for its only seed if that crashes before it has saved the first members.
 
-**Disks that refuse the roster.** A write that fails confirms nothing either. A site whose disks are full could then not shrink, so the file `roster.spare` keeps room. On a full disk the roster is written into that, and a new spare is made from the old roster's room.
-At first the two changed places. A tester found that a backup then had the right birthmark again after two writes, and denied a tag (`TestABackupIsRecognisedAfterWritesOnAFullDisk`).
-That does not help on a disk that is read-only, or copies on write, or once the roster has outgrown its blocks, or another writer has been quicker to take them. Such a daemon takes 4 s to stop. If most of a site is like that, and half of it stops, the rest wait for `kettle give-up`.
+**Disks that refuse the roster.** A write that fails confirms nothing either. A site whose disks are full could then not shrink, so the file `roster.spare` keeps room. On a full disk the roster is written into that, and the two change places.
+A tester found that a backup then had the right birthmark again after two such writes, and denied a tag. To free the old roster and make a new spare cured that, but a full XFS disk did not give the room out again, and a clean stop then stalled a healthy site. That was undone
+(`TestAFullDiskKeepsTheRoomOfItsOldRoster`). Now the spare is made anew at the next write that finds room (`TestABackupIsRecognisedAfterWritesOnAFullDisk`). A disk that has been full ever since the backup still takes that for the original after every second write, as it always did
+before there was a spare: `TestABackupIsRecognisedOnADiskThatHasBeenFullSince` is expected to fail.
+The spare does not help on a disk that is read-only, or copies on write, or once the roster has outgrown its blocks. Such a daemon takes 4 s to stop. If most of a site is like that, and half of it stops, the rest wait for `kettle give-up`. So they do if such a machine was the only voter, and stops after they have returned.
 The folder is now flushed after each write, too. A seed that crashes before its very first write is [a seed with an empty disk](a-seed-with-an-empty-disk.md).
 
 **Tests.** `TestANodeAcknowledgesNothingUntilItsHostHasSavedIt`, `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority`, `TestADeathThatMissedTheDiskMakesNoSecondMajority`, `TestVotersThatMissedTheCoordinatorsDiskMakeNoSecondMajority` and

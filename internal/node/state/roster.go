@@ -230,13 +230,14 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	}
 	path := filepath.Join(data, rosterFile)
 	err := replaceAnew(path, text)
-	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
+	if err == nil {
+		setAside(path+spare, len(text))
+	} else if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
 		err = nil
 	}
 	if err != nil {
 		return err
 	}
-	defer setAside(path+spare, len(text))
 	folder, err := os.OpenRoot(data)
 	if err != nil {
 		return err
@@ -262,14 +263,17 @@ func replaceAnew(path string, text []byte) error {
 
 // setAside keeps room for a roster of some size to grow into. If it cannot, the next write tries again.
 func setAside(path string, size int) {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 { // It was the roster once, and a backup may have its birthmark.
+		_ = os.Remove(path)
+	}
 	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		vfs.ReserveIn(f, 2*int64(size))
 		_ = f.Close()
 	}
 }
 
-// replaceBySpare writes into the room that was set aside. The old roster must not become the next spare, or a backup of it
-// would later have the right birthmark again.
+// replaceBySpare writes into the room that was set aside. The old roster becomes the next spare, since a full disk may not
+// give its room out again.
 func replaceBySpare(path string, text []byte) error {
 	f, err := os.OpenFile(path+spare, os.O_WRONLY, 0)
 	if err != nil {
@@ -280,5 +284,12 @@ func replaceBySpare(path string, text []byte) error {
 	if err := errors.Join(err, f.Truncate(int64(len(text))), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(path+spare, path)
+	old := path + ".old"
+	_ = os.Remove(old)
+	_ = os.Link(path, old) // Without it, only the next write on this full disk fails.
+	if err := os.Rename(path+spare, path); err != nil {
+		return err
+	}
+	_ = os.Rename(old, path+spare)
+	return nil
 }

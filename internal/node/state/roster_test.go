@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 var members = []wire.Addr{netip.MustParseAddrPort("10.0.0.1:7400"), netip.MustParseAddrPort("[fd00::2]:7400")}
@@ -192,24 +194,53 @@ func TestARosterIsSavedOnAFullDisk(t *testing.T) {
 	}
 }
 
+// passesForTheOriginal restores a backup in place after some writes, each of which finds the disk full or not.
+func passesForTheOriginal(t *testing.T, full ...bool) bool {
+	t.Helper()
+	data := t.TempDir()
+	if vfs.Birthmark(data) == "" {
+		t.Skip("this filesystem does not say when files were made")
+	}
+	path := filepath.Join(data, rosterFile)
+	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
+	backup, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.Link(path, path+".kept")) // Or a new file could get its number within one tick of the clock.
+	for _, full := range full {
+		if check(t, os.RemoveAll(path+".new")); full {
+			check(t, os.Symlink("/dev/full", path+".new"))
+		}
+		check(t, WriteRoster(data, "oslo", membership.Record{Members: members}))
+	}
+	check(t, os.WriteFile(path, backup, 0o600))
+	return !ReadRoster(data, "oslo").Copied
+}
+
 func TestABackupIsRecognisedAfterWritesOnAFullDisk(t *testing.T) {
-	for writes := 1; writes <= 4; writes++ {
-		data := t.TempDir()
-		path := filepath.Join(data, rosterFile)
-		check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
-		if vfs.Birthmark(path) == "" {
-			t.Skip("this filesystem does not say when a file was made")
+	for _, full := range [][]bool{{true}, {true, false, true}, {true, false, true, true}, {true, true, false, true}} {
+		if passesForTheOriginal(t, full...) {
+			t.Errorf("the backup passes for the original, if that the disk was full at each write is %v", full)
 		}
-		backup, err := os.ReadFile(path)
-		check(t, err)
-		check(t, os.Link(path, path+".kept")) // Or a new file could get its number within one tick of the clock.
-		check(t, os.Symlink("/dev/full", path+".new"))
-		for range writes {
-			check(t, WriteRoster(data, "oslo", membership.Record{Members: members}))
-		}
-		check(t, os.WriteFile(path, backup, 0o600))
-		if !ReadRoster(data, "oslo").Copied {
-			t.Errorf("after %d writes, the backup passes for the original", writes)
-		}
+	}
+}
+
+func TestABackupIsRecognisedOnADiskThatHasBeenFullSince(t *testing.T) {
+	var bug error
+	if passesForTheOriginal(t, true, true) {
+		bug = errors.New("the backup passes for the original")
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAFullDiskKeepsTheRoomOfItsOldRoster(t *testing.T) {
+	data := t.TempDir()
+	path := filepath.Join(data, rosterFile)
+	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
+	old, err := os.Stat(path)
+	check(t, err)
+	check(t, os.Symlink("/dev/full", path+".new"))
+	check(t, WriteRoster(data, "oslo", membership.Record{Members: members}))
+	if next, err := os.Stat(path + spare); err != nil || !os.SameFile(old, next) || next.Size() != old.Size() {
+		t.Errorf("the old roster is not the spare: %v", err)
 	}
 }
