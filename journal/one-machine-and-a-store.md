@@ -26,4 +26,6 @@ The address is behind a pointer, in room that the two messages had spare. The si
 **The cost.** A machine with no route waits for such a yes, as it does for the hub's. A failing store gets up to five more requests for each question, and memory waits up to four seconds for a
 machine whose request hangs. In a site of over five, a store that is silent is tried by every member, and memory waits up to eight seconds.
 
+A minority waits while the store is silent, as the survivor of two does if the other had the deciding vote and also ran the store. It cannot tell that from a cut.
+
 **The test.** `TestOneMachinesFailureIsNoOutageOfAStore`.
