@@ -16,7 +16,8 @@ about again (`TestTheRefusalOfAnotherNameIsReportedToo`, `TestTwoNamesThatAreGiv
 **The cost.** A search in the background for each refusal, now also of a caller with no token. For a repository that the fleet knows there are one or two more, and a lookup at the hub and a report for each other name.
 
 **Still open.** Without that yes the name stays closed, since access fails closed (`TestAFormerNameThatIsGivenUpJustBeforeAnOutageClosesNoPrivateOne`).
-So it does if one machine dates the refusal after the yes, since each dates it on arrival (`TestARefusalThatOneMachineHearsLateClosesNoNameThatTheHubHasConfirmed`). The report could carry its own time,
+A pull with no daemon never gets that yes, since it ends with the refusal. It could wait for one, which has not been tried.
+The name also stays closed if one machine dates the refusal after the yes, since each dates it on arrival (`TestARefusalThatOneMachineHearsLateClosesNoNameThatTheHubHasConfirmed`). The report could carry its own time,
 but a slow clock on that one machine would then weaken every refusal. That was not tried.
 
 **Tests.** `TestAFormerNameThatIsGivenUpClosesNoPrivateOne` and `TestAFormerNameThatWasPulledLastAndGivenUpClosesNoPublicOne`.
