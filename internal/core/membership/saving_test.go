@@ -1,9 +1,12 @@
 package membership_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // powerCut has a node lose the writes that it has not finished, and return at once on the far side of a cut, with some others.
@@ -89,4 +92,23 @@ func TestAGoodbyeOnASlowDiskEnds(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// The others cannot know what its disk says. It may be that it is the only voter.
+func TestASiteOutlivesAnOnlyVoterWhoseDiskRefusesTheRoster(t *testing.T) {
+	net := settled(3, 0)
+	net.stop(t, 10, 1, 2)
+	net.pass(deadAfter)
+	net.nodes[0].lag = time.Hour
+	net.start(1, 2)
+	net.pass(settle)
+	net.nodes[0].Leave(net.now)
+	net.pass(4 * time.Second)
+	net.kill(0)
+	net.pass(deadAfter + settle)
+	var bug error
+	if !net.nodes[1].Majority() {
+		bug = errors.New("the two healthy machines wait")
+	}
+	knownissue.Expect(t, bug)
 }
