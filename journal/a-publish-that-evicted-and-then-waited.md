@@ -16,6 +16,4 @@ is lost, or fills up, after it has said yes still costs the eviction, as any pub
 **Tests.** `TestAPublishWithNoOtherMachineEvictsNothing`, `TestAPublishEvictsOnlyOnceAnotherMachineCanKeepIt`, `TestAPublishEvictsNothingWhileOneMachineIsFullAndAnotherIsOff`,
 `TestAFolderThatChangesWhileItsPublishWaitsEvictsNothing` and `TestAPublishOnADrainedMachineEvictsNothing`.
 
-**What is left.** The question reserves nothing. A tester showed two publishes at once that both counted on one machine's room, and the loser had evicted in vain. A cure needs
-a promise of room that the other machine's pulls, pins and publishes respect, and that ends if its publisher is lost. That has not been tried.
-`TestAPublishWhoseSecondMachineFillsUpEvictsNothing` is expected to fail.
+**What was left.** The question reserved nothing: see [two publishes for one room](two-publishes-for-one-room.md).

@@ -84,7 +84,9 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
-	admitted, err := n.admitRelease(ctx, target, files, waiting, confirm)
+	room := n.names.Reserve(ctx)
+	defer room.End()
+	admitted, err := n.admitRelease(ctx, room, target, files, waiting, confirm)
 	if err != nil {
 		return names.Outcome{}, err
 	}
@@ -128,8 +130,8 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 
 // admitRelease is admitAdditions and checkRoom for a publish. If storing the files would evict others, it first waits until
 // the publish can go through. Meanwhile it takes no quota from other additions.
-func (n *Node) admitRelease(ctx context.Context, target source.Target, files []Addition, waiting func(reason string),
-	confirm func() error,
+func (n *Node) admitRelease(ctx context.Context, room *names.Reservation, target source.Target, files []Addition,
+	waiting func(reason string), confirm func() error,
 ) (admission, error) {
 	for {
 		waiting("the node is storing and hashing the files")
@@ -144,7 +146,7 @@ func (n *Node) admitRelease(ctx context.Context, target source.Target, files []A
 				return err
 			}
 			asked = keys
-			return n.names.CheckRoom(ctx, keys, waiting)
+			return room.CheckRoom(ctx, keys, waiting)
 		})
 		if err == nil {
 			return admitted, nil
@@ -152,7 +154,7 @@ func (n *Node) admitRelease(ctx context.Context, target source.Target, files []A
 		if admitted.End(); !errors.Is(err, names.ErrNoRoomYet) { // The keys have been hashed for that, as for any lack of room.
 			return admitted, err
 		}
-		if err := n.names.AwaitRoom(ctx, asked, waiting); err != nil {
+		if err := room.AwaitRoom(ctx, asked, waiting); err != nil {
 			return admitted, err
 		}
 		if err := confirm(); err != nil {

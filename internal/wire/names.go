@@ -163,6 +163,9 @@ type NameSearch struct {
 // RoomQuery has the files of a release that is about to be published.
 type RoomQuery struct {
 	Keys []source.Key `cbor:"1,keyasint"`
+	// Ticket names the reservation that a yes makes. With no keys the query renews that, unless it has Ended.
+	Ticket uint64 `cbor:"2,keyasint,omitzero"`
+	Ended  bool   `cbor:"3,keyasint,omitzero"`
 }
 
 // KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole. The copy

@@ -152,7 +152,7 @@ func TestAPublishWhoseSecondMachineFillsUpEvictsNothing(t *testing.T) {
 	for _, name := range []string{"0", "1", "2", "3"} {
 		files = append(files, local.Addition{Path: name, Open: func() (*os.File, error) { return os.Open(filepath.Join(dir, name)) }})
 	}
-	fill := sync.OnceFunc(func() { // Another publish can take the room likewise.
+	fill := sync.OnceFunc(func() { // A publish that evicts nothing can take the room likewise.
 		f.kettle(0, f.here[1], "pull", "org/model", "--to", f.Me().Home)
 		f.kettle(0, f.here[1], "pin", "org/model")
 	})
@@ -177,6 +177,45 @@ func TestAPublishWhoseSecondMachineFillsUpEvictsNothing(t *testing.T) {
 		bug = errors.New("the only copy of an addition was evicted for a publish that found no room for its second copy")
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestTwoPublishesDoNotEvictForTheSameRoom(t *testing.T) {
+	f := start(t, 3, 0, "--quota", "9MiB")
+	first, second := f.here[1], f.here[0]
+	f.kettle(0, first, "add", f.write(checkpoint("evicted")))
+	added := f.kettle(0, second, "add", f.write(checkpoint("sole"))).Stdout
+	dir := f.shards(4)
+	var files []local.Addition
+	others := map[string][]byte{}
+	for _, name := range []string{"0", "1", "2", "3"} {
+		files = append(files, local.Addition{Path: name, Open: func() (*os.File, error) { return os.Open(filepath.Join(dir, name)) }})
+		others[name] = checkpoint("other " + name)["shards/model.safetensors"]
+	}
+	target, err := source.ParsePublished("team/first@1")
+	f.Must(err)
+	stored := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(first.Data, "store", "content", "*.sealed"))
+		return paths
+	}
+	before := stored()
+	waited := false
+	_, err = local.Client{Data: first.Data}.Publish(t.Context(), target, files, true, func(string) {}, func() error {
+		if !waited && !slices.Equal(stored(), before) { // The first has evicted, and its second copy is yet to be made.
+			other := f.write(others)
+			f.Await("the second publish is told to wait", func() bool {
+				r := f.kettle(unavailable, second, "publish", other, "team/second@1", "--timeout", "4s")
+				waited = strings.Contains(r.Stderr, "reserved for another publish")
+				return waited
+			})
+		}
+		return nil
+	})
+	f.Must(err)
+	if !waited {
+		t.Error("the two publishes did not overlap")
+	}
+	f.kettle(noSpace, second, "publish", f.write(others), "team/second@1")
+	f.kettle(0, second, "pin", added) // That fails unless it is whole.
 }
 
 func TestAPublishOnADrainedMachineEvictsNothing(t *testing.T) {

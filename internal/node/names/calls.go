@@ -273,10 +273,7 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest) (reply wire.Nam
 		reply.Copy, err = s.copies.keep(*r.Keep)
 		return reply, err
 	case r.Room != nil:
-		if err := s.copies.checkUndrained(); err != nil {
-			return reply, err
-		}
-		return reply, s.host.CouldKeep(ctx, r.Room.Keys)
+		return reply, s.serveRoom(ctx, *r.Room)
 	case r.Trim != nil:
 		return reply, s.copies.trim(ctx, *r.Trim)
 	}

@@ -114,6 +114,8 @@ type Service struct {
 	copies *copies
 	finds  finds
 
+	reservations reservations
+
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup

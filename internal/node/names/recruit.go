@@ -206,8 +206,8 @@ var ErrNoRoomYet = errcode.New(errcode.NoSpace, "no other machine can keep a sec
 
 // CheckRoom fails unless some files could be published from here now: the site has its majority, and another machine could
 // make the room for them. It fails with ErrNoRoomYet if waiting may help.
-func (s *Service) CheckRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
-	obstacle, err := s.seekRoom(ctx, keys, waiting)
+func (r *Reservation) CheckRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
+	obstacle, err := r.seekRoom(ctx, keys, waiting)
 	if err == nil && obstacle != "" {
 		return ErrNoRoomYet
 	}
@@ -215,9 +215,9 @@ func (s *Service) CheckRoom(ctx context.Context, keys []source.Key, waiting func
 }
 
 // AwaitRoom is CheckRoom, but waits for as long as that may help.
-func (s *Service) AwaitRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
+func (r *Reservation) AwaitRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
 	for {
-		obstacle, err := s.seekRoom(ctx, keys, waiting)
+		obstacle, err := r.seekRoom(ctx, keys, waiting)
 		if err != nil || obstacle == "" {
 			return err
 		}
@@ -229,39 +229,41 @@ func (s *Service) AwaitRoom(ctx context.Context, keys []source.Key, waiting func
 }
 
 // seekRoom returns what a publish of some files would wait for, if anything, or an error if waiting cannot help.
-func (s *Service) seekRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) (obstacle string, _ error) {
-	if err := s.copies.checkUndrained(); err != nil {
+func (r *Reservation) seekRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) (obstacle string, _ error) {
+	r.grantedBy()
+	if err := r.copies.checkUndrained(); err != nil {
 		return "", err
 	}
 	poll := wire.NameSync{Reach: wire.ReachFleet, Keepers: true}
-	heard, err := s.catchUp(ctx, poll, waiting)
+	heard, err := r.catchUp(ctx, poll, waiting)
 	if err != nil {
 		return "", err
 	}
-	others := slices.DeleteFunc(slices.Clone(heard.Keepers), func(node wire.Keeper) bool { return node.Addr == s.cfg.Self })
+	others := slices.DeleteFunc(slices.Clone(heard.Keepers), func(node wire.Keeper) bool { return node.Addr == r.cfg.Self })
 	slices.SortFunc(others, func(a, b wire.Keeper) int { return cmp.Compare(b.Room, a.Room) })
 	obstacle = "no other machine answers, and these files need a second copy; start one, or run `kettle doctor`"
-	if slices.Contains(heard.Unanswered, s.cfg.Site) {
+	if slices.Contains(heard.Unanswered, r.cfg.Site) {
 		if len(others) > 0 {
-			return noMajority(s.cfg.Site).Error(), nil
+			return noMajority(r.cfg.Site).Error(), nil
 		}
-		return obstacle + "; " + noMajority(s.cfg.Site).Error(), nil
+		return obstacle + "; " + noMajority(r.cfg.Site).Error(), nil
 	}
 	full := 0
 	for _, node := range others {
 		began := time.Now()
-		_, err := s.ask(ctx, peerOf(node), wire.NameRequest{Room: &wire.RoomQuery{Keys: keys}}, callTimeout)
+		_, err := r.ask(ctx, peerOf(node), wire.NameRequest{Room: &wire.RoomQuery{Keys: keys, Ticket: r.ticket}}, callTimeout)
 		if err == nil || ctx.Err() != nil {
+			r.grantedBy(peerOf(node))
 			return "", ctx.Err()
 		}
 		if time.Since(began) >= callTimeout { // If it still answers polls, its store may always take this long to survey.
-			if now, err := s.catchUp(ctx, poll, waiting); err != nil || hasNode(now.Keepers, node) {
+			if now, err := r.catchUp(ctx, poll, waiting); err != nil || hasNode(now.Keepers, node) {
 				return "", err
 			}
 		}
 		// The room that a proposal takes may soon be free.
 		lasting := errcode.Is(err, errcode.NoSpace) && !slices.ContainsFunc(node.Copies, func(c wire.Copy) bool {
-			b, bound := s.binding(c.Key)
+			b, bound := r.binding(c.Key)
 			return c.State != wire.CopyRefused && (!bound || !b.Live())
 		})
 		if lasting {
@@ -272,7 +274,7 @@ func (s *Service) seekRoom(ctx context.Context, keys []source.Key, waiting func(
 		}
 	}
 	if full > 0 && full == len(others) {
-		if s.everyoneAnswered(heard) {
+		if r.everyoneAnswered(heard) {
 			return "", errcode.New(errcode.NoSpace, "%s", obstacle)
 		}
 		obstacle += "; a machine that does not answer may have room"

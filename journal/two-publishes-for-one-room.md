@@ -1,0 +1,17 @@
+# Two publishes for one room
+
+Found by: two testers, on real daemons.
+
+**How it showed.** Two full machines published at once, and a third had room for one second copy. The loser exited 6, and had evicted the last copy of an addition in vain.
+
+**Cause.** [The question whether another machine has room](a-publish-that-evicted-and-then-waited.md) reserved nothing, so both counted on the same.
+
+**Fix.** A yes reserves that room against other publishes that must evict. The publisher renews it every two seconds and ends it when it is done, and it lapses after ten. A machine
+whose own publish is about to fill it says no meanwhile. The second publish waits, says why, and then goes through or exits 6 with nothing evicted.
+
+**Cost.** Two fields in a request. In a full fleet such publishes may take turns although both would have fitted.
+
+**Tests.** `TestTwoPublishesDoNotEvictForTheSameRoom` and `TestAReservationLastsWhileItIsRenewed`.
+
+**What is left.** Pins, holds and publishes that evict nothing do not respect a reservation, and a restart forgets it. They would have to count it in the store's own reckoning of room,
+where two earlier changes lost data and were undone. That has not been tried. `TestAPublishWhoseSecondMachineFillsUpEvictsNothing` is expected to fail.
