@@ -13,5 +13,5 @@ whose own publish is about to fill it says no meanwhile. The second publish wait
 
 **Tests.** `TestTwoPublishesDoNotEvictForTheSameRoom` and `TestAReservationLastsWhileItIsRenewed`.
 
-**What is left.** Pins, holds and publishes that evict nothing do not respect a reservation, and a restart forgets it. They would have to count it in the store's own reckoning of room,
+**What is left.** That machine's own pins, holds and publishes, and publishes that evict nothing, do not respect a reservation, and a restart forgets it. They would have to count it in the store's own reckoning of room,
 where two earlier changes lost data and were undone. That has not been tried. `TestAPublishWhoseSecondMachineFillsUpEvictsNothing` is expected to fail.

@@ -180,8 +180,10 @@ func TestAPublishWhoseSecondMachineFillsUpEvictsNothing(t *testing.T) {
 }
 
 func TestTwoPublishesDoNotEvictForTheSameRoom(t *testing.T) {
-	f := start(t, 3, 0, "--quota", "9MiB")
+	f := start(t, 2, 0, "--quota", "9MiB")
 	first, second := f.here[1], f.here[0]
+	f.Me().Serve("--quota", "15MiB") // It has the most room, so it is asked first.
+	f.Settle()
 	f.kettle(0, first, "add", f.write(checkpoint("evicted")))
 	added := f.kettle(0, second, "add", f.write(checkpoint("sole"))).Stdout
 	dir := f.shards(4)
