@@ -8,7 +8,8 @@ Found by: a tester, on real daemons.
 
 **The fix.** If the machine has never sent the job's version by that name, the download began elsewhere, and later versions count too.
 
-**The cost.** Such a resume gets 409 once the branch has moved, even if its part is of the job's version.
+**The cost.** Such a resume gets 409 once the branch has moved, even if its part is of the job's version. So does a job's own, if its first part was sent while the daemon was down, and a job's first request
+for a file if that is for `bytes=N-`.
 
 **The test.** `TestNoResumeJoinsALaterVersion`.
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -134,5 +135,27 @@ func TestAnAdditionOfAFileThatIsStoredUnderAnotherKeyEvictsNothing(t *testing.T)
 	must(n.Add(t.Context(), []node.Addition{{Path: "same", File: n.write("same", must(os.ReadFile(stored[0])))}}, false))
 	if stored := must(n.Usage()).Bytes; stored != size+size/2 {
 		t.Errorf("the store has %d bytes", stored)
+	}
+}
+
+// The disk is rolled back to a snapshot from the middle of an addition, which has its file and not yet its list.
+func TestAnAdditionOutlivesARollbackToItsMiddle(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	files := func() []node.Addition { return []node.Addition{{Path: "a", File: n.write("a", []byte("a"))}} }
+	id := must(n.Add(t.Context(), files(), true))
+	lookUp := func() error {
+		_, _, err := n.Resolve(t.Context(), must(source.ParseTarget(id.String())), "", func(string) {})
+		return err
+	}
+	n.stop()
+	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "catalog", "unnamed")); err != nil {
+		t.Fatal(err)
+	}
+	n.start()
+	knownissue.Expect(t, lookUp())
+	must(n.Add(t.Context(), files(), true))
+	if err := lookUp(); err != nil {
+		t.Errorf("after it was added again: %v", err)
 	}
 }

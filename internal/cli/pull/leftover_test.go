@@ -321,3 +321,23 @@ func TestAnotherHomeLeavesTheLastOfManySingleFiles(t *testing.T) {
 	_, gone := os.Stat(filepath.Join(r.To, last))
 	knownissue.Expect(t, gone)
 }
+
+func TestPruneRemovesTheFilesOfAPullThatWasOvertaken(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	old, next := map[string]string{"config": "1", "old": "1"}, map[string]string{"config": "2"}
+	slow := pull.New(r, new(notes))
+	runUntil(t, slow, &localtest.Node{Commit: commit, Files: old}, "old")
+	pullNotes(t, r, nextCommit, next)
+	_, err := run(t, slow, &localtest.Node{Commit: commit, Files: old})
+	if err == nil {
+		t.Fatal("the slow pull succeeded, although one of its files was replaced")
+	}
+	heard := new(notes)
+	_, err = run(t, pull.New(r, heard), &localtest.Node{Commit: nextCommit, Files: next})
+	must(t, err)
+	var bug error
+	if _, err := os.Stat(filepath.Join(r.To, "old")); err == nil {
+		bug = fmt.Errorf("a file of the earlier revision is left, and the notes are %q", heard.text)
+	}
+	knownissue.Expect(t, bug)
+}

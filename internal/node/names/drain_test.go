@@ -1,11 +1,13 @@
 package names
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // partHolder is a host that has each file of a release when asked for it alone, and never all at once.
@@ -35,4 +37,26 @@ func TestAKeeperUnderRepairDependsOnWhoeverHasAPart(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A keeper says that its copy is whole until it has noticed damage.
+func TestADrainDoesNotTakeTwoKeepersAtTheirWord(t *testing.T) {
+	var bug error
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		config := site[0].config
+		config.Data = f.t.TempDir()
+		s, err := Open(config, partHolder{site[0]})
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		defer s.stop()
+		b := site[0].tagged("v1")[0]
+		s.learn(b)
+		whole := []wire.Copy{{Key: registry.Key(b), State: wire.CopyWhole}}
+		keepers := []wire.Keeper{{Addr: site[0].config.Self, Copies: whole}, {Addr: site[1].config.Self, Copies: whole}}
+		if len(s.dependants(registry.NewCopyIndex(keepers))) == 0 {
+			bug = errors.New("the drain passes over the release, and no keeper hashes its copy")
+		}
+	})
+	knownissue.Expect(t, bug)
 }

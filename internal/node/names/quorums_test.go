@@ -1,6 +1,7 @@
 package names
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -126,6 +127,26 @@ func TestASiteOfThreeOutlivesACrashJustAfterAFirewall(t *testing.T) {
 		f.kill(site[0])
 		f.agree(site[1:], site[1:]...)
 		bug = f.publish(site[1], "v2")
+	})
+	knownissue.Expect(t, bug)
+}
+
+// Two of three were paused and given up. When they wake together, each finds a majority in the other.
+func TestAMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		hung, rest := site[:2], slices.Concat(site[2:], f.addSite("here", 1))
+		f.move(1, hung...)
+		rest[0].met = nil
+		f.agree(rest[:1], rest[0])
+		rest[0].GiveUp(f.t.Context())
+		f.start(rest[1])
+		f.agree(rest, rest...)
+		f.mustPublish(rest[0], "v2")
+		// The third machine is out of reach, which stands for an answer that comes after the second's.
+		if f.lookUp(hung[0], source.DefaultRevision) == "v1" {
+			bug = errors.New("the latest tag is v1, with no warning")
+		}
 	})
 	knownissue.Expect(t, bug)
 }

@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const storeAddress = "https://store.example/bucket"
@@ -94,4 +96,15 @@ func TestOnlyAFewProbeAStoreThatSaysThatItIsFailing(t *testing.T) {
 	if !s.remembersStore(errcode.Throttled, 0) || len(s.stamps) > 5 {
 		t.Errorf("memory was not used, or %d members were asked", len(s.stamps))
 	}
+}
+
+// The rest of the site has lost power along with the store, as when one of two machines had the deciding vote and ran it.
+func TestTheSurvivorsOfASiteRememberASilentStore(t *testing.T) {
+	s := storeSite()
+	s.minority = true
+	var bug error
+	if !s.remembersStore(errcode.Denied) {
+		bug = errors.New("it waits for the store")
+	}
+	knownissue.Expect(t, bug)
 }

@@ -1,0 +1,74 @@
+package delivery
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+const weightsSize = 2<<20 + 7
+
+var twoFiles = hub.Repo{Name: "org/model", Files: []hub.File{{Path: "config.json", Size: 9}, {Path: "w.bin", Size: weightsSize}}}
+
+// notFound returns what a command said if it exited 3. It must otherwise have succeeded.
+func notFound(t *testing.T, r cluster.Result) error {
+	t.Helper()
+	if r.Code == 3 {
+		return errors.New(r.Stderr)
+	}
+	if r.Code != 0 {
+		t.Errorf("got %+v", r)
+	}
+	return nil
+}
+
+func TestPathTakesTheBaseNameOfAFilesAddress(t *testing.T) {
+	m := newMachine(t, daemonUID, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "sub/a", Size: 9}}})
+	alice := m.user(aliceUID)
+	alice.Run(0, "kettle", "pull", "hf://org/model/sub/a", "a", "--to", "mine")
+	knownissue.Expect(t, notFound(t, alice.Start("kettle", "path", "hf://org/model/sub/a", "a")()))
+}
+
+func TestAFileOfARepositoryCanBePinnedByItsIdentifier(t *testing.T) {
+	m := newMachine(t, daemonUID, twoFiles)
+	root := m.user(0)
+	root.Run(0, "kettle", "pull", twoFiles.Name, "--copy", "--to", "whole")
+	id := strings.Fields(root.Run(0, "kettle", "hash", "whole/w.bin").Stdout)[0]
+	root.Run(0, "kettle", "pull", id, "--copy", "--to", "single")
+	knownissue.Expect(t, notFound(t, root.Start("kettle", "pin", id)()))
+}
+
+func TestVerifyMissesNoFileThatJoinedAPinLater(t *testing.T) {
+	m := newMachine(t, daemonUID, twoFiles)
+	root := m.user(0)
+	root.Run(0, "kettle", "pull", twoFiles.Name, "--include", "config.json", "--to", "part")
+	root.Run(0, "kettle", "pin", twoFiles.Name)
+	root.Run(0, "kettle", "pull", twoFiles.Name, "--copy", "--to", "whole")
+	m.node.Stop()
+	removed := 0
+	m.Must(filepath.WalkDir(m.node.Data, func(path string, d fs.DirEntry, err error) error {
+		if info, _ := os.Lstat(path); err == nil && info.Size() == weightsSize {
+			removed++
+			return os.Remove(path)
+		}
+		return err
+	}))
+	if removed == 0 {
+		t.Fatal("the weights were not stored")
+	}
+	m.node.Boot()
+	var bug error
+	if r := root.Start("kettle", "verify")(); r.Code == 0 {
+		bug = errors.New(r.Stdout)
+	} else if r.Code != 8 {
+		t.Errorf("got %+v", r)
+	}
+	knownissue.Expect(t, bug)
+}
