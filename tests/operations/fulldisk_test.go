@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestTheEndpointMakesRoomForItsRecord(t *testing.T) {
@@ -58,4 +59,35 @@ func TestAPinnedReleaseCanBeRemovedFromAFullDisk(t *testing.T) {
 	n.stop()
 	n.start()
 	s.contains(n.run(2, "rm", "org/second"), "is pinned")
+}
+
+func TestTheEndpointServesABranchThoughNothingCanBeEvicted(t *testing.T) {
+	pinned := repo("org/first", 16, 64<<10)
+	s := newSite(t, 0, nil, pinned)
+	n := s.addNode()
+	s.check(os.Mkdir(n.data(), 0o755))
+	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, "mode=755,size=8m"); err != nil {
+		cluster.Missing(t, "root, to mount a small disk: "+err.Error())
+	}
+	t.Cleanup(func() { unix.Unmount(n.data(), unix.MNT_DETACH) })
+	n.start()
+	n.pull("org/first")()
+	n.run(0, "pin", "org/first")
+	if err := os.WriteFile(filepath.Join(n.data(), "filler"), make([]byte, 8<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the disk did not fill: %v", err)
+	}
+	var bug error
+	for _, file := range pinned.Files { // Their records use up any block that the daemon frees meanwhile.
+		resp, err := http.Get("http://" + n.http + "/org/first/resolve/main/" + file.Path)
+		s.check(err)
+		s.check(resp.Body.Close())
+		if resp.StatusCode == http.StatusInsufficientStorage {
+			bug = errors.New(resp.Status)
+			break
+		}
+		if resp.StatusCode != http.StatusOK {
+			t.Fatal(resp.Status)
+		}
+	}
+	knownissue.Expect(t, bug)
 }
