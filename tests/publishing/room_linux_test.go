@@ -179,6 +179,41 @@ func TestAPublishWhoseSecondMachineFillsUpEvictsNothing(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
+// publishAround publishes four shards, and calls meanwhile once they are stored, before their second copy is made.
+func (f *fleet) publishAround(n *cluster.Node, meanwhile func()) {
+	dir := f.shards(4)
+	var files []local.Addition
+	for _, name := range []string{"0", "1", "2", "3"} {
+		files = append(files, local.Addition{Path: name, Open: func() (*os.File, error) { return os.Open(filepath.Join(dir, name)) }})
+	}
+	target, err := source.ParsePublished("team/first@1")
+	f.Must(err)
+	stored := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*.sealed"))
+		return paths
+	}
+	before, called := stored(), false
+	_, err = local.Client{Data: n.Data}.Publish(f.Context(), target, files, true, func(string) {}, func() error {
+		if !called && !slices.Equal(stored(), before) { // It also asks after a wait for the site.
+			called = true
+			meanwhile()
+		}
+		return nil
+	})
+	if f.Must(err); !called {
+		f.Fatal("the publish stored nothing")
+	}
+}
+
+// otherShards is shards with other content.
+func (f *fleet) otherShards(kind string, count int) string {
+	files := map[string][]byte{}
+	for i := range count {
+		files[fmt.Sprint(i)] = checkpoint(fmt.Sprint(kind, i))["shards/model.safetensors"]
+	}
+	return f.write(files)
+}
+
 func TestTwoPublishesDoNotEvictForTheSameRoom(t *testing.T) {
 	f := start(t, 2, 0, "--quota", "9MiB")
 	first, second := f.here[1], f.here[0]
@@ -186,38 +221,25 @@ func TestTwoPublishesDoNotEvictForTheSameRoom(t *testing.T) {
 	f.Settle()
 	f.kettle(0, first, "add", f.write(checkpoint("evicted")))
 	added := f.kettle(0, second, "add", f.write(checkpoint("sole"))).Stdout
-	dir := f.shards(4)
-	var files []local.Addition
-	others := map[string][]byte{}
-	for _, name := range []string{"0", "1", "2", "3"} {
-		files = append(files, local.Addition{Path: name, Open: func() (*os.File, error) { return os.Open(filepath.Join(dir, name)) }})
-		others[name] = checkpoint("other " + name)["shards/model.safetensors"]
-	}
-	target, err := source.ParsePublished("team/first@1")
-	f.Must(err)
-	stored := func() []string {
-		paths, _ := filepath.Glob(filepath.Join(first.Data, "store", "content", "*.sealed"))
-		return paths
-	}
-	before := stored()
-	waited := false
-	_, err = local.Client{Data: first.Data}.Publish(t.Context(), target, files, true, func(string) {}, func() error {
-		if !waited && !slices.Equal(stored(), before) { // The first has evicted, and its second copy is yet to be made.
-			other := f.write(others)
-			f.Await("the second publish is told to wait", func() bool {
-				r := f.kettle(unavailable, second, "publish", other, "team/second@1", "--timeout", "4s")
-				waited = strings.Contains(r.Stderr, "reserved for another publish")
-				return waited
-			})
-		}
-		return nil
+	other := f.otherShards("other", 4)
+	f.publishAround(first, func() {
+		f.Await("the second publish is told to wait", func() bool {
+			r := f.kettle(unavailable, second, "publish", other, "team/second@1", "--timeout", "4s")
+			return strings.Contains(r.Stderr, "reserved for another publish")
+		})
 	})
-	f.Must(err)
-	if !waited {
-		t.Error("the two publishes did not overlap")
-	}
-	f.kettle(noSpace, second, "publish", f.write(others), "team/second@1")
+	f.kettle(noSpace, second, "publish", other, "team/second@1")
 	f.kettle(0, second, "pin", added) // That fails unless it is whole.
+}
+
+func TestASuspendedPublishHoldsUpNoOtherThatFitsBesideIt(t *testing.T) {
+	f := start(t, 2, 0, "--quota", "13MiB")
+	for i, n := range f.here {
+		f.kettle(0, n, "add", f.otherShards(fmt.Sprint("cached", i), 6))
+	}
+	f.publishAround(f.here[1], func() {
+		f.kettle(0, f.here[0], "publish", f.otherShards("other", 1), "team/second@1", "--timeout", "2m")
+	})
 }
 
 func TestAPublishOnADrainedMachineEvictsNothing(t *testing.T) {

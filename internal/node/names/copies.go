@@ -467,7 +467,7 @@ func (c *copies) giveUp(key uint64, spare func(*keptCopy) bool) {
 func (c *copies) report(wanted []uint64) wire.Keeper {
 	s := c.service
 	node := s.asKeeper()
-	node.Room = s.host.Capacity()
+	node.Room = s.host.Capacity() - s.reservations.own.Load()
 	said := map[uint64]bool{}
 	c.mu.Lock()
 	for key, k := range c.byKey {

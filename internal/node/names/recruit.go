@@ -230,7 +230,7 @@ func (r *Reservation) AwaitRoom(ctx context.Context, keys []source.Key, waiting 
 
 // seekRoom returns what a publish of some files would wait for, if anything, or an error if waiting cannot help.
 func (r *Reservation) seekRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) (obstacle string, _ error) {
-	r.grantedBy()
+	r.grantedBy(nil)
 	if err := r.copies.checkUndrained(); err != nil {
 		return "", err
 	}
@@ -253,7 +253,7 @@ func (r *Reservation) seekRoom(ctx context.Context, keys []source.Key, waiting f
 		began := time.Now()
 		_, err := r.ask(ctx, peerOf(node), wire.NameRequest{Room: &wire.RoomQuery{Keys: keys, Ticket: r.ticket}}, callTimeout)
 		if err == nil || ctx.Err() != nil {
-			r.grantedBy(peerOf(node))
+			r.grantedBy(keys, peerOf(node))
 			return "", ctx.Err()
 		}
 		if time.Since(began) >= callTimeout { // If it still answers polls, its store may always take this long to survey.

@@ -30,6 +30,7 @@ type Reservation struct {
 
 	guard sync.Mutex
 	at    []peer // has the machine that has said yes, if any
+	bytes int64
 }
 
 // Reserve returns a reservation that claims nothing yet. End must follow.
@@ -50,7 +51,7 @@ func (r *Reservation) End() {
 	r.stop()
 	<-r.done
 	r.tell(r.ctx, wire.RoomQuery{Ticket: r.ticket, Ended: true})
-	r.grantedBy()
+	r.grantedBy(nil)
 }
 
 // tell ignores a failure, since a reservation lapses by itself.
@@ -63,19 +64,26 @@ func (r *Reservation) tell(ctx context.Context, q wire.RoomQuery) {
 	}
 }
 
-// grantedBy notes the machine that has said yes, or that there is none.
-func (r *Reservation) grantedBy(node ...peer) {
+// grantedBy notes the machine that has said yes to some files, or that there is none.
+func (r *Reservation) grantedBy(keys []source.Key, node ...peer) {
 	r.guard.Lock()
 	defer r.guard.Unlock()
-	r.reservations.own.Add(int32(len(node) - len(r.at)))
-	r.at = node
+	r.reservations.own.Add(sizeOf(keys) - r.bytes)
+	r.at, r.bytes = node, sizeOf(keys)
+}
+
+func sizeOf(keys []source.Key) (bytes int64) {
+	for _, key := range keys {
+		bytes += key.Size
+	}
+	return bytes
 }
 
 // reservations are those that this node has granted.
 type reservations struct {
-	// own counts this node's publishes that have been granted one. They are about to fill it, so it promises no room meanwhile.
-	// None of them waits for room, so two nodes cannot wait for each other.
-	own atomic.Int32
+	// own is the size of this node's publishes that have been granted one, which is not on offer meanwhile. None of them
+	// waits for room, so two nodes cannot wait for each other.
+	own atomic.Int64
 
 	mu       sync.Mutex
 	byTicket map[uint64]reserved
@@ -122,7 +130,7 @@ func (s *Service) serveRoom(ctx context.Context, q wire.RoomQuery) (err error) {
 	if err = s.copies.checkUndrained(); err == nil {
 		err = s.host.CouldKeep(ctx, q.Keys)
 	}
-	if err == nil && (s.reservations.own.Load() > 0 ||
+	if err == nil && (s.reservations.own.Load() > 0 && sizeOf(q.Keys)+sizeOf(others) > s.copies.report(nil).Room ||
 		len(others) > 0 && errcode.Is(s.host.CouldKeep(ctx, slices.Concat(q.Keys, others)), errcode.NoSpace)) {
 		err = errcode.New(errcode.Unavailable, "its room is reserved for another publish, until that ends")
 	}
