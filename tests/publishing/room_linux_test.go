@@ -131,7 +131,7 @@ func TestAFolderThatChangesWhileItsPublishWaitsEvictsNothing(t *testing.T) {
 }
 
 func TestAPublishEvictsNothingWhileOneMachineIsFullAndAnotherIsOff(t *testing.T) {
-	f := start(t, 3, 0, "--quota", "9MiB")
+	f := start(t, 3, 0, append([]string{"--quota", "9MiB"}, patient...)...) // The one that is off must not be given up.
 	added := f.kettle(0, f.here[0], "add", f.write(checkpoint("sole"))).Stdout
 	f.kettle(0, f.here[1], "pull", "org/model", "--to", f.Me().Home)
 	f.kettle(0, f.here[1], "pin", "org/model")
