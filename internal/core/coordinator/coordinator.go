@@ -283,6 +283,7 @@ func (c *Coordinator) plan(now time.Time) {
 	for _, m := range successors {
 		situation.Succession = append(situation.Succession, m.Addr)
 	}
+	situation.Stranded = situation.Blocked != "" && !c.roster.Majority() && now.Sub(c.began) > warnBlockedAfter
 	situation.BudgetUnknown = situation.Blocked == "" && !c.coverage.Current()
 	situation.Awaiting = c.coverage.Awaited() > 0
 	if situation.Awaiting {

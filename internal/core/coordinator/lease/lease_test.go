@@ -93,6 +93,14 @@ func TestTheOriginIsLeftAlone(t *testing.T) {
 	}
 }
 
+func TestAMinoritySaysAtOnceWhyAFileWaits(t *testing.T) {
+	s := newSite(2)
+	s.Blocked, s.Stranded = "a split", true
+	s.want(key, s.members[0])
+	s.plan()
+	s.members[0].wantWaiting(t, "a split")
+}
+
 func TestASilentHolderOfALittleIsWorkedAround(t *testing.T) {
 	s := newSite(2)
 	s.hold(s.members[0], key, 0, pieces/10)

@@ -42,7 +42,8 @@ func (p *plan) explain(n *need) {
 	if (waiting == "" && told.waiting == "") || told.quiet.IsZero() {
 		told.quiet = p.now.Add(noticePause)
 	}
-	if waiting == told.waiting || (waiting != "" && p.now.Before(told.quiet)) {
+	prompt := p.Stranded && told.waiting == ""
+	if waiting == told.waiting || (waiting != "" && p.now.Before(told.quiet) && !prompt) {
 		return
 	}
 	*told = notice{waiting, p.now.Add(noticePause)}

@@ -16,6 +16,8 @@ import (
 type Situation struct {
 	// Blocked, if not empty, is why nothing may be leased.
 	Blocked string
+	// Stranded is set if that is for lack of a majority, and so no brief delay.
+	Stranded bool
 	// BudgetUnknown is set while the coordinator cannot be sure what an earlier one has spent, because a member that
 	// has not reported may hold pieces.
 	BudgetUnknown bool
