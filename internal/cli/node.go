@@ -44,6 +44,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
 		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
+		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot,
 		Quota: int64(s.Quota), KeepFree: s.KeepFree.On(s.Data), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		DownloadRate:    int64(s.DownloadRate),
 		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor(s.Background).Adjust,

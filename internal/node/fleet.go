@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,9 +75,11 @@ func (n *Node) SharedSettings() map[string]string {
 		}
 		return humanize.Comma(bytes) + " B/s"
 	}
-	splitWait := cfg.SplitWait.String()
-	if cmp.Or(cfg.SplitWait, membership.DefaultSplitWait) == math.MaxInt64 {
-		splitWait = "forever"
+	patience := func(d time.Duration) string {
+		if d == membership.Forever {
+			return "forever"
+		}
+		return d.String()
 	}
 	var keys []string
 	for _, key := range append([]auth.Key{cfg.Key}, cfg.OldKeys...) {
@@ -90,7 +91,8 @@ func (n *Node) SharedSettings() map[string]string {
 		"wan-rate":         rate(cfg.WANRate),
 		"no-lending":       strconv.FormatBool(cfg.NoLending),
 		"dead-after":       cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter).String(),
-		"split-wait":       splitWait,
+		"split-wait":       patience(cmp.Or(cfg.SplitWait, membership.DefaultSplitWait)),
+		"give-up-after":    patience(cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter)),
 		"restart-grace":    cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace).String(),
 		"bootstrap-expect": strconv.Itoa(cfg.BootstrapExpect),
 		"remote":           cmp.Or(strings.Join(slices.Sorted(maps.Keys(cfg.Remotes)), ", "), "none"),

@@ -84,8 +84,9 @@ type Config struct {
 	// Version is the release of Kettle.
 	Version string
 	// These decide when a member is declared dead; see membership.Config. Zero means the default.
-	DeadAfter, SplitWait, RestartGrace time.Duration
-	// BootstrapExpect is as in membership.Config.
+	DeadAfter, GiveUpAfter, SplitWait, RestartGrace time.Duration
+	// Spot and BootstrapExpect are as in membership.Config.
+	Spot            bool
 	BootstrapExpect int
 	Log             *slog.Logger
 	// Disk is the filesystem of the store. Nil means the machine's own.
@@ -269,7 +270,8 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 	cfg := n.cfg
 	return core.Config{
 		Site: membership.Config{
-			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join,
+			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Spot: cfg.Spot,
+			GiveUpAfter:  cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter),
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,

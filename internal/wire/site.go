@@ -56,6 +56,8 @@ type Relay struct{}
 type Join struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
+	// Spot is set if the machine may be taken away at any time.
+	Spot bool `cbor:"4,keyasint,omitzero"`
 	// Digest sums up the member's roster.
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat that the member has had.

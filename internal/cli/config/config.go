@@ -60,11 +60,13 @@ type Settings struct {
 	Background             bool
 	// Metrics is empty unless someone chose an address.
 	Metrics string
+	// Spot marks a machine that may be taken away at any time.
+	Spot bool
 	// BootstrapExpect is the fewest nodes with which a site may start.
 	BootstrapExpect int
 	// Zero durations stand for the node's defaults.
 	DeadAfter, RestartGrace time.Duration
-	SplitWait               Patience
+	GiveUpAfter, SplitWait  Patience
 	LogLevel, LogFormat     string
 	Pprof                   string
 }
@@ -151,7 +153,12 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// know its rack. Set it where links between racks are scarce, or racks fail whole. See journal/both-copies-in-one-rack.md.
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
 	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
+	// Any number of marked machines can vanish, and the site goes on at once. Off because a node cannot know how long its machine
+	// will last. Set it on spot instances, and in pools that scale down. See journal/who-may-use-the-origin.md.
+	f.BoolVar(&s.Spot, "spot", false, "this machine may be taken away at any time, so the site does not count on it")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
+	f.Var(&s.GiveUpAfter, "give-up-after",
+		`how long a third of a site waits for the rest, and a pull for a holder that supplies nothing, or "forever" (default 10m)`)
 	// A finite wait lets a minority use the origin: in a simulated split of 15 minutes it finished in 127 s with a wait of a
 	// minute, and in 667 s with one of ten. Off because it breaks the origin bound: 1.75 copies there, and one for each machine
 	// behind a wrong firewall. Set it only where that is cheaper than waiting. See journal/waiting-in-a-split.md and

@@ -45,6 +45,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 	t.Setenv("KETTLE_SITE", "variable")
 	t.Setenv("KETTLE_RACK", "variable")
 	t.Setenv("KETTLE_JOIN", "a:1,b:1 c:1")
+	t.Setenv("KETTLE_SPOT", "true")
 	t.Setenv("KETTLE_PORT", "tcp://10.0.0.1:80")
 	t.Setenv("HF_ENDPOINT", "http://mirror")
 	got, err := load(t, `
@@ -54,6 +55,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 		join = ["file:1"]
 		key_file = "/key"
 		dead-after = "90s"
+		give-up-after = "forever"
 		[remote]
 		east = ["e:1", "e:2"]
 		west = "w:1"`,
@@ -64,7 +66,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 	want := Settings{
 		Data: "/file", Site: "flag", Rack: "variable", KeyFile: "/key", Hub: "http://mirror",
 		Join: []string{"a:1", "b:1", "c:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
-		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever,
+		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever, GiveUpAfter: Forever, Spot: true,
 		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {

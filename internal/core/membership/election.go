@@ -230,7 +230,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
 	link.Send(&wire.Join{
-		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
+		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,

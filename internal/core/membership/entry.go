@@ -52,6 +52,8 @@ const (
 type Entry struct {
 	Addr wire.Addr
 	Rack string
+	// Spot is as in Config.
+	Spot bool
 	// Link is the member's session, or nil.
 	Link wire.Link
 	// Retiring is set from its goodbye, as [wire.Goodbye.Retired].

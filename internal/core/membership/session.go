@@ -46,7 +46,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false
-	m.original = join.Original
+	m.original, m.Spot = join.Original, join.Spot
 	if r.movers = without(r.movers, m); m.moved.From.IsValid() {
 		r.movers = append(r.movers, m)
 	}

@@ -44,9 +44,13 @@ type Config struct {
 	Name  string
 	Rack  string
 	Seeds []wire.Addr
+	// Spot marks a machine that may be taken away at any time. The others are lasting.
+	Spot bool
 
 	// DeadAfter is how long a member may be silent before a coordinator with a majority declares it dead.
 	DeadAfter time.Duration
+	// GiveUpAfter is how long a large enough minority waits for the rest, and a pull for a holder that supplies nothing.
+	GiveUpAfter time.Duration
 	// SplitWait is how long a member may be silent before a coordinator without a majority uses the origin without it.
 	SplitWait time.Duration
 	// RestartGrace is how long a member has to restart once it has said goodbye, or its machine refuses connections.

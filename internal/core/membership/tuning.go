@@ -5,10 +5,14 @@ import (
 	"time"
 )
 
+// Forever is a wait that never ends.
+const Forever = time.Duration(math.MaxInt64)
+
 // Defaults for the durations in Config.
 const (
 	DefaultDeadAfter    = time.Minute
-	DefaultSplitWait    = time.Duration(math.MaxInt64) // for ever
+	DefaultGiveUpAfter  = 10 * time.Minute
+	DefaultSplitWait    = Forever
 	DefaultRestartGrace = 10 * time.Second
 )
 
