@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -42,6 +43,9 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
+
+// Lasting is [membership.Election.Lasting].
+func (n *Node) Lasting() []membership.Machine { return n.election.Lasting() }
 
 // LostVoter is [membership.Election.LostVoter].
 func (n *Node) LostVoter() wire.Addr { return n.election.LostVoter() }
