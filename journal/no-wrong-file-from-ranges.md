@@ -41,7 +41,7 @@ With 66 MB behind a link of 200 KB/s, and every time-out at its default:
 
 ## Headers
 
-This exception was [withdrawn](a-header-from-a-stranger.md).
+This exception was [withdrawn](bugs/a-header-from-a-stranger.md).
 
 vLLM reads the first 100 kB of every shard before it downloads any, and the npm
 client opens each file with `bytes=0-0`. Waiting for seals would turn a look at a

@@ -43,11 +43,11 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
 	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size")
 	// Tries the step by which a site goes on without its majority; its yield was not measured. Off because the general draw covers
-	// a finite --split-wait. Use it after a change to votes. See journal/only-a-majority-decides.md.
+	// a finite --split-wait. Use it after a change to votes. See journal/bugs/only-a-majority-decides.md.
 	operator := cmd.Flags().Bool("operator", false, "give the nodes no --split-wait, and have an operator give up a lost majority")
 	// Found a breach of 1.47 copies that shallow queues hid. Off because about one schedule in 2,000 then fails, when the queue
 	// keeps a holder silent until it is dead. Use it after a change to who counts as alive. See
-	// journal/a-holder-on-its-way-back.md.
+	// journal/bugs/a-holder-on-its-way-back.md.
 	deep := cmd.Flags().Bool("deep-queues", false, "keep 64 KiB in flight on a thin link, as behind a deep queue")
 	draw := func(seed uint64) sim.Scenario {
 		switch {

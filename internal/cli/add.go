@@ -45,7 +45,7 @@ the hub are recognised by their content, and spare the site their download.
 	}
 	cmd.Flags().StringVar(&opts.url, "url", "", "the `URL` that the file came from, so that it serves pulls of that URL")
 	// Keeps the file from users whom its origin does not let in; there is no gain to measure. Off because an addition is meant to
-	// be pulled by its identifier. Use it for gated or private weights. See journal/a-private-file-added-again.md.
+	// be pulled by its identifier. Use it for gated or private weights. See journal/bugs/a-private-file-added-again.md.
 	cmd.Flags().BoolVar(&opts.private, "private", false, "serve only pulls that the origin allows, and none by identifier")
 	cmd.Flags().DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
 	config.AddClientFlags(cmd.Flags())

@@ -10,22 +10,23 @@ import (
 var testName = regexp.MustCompile(`\bTest[A-Z]\w+`)
 
 func TestKnownIssuesAndExpectedFailuresMatch(t *testing.T) {
-	_, section, found := strings.Cut(withoutCodeBlocks(t, "README.md"), "\n## Known issues\n")
-	if !found {
-		t.Fatal("the README has no known issues")
+	var issues strings.Builder
+	for _, page := range pages(t) {
+		if strings.HasPrefix(page, "docs/known-issues/") {
+			issues.WriteString(withoutCodeBlocks(t, page))
+		}
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
 	marked := expectedFailures(t)
 	listed := map[string]bool{}
-	for _, name := range testName.FindAllString(section, -1) {
+	for _, name := range testName.FindAllString(issues.String(), -1) {
 		listed[name] = true
 		if !marked[name] {
-			t.Errorf("the README's known issues name %s, which is not marked as expected to fail", name)
+			t.Errorf("docs/known-issues names %s, which is not marked as expected to fail", name)
 		}
 	}
 	for name := range marked {
 		if !listed[name] {
-			t.Errorf("%s is expected to fail, but the README's known issues do not name it", name)
+			t.Errorf("%s is expected to fail, but docs/known-issues does not name it", name)
 		}
 	}
 }

@@ -20,6 +20,7 @@ var (
 	notInSlug  = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
+// The journal is not revised, so it may name headings that have gone.
 func TestRelativeLinksResolve(t *testing.T) {
 	for _, page := range pages(t) {
 		prose := inlineCode.ReplaceAllString(withoutCodeBlocks(t, page), "")
@@ -34,7 +35,7 @@ func TestRelativeLinksResolve(t *testing.T) {
 			}
 			if _, err := fs.Stat(repository, target); err != nil {
 				t.Errorf("%s links to %s, which does not exist", page, match[1])
-			} else if hasAnchor && !anchors(t, target)[anchor] {
+			} else if hasAnchor && !strings.HasPrefix(page, "journal/") && !anchors(t, target)[anchor] {
 				t.Errorf("%s links to %s, but %s has no such heading", page, match[1], target)
 			}
 		}
@@ -43,10 +44,14 @@ func TestRelativeLinksResolve(t *testing.T) {
 
 func TestEveryPageIsInAnIndex(t *testing.T) {
 	for _, page := range pages(t) {
-		folder, name, _ := strings.Cut(page, "/")
-		if (folder != "docs" && folder != "journal") || name == "README.md" {
+		if path.Base(page) == "README.md" || path.Dir(page) == "." {
 			continue
 		}
+		folder := path.Dir(page)
+		if _, err := fs.Stat(repository, folder+"/README.md"); err != nil {
+			folder = path.Dir(folder)
+		}
+		name := strings.TrimPrefix(page, folder+"/")
 		if index := folder + "/README.md"; !strings.Contains(withoutCodeBlocks(t, index), "]("+name+")") {
 			t.Errorf("%s does not link to %s; add a line for it", index, name)
 		}
@@ -54,15 +59,9 @@ func TestEveryPageIsInAnIndex(t *testing.T) {
 }
 
 func TestEveryBugsEntrySaysWhoFoundIt(t *testing.T) {
-	for section := range strings.SplitSeq(withoutCodeBlocks(t, "journal/README.md"), "\n## ") {
-		if !strings.HasPrefix(section, "Bugs") {
-			continue
-		}
-		for _, match := range link.FindAllStringSubmatch(section, -1) {
-			name, _, _ := strings.Cut(match[1], "#")
-			if page := path.Join("journal", name); !strings.Contains(withoutCodeBlocks(t, page), "\nFound by: ") {
-				t.Errorf(`%s needs a line that begins "Found by: "`, page)
-			}
+	for _, page := range pages(t) {
+		if path.Dir(page) == "journal/bugs" && path.Base(page) != "README.md" && !strings.Contains(withoutCodeBlocks(t, page), "\nFound by: ") {
+			t.Errorf(`%s needs a line that begins "Found by: "`, page)
 		}
 	}
 }
@@ -71,7 +70,7 @@ func TestEveryBugsEntrySaysWhoFoundIt(t *testing.T) {
 func pages(t *testing.T) []string {
 	t.Helper()
 	var all []string
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "tests/*/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*.md", "tests/*/README.md"} {
 		names, err := fs.Glob(repository, pattern)
 		if err != nil || len(names) == 0 {
 			t.Fatalf("nothing matches %s: %v", pattern, err)

@@ -96,7 +96,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+")")
 	// Lets clients call the endpoint by a host name; there is no gain to measure. Off because a web page can reach the endpoint
 	// under any name that it accepts. Set it for a Service or a scraper that uses a name. See
-	// journal/pages-and-the-metrics-port.md.
+	// journal/bugs/pages-and-the-metrics-port.md.
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
 	// Lets other hosts, such as pods, upload through the endpoint; there is no gain to measure. Off because the endpoint has no
 	// key or encryption. Set it for a network that you trust. The relay is in journal/an-endpoint-for-the-whole-machine.md.
@@ -145,17 +145,17 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// chart does. See journal/a-late-machine-at-full-speed.md.
 	f.BoolVar(&s.Background, "background", false, "run at a low CPU and disk priority")
 	// Lets another host scrape the node without reaching the endpoint; there is no gain to measure. Off because it opens a port
-	// without a key. Set it for Prometheus or a kubelet. See journal/pages-and-the-metrics-port.md.
+	// without a key. Set it for Prometheus or a kubelet. See journal/bugs/pages-and-the-metrics-port.md.
 	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")
 	// Keeps traffic inside racks, and a published release in two of them; the gain was not measured. Off because a node cannot
-	// know its rack. Set it where links between racks are scarce, or racks fail whole. See journal/both-copies-in-one-rack.md.
+	// know its rack. Set it where links between racks are scarce, or racks fail whole. See journal/bugs/both-copies-in-one-rack.md.
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
 	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
 	// A finite wait lets a minority use the origin: in a simulated split of 15 minutes it finished in 127 s with a wait of a
 	// minute, and in 667 s with one of ten. Off because it breaks the origin bound: 1.75 copies there, and one for each machine
 	// behind a wrong firewall. Set it only where that is cheaper than waiting. See journal/waiting-in-a-split.md and
-	// journal/only-a-majority-decides.md.
+	// journal/bugs/only-a-majority-decides.md.
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever", which is the default`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
 	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")

@@ -16,7 +16,7 @@ type account struct {
 	// OpaqueETags is set for a store whose ETags look like MD5s, and are not.
 	// KETTLE_S3_ETAGS=opaque sets it, and makes such a store usable; there is no gain to measure. Off because the MD5 may be all
 	// that catches a damaged read. Turn it on only if every pull from a sound store fails with a wrong digest. See
-	// journal/etags-that-are-no-md5.md.
+	// journal/bugs/etags-that-are-no-md5.md.
 	OpaqueETags bool `json:"opaque_etags,omitempty"`
 	// The keys are empty for a caller who has none, whose requests are not signed.
 	AccessKey    string `json:"access_key,omitempty"`

@@ -7,7 +7,7 @@ was wiped, the coordinator and its replicas restarted, and the holder paused aga
 
 **Cause.** Only the fetcher had the figure on disk.
 
-**Fix.** Replicas keep [receipts](receipts.md) too, for every file of their copy, and list them in a session's first report. A replica drops
+**Fix.** Replicas keep [receipts](../receipts.md) too, for every file of their copy, and list them in a session's first report. A replica drops
 one when a copy with a term no longer has it. One that is dismissed keeps what it has, up to 4,096 files.
 
 **Not done.** Counting the slack as spent wherever there is no record. After any restart of a whole site that is true of every stored file, for

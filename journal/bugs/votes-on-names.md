@@ -14,7 +14,7 @@ that answered, over a roster that a minority could shrink. A majority knows of e
 | A flag in memory, and the roster as it is | Two machines of three, one wiped, give the third up for dead, and are then "the whole site". |
 | **A list of the runs that have caught up, changed only when the old list has been heard** | Chosen. |
 
-[The protocol](../docs/reference/protocol.md#14-published-names) has the rules. A first start, a power cut, a replaced disk and a clean
+[The protocol](../../docs/reference/names.md) has the rules. A first start, a power cut, a replaced disk and a clean
 shutdown all recover by themselves. A site whose knowing majority is gone waits for `kettle give-up`.
 
 A voter whose daemon has ended is dropped at once, and not when the roster drops it. Before that, one lost machine and one restart in a site

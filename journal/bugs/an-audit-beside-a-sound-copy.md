@@ -10,7 +10,7 @@ Found by: the simulation, with deep queues.
 The slow machine had the sound copy, and sealed the file a moment later.
 
 **The fix.** If slack has been spent on a file, its audit waits up to 30 s for the present members that want it and have yet to finish. That cured 11 of the 12. In the last, the slow machine had sealed the file twenty seconds before. Such a
-holder is passed over only once the others have [given it up](../docs/design/simulation.md#what-it-still-finds).
+holder is passed over only once the others have [given it up](../../docs/design/simulation.md#what-it-still-finds).
 
 **The cost.** A repair can begin up to 30 s later, if a bit flips in a file that has also cost slack, and some member is slow to finish it.
 

@@ -23,7 +23,7 @@ A tester found that a backup then had the right birthmark again after two such w
 before there was a spare: `TestABackupIsRecognisedOnADiskThatHasBeenFullSince` is expected to fail.
 The spare does not help on a disk that is read-only, or copies on write, or once the roster has outgrown its blocks. Such a daemon takes 4 s to stop. If most of a site is like that, and half of it stops, the rest wait for `kettle give-up`. So they do if such a machine was the only voter, and stops after they have returned.
 A tester showed that with a disk that was full at the upgrade, and so had no spare. The wait is kept, since that machine could otherwise restart as a second site. `TestASiteOutlivesAnOnlyVoterWhoseDiskRefusesTheRoster` is expected to fail.
-The folder is now flushed after each write, too. A seed that crashes before its very first write is [a seed with an empty disk](a-seed-with-an-empty-disk.md).
+The folder is now flushed after each write, too. A seed that crashes before its very first write is [a seed with an empty disk](../a-seed-with-an-empty-disk.md).
 
 **Tests.** `TestANodeAcknowledgesNothingUntilItsHostHasSavedIt`, `TestAGoodbyeThatMissedTheDiskMakesNoSecondMajority`, `TestADeathThatMissedTheDiskMakesNoSecondMajority`, `TestVotersThatMissedTheCoordinatorsDiskMakeNoSecondMajority` and
 `TestASiteWithSlowDisksShrinksToOneMachine`, and on disks that refuse, `TestARosterThatTheDiskRefusesIsNotAcknowledged` and `TestARosterIsSavedOnAFullDisk`.

@@ -14,7 +14,7 @@ them apart only while the cut spares that path, and not for the holder whose cab
 **A paused holder of a file with no slack.** Any piece of such a file is over 0.3 of it, or nearly. So the site either waits for the holder, which
 is the tail that it must not have, or passes the bound. It waits `--dead-after`, and then spends under 1.75 MiB.
 
-**A wiped seed that nobody reaches.** It has [exactly what a first start has](a-seed-with-an-empty-disk.md), so it must act as a first start
+**A wiped seed that nobody reaches.** It has [exactly what a first start has](../a-seed-with-an-empty-disk.md), so it must act as a first start
 does, unless `--bootstrap-expect` tells it more. For the same reason a wiped member cannot know that it had given up its vote, and can form a
 majority with a member whose disk is as old.
 
