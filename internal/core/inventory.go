@@ -18,8 +18,6 @@ const (
 
 // inventory is a member's progress in listing its stored files to the coordinator.
 type inventory struct {
-	// used is set if this session's coordinator is believed to accept inventories. Older releases do not.
-	used bool
 	// unlisted are the files that were only stored when the session began. Some may have been reported since.
 	unlisted []*holding
 	sorted   bool
@@ -83,7 +81,7 @@ func (n *Node) describeInventory() *wire.Inventory {
 	if !answer.More {
 		inv.unlisted = nil // An empty slice would keep the whole array in memory.
 	}
-	*inv = inventory{used: inv.used, unlisted: inv.unlisted, sorted: inv.sorted}
+	*inv = inventory{unlisted: inv.unlisted, sorted: inv.sorted}
 	return answer
 }
 

@@ -13,14 +13,14 @@ import (
 const storedFiles = 5000
 
 // joinWithStoredFiles returns a member that stores many files, and its new session.
-func joinWithStoredFiles(indexes bool) (*pausable, *wiretest.Link) {
+func joinWithStoredFiles() (*pausable, *wiretest.Link) {
 	coordinator := wiretest.Addr(1)
 	p := newPausable(coordinator)
 	for n := range storedFiles {
 		p.Stored(wiretest.Key(n, 1), wire.Sealed, manifest.Hash{1})
 	}
 	session := p.host.To(coordinator)
-	p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator, Indexes: indexes})
+	p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator})
 	return p, session
 }
 
@@ -37,7 +37,7 @@ func reported(p *pausable, session *wiretest.Link) (holdings, fingerprints int) 
 }
 
 func TestStoredFilesAreListedOnceAndOnlyWhenAskedFor(t *testing.T) {
-	p, session := joinWithStoredFiles(true)
+	p, session := joinWithStoredFiles()
 	for i, step := range []struct {
 		request *wire.InventoryRequest
 		want    int
@@ -48,23 +48,11 @@ func TestStoredFilesAreListedOnceAndOnlyWhenAskedFor(t *testing.T) {
 		{&wire.InventoryRequest{ID: 3, NextPage: true}, storedFiles - 4096},
 	} {
 		if step.request != nil {
-			p.Receive(session, &wire.Heartbeat{Indexes: true})
+			p.Receive(session, &wire.Heartbeat{})
 			p.Receive(session, step.request)
 		}
 		if holdings, fingerprints := reported(p, session); holdings != 0 || fingerprints != step.want {
 			t.Errorf("step %d: %d holdings and %d fingerprints, want 0 and %d", i, holdings, fingerprints, step.want)
-		}
-	}
-}
-
-func TestACoordinatorOfAnEarlierReleaseIsToldOfEveryFile(t *testing.T) {
-	// A relay may describe one coordinator and join the session to another, which only its heartbeat shows.
-	for _, described := range []bool{false, true} {
-		p, session := joinWithStoredFiles(described)
-		first, _ := reported(p, session)
-		p.Receive(session, &wire.Heartbeat{})
-		if later, _ := reported(p, session); first+later != storedFiles {
-			t.Errorf("%d and then %d holdings were reported, want %d in all", first, later, storedFiles)
 		}
 	}
 }

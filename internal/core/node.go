@@ -267,9 +267,6 @@ func (n *Node) reconcile() {
 		n.reporter = reporter{session: session, first: true}
 		if session != nil {
 			if handover := n.replica.Handover(); handover != nil && n.coordinator == nil {
-				if !n.election.CoordinatorIndexes() {
-					handover = n.replica.ForEarlierRelease(handover)
-				}
 				session.Send(handover)
 			}
 			if n.paused != nil {

@@ -63,10 +63,8 @@ func (n *Node) report() {
 	if stamp != r.stamp {
 		report.Roster = stamp
 	}
-	if r.first || (r.inventory.used && !n.election.CoordinatorIndexes()) {
-		n.reportEverything()
-	}
 	if r.first {
+		n.reportEverything()
 		for _, l := range n.leases {
 			report.Leases = append(report.Leases, l.Lease)
 		}
@@ -101,19 +99,17 @@ func (n *Node) report() {
 	*r = reporter{session: r.session, sent: now, term: term, stamp: stamp, saving: report.Saving, inventory: r.inventory}
 }
 
-// reportEverything puts every holding in the next report, except those that can be left to the inventory. It is called
-// as a session starts, and again if the coordinator turns out to be of a release that ignores inventories.
+// reportEverything puts every holding in the next report, except those that can be left to the inventory.
 func (n *Node) reportEverything() {
 	r := &n.reporter
 	r.changed = nil
-	indexes := n.election.CoordinatorIndexes()
-	r.inventory = inventory{used: indexes, due: indexes}
+	r.inventory = inventory{due: true}
 	for _, h := range n.holdings {
 		h.changed = false
 		h.listed = false
 		h.waiting = ""
 		h.askedForPeers = time.Time{}
-		if indexes && n.onlyStored(h) {
+		if n.onlyStored(h) {
 			r.inventory.unlisted = append(r.inventory.unlisted, h)
 		} else {
 			n.touch(h, false)

@@ -16,7 +16,6 @@ import (
 
 var (
 	errVersion   = errors.New("the peer speaks another protocol version")
-	errOlder     = errors.New("the peer speaks an earlier protocol version")
 	errOtherSite = errors.New("the peer is in another site")
 )
 
@@ -96,9 +95,6 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 		return hello, err
 	}
 	theirs, ok := m.(*wire.Hello)
-	if ok && theirs.Version < wire.Version {
-		return hello, errOlder
-	}
 	if !ok || theirs.Version != wire.Version || !theirs.From.IsValid() {
 		return hello, errVersion
 	}
@@ -113,11 +109,10 @@ func causeOf(err error) wire.Cause {
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return wire.Refused
-	case errors.Is(err, auth.ErrStranger), errors.Is(err, errVersion),
-		isOp && op.Op == "remote error": // a TLS alert: the peer turned us down
+	case errors.Is(err, auth.ErrStranger), isOp && op.Op == "remote error": // a TLS alert: the peer turned us down
 		return wire.Stranger
-	case errors.Is(err, errOlder):
-		return wire.Older
+	case errors.Is(err, errVersion):
+		return wire.OtherProtocol
 	case errors.Is(err, errOtherSite):
 		return wire.OtherSite
 	case errors.Is(err, wire.ErrGarbled):

@@ -20,7 +20,7 @@ func TestAPeerWithAnOlderProtocolIsNoStranger(t *testing.T) {
 	defer func() { _ = listener.Close() }()
 	addr := netip.MustParseAddrPort(listener.Addr().String())
 	e := listen(t, "a", auth.Key{1})
-	for version, want := range map[int]wire.Cause{wire.Version - 1: wire.Older, wire.Version + 1: wire.Stranger} {
+	for version, want := range map[int]wire.Cause{wire.Version - 1: wire.OtherProtocol, wire.Version + 1: wire.OtherProtocol} {
 		e.Dial(addr, "a", wire.ForSite)
 		conn, err := listener.Accept()
 		if err != nil {

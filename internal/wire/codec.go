@@ -66,9 +66,9 @@ var frames = [...]Message{
 var (
 	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.UserBufferEncMode()
 	decoding, _ = cbor.DecOptions{
-		MaxNestedLevels:   8,
+		MaxNestedLevels:   16,
 		MaxArrayElements:  maxPieces,
-		MaxMapPairs:       32,
+		MaxMapPairs:       256, // The rest is room for the fields of later releases.
 		IndefLength:       cbor.IndefLengthForbidden,
 		TagsMd:            cbor.TagsForbidden,
 		UTF8:              cbor.UTF8DecodeInvalid, // An ETag, or an origin's error, may hold any bytes.

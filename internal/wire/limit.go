@@ -13,12 +13,14 @@ const (
 	maxString = 16 << 10
 )
 
-// limit returns the longest body that a frame of a type may have.
+// limit returns the longest body that a frame of a type may have. A message with a method limit names its own.
 func limit(frame byte) int {
 	if frame == DataFrame || frame == CodedFrame {
 		return MaxData
 	}
-	switch prototype(frame).(type) {
+	switch m := prototype(frame).(type) {
+	case interface{ limit() int }:
+		return m.limit()
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, GiveUp, Lease, Revoke, Prove, Introduce, Notice,
 		ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink,

@@ -12,9 +12,10 @@ import (
 	"time"
 )
 
-// Version is the protocol version. Fields and message types may be added
-// within a version, since receivers skip what they do not know.
-const Version = 3
+// Version is the protocol version. Nodes of different versions do not talk, so it changes only if an addition is not safe
+// to ignore. Receivers skip the fields and the kinds of message that they do not know, so those need no new version. They
+// refuse a value that is out of range, so a new case of an enumeration goes in a new field.
+const Version = 4
 
 // Addr is a node's listen address, which is also its name.
 type Addr = netip.AddrPort
@@ -89,14 +90,14 @@ const (
 	Broken Cause = iota
 	// Refused means that the peer's machine is up and nothing listens there.
 	Refused
-	// Stranger means that the peer has another fleet key, or a later version of the protocol.
+	// Stranger means that the peer has another fleet key.
 	Stranger
 	// OtherSite means that the peer is not in the site it was dialled as.
 	OtherSite
 	// Garbled means that the peer broke the protocol.
 	Garbled
-	// Older means that the peer has the fleet key, and speaks an earlier version of the protocol.
-	Older
+	// OtherProtocol means that the peer has the fleet key, and speaks another version of the protocol.
+	OtherProtocol
 )
 
 // String says what the cause means to an operator.
@@ -105,9 +106,9 @@ func (c Cause) String() string {
 	case Refused:
 		return "nothing listens there; its daemon is not running, or the address is wrong"
 	case Stranger:
-		return "it has another fleet key or protocol version; give every node the same --key-file"
-	case Older:
-		return "it runs an older release of Kettle, with another protocol; upgrade it, or stop its daemon"
+		return "it has another fleet key; give every node the same --key-file"
+	case OtherProtocol:
+		return "it runs a release of Kettle with another protocol; upgrade whichever is older, or stop its daemon"
 	case OtherSite:
 		return "it belongs to another site; check --site, --join and --remote"
 	case Garbled:

@@ -26,8 +26,6 @@ type CoordinatorInfo struct {
 	// coordinator sets them.
 	Edition  uint64 `cbor:"7,keyasint,omitzero"`
 	Minority bool   `cbor:"8,keyasint,omitzero"`
-	// Indexes is set if the coordinator takes an Inventory in place of the holdings of stored files.
-	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -69,8 +67,6 @@ type Join struct {
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
 	// Moved is set if it has ever changed its address.
 	Moved Move `cbor:"40,keyasint,omitzero"`
-	// Unnamed is set if it has moved too, but its disk is of a release that did not record its address.
-	Unnamed bool `cbor:"11,keyasint,omitzero"`
 	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
 	Voteless bool `cbor:"9,keyasint,omitzero"`
 	Leaving  bool `cbor:"10,keyasint,omitzero"`
@@ -147,8 +143,6 @@ type Heartbeat struct {
 	SlowBelow int64 `cbor:"26,keyasint,omitzero"`
 	// Slow are the members near the head of the line of succession whose uplinks are slow. They move to its end.
 	Slow []Addr `cbor:"27,keyasint,omitempty"`
-	// Indexes is as in CoordinatorInfo. A relayed session may have reached another coordinator than it was told of.
-	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // MaxSlow bounds Heartbeat.Slow.
@@ -253,7 +247,7 @@ type Want struct {
 	// Unranged is set if that origin sends only whole files.
 	Unranged bool `cbor:"3,keyasint,omitzero"`
 	// Credential is the same nonzero number wherever the file would be fetched with the
-	// same token, or with none. Older members leave it zero.
+	// same token, or with none.
 	Credential uint64 `cbor:"4,keyasint,omitzero"`
 	// Later is the Effort of the files that its caller has yet to ask for. They count toward its size, so that asking
 	// file by file earns no priority.

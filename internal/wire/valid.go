@@ -17,7 +17,7 @@ const (
 )
 
 // valid checks every key, index and address, so that code behind the decoder
-// can index with them.
+// can index with them. A message with a method valid checks itself.
 func valid(m Message) bool {
 	switch m := m.(type) {
 	case *Hello:
@@ -36,8 +36,6 @@ func valid(m Message) bool {
 			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) && all(m.Suspects, validAddr) &&
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) &&
 			len(m.Receipts) <= MaxReceipts && all(m.Receipts, func(r Receipt) bool { return r.Key.Valid() && r.Spent >= 0 })
-	case *Lease:
-		return m.valid()
 	case *Introduce:
 		return all(m.Peers, validAddr)
 	case *ReplicateBudget:
@@ -71,16 +69,10 @@ func valid(m Message) bool {
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:
 		return m.Valid()
-	case *JobStatus:
-		return m.valid()
-	case *JobPoll:
-		return m.valid()
-	case *NodeStatus:
-		return m.valid()
 	case *MachineList, *Command, *CommandResult, *Holdups:
 		return validCommand(m)
-	case *ProofQuery, *Summary, *NameRequest, *NameReply:
-		return m.(interface{ valid() bool }).valid()
+	case interface{ valid() bool }:
+		return m.valid()
 	default:
 		return validOnPieceLink(m)
 	}

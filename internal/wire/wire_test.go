@@ -129,16 +129,20 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 }
 
 func TestEveryMessageIsDocumented(t *testing.T) {
-	doc, err := os.ReadFile("../../docs/reference/protocol.md")
-	if err != nil {
-		t.Fatal(err)
+	var doc []byte
+	for _, page := range []string{"protocol", "listings", "names"} {
+		text, err := os.ReadFile("../../docs/reference/" + page + ".md")
+		if err != nil {
+			t.Fatal(err)
+		}
+		doc = append(doc, text...)
 	}
 	for frame, m := range frames {
 		if m == nil {
 			continue
 		}
 		if row := fmt.Sprintf("| %d | `%s` |", frame, reflect.TypeOf(m).Name()); !bytes.Contains(doc, []byte(row)) {
-			t.Errorf("docs/reference/protocol.md has no row that starts %s", row)
+			t.Errorf("docs/reference has no row that starts %s", row)
 		}
 	}
 }

@@ -81,20 +81,13 @@ func (rs *replicas) update(now time.Time, candidates []*membership.Entry, update
 	for _, m := range candidates {
 		if !slices.ContainsFunc(rs.members, func(r replica) bool { return r.link == m.Link }) {
 			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
-			rs.send(m, &wire.ReplicateBudget{
+			m.Link.Send(&wire.ReplicateBudget{
 				Reset: true, Term: update.Term, Accounts: rs.sent.List(), Stored: rs.sent.Stored(), Round: update.Round,
 			})
 		} else if changed {
-			rs.send(m, update)
+			m.Link.Send(update)
 		}
 	}
-}
-
-func (rs *replicas) send(to *membership.Entry, update *wire.ReplicateBudget) {
-	if !rs.tracker.Member(to.Addr).Indexed() {
-		update = rs.sent.ForEarlierRelease(update)
-	}
-	to.Link.Send(update)
 }
 
 func (rs *replicas) confirm(now time.Time, link wire.Link, round uint64) {

@@ -163,17 +163,6 @@ func TestAStoredCopyOfAURLIsComparedByIdentifier(t *testing.T) {
 	}
 }
 
-// A node of an earlier release would take its copy of the accounts for all that the site holds.
-func TestASuccessorOfAnEarlierReleaseGetsNoTermWithItsCopy(t *testing.T) {
-	o := joinedSite(3)
-	earlier, holder := o.members[1], o.members[2]
-	holder.store(fingerprints(key))
-	o.pass(5 * time.Second)
-	if earlier.copy.Term() != 0 || holder.copy.Term() == 0 {
-		t.Errorf("its copy has term %d, and the other successor's %d", earlier.copy.Term(), holder.copy.Term())
-	}
-}
-
 func TestFewPagesAreAskedForWhileNoneArrives(t *testing.T) {
 	o, asked := joinedSite(100), 0
 	for _, m := range o.members {

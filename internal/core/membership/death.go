@@ -38,7 +38,7 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 		if !m.exited() {
 			m.refusals.first = now
 		}
-		m.refusals.last, m.older = now, false
+		m.refusals.last = now
 		r.coverage.restarted(addr)
 	}
 	r.review(now)
@@ -54,7 +54,7 @@ func (r *Roster) rejected(now time.Time, addr wire.Addr, cause wire.Cause) {
 		return
 	}
 	r.rejection = rejection{at: now, by: addr, cause: cause}
-	if cause == wire.Stranger || m.role == presumedVoter {
+	if cause != wire.OtherSite || m.role == presumedVoter {
 		m.heard = now
 	}
 }

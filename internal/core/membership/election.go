@@ -21,7 +21,6 @@ type Election struct {
 	search *search // while the node looks for a coordinator
 	roster *Roster // while the node coordinates
 
-	unnamed     bool      // as in wire.Join
 	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
 
 	leaving     leaving
@@ -38,7 +37,6 @@ type Election struct {
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
-	e.unnamed = !saved.Self.IsValid() && len(saved.Members) > 0 && !slices.Contains(saved.Members, cfg.Self)
 	e.memory.load(saved)
 	e.memory.moved, e.memory.original = saved.lastMove(cfg.Self), saved.isOriginal()
 	e.seek(now, cfg.Seeds...)
@@ -234,7 +232,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Unnamed: e.unnamed, Original: e.memory.original,
+		Original: e.memory.original,
 	})
 	e.endSearch()
 }

@@ -72,10 +72,6 @@ type Entry struct {
 	// reported is when it was last heard in a session, and accepting when its machine last held a probe open.
 	reported, accepting time.Time
 	refusals            refusals
-	// older is set if it has answered with an earlier version of the protocol; see upgrade.go.
-	older bool
-	// unnamed is as in wire.Join, for any of its sessions.
-	unnamed bool
 	// goodbye is when it said goodbye, until that is answered. From then on left is set, until it joins again. Departing
 	// is set while it is expected to acknowledge the answer.
 	goodbye         time.Time

@@ -13,7 +13,6 @@ type session struct {
 	link        wire.Link
 	coordinator wire.Addr // kept after the link has closed
 	referral    wire.Addr // whom the coordinator last named: itself, or a rival to which it is yielding
-	indexes     bool      // as in wire.CoordinatorInfo
 
 	heartbeat wire.Heartbeat // the last one, without its changes to the roster
 	heard     time.Time      // when it came; a new session starts with some extra time
@@ -40,7 +39,6 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.link = link
 	s.progress, s.stirred = 0, time.Time{}
 	s.coordinator = theirs.Coordinator
-	s.indexes = theirs.Indexes
 	s.referral = wire.Addr{}
 	s.heartbeat.Members = theirs.Members
 	s.heard = now.Add(grace)
@@ -69,7 +67,6 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	}
 	s.heard = now
 	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
-	s.indexes = heartbeat.Indexes
 	if now.Before(s.drained) {
 		return
 	}

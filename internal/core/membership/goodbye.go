@@ -272,7 +272,6 @@ func (r *Roster) GiveUp(now time.Time) {
 	}
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.vanished)
-	clear(r.ranOlder)
 	r.edition.Away = wire.Away{}
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)

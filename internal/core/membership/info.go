@@ -20,13 +20,10 @@ func (e *Election) Info() *wire.CoordinatorInfo {
 	default:
 		members := e.session.heartbeat.Members
 		return &wire.CoordinatorInfo{
-			Eligible: e.leaving == staying, Coordinator: e.session.coordinator, Members: members, Indexes: e.session.indexes,
+			Eligible: e.leaving == staying, Coordinator: e.session.coordinator, Members: members,
 		}
 	}
 }
-
-// CoordinatorIndexes reports whether the coordinator is known to keep an index of stored files.
-func (e *Election) CoordinatorIndexes() bool { return e.session.indexes }
 
 // Seeking reports whether the node is looking for a coordinator.
 func (e *Election) Seeking() bool { return e.search != nil }

@@ -79,9 +79,6 @@ func (r *Roster) quorumPresent() bool { return r.hasQuorum(func(*Entry) bool { r
 
 // hasQuorum reports whether the present members that agree to something are a quorum in each roster that a member may have.
 func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
-	if r.older.IsValid() {
-		return false
-	}
 	votes := r.count(func(m *Entry) bool { return m.mayVote() && m.Present() && agrees(m) })
 	if r.outnumber(votes, r.line.size()) { // The usual case needs no more counts.
 		return true
@@ -123,7 +120,6 @@ func (r *Roster) winsTies() bool {
 
 // recount notes the loss and the return of the quorum.
 func (r *Roster) recount(now time.Time) {
-	r.older = r.findOlder()
 	if r.hasMajority = r.majorityPresent(); !r.hasMajority {
 		r.lackedMajority = now
 	}

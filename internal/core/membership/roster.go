@@ -54,10 +54,6 @@ type Roster struct {
 	hasLeft           bool
 	// soleVoter is the only voter of the latest roster that another coordinator made, if that has just one.
 	soleVoter wire.Addr
-	// older is findOlder as of the last recount.
-	older wire.Addr
-	// ranOlder has the voters that have answered with an older protocol, and have neither joined nor been given up since.
-	ranOlder map[wire.Addr]bool
 }
 
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
@@ -66,7 +62,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
-		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{}, ranOlder: map[wire.Addr]bool{},
+		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
 		writes: &known.writes, stamps: map[uint64]time.Time{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
@@ -156,9 +152,6 @@ func (r *Roster) Changes() []Change {
 // Blocked says why this coordinator may not use the origin, or nothing if it may.
 func (r *Roster) Blocked(now time.Time) string {
 	switch {
-	case r.older.IsValid():
-		return fmt.Sprintf("%s has answered, but %s; the machines with that release may be going on as the site, "+
-			"so this side waits for the last of them; %s", r.older, wire.Older, giveUpAdvice)
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
 			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause, giveUpAdvice)
@@ -179,7 +172,7 @@ func (r *Roster) Blocked(now time.Time) string {
 func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest, Indexes: true,
+		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest,
 		Edition: r.edition.Number, Minority: !r.hasMajority,
 	}
 }
@@ -190,7 +183,6 @@ func (r *Roster) tick(now time.Time) {
 	r.noteArrivals(now)
 	r.judgeSilences(now)
 	r.waiveChanges(now)
-	r.followUpgradedMoves(now)
 	r.review(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)

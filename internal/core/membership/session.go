@@ -32,8 +32,6 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.line.confirm(func(c voteChange) bool { return c.addr == m.Addr })
 	}
 	m.left, m.accounted, m.waived, m.visiting = false, false, false, join.Leaving
-	m.older, m.unnamed = false, m.unnamed || join.Unnamed
-	delete(r.ranOlder, m.Addr)
 	m.arrivedWith = join.Edition
 	r.hearEdition(join.Edition)
 	r.edition.heard = max(r.edition.heard, join.Edition)
@@ -114,7 +112,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 	heartbeat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
 		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
-		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(), Indexes: true,
+		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(),
 		Doubtful: !r.agreed(), Absent: len(r.members) - r.present, Unsaved: r.unsavedChanges(),
 	}
 	r.addEdition(heartbeat, m)
@@ -165,11 +163,8 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		if cause == wire.Refused {
 			r.refused(now, link.Peer())
 		}
-		if cause == wire.Stranger || cause == wire.OtherSite {
+		if cause == wire.Stranger || cause == wire.OtherSite || cause == wire.OtherProtocol {
 			r.rejected(now, link.Peer(), cause)
-		}
-		if cause == wire.Older {
-			r.runsOlder(now, link.Peer())
 		}
 		r.probeAbsent(now)
 	}

@@ -233,9 +233,9 @@ func (t *Tracker) MarkDead(m *Member) {
 // Update records one holding from a report. It returns the file, or nil if the member now has no Holding for it.
 func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 	h := m.holdings[report.Key]
-	if h == nil && m.indexed {
+	if h == nil {
 		fingerprint := wire.FingerprintOf(report.Key)
-		if indexable(m, report.State, report.Want, report.Spent) && t.index.add(&m.stored, fingerprint, true) {
+		if indexable(report.State, report.Want, report.Spent) && t.index.add(&m.stored, fingerprint, true) {
 			return nil
 		}
 		t.index.remove(&m.stored, fingerprint)
@@ -250,9 +250,7 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 		h = t.add(m, report.Key)
 	}
 	f := h.file
-	if m.indexed {
-		t.activate(f)
-	}
+	t.activate(f)
 	h.countWant(-1)
 	h.State = report.State
 	h.Want = report.Want

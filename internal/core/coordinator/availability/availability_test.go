@@ -18,8 +18,14 @@ var (
 func join(c *availability.Tracker, n int, h wire.Holding) *availability.Member {
 	m := c.Member(wiretest.Addr(n))
 	c.SetPresent(m, true)
-	c.Update(m, h)
+	hold(c, m, h)
 	return m
+}
+
+// hold reports a file that the member has had in use. One that is only stored would go to the index.
+func hold(c *availability.Tracker, m *availability.Member, h wire.Holding) *availability.File {
+	c.Update(m, wire.Holding{Key: h.Key, State: wire.Partial})
+	return c.Update(m, h)
 }
 
 func partial(first, end int) wire.Holding {
@@ -108,7 +114,7 @@ func TestOneMemberCannotFillTheTracker(t *testing.T) {
 	}
 	greedy := join(c, 1, huge(0))
 	for n := range 10_000 {
-		c.Update(greedy, huge(n))
+		hold(c, greedy, huge(n))
 	}
 	if kept := len(c.Keys()); kept > 1000 {
 		t.Errorf("%d files of 4 TiB are kept for one member", kept)
@@ -116,7 +122,7 @@ func TestOneMemberCannotFillTheTracker(t *testing.T) {
 	if join(c, 2, partial(0, 1)); c.File(key) == nil {
 		t.Error("another member is turned away")
 	}
-	if c.Clear(greedy); c.Update(greedy, huge(9999)) == nil {
+	if c.Clear(greedy); hold(c, greedy, huge(9999)) == nil {
 		t.Error("room is not given back")
 	}
 }

@@ -33,8 +33,6 @@ const (
 // inventory is the coordinator's progress with one member's stored files.
 type inventory struct {
 	state inventoryState
-	// indexed is set if the member lists its stored files by fingerprint. Earlier releases report them as holdings.
-	indexed bool
 	// coveredBefore says how long the member stays covered: until another coordinator opens this term or a later one,
 	// under which the member may get files that are unknown here.
 	coveredBefore uint64
@@ -62,9 +60,6 @@ func (t *Tracker) SilentUnlisted() []*Member {
 	return slices.DeleteFunc(slices.Clone(t.learning), (*Member).Present)
 }
 
-// Indexed reports whether the member lists its stored files by fingerprint.
-func (m *Member) Indexed() bool { return m.indexed }
-
 func (t *Tracker) covered(m *Member) bool { return m.coveredBefore > t.situation.ForeignTerm }
 
 func (t *Tracker) setForeignTerm(term uint64) {
@@ -81,7 +76,7 @@ func (t *Tracker) StartSession(m *Member, inv *wire.Inventory, foreignTerm uint6
 		t.rememberFiles(m)
 	}
 	t.Clear(m)
-	m.inventory = inventory{state: m.state, indexed: inv != nil, coveredBefore: m.coveredBefore}
+	m.inventory = inventory{state: m.state, coveredBefore: m.coveredBefore}
 	if inv == nil || !inv.More {
 		t.setState(m, complete)
 		return
@@ -93,7 +88,7 @@ func (t *Tracker) StartSession(m *Member, inv *wire.Inventory, foreignTerm uint6
 
 // UpdateInventory takes the stored files in a report. It reports whether that settles anything about a needed file.
 func (t *Tracker) UpdateInventory(m *Member, inv *wire.Inventory) (news bool) {
-	if inv == nil || !m.indexed {
+	if inv == nil {
 		return false
 	}
 	for fingerprint, sealed := range inv.Files.All() {

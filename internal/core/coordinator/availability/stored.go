@@ -94,8 +94,8 @@ func (t *Tracker) promote(m *Member, f *File, state wire.State) {
 }
 
 // indexable reports whether the index can record all that matters of a member's holding.
-func indexable(m *Member, state wire.State, want wire.Want, spent int64) bool {
-	return m.indexed && state == wire.Sealed && !want.Any() && spent == 0
+func indexable(state wire.State, want wire.Want, spent int64) bool {
+	return state == wire.Sealed && !want.Any() && spent == 0
 }
 
 func (t *Tracker) activate(f *File) {
@@ -138,7 +138,7 @@ func (t *Tracker) deactivate(f *File) {
 
 // demote moves a holding into the index if it can, and reports whether it did. The caller takes it out of its file.
 func (t *Tracker) demote(h *Holding) bool {
-	if !h.FromIndex && !indexable(h.Member, h.State, h.Want, h.Spent) {
+	if !h.FromIndex && !indexable(h.State, h.Want, h.Spent) {
 		return false
 	}
 	if !t.index.add(&h.Member.stored, h.file.fingerprint, h.State == wire.Sealed) {

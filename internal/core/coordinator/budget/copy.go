@@ -72,18 +72,6 @@ func (c *Copy) Stored() *wire.StoredFiles {
 	return files
 }
 
-// ForEarlierRelease returns a message of this copy's as it may be sent to a node that knows nothing of stored files.
-// Such a node takes the accounts for all that the site holds. If they are not, the message has no term, so that as
-// coordinator the node waits for every member to report.
-func (c *Copy) ForEarlierRelease(m *wire.ReplicateBudget) *wire.ReplicateBudget {
-	plain := *m
-	plain.Stored = nil
-	if len(c.stored)+len(c.uncovered) > 0 {
-		plain.Term = 0
-	}
-	return &plain
-}
-
 // Handover returns the copy as a message for a new coordinator, or nil if there is none.
 func (c *Copy) Handover() *wire.ReplicateBudget {
 	if c.term == 0 && len(c.accounts) == 0 {

@@ -110,6 +110,7 @@ func (s *site) hold(m *member, key source.Key, first, end int) {
 	m.held[key].InPlaceUnion(wiretest.Run(key, first, end))
 	h := wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(m.held[key]), Want: m.wants[key], Spent: m.receipt}
 	if m.held[key].All() {
+		s.Tracker.Update(m.Member, h) // It has just had the last piece. A file that is only stored would go to the index.
 		h.State = wire.Sealed
 		if m.wrong {
 			h.State = wire.Doubted

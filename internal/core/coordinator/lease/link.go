@@ -45,8 +45,7 @@ func (o *originLink) health(release uint64) *uplink.Health {
 	return o.releases[release]
 }
 
-// fromHub reports whether a wanted file's origin, if it has one, is the hub. Older members do not say, but the only
-// other origin that they know gives URL keys.
+// fromHub reports whether a wanted file's origin, if it has one, is the hub.
 func fromHub(key source.Key, want wire.Want) bool { return !key.ByAddress() && !want.Elsewhere }
 
 // importLink is the link from another site.
