@@ -540,26 +540,6 @@ func (n *Node) copyOrigin(ctx context.Context, to io.Writer, loc source.Location
 	return got, err
 }
 
-// markEarlierAdditions marks the listings of an earlier build, which did not say what was added. One with no origin that has
-// never been published can only be an addition's.
-func (n *Node) markEarlierAdditions() {
-	if !n.openFiles.store.Upgrading() {
-		return
-	}
-	var err error
-	for item := range n.resolver.catalog.All() {
-		if item.Origin() == source.NoOrigin && len(n.names.Titles(item.Sum())) == 0 {
-			err = cmp.Or(err, n.resolver.catalog.MarkAdded(item))
-		}
-	}
-	if err == nil {
-		err = n.openFiles.store.EndUpgrade()
-	}
-	if err != nil {
-		n.cfg.Log.Warn("cannot mark the additions of an earlier build; that is tried again at the next start", "error", err)
-	}
-}
-
 // addedMark returns the ledger's key for the fact that a file which is marked as private first came to this node by an
 // addition. That one may have been interrupted, and its copy must not bind the next.
 func addedMark(key source.Key) access.Caller {

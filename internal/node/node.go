@@ -46,6 +46,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/convert"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -184,7 +185,8 @@ func Open(cfg Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
-	files, err := storage.Open(cmp.Or[vfs.FS](cfg.Disk, vfs.OS{}), filepath.Join(cfg.Data, "store"))
+	disk := cmp.Or[vfs.FS](cfg.Disk, vfs.OS{})
+	files, err := storage.Open(disk, filepath.Join(cfg.Data, "store"))
 	if err != nil {
 		return nil, err
 	}
@@ -194,6 +196,9 @@ func Open(cfg Config) (_ *Node, err error) {
 		}
 	}()
 	closeSecrets(cfg)
+	if err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log}); err != nil {
+		return nil, err
+	}
 	listings, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
 	if err != nil {
 		return nil, err
@@ -225,7 +230,6 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.saves.titles = n.names.Titles
-	n.markEarlierAdditions()
 	n.openCollector(files, listings)
 	n.openFiles.private = n.gate.ledger
 	n.resolver.gate = n.gate

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -11,18 +12,19 @@ import (
 )
 
 const (
-	// The version covers the whole data folder. Builds that read only formatBefore would drop parts of its pins, holds,
-	// marks and names in silence.
-	formatVersion = "2"
-	formatBefore  = "1"
-	formatLabel   = "kettle store format "
+	// Format is the version of the whole data folder. Package convert brings earlier ones up to it.
+	Format      = 3
+	formatLabel = "kettle store format "
 	// formatCopies is how many times the format file repeats its line. The majority decides, so damage to one copy
 	// cannot change the version.
 	formatCopies = 3
 )
 
-// checkFormat refuses a store of another version than this or the one before. A format file that is missing, damaged or
-// of the version before is written again. A disk that fails that may still serve.
+// conversionNotes name, for each earlier format, an empty file that exists while the folder is being converted from it.
+var conversionNotes = [Format]string{1: "upgrading", 2: "upgrading-2"}
+
+// checkFormat refuses a store of a later format, and marks any other as being of this one. If it was not, a note says so
+// until the folder has been converted. A format file that is beyond reading is taken for the last format's.
 func (s *Store) checkFormat(dir string) error {
 	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
 	if err != nil {
@@ -32,43 +34,67 @@ func (s *Store) checkFormat(dir string) error {
 	buffer := make([]byte, 512)
 	n, _ := marker.ReadAt(buffer, 0)
 	text := string(buffer[:n])
-	if version := agreedVersion(text); version != "" && version != formatVersion && version != formatBefore {
+	version := agreedVersion(text)
+	if version > Format {
 		return errcode.New(errcode.Disk,
-			"%s has store format %s, and this kettle reads format %s; run the version that wrote it, or choose another --data",
-			dir, version, formatVersion)
+			"%s has store format %d, and this kettle reads format %d; run the version that wrote it, or choose another --data",
+			dir, version, Format)
 	}
-	if agreedVersion(text) == formatBefore {
-		if note, err := s.fs.Open(s.upgradePath(), vfs.Update); err == nil {
-			_ = errors.Join(note.Close(), s.fs.SyncDir(dir))
+	if _, err := s.fs.Stat(filepath.Join(dir, "content")); version == 0 && err == nil { // A new store has no content yet.
+		version = Format - 1
+	}
+	right := strings.Repeat(formatLabel+strconv.Itoa(Format)+"\n", formatCopies)
+	if version != 0 && version != Format {
+		note, err := s.fs.Open(filepath.Join(dir, conversionNotes[version]), vfs.Update)
+		if err != nil {
+			return err
 		}
+		if err := errors.Join(note.Close(), s.fs.SyncDir(dir)); err != nil {
+			return err
+		}
+		return rewrite(marker, right)
 	}
-	if right := strings.Repeat(formatLabel+formatVersion+"\n", formatCopies); text != right {
-		_, _ = marker.WriteAt([]byte(right), 0)
-		_ = marker.Truncate(int64(len(right)))
-		_ = marker.Sync()
+	if text != right {
+		_ = rewrite(marker, right) // A disk that fails this may still serve.
 	}
 	return nil
 }
 
-// upgradePath names an empty file that exists from the first start on a folder of the format before, until EndUpgrade.
-func (s *Store) upgradePath() string { return filepath.Join(filepath.Dir(s.content), "upgrading") }
-
-// Upgrading reports whether the folder comes from a build with the format before this one, and EndUpgrade has yet to be called.
-func (s *Store) Upgrading() bool {
-	_, err := s.fs.Stat(s.upgradePath())
-	return err == nil
+func rewrite(marker vfs.File, text string) error {
+	_, err := marker.WriteAt([]byte(text), 0)
+	return errors.Join(err, marker.Truncate(int64(len(text))), marker.Sync())
 }
 
-// EndUpgrade records that the rest of the node has done what an upgrade needs.
-func (s *Store) EndUpgrade() error { return s.unlink(s.upgradePath()) }
-
-// agreedVersion returns the version that most copies in a marker give, or nothing.
-func agreedVersion(text string) string {
-	votes := map[string]int{}
-	for _, match := range regexp.MustCompile(formatLabel+`(\d+)`).FindAllStringSubmatch(text, -1) {
-		if votes[match[1]]++; votes[match[1]] > formatCopies/2 {
-			return match[1]
+// ConvertFrom returns the format from which the folder has yet to be converted, or else Format.
+func (s *Store) ConvertFrom() int {
+	for version := 1; version < Format; version++ {
+		if _, err := s.fs.Stat(s.conversionNote(version)); err == nil {
+			return version
 		}
 	}
-	return ""
+	return Format
+}
+
+// Converted records that the conversion has ended.
+func (s *Store) Converted() (err error) {
+	for version := 1; version < Format; version++ {
+		err = errors.Join(err, s.unlink(s.conversionNote(version)))
+	}
+	return errors.Join(err, s.fs.SyncDir(filepath.Dir(s.content)))
+}
+
+func (s *Store) conversionNote(version int) string {
+	return filepath.Join(filepath.Dir(s.content), conversionNotes[version])
+}
+
+// agreedVersion returns the version that most copies in a marker give, or zero.
+func agreedVersion(text string) int {
+	votes := map[int]int{}
+	for _, match := range regexp.MustCompile(formatLabel+`(\d+)`).FindAllStringSubmatch(text, -1) {
+		version, _ := strconv.Atoi(match[1])
+		if votes[version]++; votes[version] > formatCopies/2 {
+			return version
+		}
+	}
+	return 0
 }

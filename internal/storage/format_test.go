@@ -32,22 +32,22 @@ func TestADamagedFormatIsMendedAndCostsNoData(t *testing.T) {
 	check(t, store.Close())
 
 	// The first stores had one line.
-	for _, text := range slices.Concat(flips(marker("1", 3)), flips(marker("2", 3)),
+	for _, text := range slices.Concat(flips(marker("1", 3)), flips(marker("2", 3)), flips(marker("3", 3)),
 		[][]byte{marker("1", 3), marker("1", 1), marker("9", 1), marker("2", 4), nil}) {
 		check(t, os.WriteFile(path, text, 0o600))
 		check(t, store.checkFormat(dir))
-		if now, err := os.ReadFile(path); !bytes.Equal(now, marker("2", 3)) {
+		if now, err := os.ReadFile(path); !bytes.Equal(now, marker("3", 3)) {
 			t.Fatalf("%q became %q (%v)", text, now, err)
 		}
 	}
-	edit(t, path, func(text []byte) []byte { return bytes.Replace(text, []byte("2"), []byte("9"), 1) })
+	edit(t, path, func(text []byte) []byte { return bytes.Replace(text, []byte("3"), []byte("9"), 1) })
 	small.expect(t, openFile(t, openStore(t, vfs.OS{}, dir), small.key), 1)
 }
 
 func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "format")
-	for _, text := range append(flips(marker("3", 3)), marker("3", 3), marker("10", 3)) {
+	for _, text := range append(flips(marker("4", 3)), marker("4", 3), marker("10", 3)) {
 		check(t, os.WriteFile(path, text, 0o600))
 		wantProblem(t, (&Store{fs: vfs.OS{}}).checkFormat(dir), errcode.Disk)
 		if now, err := os.ReadFile(path); !bytes.Equal(now, text) {
@@ -56,12 +56,24 @@ func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 	}
 }
 
-func TestAnEarlierBuildIsKeptOutOfAFolderThatThisOneHasUsed(t *testing.T) {
-	dir := t.TempDir()
-	path := filepath.Join(dir, "format")
-	check(t, os.WriteFile(path, marker("1", 3), 0o600))
-	openStore(t, vfs.OS{}, dir)
-	if now, err := os.ReadFile(path); agreedVersion(string(now)) == "1" || err != nil {
-		t.Errorf("the format is still %q (%v)", now, err)
+func TestAnEarlierFormatIsRaisedAtOnceAndRememberedUntilItIsConverted(t *testing.T) {
+	for text, from := range map[string]int{string(marker("1", 3)): 1, string(marker("2", 3)): 2, "unreadable": 2, string(marker("3", 3)): 3} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, "format")
+		start := func(want int) *Store {
+			t.Helper()
+			store := openStore(t, vfs.OS{}, dir)
+			if now, err := os.ReadFile(path); agreedVersion(string(now)) != Format || store.ConvertFrom() != want {
+				t.Errorf("%q became %q (%v), to be converted from %d and not %d", text, now, err, store.ConvertFrom(), want)
+			}
+			return store
+		}
+		check(t, start(Format).Close())
+		check(t, os.WriteFile(path, []byte(text), 0o600))
+		check(t, start(from).Close())
+		store := start(from)
+		check(t, store.Converted())
+		check(t, store.Close())
+		start(Format)
 	}
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"strings"
@@ -15,6 +16,8 @@ type User struct {
 	Home string
 	// Env is added to the environment of the user's commands.
 	Env []string
+	// program is the user's kettle, if that is not the one under test.
+	program string
 }
 
 // User returns a user with a new home. Any but the test's own needs root.
@@ -43,7 +46,7 @@ func (u User) With(env ...string) User {
 // own settings. The program "kettle" is the one under test.
 func (u User) Command(program string, args ...string) *exec.Cmd {
 	if program == "kettle" {
-		program = binary
+		program = cmp.Or(u.program, binary)
 	}
 	cmd := exec.CommandContext(u.c.Context(), program, args...)
 	cmd.Dir = u.Home

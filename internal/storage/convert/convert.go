@@ -1,0 +1,56 @@
+// Package convert brings a data folder that an earlier release wrote to today's format. It is the only package that knows
+// the earlier formats, and it runs once, at start, before anything but the store has read the folder.
+//
+// The store raises the folder's format before the first step, so that no earlier release opens a folder that is half
+// converted. The steps then run at every start until all have succeeded. Each must therefore be safe to cut off anywhere,
+// and to run on a folder that needs nothing: it removes an old record only once the new one is on the disk.
+package convert
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Folder is a data folder that this process has locked, by opening its store.
+type Folder struct {
+	Data  string
+	FS    vfs.FS
+	Store *storage.Store
+	Log   *slog.Logger
+}
+
+// step converts one kind of record.
+type step struct {
+	what string
+	// before is the first format that needs no such step.
+	before int
+	run    func(Folder) error
+}
+
+// steps run in this order.
+var steps = []step{
+	{"its additions", 2, markAdditions},
+}
+
+// Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not
+// converted for missing.
+func Run(f Folder) error {
+	from := f.Store.ConvertFrom()
+	if from == storage.Format {
+		return nil
+	}
+	for _, s := range steps {
+		if from >= s.before {
+			continue
+		}
+		if err := s.run(f); err != nil {
+			return fmt.Errorf("cannot convert %s from format %d, at %s; nothing is lost, so mend the cause and start again: %w",
+				f.Data, from, s.what, vfs.Problem(err))
+		}
+	}
+	f.Log.Info("converted the data folder", "from", from, "to", storage.Format)
+	return f.Store.Converted()
+}
