@@ -114,7 +114,7 @@ type Node struct {
 	lentUnsaved bool
 	lentSaved   time.Time
 
-	added bool // as in wire.Report
+	added, keeps bool // as in wire.Report
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before

@@ -54,7 +54,8 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Added: n.added, Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
+		Added: n.added, Keeps: n.keeps,
+		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
 	if term != r.term {
@@ -146,7 +147,13 @@ func (n *Node) describe(h *holding) wire.Holding {
 }
 
 // Added tells the coordinator that files have been added on this node.
-func (n *Node) Added() { n.added, n.reporter.urgent = true, true }
+func (n *Node) Added() { n.added, n.keeps, n.reporter.urgent = true, true, true }
+
+// SetKeeps says whether the node has files that are never evicted. If it has none, the site forgets it once it has left.
+func (n *Node) SetKeeps(keeps bool) {
+	n.reporter.urgent = n.reporter.urgent || keeps != n.keeps
+	n.keeps = keeps
+}
 
 // Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.
 // The answer may never come, so call it again from time to time.

@@ -44,6 +44,13 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
 
+// Seceded reports whether the site has gone on without a majority, and the operator has not given the missing machines up since.
+// They may be going on as a site too.
+func (n *Node) Seceded() bool { return n.election.Seceded() }
+
+// Absent is [membership.Election.Absent].
+func (n *Node) Absent() int { return n.election.Absent() }
+
 // Lasting is [membership.Election.Lasting].
 func (n *Node) Lasting() []membership.Machine { return n.election.Lasting() }
 

@@ -27,6 +27,8 @@ type Absentee struct {
 	Restored bool `cbor:"5,keyasint,omitzero"`
 	// Doubtful is set if it is known only from the disk of a daemon that had not stopped. That has crashed, or is a snapshot.
 	Doubtful bool `cbor:"6,keyasint,omitzero"`
+	// Spare is set if it had kept no file that nobody else has. Only published names depend on such a machine.
+	Spare bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Move describes a node's disk as it was when it last changed its address.

@@ -18,6 +18,8 @@ type CoordinatorInfo struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Eligible is set if the sender would coordinate when its turn came, and not only as a last resort.
 	Eligible bool `cbor:"4,keyasint,omitzero"`
+	// Reserve is set if its turn comes only after that of every voter, because it is a spot machine.
+	Reserve bool `cbor:"9,keyasint,omitzero"`
 	// Syncing is set while the sender's roster may be old or empty. It then accepts a Remind.
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
@@ -34,8 +36,9 @@ type Remind struct {
 	Roster   []Addr  `cbor:"1,keyasint,omitempty"`
 	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
 	Edition  Edition `cbor:"3,keyasint,omitzero"`
-	// Unconfirmed is as in Heartbeat.
+	// Unconfirmed and Keepers are as in Heartbeat.
 	Unconfirmed []Addr `cbor:"4,keyasint,omitempty"`
+	Keepers     []Addr `cbor:"5,keyasint,omitempty"`
 }
 
 // Edition places a roster in its site's history.
@@ -43,8 +46,28 @@ type Edition struct {
 	// Number rises whenever a majority changes the roster. It is zero until one has agreed on it.
 	Number uint64 `cbor:"1,keyasint,omitzero"`
 	// Peak is the most members that the site has had.
-	Peak int  `cbor:"2,keyasint,omitzero"`
-	Away Away `cbor:"3,keyasint,omitzero"`
+	Peak int      `cbor:"2,keyasint,omitzero"`
+	Away Away     `cbor:"3,keyasint,omitzero"`
+	Size SiteSize `cbor:"4,keyasint,omitzero"`
+	// Seceded is set once the site has gone on without a majority, until the operator gives the missing machines up.
+	Seceded bool `cbor:"5,keyasint,omitzero"`
+}
+
+// SiteSize is how large a site is, as a majority has agreed.
+type SiteSize struct {
+	// Voters are the lasting machines, and Seeds those of them that --join names. Machines includes spot machines.
+	Voters   int `cbor:"1,keyasint,omitzero"`
+	Seeds    int `cbor:"2,keyasint,omitzero"`
+	Machines int `cbor:"3,keyasint,omitzero"`
+}
+
+// Standing is what a node knows of its own place in the agreed site.
+type Standing struct {
+	// Member is set if it was in that site, and has kept its disk since. Seed is set if it was one of SiteSize.Seeds.
+	Member bool `cbor:"1,keyasint,omitzero"`
+	Seed   bool `cbor:"2,keyasint,omitzero"`
+	// Largest is the largest size that it has heard in the last hour.
+	Largest SiteSize `cbor:"3,keyasint,omitzero"`
 }
 
 // Relay asks a member to forward the rest of this link to its coordinator, which the sender cannot reach.
@@ -55,7 +78,8 @@ type Join struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
 	// Spot is set if the machine may be taken away at any time.
-	Spot bool `cbor:"4,keyasint,omitzero"`
+	Spot     bool     `cbor:"4,keyasint,omitzero"`
+	Standing Standing `cbor:"12,keyasint,omitzero"`
 	// Digest sums up the member's roster.
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat that the member has had.
@@ -123,6 +147,10 @@ type Heartbeat struct {
 	Presumed []Addr `cbor:"12,keyasint,omitempty"`
 	// Voteless are members that have been added without a vote, or have lost it.
 	Voteless []Addr `cbor:"13,keyasint,omitempty"`
+	// Keepers are those of Joined and Voteless that have kept files, as Report.Keeps says.
+	Keepers []Addr `cbor:"23,keyasint,omitempty"`
+	// Seed tells the receiver that it is one of SiteSize.Seeds. It means nothing while Doubtful is set.
+	Seed bool `cbor:"24,keyasint,omitzero"`
 	// Unconfirmed lists the changes of votes that the rest of the site may not have heard of yet, oldest first. Each is the
 	// address that gained or lost a vote. It is sent whole, when it has changed. Confirmed says that it has become empty.
 	Unconfirmed []Addr `cbor:"19,keyasint,omitempty"`
@@ -177,6 +205,8 @@ type Report struct {
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
+	// Keeps is set while the member has files that are never evicted, such as additions and pins.
+	Keeps bool `cbor:"46,keyasint,omitzero"`
 	// Added is set if files have been added on the member since its last report.
 	Added bool `cbor:"45,keyasint,omitzero"`
 	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.

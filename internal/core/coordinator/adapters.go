@@ -31,10 +31,11 @@ func (c lookupSite) WallTime(now time.Time) time.Time {
 
 func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
-	everyone = present == all && c.roster.Blocked(c.now) == ""
-	if !recall.Question.Target.ID.IsZero() && c.roster.Away().Any() { // One of them may have added it.
-		everyone = false
+	everyone = present == all
+	if !recall.Question.Target.ID.IsZero() { // Only a machine with kept files may be the one place that has it.
+		everyone = !c.roster.LacksKeptFiles()
 	}
+	everyone = everyone && c.roster.Blocked(c.now) == ""
 	for _, m := range c.roster.Present(present) {
 		m.Link.Send(recall)
 		asked++

@@ -98,6 +98,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		cfg: cfg, began: now, now: now, roster: roster, tracker: availability.New(),
 		sites: federation.New(cfg.Dialer, cfg.Remotes), coverage: roster.Coverage(), slowBelow: roster.SlowBelow,
 	}
+	roster.HoldsAlone = c.tracker.HoldsAlone
 	c.replicas = replicas{self: cfg.Self, roster: roster, tracker: c.tracker}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Tracker: c.tracker, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,

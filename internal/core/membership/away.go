@@ -27,6 +27,36 @@ const (
 // Retire has this node's goodbye say that the site need not remember it. Call it before Leave.
 func (e *Election) Retire() { e.retiring = true }
 
+// Away returns the machines that have died with kept files that nobody else has. The site has forgotten all others.
+func (r *Roster) Away() wire.Away {
+	away := wire.Away{Unnamed: r.edition.Away.Unnamed}
+	away.Add(slices.DeleteFunc(slices.Clone(r.edition.Away.List()), func(machine wire.Absentee) bool {
+		return machine.Spare || r.members[machine.Addr] != nil
+	})...)
+	return away
+}
+
+// LacksKeptFiles reports whether a machine that is silent or dead may have kept files that no present member has.
+func (r *Roster) LacksKeptFiles() bool {
+	return r.Away().Any() || r.count(func(m *Entry) bool { return !m.Present() && (m.role == presumedVoter || !r.isSpare(m)) }) > 0
+}
+
+func (r *Roster) isSpare(m *Entry) bool {
+	return !m.keeps || (r.HoldsAlone != nil && !r.HoldsAlone(m.Addr))
+}
+
+// noteDeath lists a member that is about to be dropped. Spare machines leave half of the list to the others.
+func (r *Roster) noteDeath(m *Entry) {
+	machine, known := r.absentee(m.Addr)
+	switch machine.Spare = r.isSpare(m); {
+	case !known || machine.Retired:
+	case machine.Spare && len(r.edition.Away.List()) >= wire.MaxAway/2:
+		r.edition.Away.Apply(wire.AwayChange{Back: []wire.Addr{m.Addr}})
+	default:
+		r.edition.Away.Add(machine)
+	}
+}
+
 // absentee returns what is known of a machine that is not present, if it is or was a member.
 func (r *Roster) absentee(addr wire.Addr) (wire.Absentee, bool) {
 	if machine, listed := r.edition.Away.Find(addr); listed {
@@ -104,7 +134,7 @@ func (r *Roster) reviewRestored() {
 	if !slices.ContainsFunc(list, isRestored) {
 		return
 	}
-	if 2*r.count(func(m *Entry) bool { return m.hasVote() && m.Present() && m.original }) > r.count((*Entry).hasVote) && r.agreed() {
+	if 2*r.count(func(m *Entry) bool { return m.hasVote() && m.Present() && m.original }) > r.tally.votes && r.agreed() {
 		list = slices.Clone(list)
 		for i := range list {
 			list[i].Restored = false

@@ -9,7 +9,7 @@ import (
 
 // Once a member is dead, the site may fetch everything that it held again. So a member is declared dead only if it stays
 // silent for a long time, or does not restart after it has said goodbye or its machine has begun to refuse connections.
-// And only a majority declares it: to a minority, a firewall looks like the death of everybody else.
+// And only a majority declares it: to a minority, a firewall looks like the death of everybody else. See minority.go.
 
 // refusals is an unbroken run of connections that a member's machine has refused.
 type refusals struct{ first, last time.Time }
@@ -18,7 +18,10 @@ type refusals struct{ first, last time.Time }
 func (m *Entry) exited() bool { return !m.refusals.first.IsZero() }
 
 // mayBeRunning takes any sign that the member's machine has stopped refusing connections.
-func (m *Entry) mayBeRunning() { m.refusals = refusals{} }
+func (r *Roster) mayBeRunning(m *Entry) {
+	m.refusals = refusals{}
+	r.retally(m)
+}
 
 // stayedDown reports whether the member's machine has refused connections for the whole grace period. One early
 // refusal is not enough, because the member may have restarted behind a network cut.
@@ -39,9 +42,10 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 			m.refusals.first = now
 		}
 		m.refusals.last = now
+		r.retally(m)
 		r.coverage.restarted(addr)
 	}
-	r.review(now)
+	r.changed(now)
 }
 
 // rejected records that a member answered with another fleet key or site name. A majority gives that member up as if
@@ -54,7 +58,7 @@ func (r *Roster) rejected(now time.Time, addr wire.Addr, cause wire.Cause) {
 		return
 	}
 	r.rejection = rejection{at: now, by: addr, cause: cause}
-	if cause != wire.OtherSite || m.role == presumedVoter {
+	if cause == wire.Stranger || m.role == presumedVoter {
 		m.heard = now
 	}
 }
@@ -87,11 +91,13 @@ func (r *Roster) noteHandshakes(now time.Time) {
 // judgeSilences marks the members that have not been heard as silent, and later as dead.
 func (r *Roster) judgeSilences(now time.Time) {
 	silentAfter := silenceTimeout(r.interval())
-	var dead []wire.Addr
+	var dead, abandoned []wire.Addr
 	for _, m := range slices.Collect(r.all) {
 		m.departing = m.departing && now.Sub(m.heard) <= silentAfter
-		switch {
-		case r.isDormant(now, m):
+		switch dormant := r.isDormant(now, m); {
+		case dormant && now.Sub(m.reported) > r.cfg.GiveUpAfter:
+			abandoned = append(abandoned, m.Addr)
+		case dormant:
 			if m.presence != Dormant { // Or else it has just joined again, and its first report may be a long one.
 				r.hangUp(m)
 			}
@@ -109,15 +115,25 @@ func (r *Roster) judgeSilences(now time.Time) {
 			r.hangUp(m)
 			r.setPresence(m, Dead)
 			m.waived = true
+			r.retally(m)
 		default:
 			r.setPresence(m, Silent)
 		}
 	}
 	for _, addr := range dead {
-		if m := r.members[addr]; m != nil && !m.exited() && !m.left {
-			r.vanished[addr] = time.Time{}
+		if m := r.members[addr]; m != nil {
+			r.noteVanished(m)
 		}
+	}
+	for _, addr := range slices.Concat(dead, abandoned) {
 		r.markDead(now, addr)
+	}
+}
+
+// noteVanished is called for a member that is about to be declared dead; see Returning.
+func (r *Roster) noteVanished(m *Entry) {
+	if !m.exited() && !m.left {
+		r.vanished[m.Addr] = time.Time{}
 	}
 }
 
@@ -126,7 +142,7 @@ func (r *Roster) judgeSilences(now time.Time) {
 func (r *Roster) Returning(now time.Time) (returning bool) {
 	for addr, since := range r.vanished {
 		switch {
-		case r.isPresent(addr) || !slices.Contains(r.tombstones, addr):
+		case r.isPresent(addr) || !slices.Contains(r.tombstones.fresh(), addr):
 			delete(r.vanished, addr)
 		case !since.IsZero() && now.Sub(since) < r.cfg.DeadAfter:
 			returning = true
@@ -176,32 +192,36 @@ func (r *Roster) isDead(now time.Time, m *Entry) bool {
 }
 
 func (r *Roster) markDead(now time.Time, addr wire.Addr) {
-	m := r.members[addr]
-	if m == nil {
-		return
+	if m := r.members[addr]; m != nil {
+		r.drop(now, m)
+		r.changed(now)
 	}
-	if machine, known := r.absentee(addr); known && !machine.Retired {
-		r.edition.Away.Add(machine)
-	}
+}
+
+// drop takes a member off the roster.
+func (r *Roster) drop(now time.Time, m *Entry) {
+	r.noteDeath(m)
 	r.hangUp(m)
 	if m.role == voter {
 		r.takeVote(now, m, wire.Addr{})
 	}
 	r.remove(m)
-	r.coverage.forget(addr)
-	r.probes.forget(r.tombstones.add(addr))
-	r.review(now)
+	r.coverage.forget(m.Addr)
+	r.probes.forget(r.tombstones.add(m.Addr))
 }
 
 // tombstones are the members that died most recently. The coordinator goes on probing them, because they may come back
 // with a roster that lists nobody who is still alive. Every member keeps the list, so that a successor can do the same.
 type tombstones []wire.Addr
 
+func (ts tombstones) fresh() []wire.Addr { return ts[max(0, len(ts)-freshTombstones):] }
+
 // add returns the address that is dropped to make room, if any.
 func (ts *tombstones) add(addr wire.Addr) (dropped wire.Addr) {
-	if slices.Contains(*ts, addr) {
+	if slices.Contains(ts.fresh(), addr) {
 		return dropped
 	}
+	*ts = without(*ts, addr)
 	if len(*ts) == maxTombstones {
 		dropped = (*ts)[0]
 		*ts = (*ts)[1:]

@@ -50,7 +50,7 @@ func (r *Roster) reviewEdition() {
 		e.own, e.digest, e.away, e.due = true, r.line.digest, e.Away, false
 		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
-	e.Peak = max(e.Peak, r.present)
+	e.Peak, e.Size = max(e.Peak, r.present), r.agreedSize()
 }
 
 // NewEdition gives the roster a new number although it is the same, to outdate what nodes have saved along with it.

@@ -22,6 +22,7 @@ type Election struct {
 	roster *Roster // while the node coordinates
 
 	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
+	madeWay     time.Time // when it last did so for a lasting machine
 
 	leaving     leaving
 	retiring    bool      // see Retire
@@ -37,7 +38,8 @@ type Election struct {
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
-	e.memory.load(saved)
+	e.memory.load(now, saved)
+	e.memory.standing.Member = saved.wasMember(cfg.Self)
 	e.memory.moved, e.memory.original = saved.lastMove(cfg.Self), saved.isOriginal()
 	e.seek(now, cfg.Seeds...)
 	return e
@@ -96,7 +98,7 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Heartbeat:
-		e.memory.hear(m)
+		e.memory.hear(now, m)
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
 	case *wire.Goodbye:
@@ -151,13 +153,19 @@ func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 
 // Tick lets time pass.
 func (e *Election) Tick(now time.Time) {
+	e.memory.noteSize(now)
 	e.endSavedGoodbye(now)
 	switch {
 	case e.roster != nil:
+		e.roster.minority.sizes.note(now, e.memory.edition.Size)
 		e.roster.tick(now)
-		if e.roster.hasLeft {
+		switch {
+		case e.roster.hasLeft:
 			e.loseSession(now)
-		} else if e.roster.reviewUplinks(now) {
+		case e.shouldMakeWay(now):
+			e.madeWay = now
+			e.loseSession(now)
+		case e.roster.reviewUplinks(now):
 			e.stepDown(now)
 		}
 	case e.search != nil || e.session.silent(now):
@@ -194,6 +202,7 @@ func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 	}
 	if e.search == nil {
 		e.search = newSearch(now, e.cfg, e.dialer, e.ahead(), replyTimeout(e.memory.line.size()), e.session.jitter)
+		e.search.reserve = e.inReserve()
 		e.search.setLast(now, &e.session)
 		for _, addr := range hints {
 			e.search.hint(addr)
@@ -232,7 +241,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Original: e.memory.original,
+		Original: e.memory.original, Standing: e.memory.standing,
 	})
 	e.endSearch()
 }

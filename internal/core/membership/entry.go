@@ -31,10 +31,10 @@ type Change struct {
 // role is how a member counts toward a quorum; quorum.go gives the reasons. It changes only as follows:
 //
 //	nonVoter      → voter     when the coordinator has a majority, or another node's roster gives it a vote
-//	nonVoter      → voteless  when the coordinator goes on without a majority
+//	nonVoter      → voteless  when it is a spot machine, or the coordinator has waived the missing
 //	presumedVoter → voter     when another node's roster gives it a vote, or it joins at a first boot
 //	presumedVoter → voteless  when it joins later
-//	any voter     → voteless  when it says goodbye, or a later roster gives it no vote
+//	any voter     → voteless  when it says goodbye, is a spot machine, or a later roster gives it no vote
 //	voteless      → voter     when it is present and the coordinator has a majority, or a later roster gives it a vote
 type role uint8
 
@@ -60,10 +60,13 @@ type Entry struct {
 	Retiring bool
 
 	role     role
-	formerly wire.Addr // as in wire.Join
-	original bool      // likewise
-	moved    wire.Move // likewise
-	newcomer bool      // it has its vote from this coordinator
+	counted  tally         // its part in the roster's
+	keeps    bool          // as in wire.Report
+	standing wire.Standing // as in wire.Join
+	formerly wire.Addr     // as in wire.Join
+	original bool          // likewise
+	moved    wire.Move     // likewise
+	newcomer bool          // it has its vote from this coordinator
 
 	presence Presence
 	heard    time.Time
@@ -130,11 +133,54 @@ type memberSet struct {
 	nonVoters []*Entry
 	movers    []*Entry // those that have ever changed their addresses
 	present   int
+	tally     tally
 	// stretch is added to the report interval on thin links, or under starvation; see fitInterval.
 	stretch time.Duration
 
 	log     changelog // of the line, for the members
 	changes []Change  // of presence, for the coordinator
+}
+
+// tally has running counts of the voters, so that a join or a departure does not count the whole site.
+type tally struct {
+	// votes counts Entry.hasVote, and voters Entry.mayVote.
+	votes, voters                    int
+	presentVoters, presentSpotVoters int
+}
+
+func (t *tally) add(other tally, times int) {
+	t.votes += times * other.votes
+	t.voters += times * other.voters
+	t.presentVoters += times * other.presentVoters
+	t.presentSpotVoters += times * other.presentSpotVoters
+}
+
+func (m *Entry) tally() (t tally) {
+	if m.hasVote() {
+		t.votes = 1
+	}
+	if m.mayVote() {
+		t.voters = 1
+	}
+	if m.Present() {
+		t.presentVoters = t.voters
+	}
+	if m.Spot {
+		t.presentSpotVoters = t.presentVoters
+	}
+	return t
+}
+
+// retally must follow every change to a field that Entry.tally reads.
+func (ms *memberSet) retally(m *Entry) {
+	ms.tally.add(m.counted, -1)
+	m.counted = m.tally()
+	ms.tally.add(m.counted, +1)
+}
+
+func (ms *memberSet) setRole(m *Entry, as role) {
+	m.role = as
+	ms.retally(m)
 }
 
 // all yields the members in order of succession, and then the non-voters.
@@ -183,15 +229,26 @@ func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
 
 // addToLine gives a member a role in the line of succession.
 func (ms *memberSet) addToLine(m *Entry, as role) {
-	m.role = as
-	ms.nonVoters = without(ms.nonVoters, m)
+	if m.role == nonVoter {
+		ms.nonVoters = without(ms.nonVoters, m)
+	}
+	ms.setRole(m, as)
 	ms.line.add(m.Addr)
-	ms.line.setVoteless(as == voteless, m.Addr)
+	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps = as == voteless, m.keeps })
 	ms.log.add(m.Addr)
+}
+
+// setKeeps takes a member's word on whether it has kept files.
+func (ms *memberSet) setKeeps(m *Entry, keeps bool) {
+	changed := m.keeps != keeps
+	if m.keeps = keeps; changed && m.role != nonVoter {
+		ms.addToLine(m, m.role)
+	}
 }
 
 func (ms *memberSet) remove(m *Entry) {
 	ms.setPresence(m, Dead)
+	ms.setRole(m, nonVoter)
 	delete(ms.members, m.Addr)
 	ms.nonVoters = without(ms.nonVoters, m)
 	ms.movers = without(ms.movers, m)
@@ -213,6 +270,7 @@ func (ms *memberSet) changePresence(m *Entry, presence Presence) {
 		ms.present++
 	}
 	m.presence = presence
+	ms.retally(m)
 	ms.changes = append(ms.changes, Change{m.Addr, presence})
 }
 

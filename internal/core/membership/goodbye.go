@@ -94,7 +94,7 @@ func (r *Roster) Goodbye(now time.Time, m *Entry) {
 	if m.left && m.Addr != r.cfg.Self {
 		r.confirmGoodbye(m)
 		r.hangUp(m)
-		r.review(now)
+		r.changed(now)
 		return
 	}
 	m.goodbye = cmp.Or(m.goodbye, now)
@@ -104,6 +104,7 @@ func (r *Roster) Goodbye(now time.Time, m *Entry) {
 // leave begins the coordinator's own goodbye.
 func (r *Roster) leave(now time.Time) {
 	r.leaving = now
+	r.promote(now) // If it is the last lasting machine, the spot machines need their votes first.
 	r.resignIfDue(now)
 }
 
@@ -198,7 +199,7 @@ func (r *Roster) mayDepart(now time.Time, leaver *Entry, said time.Time) bool {
 
 // depart takes a leaver's vote. A goodbye must not cost the site its majority.
 func (r *Roster) depart(now time.Time, leaver *Entry) {
-	hadMajority := r.majorityPresent()
+	hadMajority, hadVote := r.majorityPresent(), leaver.hasVote()
 	if r.isLastVoter(leaver) { // Every node is a majority of a roster without voters, so the vote must pass to one.
 		r.giveVote(now, r.members[r.cfg.Self])
 		if r.edition.Number != 0 { // Or else the two rosters could be merged into one without voters.
@@ -209,6 +210,9 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	r.setPresence(leaver, Silent)
 	leaver.left, leaver.heard = true, now
 	r.noteGoodbye(leaver)
+	if !hadVote {
+		return
+	}
 	if hadMajority {
 		r.secureMajority(now, leaver.Addr)
 	}
@@ -216,12 +220,12 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	r.review(now)
 }
 
-func (r *Roster) isLastVoter(m *Entry) bool { return m.hasVote() && r.count((*Entry).hasVote) == 1 }
+func (r *Roster) isLastVoter(m *Entry) bool { return m.hasVote() && r.tally.votes == 1 }
 
 // secureMajority has a majority take the votes of as many absent members as the survivors of a goodbye need. Those stay
 // alive, and vote again once they are back. A tie is not enough, because the coordinator may be the next to stop.
 func (r *Roster) secureMajority(now time.Time, leaver wire.Addr) {
-	present, voters := r.presentVoters(), r.count((*Entry).hasVote)
+	present, voters := r.tally.presentVoters, r.tally.votes
 	// The survivors also need a majority of the roster without those of them whose votes are unconfirmed.
 	unconfirmed := 0
 	for _, c := range r.line.changes {
@@ -272,7 +276,7 @@ func (r *Roster) GiveUp(now time.Time) {
 	}
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.vanished)
-	r.edition.Away = wire.Away{}
+	r.edition.Away, r.edition.Seceded = wire.Away{}, false
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }

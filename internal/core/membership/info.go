@@ -16,7 +16,7 @@ func (e *Election) Info() *wire.CoordinatorInfo {
 	case e.search != nil:
 		// Nodes may disagree on who is slow. None must wait for this one while this one waits for them.
 		slow := slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
-		return &wire.CoordinatorInfo{Eligible: e.eligible() && !slow, Members: 1, Syncing: e.mayBootstrap()}
+		return &wire.CoordinatorInfo{Eligible: e.eligible() && !slow, Reserve: e.inReserve(), Members: 1, Syncing: e.mayBootstrap()}
 	default:
 		members := e.session.heartbeat.Members
 		return &wire.CoordinatorInfo{
@@ -49,6 +49,9 @@ func (e *Election) Majority() bool {
 	}
 	return e.search == nil && !e.session.heartbeat.Doubtful
 }
+
+// Seceded is as in wire.Edition.
+func (e *Election) Seceded() bool { return e.knownEdition().Seceded }
 
 // Absent returns how many members the coordinator did not hear from, as last heard.
 func (e *Election) Absent() int { return e.session.heartbeat.Absent }

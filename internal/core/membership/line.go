@@ -23,14 +23,20 @@ type ranked struct {
 	rank uint64
 	// voteless is set for a member that has a place in line, but no vote.
 	voteless bool
+	// keeps is as in wire.Report.
+	keeps bool
 }
 
 // mark is the entry's part in a line's digest.
 func (r ranked) mark() uint64 {
+	mark := r.rank
 	if r.voteless {
-		return bits.RotateLeft64(r.rank, 1)
+		mark = bits.RotateLeft64(mark, 1)
 	}
-	return r.rank
+	if r.keeps {
+		mark = bits.RotateLeft64(mark, 8)
+	}
+	return mark
 }
 
 func compareRanks(a, b ranked) int {
@@ -81,13 +87,32 @@ func (l *line) remove(addrs ...wire.Addr) {
 
 // setVoteless takes the vote from those of some addresses that are in line, or gives it back.
 func (l *line) setVoteless(voteless bool, addrs ...wire.Addr) {
+	l.update(addrs, func(r *ranked) { r.voteless = voteless })
+}
+
+// setKeeps records whether those of some addresses that are in line have kept files.
+func (l *line) setKeeps(keeps bool, addrs ...wire.Addr) {
+	l.update(addrs, func(r *ranked) { r.keeps = keeps })
+}
+
+func (l *line) update(addrs []wire.Addr, change func(*ranked)) {
 	for _, addr := range addrs {
 		if _, at, found := l.find(addr); found {
 			l.digest ^= l.order[at].mark()
-			l.order[at].voteless = voteless
+			change(&l.order[at])
 			l.digest ^= l.order[at].mark()
 		}
 	}
+}
+
+// keepers returns the addresses that have kept files.
+func (l *line) keepers() (addrs []wire.Addr) {
+	for _, r := range l.order {
+		if r.keeps {
+			addrs = append(addrs, r.addr)
+		}
+	}
+	return addrs
 }
 
 // votes reports whether an address is in line, with a vote.

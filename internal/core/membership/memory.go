@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -13,8 +14,11 @@ type Record struct {
 	// Members are the voters, and Voteless the other members.
 	Members, Voteless []wire.Addr
 	Edition           wire.Edition
-	// Unconfirmed is as in wire.Heartbeat.
-	Unconfirmed []wire.Addr
+	// Unconfirmed and Keepers are as in wire.Heartbeat.
+	Unconfirmed, Keepers []wire.Addr
+	// Seed and Largest are as in wire.Standing.
+	Seed    bool
+	Largest wire.SiteSize
 	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
 	Self wire.Addr
 	// Moved is as in [wire.Join].
@@ -31,6 +35,12 @@ type Record struct {
 	Dead []wire.Addr
 	// Serial is for [Election.Saved], and is not itself saved.
 	Serial uint64
+}
+
+// wasMember reports whether an agreed roster lists a node that now has some address.
+func (r Record) wasMember(self wire.Addr) bool {
+	isSelf := func(addr wire.Addr) bool { return addr == self || addr == r.Self }
+	return r.Edition.Number != 0 && (slices.ContainsFunc(r.Members, isSelf) || slices.ContainsFunc(r.Voteless, isSelf))
 }
 
 // Listed returns every member, with or without a vote, in order of succession.
@@ -77,6 +87,8 @@ type memory struct {
 	moved      wire.Move
 	term       uint64 // the latest that it has heard of
 	edition    wire.Edition
+	standing   wire.Standing
+	sizes      sizeWindow
 	saved      summary // of the record on disk, or on its way there
 	writes     writes
 	trust      trust
@@ -86,26 +98,32 @@ type memory struct {
 type summary struct {
 	digest  uint64
 	edition wire.Edition
+	seed    bool
+	largest wire.SiteSize
 	guess   bool
 	stopped bool
 	moving  bool // The record has the node under its old address.
 }
 
-func (m *memory) load(record Record) {
+func (m *memory) load(now time.Time, record Record) {
 	m.line.addAll(record.Members, record.Voteless)
 	m.line.setUnconfirmed(record.Unconfirmed)
+	m.line.setKeeps(true, record.Keepers...)
 	m.edition, m.self = record.Edition, record.Self
+	m.standing = wire.Standing{Seed: record.Seed}
+	m.sizes.note(now, record.Largest) // No clock says how long the node was down, so the hour starts again.
+	m.noteSize(now)
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.line.digest, edition: m.edition, stopped: record.Stopped}
+	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.standing.Largest, stopped: record.Stopped}
 	m.edition.Away = record.trustedAway()
 	if m.line.size() > 0 {
 		m.trust = remembered
 	}
 }
 
-func (m *memory) hear(heartbeat *wire.Heartbeat) {
+func (m *memory) hear(now time.Time, heartbeat *wire.Heartbeat) {
 	if heartbeat.Reset {
 		m.line = line{}
 	}
@@ -113,7 +131,13 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
 	m.line.setVoteless(false, heartbeat.Joined...)
 	m.line.setVoteless(true, heartbeat.Voteless...)
+	m.line.setKeeps(false, slices.Concat(heartbeat.Joined, heartbeat.Voteless)...)
+	m.line.setKeeps(true, heartbeat.Keepers...)
 	m.hearEdition(heartbeat)
+	m.noteSize(now)
+	if !heartbeat.Doubtful && m.edition.Number != 0 {
+		m.standing.Member, m.standing.Seed = true, heartbeat.Seed
+	}
 	m.line.remove(heartbeat.Gone...)
 	if len(heartbeat.Unconfirmed) > 0 || heartbeat.Confirmed {
 		m.line.setUnconfirmed(heartbeat.Unconfirmed)
@@ -161,6 +185,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
 	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
+	record.Keepers, record.Seed, record.Largest = latest.keepers(), current.seed, current.largest
 	record.Moved, record.Stopped = e.memory.moved, current.stopped
 	record.Unconfirmed, record.Serial = latest.unconfirmed(), e.memory.writes.begun
 	return record, true
@@ -171,6 +196,7 @@ func (e *Election) summary() summary {
 	latest := e.knownLine()
 	return summary{
 		digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying,
+		seed: e.memory.standing.Seed, largest: e.memory.standing.Largest,
 		moving: e.memory.self != e.cfg.Self && e.formerly().IsValid(),
 		guess:  e.roster != nil && latest.size() > 1 && e.roster.aloneAtFirstBoot(),
 	}

@@ -59,7 +59,7 @@ func (r *Roster) followMoves(now time.Time) {
 			votes++
 		}
 	}
-	if votes == 0 || 2*(r.presentVoters()+votes) <= r.count((*Entry).hasVote) {
+	if votes == 0 || 2*(r.tally.presentVoters+votes) <= r.tally.votes {
 		return
 	}
 	for _, move := range moves {

@@ -42,24 +42,25 @@ func (ps *probes) compareTurns(a, b wire.Addr) int { return ps.tried[a].Compare(
 // forget drops the record of an address that need not be probed any more.
 func (ps *probes) forget(addr wire.Addr) { delete(ps.tried, addr) }
 
-// start probes an address, unless a probe of it is under way or was started within the pause.
-func (ps *probes) start(now time.Time, addr wire.Addr, pause time.Duration, ours wire.CoordinatorInfo) {
-	overlap := probeTimeout
-	// A seed must be reached within its discoveryWait, even if its machine was off a moment ago. That is sooner than
-	// TCP repeats a handshake, so probes of a seed overlap.
-	if ps.cfg.isSeed(addr) {
-		pause = discoveryWait / 8
-		overlap = discoveryWait / 2
-	}
+// pace is the least time between two probes of one address, and between two while the first is unanswered.
+type pace struct{ pause, overlap time.Duration }
+
+// seedPace reaches a seed within its discoveryWait, even if its machine was off a moment ago. That is sooner than
+// TCP repeats a handshake, so probes of a seed overlap.
+func seedPace() pace { return pace{pause: discoveryWait / 8, overlap: discoveryWait / 2} }
+
+// start probes an address, unless it is too soon.
+func (ps *probes) start(now time.Time, addr wire.Addr, pace pace, ours func() *wire.CoordinatorInfo) {
 	underWay := slices.ContainsFunc(ps.open, func(p probe) bool {
-		return p.link.Peer() == addr && (now.Sub(p.began) <= overlap || p.link.Delivery().Accepted)
+		return p.link.Peer() == addr && (now.Sub(p.began) <= pace.overlap || p.link.Delivery().Accepted)
 	})
-	if underWay || now.Sub(ps.tried[addr]) < pause {
+	if underWay || now.Sub(ps.tried[addr]) < pace.pause {
 		return
 	}
 	link := ps.dialer.Dial(addr, ps.cfg.Name, wire.ForSite)
-	ours.Ask = true
-	link.Send(&ours)
+	question := ours()
+	question.Ask = true
+	link.Send(question)
 	ps.open = append(ps.open, probe{link, now})
 	ps.tried[addr] = now
 }
@@ -114,39 +115,49 @@ func (ps *probes) end() {
 func (r *Roster) probeAbsent(now time.Time) {
 	for _, p := range r.probes.expire(now) {
 		if m := r.members[p.link.Peer()]; m != nil && m.refusals.last.Before(p.began) {
-			m.mayBeRunning()
+			r.mayBeRunning(m)
 		}
 	}
 	for _, seed := range r.missingSeeds() {
 		if seed != r.cfg.Self {
-			r.probe(now, seed)
+			r.probes.start(now, seed, seedPace(), r.info)
 		}
 	}
-	if r.probes.full(now) {
-		return
-	}
-	absent := r.absent(now)
-	slices.SortStableFunc(absent, r.probes.compareTurns)
-	for _, addr := range absent {
-		if !r.probes.full(now) {
+	if old := r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())]; len(old) > 0 {
+		if addr := old[int(now.Sub(r.began)/probePause)%len(old)]; r.isSought(addr) {
 			r.probe(now, addr)
 		}
 	}
+	r.unprobed = r.absent(now)
+	slices.SortStableFunc(r.unprobed, r.probes.compareTurns)
+	r.probeNext(now)
+}
+
+// probeNext starts as many of this tick's probes as there is room for.
+func (r *Roster) probeNext(now time.Time) {
+	for len(r.unprobed) > 0 && !r.probes.full(now) {
+		if addr := r.unprobed[0]; r.isSought(addr) {
+			r.probe(now, addr)
+		}
+		r.unprobed = r.unprobed[1:]
+	}
+}
+
+func (r *Roster) isSought(addr wire.Addr) bool {
+	return addr.IsValid() && addr != r.cfg.Self && !r.isPresent(addr)
 }
 
 func (r *Roster) absent(now time.Time) []wire.Addr {
-	sought := slices.Concat([]wire.Addr{r.predecessor, r.rival.addr}, r.tombstones)
+	sought := slices.Concat([]wire.Addr{r.predecessor, r.rival.addr}, r.tombstones.fresh())
 	// In a coordinator's first moments its members are on their way to it anyway.
 	if r.present < len(r.members) && (!r.phase.starting() || now.Sub(r.began) > retryPause) {
 		sought = append(sought, r.line.addrs()...)
 	}
-	return slices.DeleteFunc(sought, func(addr wire.Addr) bool {
-		return !addr.IsValid() || addr == r.cfg.Self || r.isPresent(addr)
-	})
+	return slices.DeleteFunc(sought, func(addr wire.Addr) bool { return !r.isSought(addr) })
 }
 
 // probe probes one address. The more members are absent, the less often each is probed.
 func (r *Roster) probe(now time.Time, addr wire.Addr) {
 	pause := probePause * time.Duration(1+(len(r.members)-r.present)/(4*maxProbes))
-	r.probes.start(now, addr, pause, *r.info())
+	r.probes.start(now, addr, pace{pause, probeTimeout}, r.info)
 }

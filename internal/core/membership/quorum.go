@@ -10,7 +10,7 @@ import (
 // finite Config.SplitWait has let a minority waive the rest for its quorum.
 //
 // A member whose machine refuses connections still votes. A firewall refuses in the same way, and the member may be
-// running behind it. The two ways to lose a vote without a majority are in goodbye.go.
+// running behind it. The ways to lose a vote without a majority are in goodbye.go and minority.go.
 //
 // The roster also grows only under a majority. Until there is one, nodes that join are non-voters. Otherwise both sides
 // of a split could fill up until each had a majority. At a first boot they would, because the roster then starts as the
@@ -43,23 +43,17 @@ func (m *Entry) hasVote() bool {
 // mayVote reports whether a member counts toward the size of a quorum.
 func (m *Entry) mayVote() bool { return m.hasVote() && !m.waived }
 
-// voters counts the members that may vote.
-func (ms *memberSet) voters() int { return ms.count((*Entry).mayVote) }
-
-// presentVoters counts the voters that are present.
-func (ms *memberSet) presentVoters() int {
-	return ms.count(func(m *Entry) bool { return m.Present() && m.mayVote() })
-}
-
 // majorityPresent reports whether the present members are a majority. A coordinator that has waived members wins no
 // tie, because it may have become the incumbent only by that.
 func (r *Roster) majorityPresent() bool {
 	if !r.quorumPresent() {
 		return false
 	}
-	all := r.count((*Entry).hasVote)
-	waived := all != r.voters() || slices.ContainsFunc(r.line.changes, func(c voteChange) bool { return c.waived })
-	return !waived || r.outnumber(r.presentVoters(), all)
+	all := r.tally.votes
+	if r.outnumber(r.tally.presentVoters, all) {
+		return true
+	}
+	return all == r.tally.voters && !slices.ContainsFunc(r.line.changes, func(c voteChange) bool { return c.waived })
 }
 
 // outnumber reports whether some votes are more than half of some voters, even if every unconfirmed change is undone
@@ -75,16 +69,19 @@ func (r *Roster) agreed() bool { return r.hasMajority && !r.phase.starting() }
 func (r *Roster) Majority() bool { return r.agreed() }
 
 // quorumPresent reports whether the present members are a quorum.
-func (r *Roster) quorumPresent() bool { return r.hasQuorum(func(*Entry) bool { return true }) }
+func (r *Roster) quorumPresent() bool {
+	return r.isQuorum(r.tally.presentVoters, func(*Entry) bool { return true })
+}
 
 // hasQuorum reports whether the present members that agree to something are a quorum in each roster that a member may have.
 func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
-	votes := r.count(func(m *Entry) bool { return m.mayVote() && m.Present() && agrees(m) })
-	if r.outnumber(votes, r.line.size()) { // The usual case needs no more counts.
-		return true
-	}
-	voters := r.voters()
-	return r.enough(votes, voters) && r.holdsInEarlierRosters(votes, voters, agrees)
+	return r.isQuorum(r.count(func(m *Entry) bool { return m.mayVote() && m.Present() && agrees(m) }), agrees)
+}
+
+// isQuorum is hasQuorum, given how many voters of the latest roster agree.
+func (r *Roster) isQuorum(votes int, agrees func(*Entry) bool) bool {
+	voters := r.tally.voters
+	return r.outnumber(votes, voters) || (r.enough(votes, voters) && r.holdsInEarlierRosters(votes, voters, agrees))
 }
 
 // quorumHeardLately stops being true a little before the quorum counts as silent. A coordinator that has stopped
@@ -134,23 +131,16 @@ func (r *Roster) recount(now time.Time) {
 	r.lackedQuorum = now
 }
 
-// promote gives a vote to the present members that have none, if there is a majority to do it. A minority that
-// uses the origin lists its newcomers without a vote, since they may come to hold pieces.
+// promote gives a vote to the members that should have one, if there is a majority to do it. Whoever uses the origin lists
+// its other newcomers without a vote, since they may come to hold pieces.
 func (r *Roster) promote(now time.Time) {
-	if !r.hasMajority {
-		for len(r.nonVoters) > 0 && r.authority != minority {
-			r.addToLine(r.nonVoters[0], voteless)
+	if r.hasMajority {
+		for _, m := range r.candidates() {
+			r.giveVote(now, m)
 		}
-		return
+		r.relieveSpot(now)
 	}
-	joined := r.nonVoters
-	r.nonVoters = nil
-	for _, entry := range r.line.order {
-		if entry.voteless && r.isPresent(entry.addr) && !r.members[entry.addr].visiting {
-			joined = append(joined, r.members[entry.addr])
-		}
-	}
-	for _, m := range joined {
-		r.giveVote(now, m)
+	for len(r.nonVoters) > 0 && r.authority != minority {
+		r.addToLine(r.nonVoters[0], voteless)
 	}
 }

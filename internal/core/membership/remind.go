@@ -13,7 +13,7 @@ import (
 
 func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	for _, seed := range r.cfg.Seeds {
-		if !r.isPresent(seed) {
+		if len(missing) < maxMissingSeeds && !r.isPresent(seed) {
 			missing = append(missing, seed)
 		}
 	}
@@ -41,7 +41,7 @@ func (e *Election) probeSeeds(now time.Time) {
 		if !late && !slices.Contains(e.session.heartbeat.Missing, seed) {
 			e.probes.forget(seed)
 		} else if seed != e.cfg.Self && !e.probes.full(now) {
-			e.probes.start(now, seed, probePause, *e.Info())
+			e.probes.start(now, seed, seedPace(), e.Info)
 		}
 	}
 }
@@ -54,7 +54,7 @@ func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
 	stranded := theirs.Minority && theirs.Edition <= edition.Number
 	differs := theirs.Roster != ours.digest || theirs.Edition < edition.Number
 	if e.memory.trust != guessed && (theirs.Syncing || stranded) && differs {
-		m := &wire.Remind{Edition: edition, Unconfirmed: ours.unconfirmed()}
+		m := &wire.Remind{Edition: edition, Unconfirmed: ours.unconfirmed(), Keepers: ours.keepers()}
 		m.Roster, m.Voteless = ours.byVote()
 		link.Send(m)
 	}
@@ -79,6 +79,7 @@ func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 	case e.mayBootstrap():
 		e.memory.line.addAll(m.Roster, m.Voteless)
 		e.memory.line.setUnconfirmed(m.Unconfirmed)
+		e.memory.line.setKeeps(true, m.Keepers...)
 		e.memory.edition = m.Edition
 	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
 		r.reconcile(now, m)
@@ -107,6 +108,11 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 			r.addVoter(now, addr)
 		}
 		adopted[addr] = !earlier && m.role != had
+	}
+	for _, addr := range r.renamed(theirs.Keepers) {
+		if m := r.members[addr]; m != nil && !m.Present() {
+			r.setKeeps(m, true)
+		}
 	}
 	if later {
 		for _, addr := range r.line.addrs() {

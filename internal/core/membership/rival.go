@@ -29,8 +29,9 @@ func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.Coordinat
 func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
 	r.probes.answered(now, link)
 	if m := r.members[link.Peer()]; m != nil {
-		m.mayBeRunning()
+		r.mayBeRunning(m)
 		if !m.Present() { // It is alive, although its link may be too slow for it to join just now.
+			r.noteReturn(now, m)
 			m.heard = now
 		}
 	}

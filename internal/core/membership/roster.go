@@ -15,6 +15,8 @@ type Roster struct {
 	Warnings  []string
 	Intake    wire.Intake
 	SlowBelow int64
+	// HoldsAlone reports whether a member may have a file that no present member has. Unset, any member may.
+	HoldsAlone func(wire.Addr) bool
 
 	cfg Config
 	memberSet
@@ -32,6 +34,7 @@ type Roster struct {
 	// hasMajority is majorityPresent as of the last recount, and lackedMajority is the last time that it was false.
 	hasMajority    bool
 	lackedMajority time.Time
+	minority       minorityState
 	edition        edition
 	coverage       Coverage
 
@@ -43,6 +46,7 @@ type Roster struct {
 	strain     strain
 	uplinks    uplinks
 	probes     probes
+	unprobed   []wire.Addr // the absent that have yet to have their turn in this tick
 	tombstones tombstones
 	// vanished are the tombstones that died in silence, with when their machines first accepted a probe since, if ever.
 	vanished  map[wire.Addr]time.Time
@@ -70,11 +74,12 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.SlowBelow = last.heartbeat.SlowBelow
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
+		r.findOrAdd(now, entry.addr).keeps = entry.keeps
 		switch m := r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
 		case slices.Contains(known.presumed, m.Addr) && m.Addr != cfg.Self:
-			m.role = presumedVoter
+			r.setRole(m, presumedVoter)
 		}
 	}
 	for i, c := range known.line.changes {
@@ -85,7 +90,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	if r.phase != takingOver {
 		r.presumeSeeds(now, known.tombstones)
 	}
-	r.findOrAdd(now, cfg.Self)
+	r.findOrAdd(now, cfg.Self).Spot = cfg.Spot
+	r.minority.since = now
 	r.hasMajority = r.majorityPresent()
 	r.promote(now)
 	r.probeAbsent(now)
@@ -99,20 +105,25 @@ func (r *Roster) Coverage() *Coverage { return &r.coverage }
 // Member returns the member with the given address, or nil.
 func (r *Roster) Member(addr wire.Addr) *Entry { return r.members[addr] }
 
-// Present returns up to limit present members in order of succession, in which those with slow uplinks come last.
+// Present returns up to limit present members in order of succession. Spot machines come after the voters, and those with slow
+// uplinks last.
 func (r *Roster) Present(limit int) []*Entry {
-	var found []*Entry
-	for _, slow := range []bool{false, true} {
-		for m := range r.all {
-			if len(found) == limit {
-				return found
-			}
-			if m.Present() && m.uplink.slow == slow {
-				found = append(found, m)
-			}
+	var voters, spot, slow []*Entry
+	for m := range r.all {
+		switch {
+		case len(voters) == limit:
+			return voters
+		case !m.Present():
+		case m.uplink.slow:
+			slow = append(slow, m)
+		case m.Spot && m.role != voter:
+			spot = append(spot, m)
+		default:
+			voters = append(voters, m)
 		}
 	}
-	return found
+	found := slices.Concat(voters, spot, slow)
+	return found[:min(len(found), limit)]
 }
 
 // All yields the members that are in the line of succession, in order, and whether each is present.
@@ -125,9 +136,6 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 		}
 	}
 }
-
-// Away returns the machines that have died, under any coordinator, and may yet come back.
-func (r *Roster) Away() wire.Away { return r.edition.Away }
 
 // Unheard returns the members that are awaited and silent, and have never had a session with this coordinator.
 func (r *Roster) Unheard() (addrs []wire.Addr) {
@@ -154,10 +162,10 @@ func (r *Roster) Blocked(now time.Time) string {
 	switch {
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
-			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause, giveUpAdvice)
+			r.tally.presentVoters, r.tally.voters, r.rejection.by, r.rejection.cause, giveUpAdvice)
 	case !r.quorumPresent():
-		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
-			"this side waits for them for as long as --split-wait says; %s", r.presentVoters(), r.voters(), giveUpAdvice)
+		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; %s",
+			r.tally.presentVoters, r.tally.voters, r.minorityAdvice(now))
 	case r.tooSmall():
 		return fmt.Sprintf("this node knows of only %d of the %d nodes that --bootstrap-expect asks for, and the "+
 			"site may be running without it; start more nodes, check the network, or lower that setting",
@@ -183,9 +191,20 @@ func (r *Roster) tick(now time.Time) {
 	r.noteArrivals(now)
 	r.judgeSilences(now)
 	r.waiveChanges(now)
+	r.reviewMinority(now)
 	r.review(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)
+}
+
+// changed takes a change in who is present, or alive. A review goes through the whole roster, so in a large site the next tick
+// makes one for all such changes.
+func (r *Roster) changed(now time.Time) {
+	if len(r.members) <= reviewedAtOnce {
+		r.review(now)
+	} else {
+		r.recount(now)
+	}
 }
 
 // review acts on a change in who is present, or alive.

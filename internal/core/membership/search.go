@@ -21,6 +21,8 @@ type search struct {
 	quickest time.Duration
 	// patient is set if the node has just yielded to another coordinator; see bePatient.
 	patient bool
+	// reserve is as in wire.CoordinatorInfo.
+	reserve bool
 
 	ahead []wire.Addr // the nodes that would coordinate before this node
 	hints []wire.Addr // nodes that may know of a coordinator
@@ -71,14 +73,27 @@ func (e *Election) succession() []wire.Addr {
 // ahead returns the nodes that would coordinate before this one. If this one is not eligible, that is all of them.
 func (e *Election) ahead() []wire.Addr {
 	order := e.succession()
-	// The members without a vote have probably left. If one is back and coordinates too, the two will meet.
-	if _, gone := e.memory.line.byVote(); e.eligible() {
-		order = slices.DeleteFunc(order, func(addr wire.Addr) bool { return addr != e.cfg.Self && slices.Contains(gone, addr) })
-	}
 	if !e.eligible() {
 		return without(order, e.cfg.Self)
 	}
-	return order[:slices.Index(order, e.cfg.Self)]
+	self := slices.Index(order, e.cfg.Self)
+	var voters, voteless []wire.Addr
+	for i, addr := range order {
+		switch _, listed := e.memory.line.place(addr); {
+		case i == self:
+		case !listed || e.memory.line.votes(addr):
+			if i < self || e.inReserve() {
+				voters = append(voters, addr)
+			}
+		case i < self:
+			voteless = append(voteless, addr)
+		}
+	}
+	if e.inReserve() {
+		return append(voters, voteless...)
+	}
+	// The members without a vote are spot machines, or have probably left. If one is back and coordinates too, the two will meet.
+	return voters
 }
 
 // bePatient is for a search that knows of a running coordinator. If the answers are late, it is probably this node's
@@ -154,7 +169,7 @@ func (s *search) walk(now time.Time) bool {
 	waiting := 0
 	for _, addr := range s.ahead {
 		switch c := s.candidate(now, addr); {
-		case c.info != nil && c.info.Eligible:
+		case c.info != nil && s.yieldsTo(c):
 			return false
 		case c.info == nil && !c.failed:
 			waiting++
@@ -164,6 +179,12 @@ func (s *search) walk(now time.Time) bool {
 		}
 	}
 	return waiting == 0
+}
+
+// yieldsTo reports whether a node that has answered comes before this one. Each of two spot machines may take the other for a voter,
+// so they go by the other's own word.
+func (s *search) yieldsTo(c *candidate) bool {
+	return c.info.Eligible && (!c.info.Reserve || s.reserve && Rank(c.addr) < Rank(s.cfg.Self))
 }
 
 func (s *search) candidate(now time.Time, addr wire.Addr) *candidate {

@@ -16,6 +16,10 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.closed(now, link, wire.Garbled)
 		return
 	}
+	if join.Standing.Member {
+		r.noteReturn(now, r.members[join.Member])
+	}
+	r.minority.sizes.note(now, join.Standing.Largest)
 	m := r.findOrAdd(now, join.Member)
 	r.hangUp(m)
 	r.recount(now)
@@ -24,7 +28,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	if m.role == presumedVoter && r.edition.Number != 0 {
 		r.addToLine(m, voteless)
 	} else if m.role == presumedVoter {
-		m.role = voter
+		r.setRole(m, voter)
 	}
 	// It may have handed its vote to another coordinator. That makes no new edition in a minority, so ours proves nothing.
 	if join.Voteless && m.role == voter && !r.isLastVoter(m) {
@@ -39,12 +43,12 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.mayBeRunning()
 	m.heard = now
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false
-	m.original, m.Spot = join.Original, join.Spot
+	m.original, m.Spot, m.standing = join.Original, join.Spot, join.Standing
+	r.mayBeRunning(m)
 	if r.movers = without(r.movers, m); m.moved.From.IsValid() {
 		r.movers = append(r.movers, m)
 	}
@@ -69,17 +73,18 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		return false
 	}
 	first = m.nextHeartbeat.IsZero()
-	m.mayBeRunning()
+	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept = now, now, 0
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	m.saving = report.Saving
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
+	r.setKeeps(m, report.Keeps)
 	if report.Added {
 		r.noteAddition(m)
 	}
 	if first || report.Added {
-		r.review(now)
+		r.changed(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
 		r.sampleDelivery(m)
@@ -115,6 +120,10 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(),
 		Doubtful: !r.agreed(), Absent: len(r.members) - r.present, Unsaved: r.unsavedChanges(),
 	}
+	if r.agreed() && r.edition.Number != 0 && m.role != nonVoter {
+		heartbeat.Seed = r.isAgreedSeed(m)
+		m.standing.Member, m.standing.Seed = true, heartbeat.Seed
+	}
 	r.addEdition(heartbeat, m)
 	if r.cfg.Self.IsValid() {
 		r.addRosterChanges(heartbeat, m)
@@ -129,24 +138,30 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()
+		heartbeat.Keepers = r.line.keepers()
 	}
 	if !complete || m.nextHeartbeat.IsZero() || m.revision != r.line.revision {
 		m.revision = r.line.revision
 		heartbeat.Unconfirmed, heartbeat.Confirmed = r.line.unconfirmed(), complete && len(r.line.changes) == 0
 	}
 	for _, addr := range changed {
-		switch other := r.members[addr]; {
+		other := r.members[addr]
+		switch {
 		case other == nil || other.role == nonVoter:
 			heartbeat.Gone = append(heartbeat.Gone, addr)
+			continue
 		case other.role == voteless:
 			heartbeat.Voteless = append(heartbeat.Voteless, addr)
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
 		}
+		if other.keeps {
+			heartbeat.Keepers = append(heartbeat.Keepers, addr)
+		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.
 	if m.nextHeartbeat.IsZero() && m.Addr != r.cfg.Self {
-		for _, addr := range r.tombstones {
+		for _, addr := range r.tombstones.fresh() {
 			if r.members[addr] == nil {
 				heartbeat.Gone = append(heartbeat.Gone, addr)
 			}
@@ -160,13 +175,15 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		r.hangUp(m)
 		r.recount(now)
 	} else if r.probes.finish(link) {
-		if cause == wire.Refused {
+		// A member of another protocol supplies nothing, just as if it had stopped. But a presumed seed may be running the site.
+		m := r.members[link.Peer()]
+		if cause == wire.Refused || (cause == wire.OtherProtocol && m != nil && m.role != presumedVoter) {
 			r.refused(now, link.Peer())
 		}
 		if cause == wire.Stranger || cause == wire.OtherSite || cause == wire.OtherProtocol {
 			r.rejected(now, link.Peer(), cause)
 		}
-		r.probeAbsent(now)
+		r.probeNext(now)
 	}
 }
 

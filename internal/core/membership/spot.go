@@ -1,6 +1,13 @@
 package membership
 
-import "github.com/kettle-swarm/kettle/internal/wire"
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A spot machine is in the line of succession, since it holds pieces. But while the site has a lasting machine it has no vote,
+// so any number of them can vanish at once. It coordinates only if no voter answers, and makes way when one does.
 
 // Machine is a member on which the site can keep what must not be lost.
 type Machine struct {
@@ -16,11 +23,70 @@ func (e *Election) Lasting() (machines []Machine) {
 	if r == nil {
 		return nil
 	}
-	allSpot := r.count(func(m *Entry) bool { return !m.Spot && (m.Present() || m.role == voter) }) == 0
+	allSpot := r.allSpot()
 	for m := range r.all {
-		if m.Present() && !m.Leaving() && (allSpot || !m.Spot) {
+		if m.Present() && !r.isLeaving(m) && (allSpot || !m.Spot) {
 			machines = append(machines, Machine{Addr: m.Addr, Rack: m.Rack, Seed: r.cfg.isSeed(m.Addr)})
 		}
 	}
 	return machines
+}
+
+func (r *Roster) isLeaving(m *Entry) bool {
+	return m.Leaving() || m.visiting || (m.Addr == r.cfg.Self && !r.leaving.IsZero())
+}
+
+// allSpot reports whether the site has no lasting machine that stays. A voter that has not joined yet may be one.
+func (r *Roster) allSpot() bool {
+	for _, m := range r.members {
+		if !m.Spot && !r.isLeaving(m) && (m.Present() || m.role == voter) {
+			return false
+		}
+	}
+	return true
+}
+
+// candidates returns the members that should have a vote, and have none.
+func (r *Roster) candidates() (found []*Entry) {
+	allSpot := r.allSpot()
+	for m := range r.all {
+		there := m.Present() && !m.visiting || m.role == nonVoter
+		if there && (m.role == nonVoter || m.role == voteless) && (allSpot || !m.Spot) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// hasLastingVoter reports whether one is present, and stays.
+func (r *Roster) hasLastingVoter() bool {
+	return r.count(func(m *Entry) bool { return !m.Spot && m.role == voter && m.Present() && !r.isLeaving(m) }) > 0
+}
+
+// relieveSpot takes the votes of spot machines once a lasting one can cast its own.
+func (r *Roster) relieveSpot(now time.Time) {
+	if r.tally.presentSpotVoters == 0 || !r.agreed() || !r.hasLastingVoter() {
+		return
+	}
+	for m := range r.all {
+		if m.Spot && m.role == voter {
+			r.takeVote(now, m, wire.Addr{})
+		}
+	}
+}
+
+// shouldMakeWay reports whether a spot coordinator is to resign for a lasting machine. It does so seldom, in case the other
+// members cannot reach that one, and turn to this one again.
+func (e *Election) shouldMakeWay(now time.Time) bool {
+	r := e.roster
+	if !e.cfg.Spot || now.Sub(e.madeWay) < stepDownFor || r.members[e.cfg.Self].hasVote() {
+		return false
+	}
+	return len(r.line.changes) == 0 && r.hasLastingVoter()
+}
+
+// inReserve reports whether this node coordinates only if no voter does.
+func (e *Election) inReserve() bool {
+	_, listed := e.memory.line.place(e.cfg.Self)
+	return e.cfg.Spot && listed && !e.memory.line.votes(e.cfg.Self)
 }

@@ -94,7 +94,7 @@ func (r *Roster) addVoter(now time.Time, addr wire.Addr) *Entry {
 	case nonVoter, voteless:
 		r.addToLine(m, voter)
 	case presumedVoter:
-		m.role = voter
+		r.setRole(m, voter)
 	default:
 	}
 	r.coverage.rosterGrew()
@@ -114,7 +114,7 @@ func (r *Roster) presumeSeeds(now time.Time, dead tombstones) {
 		case known:
 			r.addVoter(now, addr)
 		case !several || !slices.Contains(dead, addr):
-			r.addVoter(now, addr).role = presumedVoter
+			r.setRole(r.addVoter(now, addr), presumedVoter)
 		}
 	}
 }
@@ -174,5 +174,5 @@ func (r *Roster) waitIsOver(now time.Time) bool {
 	})
 	// A quorum that came late may mean that a split is healing, with another coordinator behind it.
 	waited := min(now.Sub(r.began), now.Sub(r.lackedQuorum))
-	return r.presentVoters() >= expected || waited > replyTimeout(len(r.members))
+	return r.tally.presentVoters >= expected || waited > replyTimeout(len(r.members))
 }

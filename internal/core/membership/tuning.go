@@ -43,8 +43,13 @@ const (
 	maxProbes = 16
 	minProbes = 2
 	// maxTombstones is how many dead members are still probed. Reaching any one of them is enough to join two sides
-	// of a split that have declared each other dead.
-	maxTombstones = 16
+	// of a split that have declared each other dead. All but the freshTombstones latest take turns, one in each probePause.
+	maxTombstones   = 256
+	freshTombstones = 16
+	// maxMissingSeeds is how many seeds are probed at the pace that finds a wiped one in time. A name may list a whole site.
+	maxMissingSeeds = 16
+	// reviewedAtOnce is the most members for which each join or departure is reviewed by itself.
+	reviewedAtOnce = 64
 	// smallSite is the most members that are all sent a change of votes at once, and not in their next heartbeats.
 	smallSite = 8
 	// maxGoodbyes is how many goodbyes one tick looks at, since each takes several passes over the roster.

@@ -91,7 +91,7 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 			stepDown = m.uplink.slow
 		}
 		switch {
-		case !m.uplink.slow && m.Present() && m.role != nonVoter:
+		case !m.uplink.slow && m.Present() && m.role != nonVoter && (!m.Spot || r.cfg.Spot):
 			fast++
 		case m.uplink.slow && fast < lineHead && len(u.slowAtHead) < wire.MaxSlow:
 			u.slowAtHead = append(u.slowAtHead, m.Addr)

@@ -187,3 +187,45 @@ func (t *Tracker) StoredCopies(f *File) int {
 	}
 	return n
 }
+
+// HoldsAlone reports whether the member at an address may have a whole file that no present member has.
+func (t *Tracker) HoldsAlone(addr wire.Addr) bool {
+	m := t.members[addr]
+	if m == nil || !m.Listed() {
+		return true
+	}
+	last := m // The member that had the last file probably has the next.
+	elsewhere := func(fingerprint wire.Fingerprint) bool {
+		has := func(other *Member) bool { return other != m && other.present && t.stores(other, fingerprint) }
+		if has(last) {
+			return true
+		}
+		i := slices.IndexFunc(t.order, has)
+		if i >= 0 {
+			last = t.order[i]
+		}
+		return i >= 0
+	}
+	for _, h := range m.holdings {
+		if h.whole() && !elsewhere(h.file.fingerprint) {
+			return true
+		}
+	}
+	for slot := range m.stored.slots() {
+		if !elsewhere(t.index.entries[slot].fingerprint) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tracker) stores(m *Member, fingerprint wire.Fingerprint) bool {
+	if f := t.fingerprints[fingerprint]; f != nil && m.holdings[f.Key] != nil {
+		return m.holdings[f.Key].whole()
+	}
+	slot, known := t.index.slots[fingerprint]
+	return known && m.stored.state(slot) != wire.Gone
+}
+
+// whole reports whether the member has the whole file, or will find out once it has hashed it.
+func (h *Holding) whole() bool { return h.State == wire.Sealed || h.State == wire.Unproven }

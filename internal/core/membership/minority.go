@@ -1,0 +1,175 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// No timeout can tell death from a cut. So a group without a majority goes on by itself only if it is so large that a cut can
+// leave few others like it. Each of them may cost one copy of a file. The group is the lasting machines that are present.
+//
+//	The group                                                                    Waits for the missing
+//	is over half of the site's size, with its newcomers                          Config.RestartGrace
+//	is over half only with machines that have been members before                as long as a majority would
+//	is a third of that size, has most of the seeds, or reaches most machines     Config.GiveUpAfter
+//	is none of those, or has no machine that was in the agreed site              for the operator, or Config.SplitWait
+//
+// The second case is there for machines that have said goodbye, and restart behind a cut. No machine has been replaced, so
+// a short cut must not cost a copy.
+//
+// A group that goes on drops the missing, and is a site with a majority from then on. It keeps probing them as tombstones, and
+// two such sites merge like any two coordinators that meet.
+
+// patience is how long a group waits for a missing member that is silent, and for one that is known to have stopped.
+type patience struct{ silent, stopped time.Duration }
+
+// group counts the members that are present and stay.
+type group struct {
+	lasting int
+	// voters and newcomers are among the lasting. A newcomer has never been in an agreed roster.
+	voters, newcomers int
+	seeds, machines   int
+	// agreed is set if one of them was in the agreed site, and so knows its size.
+	agreed bool
+}
+
+// minorityState is what a coordinator keeps in order to decide when its group goes on.
+type minorityState struct {
+	// sizes are those that members have joined with. They are not passed on, or they would never grow old.
+	sizes sizeWindow
+	// since is when the majority was last there, and qualified is since when the group has been large enough, or zero.
+	since, qualified time.Time
+	// regathered is when a machine that had long been missing last came back. If a cut is healing, more are on their way.
+	regathered time.Time
+}
+
+func (r *Roster) group() (g group) {
+	spotLasts := r.tally.presentSpotVoters > 0
+	for _, m := range r.members {
+		if !m.Present() || r.isLeaving(m) {
+			continue
+		}
+		g.machines++
+		g.agreed = g.agreed || m.standing.Member
+		if m.Spot && !spotLasts {
+			continue
+		}
+		g.lasting++
+		if m.standing.Seed {
+			g.seeds++
+		}
+		if m.role == voter {
+			g.voters++
+		} else if !m.standing.Member {
+			g.newcomers++
+		}
+	}
+	return g
+}
+
+// siteSize returns the largest size that any of the group has heard lately.
+func (r *Roster) siteSize(now time.Time) wire.SiteSize {
+	listed := wire.SiteSize{Voters: r.tally.votes, Machines: r.line.size()}
+	return larger(larger(listed, r.edition.Size), r.minority.sizes.largest(now))
+}
+
+// patience returns how long this coordinator's group waits, if it goes on by itself at all.
+func (r *Roster) patience(now time.Time) (_ patience, goesOn bool) {
+	g, size, cfg := r.group(), r.siteSize(now), &r.cfg
+	grace := min(cfg.RestartGrace, cfg.GiveUpAfter)
+	switch {
+	case !g.agreed || r.edition.Number == 0:
+		return patience{}, false
+	case g.newcomers > 0 && 2*(g.voters+g.newcomers) > size.Voters:
+		return patience{grace, grace}, true
+	case 2*g.lasting > size.Voters:
+		return patience{min(cfg.DeadAfter, cfg.GiveUpAfter), grace}, true
+	case 3*g.lasting >= size.Voters, size.Seeds > 0 && 2*g.seeds > size.Seeds, 2*g.machines > size.Machines:
+		return patience{cfg.GiveUpAfter, cfg.GiveUpAfter}, cfg.GiveUpAfter != Forever
+	default:
+		return patience{}, false
+	}
+}
+
+// outlasts reports whether a missing member has been waited for long enough.
+func (p patience) outlasts(now time.Time, m *Entry) bool {
+	stopped := m.left || m.stayedDown(now, p.stopped)
+	return m.quietFor(now, p.silent) || (stopped && m.quietFor(now, p.stopped))
+}
+
+// reviewMinority has the group go on, if it is time.
+func (r *Roster) reviewMinority(now time.Time) {
+	s := &r.minority
+	if r.hasMajority {
+		s.since, s.qualified = now, time.Time{}
+		return
+	}
+	wait, goesOn := r.patience(now)
+	if !goesOn || !r.leaving.IsZero() {
+		s.qualified = time.Time{}
+		return
+	}
+	if s.qualified.IsZero() {
+		s.qualified = now
+	}
+	settled := now.Sub(s.regathered) >= r.settleTime() && now.Sub(r.awake) >= r.settleTime()
+	if !settled || now.Sub(s.qualified) < replyTimeout(0) {
+		return
+	}
+	var lost []*Entry
+	var lostVotes int
+	for m := range r.all {
+		if !m.Present() && m.Addr != r.cfg.Self && wait.outlasts(now, m) {
+			if lost = append(lost, m); m.hasVote() {
+				lostVotes++
+			}
+		}
+	}
+	// The missing may all have been dropped already, by changes that nobody is left to confirm.
+	due := lostVotes > 0 || now.Sub(s.since) > wait.silent
+	g := r.group()
+	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
+		r.goOn(now, lost)
+	}
+}
+
+// settleTime is how long the machines that are in reach take to gather at one coordinator.
+func (r *Roster) settleTime() time.Duration {
+	reply := replyTimeout(len(r.members))
+	return max(min(r.cfg.RestartGrace, 10*reply), silenceTimeout(r.interval())+reply)
+}
+
+// noteReturn is called when a machine that has been a member shows life, before that is recorded.
+func (r *Roster) noteReturn(now time.Time, m *Entry) {
+	if m == nil || now.Sub(m.heard) > r.settleTime() {
+		r.minority.regathered = now
+	}
+}
+
+// goOn makes the group a site of its own.
+func (r *Roster) goOn(now time.Time, lost []*Entry) {
+	for _, m := range lost {
+		if m.Paused() { // What it holds stays paid; see isDormant.
+			r.addToLine(m, voteless)
+		} else {
+			r.noteVanished(m)
+			r.drop(now, m)
+		}
+	}
+	for _, m := range r.candidates() {
+		r.addToLine(m, voter)
+	}
+	r.line.confirm(func(voteChange) bool { return true })
+	r.edition.Seceded = true
+	r.review(now)
+}
+
+// minorityAdvice says what a group without a majority is waiting for.
+func (r *Roster) minorityAdvice(now time.Time) string {
+	if wait, goesOn := r.patience(now); goesOn {
+		return fmt.Sprintf("this side goes on by itself once they have been missing for %s; %s", wait.silent, giveUpAdvice)
+	}
+	return "this side waits for them, or for enough new machines, for as long as --split-wait says; " + giveUpAdvice
+}
