@@ -14,18 +14,14 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
-
-// minSecret is the size from which a file that is private anywhere keeps an addition from being public. Unrelated
-// releases share smaller ones by chance.
-const minSecret = 1 << 20
 
 // Addition is a local file that a user gives to the node with `kettle add` or `kettle publish`.
 type Addition struct {
@@ -82,9 +78,9 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 			record, release, err = n.addFile(ctx, f)
 			return err
 		})
-		had[record.Root] = had[record.Root] && !n.gate.cameByAdd(record.Key)
+		had[record.Root] = had[record.Root] && !n.listings.CameByAdd(record.Key)
 		if !had[record.Root] {
-			n.gate.noteAdded(record.Key)
+			n.listings.NoteAdded(record.Key)
 		}
 		if err != nil {
 			return id, fmt.Errorf("%s: %w", f.Path, err)
@@ -106,7 +102,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		return id, err
 	}
 	if offered {
-		if err := n.saveAdded(listing, ids, had); err != nil {
+		if err := n.listings.SaveAdded(listing, ids, had); err != nil {
 			return id, err
 		}
 	}
@@ -249,7 +245,7 @@ func checkQuiet(ctx context.Context, files []Addition) error {
 			recent[i], wait = at, max(wait, quietTime-max(ago, 0))
 		}
 	}
-	if err := sleep(ctx, wait); err != nil {
+	if err := loop.Sleep(ctx, wait); err != nil {
 		return err
 	}
 	for i, before := range recent {
@@ -325,13 +321,13 @@ func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {
 	return manifest.Hash(h.Sum(nil)), nil
 }
 
-// checkReaders fails as saveAdded would once some files were stored. It hashes those that have the size of a private one.
+// checkReaders fails as SaveAdded would once some files were stored. It hashes those that have the size of a private one.
 func (n *Node) checkReaders(ctx context.Context, files []Addition, guessed []source.Key) error {
-	if err := n.awaitSaves(); err != nil {
+	if err := n.listings.AwaitSaves(); err != nil {
 		return err
 	}
-	suspect := n.gate.ledger.PrivateSizes()
-	for item := range n.resolver.catalog.All() {
+	suspect := n.listings.Ledger().PrivateSizes()
+	for item := range n.catalog.All() {
 		for i := 0; item.Private && i < len(item.Files); i++ {
 			suspect[item.Files[i].Key.Size] = true
 		}
@@ -358,89 +354,13 @@ func (n *Node) checkReaders(ctx context.Context, files []Addition, guessed []sou
 	}
 	had, owners := map[manifest.Hash]bool{}, map[source.Key][]access.Owner{}
 	for _, e := range entries {
-		had[e.Root] = len(twins[e.Root]) > 0 && !n.gate.cameByAdd(e.Key)
+		had[e.Root] = len(twins[e.Root]) > 0 && !n.listings.CameByAdd(e.Key)
 		for _, key := range append(slices.Clip(twins[e.Root]), e.Key) { // A file takes on the owners of its twins as it is stored.
-			owners[e.Key] = append(owners[e.Key], n.gate.ledger.Owners(key)...)
+			owners[e.Key] = append(owners[e.Key], n.listings.Ledger().Owners(key)...)
 		}
 	}
-	_, _, err := n.readersOf(entries, had, func(key source.Key) []access.Owner { return owners[key] })
+	_, _, err := n.listings.ReadersOf(entries, had, func(key source.Key) []access.Owner { return owners[key] })
 	return err
-}
-
-// readersOf is [catalog.Catalog.Readers] for an addition. It fails if some of the files are private, with no readers. Had has
-// the roots of those that were whole on this node before.
-func (n *Node) readersOf(files []source.Entry, had map[manifest.Hash]bool, owners func(source.Key) []access.Owner,
-) (readers map[catalog.Credential][]source.Target, private bool, _ error) {
-	var secret []source.Key
-	claims := n.bareClaims(files)
-	bound := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool {
-		unexplained := func(owner access.Owner) bool { return !slices.Contains(claims[e.Key], owner) }
-		return !had[e.Root] && len(claims[e.Key]) > 0 && !slices.ContainsFunc(owners(e.Key), unexplained)
-	})
-	for _, e := range bound {
-		if e.Key.Size >= minSecret && len(owners(e.Key)) > 0 {
-			secret = append(secret, e.Key)
-		}
-	}
-	if readers, private = n.resolver.catalog.Readers(bound, secret...); private && len(readers) == 0 {
-		return nil, true, errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
-			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
-	}
-	return readers, private, nil
-}
-
-// saveAdded saves the listing of added files, so that they can be pulled by identifier. If some of them belong to a
-// private repository, only the credentials that may read that repository can use the listing. It fails as readersOf does.
-func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, had map[manifest.Hash]bool) error {
-	// A pull that has just ended may not have saved its listing yet.
-	if err := n.awaitSaves(); err != nil {
-		return err
-	}
-	readers, private, err := n.readersOf(listing.Files, had, n.gate.ledger.Owners)
-	if err != nil {
-		return err
-	}
-	if listing.Private = private; !private {
-		readers = map[catalog.Credential][]source.Target{{}: nil}
-	}
-	for credential, commits := range readers {
-		if listing.Requires = commits; private {
-			listing.Realm = n.gate.realmOfAddition(commits)
-		}
-		if err := n.resolver.catalog.SaveAdded(credential, listing, ids); err != nil {
-			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
-		}
-	}
-	n.loop.Post(n.core.Added)
-	return nil
-}
-
-// bareClaims returns, for each file that has been delivered under no private listing, the owners that have only listed it.
-// Anyone can list a digest, so that does not bind a user who has the bytes from elsewhere.
-func (n *Node) bareClaims(files []source.Entry) map[source.Key][]access.Owner {
-	claims, delivered := map[source.Key][]access.Owner{}, map[manifest.Hash]bool{}
-	for _, e := range files {
-		claims[e.Key] = nil
-	}
-	for item := range n.resolver.catalog.All() {
-		if !item.Private {
-			continue
-		}
-		keeper := n.keeperOf(item.Listing, "")
-		for _, e := range item.Files {
-			if owners, added := claims[e.Key]; !e.Root.IsZero() {
-				delivered[e.Root] = true
-			} else if added {
-				claims[e.Key] = append(owners, keeper)
-			}
-		}
-	}
-	for _, e := range files {
-		if delivered[e.Root] {
-			delete(claims, e.Key)
-		}
-	}
-	return claims
 }
 
 // addFile is storeReserved for an addition. No room is made for one that is not what its URL has.
@@ -450,7 +370,7 @@ func (n *Node) addFile(ctx context.Context, f Addition) (_ storage.Record, relea
 		return storage.Record{}, nil, err
 	}
 	if f.Private {
-		ctx = n.gate.importing(ctx, access.Added)
+		ctx = n.listings.Importing(ctx, access.Added)
 	}
 	return n.storeReserved(ctx, f, func() ([]storage.Record, error) {
 		records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
@@ -474,18 +394,20 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	} else if address.Origin() != source.HTTPOrigin {
 		return nil, errcode.New(errcode.Invalid, "--url must be an HTTP or HTTPS URL")
 	}
-	listing, err := n.resolver.origin.Lookup(ctx, address.Stating(address.SHA256), address.Presigned, nil)
+	listing, err := n.origin.Lookup(ctx, address.Stating(address.SHA256), address.Presigned, nil)
 	if err != nil {
 		return nil, err
 	}
 	key := listing.Files[0].Key
-	keys := []source.Key{n.ownKey(address.URL, key)}
+	keys := []source.Key{n.listings.OwnKey(address.URL, key)}
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return keys, nil
 	}
 	sum, err := sha256Of(ctx, io.NewSectionReader(f.File, 0, key.Size))
 	if err == nil {
-		sum, err = n.hashForSite(ctx, listing.Locate(listing.Files[0]), address.Presigned, keys[0], sum)
+		sum, err = n.listings.HashForSite(ctx, keys[0], sum, func() (manifest.Hash, error) {
+			return n.hashOrigin(ctx, listing.Locate(listing.Files[0]), address.Presigned)
+		})
 	}
 	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), err
 }
@@ -511,7 +433,7 @@ func (n *Node) hashOrigin(ctx context.Context, loc source.Location, token string
 		if !why.Passing() || fruitless == maxFruitless || got == loc.Key.Size {
 			return manifest.Hash{}, err
 		}
-		if err := sleep(ctx, max(time.Duration(fruitless)*time.Second, why.RetryAfter)); err != nil {
+		if err := loop.Sleep(ctx, max(time.Duration(fruitless)*time.Second, why.RetryAfter)); err != nil {
 			return manifest.Hash{}, err
 		}
 	}
@@ -521,7 +443,7 @@ func (n *Node) hashOrigin(ctx context.Context, loc source.Location, token string
 func (n *Node) copyOrigin(ctx context.Context, to io.Writer, loc source.Location, token string, offset int64) (got int64, _ error) {
 	const step = 256 << 10
 	size := loc.Key.Size - offset
-	body, err := n.resolver.origin.Open(ctx, loc, token, offset, size)
+	body, err := n.origin.Open(ctx, loc, token, offset, size)
 	if err != nil {
 		return 0, err
 	}
@@ -534,22 +456,8 @@ func (n *Node) copyOrigin(ctx context.Context, to io.Writer, loc source.Location
 		}
 		n.loop.Post(func() { n.counters.received.Origin += read })
 		if got += read; err == nil && n.cfg.OriginRate > 0 {
-			err = sleep(ctx, time.Duration(float64(got)/float64(n.cfg.OriginRate)*float64(time.Second))-time.Since(began))
+			err = loop.Sleep(ctx, time.Duration(float64(got)/float64(n.cfg.OriginRate)*float64(time.Second))-time.Since(began))
 		}
 	}
 	return got, err
 }
-
-// addedMark returns the ledger's key for the fact that a file which is marked as private first came to this node by an
-// addition. That one may have been interrupted, and its copy must not bind the next.
-func addedMark(key source.Key) access.Caller {
-	return access.Caller{Repo: access.OwnerOf("added\n" + key.String())}
-}
-
-func (g *gate) noteAdded(key source.Key) {
-	if len(g.ledger.Owners(key)) > 0 {
-		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{addedMark(key): true}))
-	}
-}
-
-func (g *gate) cameByAdd(key source.Key) bool { return g.ledger.Verdict(addedMark(key)).Refused }

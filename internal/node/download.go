@@ -24,33 +24,18 @@ const roomStep = 1 << 20
 // briefDownload is how long a download may take for its start to be recent enough for all who ask during it.
 const briefDownload = time.Second
 
-// Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
-// with that version, as it would with a commit, since looking the URL up again would cost the origin another copy.
-func (n *Node) Begun(target source.Target, key source.Key) (source.Listing, bool) {
-	if target.Origin() != source.HTTPOrigin || target.Confined && !n.cfg.Origins.Allows(target.URL) {
-		return source.Listing{}, false
-	}
-	memory := n.gate.recall(n.question(target, ""))
-	l := memory.Listing
-	if l == nil || l.Private || memory.Verdicts.Revision.Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
-		l.Locate(l.Files[0]).HasOrigin() {
-		return source.Listing{}, false
-	}
-	return *l, true
-}
-
-// download stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
+// Download implements listings.Host. It stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
 // zero. Asked is the last time at which the URL is known to have led to the file.
-func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64,
+func (h listingsHost) Download(ctx context.Context, target source.Target, token string, size int64,
 ) (record storage.Record, asked time.Time, err error) {
-	files := r.openFiles
+	files := h.openFiles
 	err = files.collector.WithRoomFor(ctx, size, func() error { return files.store.Spare(size) })
 	mayHave := slices.ContainsFunc(files.store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size })
 	if err == nil && size > 0 && !mayHave { // Otherwise only its content can show whether it adds to the store.
-		err = r.fitQuota(ctx, source.Key{Kind: source.SHA256, Size: size})
+		err = h.fitQuota(ctx, source.Key{Kind: source.SHA256, Size: size})
 	}
 	if err == nil {
-		record, asked, err = r.receive(ctx, target, token, size)
+		record, asked, err = h.receive(ctx, target, token, size)
 	}
 	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {
 		why.Local = true // It is no answer for the other machines that wait for this lookup.
@@ -59,41 +44,41 @@ func (r *resolver) download(ctx context.Context, target source.Target, token str
 	return record, asked, err
 }
 
-func (r *resolver) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
+func (h listingsHost) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
 	asked := time.Now()
-	body, err := r.origin.Files.Download(ctx, target, token, size)
+	body, err := h.origin.Files.Download(ctx, target, token, size)
 	if err != nil {
 		return storage.Record{}, asked, err
 	}
 	defer func() { _ = body.Close() }()
-	record, err := r.openFiles.store.ImportStream(ctx, &watched{
+	record, err := h.openFiles.store.ImportStream(ctx, &watched{
 		body: body, sum: sha256.New(), room: max(size, roomStep),
-		grow:  func(size int64) error { return r.roomForMore(ctx, size) },
-		admit: func(key source.Key) error { return r.fitQuota(ctx, key) },
+		grow:  func(size int64) error { return h.roomForMore(ctx, size) },
+		admit: func(key source.Key) error { return h.fitQuota(ctx, key) },
 	})
-	if ended := time.Now(); err == nil && age(asked) > briefDownload && body.Current() {
+	if ended := time.Now(); err == nil && source.Elapsed(asked, ended) > briefDownload && body.Current() {
 		asked = ended // So those who have asked meanwhile share it.
 	}
 	return record, asked, err
 }
 
 // roomForMore makes room on the disk for the next step of a download that has reached some size, and may never end.
-func (r *resolver) roomForMore(ctx context.Context, size int64) error {
-	store := r.openFiles.store
+func (h listingsHost) roomForMore(ctx context.Context, size int64) error {
+	store := h.openFiles.store
 	if quota := store.Quota(); quota > 0 && size > quota {
 		return errcode.New(errcode.NoSpace, "the file is larger than the --quota of %s", humanize.IBytes(uint64(quota)))
 	}
-	return r.openFiles.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
+	return h.openFiles.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
 }
 
 // fitQuota makes room within the quota for a file, unless the store has it already. Another pull may take that room first,
 // so it goes on for as long as evictions succeed.
-func (r *resolver) fitQuota(ctx context.Context, key source.Key) (err error) {
+func (h listingsHost) fitQuota(ctx context.Context, key source.Key) (err error) {
 	const mostTries = 100
-	store := r.openFiles.store
+	store := h.openFiles.store
 	for range mostTries {
 		looks := 0
-		err = r.openFiles.collector.WithRoomFor(ctx, key.Size, func() error {
+		err = h.openFiles.collector.WithRoomFor(ctx, key.Size, func() error {
 			looks++
 			over, _, err := store.Shortage(key)
 			if err == nil && over > 0 && !store.Has(key) {

@@ -4,81 +4,77 @@ import (
 	"context"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// AwaitsAnswer reports whether the node has sent the coordinator a lookup that is still open.
-func (n *Node) AwaitsAnswer() (open bool) {
-	return n.loop.Call(func() { open = len(n.resolver.questions) > 0 }) == nil && open
+func (n *Node) busy() (work listings.Work) {
+	_ = n.loop.Call(func() { work = n.listings.Busy() })
+	return work
 }
+
+func question(target source.Target, token string) wire.Question {
+	return wire.Question{Target: target, Credential: listings.CredentialOf(token)}
+}
+
+// AwaitsAnswer reports whether the node has sent the coordinator a lookup that is still open.
+func (n *Node) AwaitsAnswer() bool { return n.busy().Questions > 0 }
+
+// WaitingSaves returns how many saves of listings wait for the catalog.
+func (n *Node) WaitingSaves() int { return n.busy().Saves }
+
+// Lookups returns how many lookups at the origin are under way.
+func (n *Node) Lookups() int { return n.busy().Lookups }
+
+// FollowUps returns how many refusals are being followed up.
+func (n *Node) FollowUps() int { return n.busy().FollowUps }
 
 // StallCatalog holds up the catalog's work until resume is called, which returns once that work is done.
 func (n *Node) StallCatalog() (resume func()) {
 	stalled := make(chan struct{})
-	_ = n.loop.Call(func() { n.resolver.turns.Take(n.loop.Queue, func() { <-stalled }) })
+	_ = n.loop.Call(func() { n.listings.InTurn(func() { <-stalled }) })
 	return func() {
 		close(stalled)
-		_ = n.awaitSaves()
+		_ = n.listings.AwaitSaves()
 	}
 }
 
-// WaitingSaves returns how many saves of listings wait for the catalog.
-func (n *Node) WaitingSaves() int { return len(n.saves.slots) }
-
 // Refuses reports whether the hub's last known word on a token and a repository is a refusal.
 func (n *Node) Refuses(target source.Target, token string) bool {
-	return n.gate.verdict(access.Caller{Repo: ledgerName(target), Credential: fingerprintOf(token)}).Refused
+	return n.listings.Verdict(target, token).Refused
 }
-
-// CrowdWithLookups has the node count as many lookups under way as it lets outlast their callers.
-func (n *Node) CrowdWithLookups() { _ = n.loop.Call(func() { n.resolver.lookups += maxDetached }) }
 
 // Recalls reports whether the node would offer a token a remembered listing if the hub were failing.
 func (n *Node) Recalls(target source.Target, token string) bool {
-	return n.gate.recall(n.question(target, token)).Listing != nil
+	return n.listings.Memory(question(target, token)).Listing != nil
 }
 
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned.
-func (n *Node) HeardOfPin(target source.Target) bool { return n.gate.heardOfPin(target) }
+func (n *Node) HeardOfPin(target source.Target) bool { return n.listings.HeardOfPin(target) }
 
 // ConfirmAccess waits a while for leave to deliver a file of a listing, as a pull that is under way does.
 func (n *Node) ConfirmAccess(ctx context.Context, l source.Listing, token string, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	p := &pull{node: n, question: n.question(l.Target(), token), token: token, listing: l}
-	return p.confirmAccess(ctx, func(string) {})
+	return n.listings.NewPermit(l.Target(), l, token).Confirm(ctx, func(string) {})
 }
 
 // LookUpForOthers begins a lookup as if the coordinator had asked for this node's opinion.
 func (n *Node) LookUpForOthers(target source.Target) {
-	_ = n.loop.Call(func() { n.resolver.lookUpForOthers(n.question(target, ""), order{}) })
-}
-
-// Lookups returns how many lookups at the origin are under way.
-func (n *Node) Lookups() (count int) {
-	_ = n.loop.Call(func() { count = n.resolver.lookups })
-	return count
+	_ = n.loop.Call(func() { n.listings.ForCore().Lookup(&wire.Lookup{Question: question(target, ""), ForOthers: true}) })
 }
 
 // PinAnswers reports whether a pin of this node's answers for a target.
 func (n *Node) PinAnswers(target source.Target) bool {
-	_, pinned := n.gate.pinned(target)
-	return pinned
-}
-
-// FollowUps returns how many refusals are being followed up.
-func (n *Node) FollowUps() (count int) {
-	_ = n.loop.Call(func() { count = len(n.followUps) })
-	return count
+	return n.listings.Memory(question(target, "")).Pinned
 }
 
 // HearRefusal has the node take another's report that the hub has refused a token.
 func (n *Node) HearRefusal(target source.Target, token string) {
-	q := n.question(target, token)
+	q := question(target, token)
 	q.Refusal = wire.TokenRefused
-	n.gate.refused(q)
+	n.listings.Memory(q)
 }
 
 // FileState reports whether a file is open, and whether the node is about to look at it again.

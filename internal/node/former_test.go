@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -14,9 +14,9 @@ import (
 func TestAnotherMachinesEndpointKnowsWhatNoListingDoes(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights), 2)
-	s.nodes[0].ShareLedger(func(f node.Former) bool { return f.Page == "page" })
+	s.nodes[0].ShareLedger(func(f listings.Former) bool { return f.Page == "page" })
 	_, key := s.content(weights.Path)
-	f := node.Former{Repo: model, Revision: source.DefaultRevision, Key: key, Page: "page"}
+	f := listings.Former{Repo: model, Revision: source.DefaultRevision, Key: key, Page: "page"}
 	eventually(t, "the other machine has answered", func() bool {
 		f.Path += "a" // An answer of no is kept for a while.
 		return s.nodes[1].HadOther(t.Context(), f)
@@ -30,7 +30,7 @@ func TestAnotherMachineKnowsWhatABranchHad(t *testing.T) {
 	s.nodes[0].StallCatalog()() // The listing is saved.
 	must(s.hub.Inject(hub.Fault{Kind: hub.MoveBranch}))
 	_, key := s.content(weights.Path)
-	same := node.Former{Repo: model, Revision: source.DefaultRevision, Path: old.Path, Key: old.Key, Before: time.Now()}
+	same := listings.Former{Repo: model, Revision: source.DefaultRevision, Path: old.Path, Key: old.Key, Before: time.Now()}
 	changed := same
 	changed.Key = key
 	if s.nodes[1].HadOther(t.Context(), same) {
@@ -47,9 +47,9 @@ func TestAnotherMachineKnowsWhatABranchHad(t *testing.T) {
 func TestASearchThatAMachineMissedIsNotRemembered(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights), 2)
-	s.nodes[0].ShareLedger(func(node.Former) bool { return true })
+	s.nodes[0].ShareLedger(func(listings.Former) bool { return true })
 	_, key := s.content(weights.Path)
-	f := node.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Key: key, Before: time.Now()}
+	f := listings.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Key: key, Before: time.Now()}
 	resume := s.nodes[0].StallCatalog()
 	missed := !s.nodes[1].HadOther(t.Context(), f)
 	resume()
@@ -68,11 +68,11 @@ func TestASearchIsNotRememberedForALaterLookup(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(weights), 1).nodes[0]
 	n.pull(model, 1) // So the site has formed, and its no is final.
-	f := node.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Before: time.Unix(60, 0)}
+	f := listings.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Before: time.Unix(60, 0)}
 	if n.HadOther(t.Context(), f) {
 		t.Fatal("nothing has been sent yet")
 	}
-	n.ShareLedger(func(node.Former) bool { return true }) // The branch has moved, and is back.
+	n.ShareLedger(func(listings.Former) bool { return true }) // The branch has moved, and is back.
 	if f.Before = f.Before.Add(time.Second); !n.HadOther(t.Context(), f) {
 		t.Error("the version in between was missed")
 	}
@@ -81,10 +81,10 @@ func TestASearchIsNotRememberedForALaterLookup(t *testing.T) {
 func TestNoResumePassesWhileTheMachineWithItsRecordIsSlow(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights), 2)
-	s.nodes[0].ShareLedger(func(node.Former) bool { return true })
+	s.nodes[0].ShareLedger(func(listings.Former) bool { return true })
 	defer s.nodes[0].StallCatalog()()
 	var bug error
-	if !s.nodes[1].HadOther(t.Context(), node.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Before: time.Now()}) {
+	if !s.nodes[1].HadOther(t.Context(), listings.Former{Repo: model, Revision: source.DefaultRevision, Path: weights.Path, Before: time.Now()}) {
 		bug = errors.New("a search that a live machine has missed lets the resume through")
 	}
 	knownissue.Expect(t, bug)

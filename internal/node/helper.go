@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -94,70 +93,4 @@ func (l *leases) prepare(sl *slot, lease wire.Lease) error {
 	}
 	// Check for space first. If the write failed instead, the piece would already have been taken from the origin.
 	return l.openFiles.store.Room(lease.Key, lease.Bytes())
-}
-
-// Locate implements core.Host. For a public file it sends the repository, commit and path, and the helper asks its own
-// hub. For a private file this node gets the hub's signed link with its caller's token, and sends only the link.
-func (r *resolver) Locate(key source.Key) {
-	x := r.openFiles.wants.best(key)
-	if x == nil || r.locating[key] {
-		return
-	}
-	loc := x.location
-	found := &wire.Source{Key: key, Owners: r.openFiles.private.Owners(key), Delay: loc.Delay}
-	if loc.Origin() != source.HubOrigin || !x.private {
-		found.Repo = loc.Repo // Only a file of the hub has one.
-		found.Commit = loc.Commit
-		found.Path = loc.Path
-		r.loop.Post(func() { r.sendSource(x, found) })
-		return
-	}
-	r.locating[key] = true
-	r.loop.Work(func() {
-		var err error
-		found.Link, found.Life, err = r.origin.Hub.SignedLink(r.loop.Context(), loc, x.token)
-		if err != nil {
-			r.log.Debug("no link to a private file for helpers", "error", errcode.From(err))
-		}
-		r.loop.Post(func() {
-			delete(r.locating, key)
-			r.sendSource(x, found)
-		})
-	})
-}
-
-// sendSource names a want's source to the site. This node does not hear how helpers fare with it, but is asked again if
-// they fail, and then names another caller's.
-func (r *resolver) sendSource(x *want, s *wire.Source) {
-	x.route.setBack = time.Now()
-	if !s.Valid() { // Its path or link is too long for a message.
-		s = &wire.Source{Key: s.Key}
-	}
-	r.loop.core.Send(s)
-}
-
-// lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves no listing.
-func (r *resolver) lookUpForOthers(q wire.Question, from order) {
-	if q.Target.Origin() != source.HubOrigin || r.lookups >= maxDetached {
-		return
-	}
-	r.lookups++
-	anonymous := wire.Question{Target: q.Target}
-	known, paused := r.known(anonymous), r.loop.core.WatchPauses()
-	r.loop.Work(func() {
-		defer r.loop.Post(func() { r.lookups-- })
-		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
-		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
-			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
-		}
-		r.loop.Post(func() {
-			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {
-				r.keepRead(anonymous, listing, listing.Sum())
-			}
-			// This node's own settings, and its own pause, are no answer for others.
-			if why := answer.Problem; why == nil || !why.Local && (!why.Passing() || !paused()) {
-				r.reply(from, answer)
-			}
-		})
-	})
 }

@@ -42,11 +42,6 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	})
 }
 
-// NoteName remembers a file that has been lent under one more name of its commit.
-func (n *Node) NoteName(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string) {
-	n.saves.files(ctx, n.question(target, token), listing, chosen([]source.Entry{entry}))
-}
-
 // Share is [storage.Store.Share].
 func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error {
 	return n.openFiles.store.Share(key, data, verified, to, link)
@@ -59,16 +54,6 @@ func (n *Node) Doubt(key source.Key, piece int) {
 			n.openFiles.Recheck(key, piece)
 		}
 	})
-}
-
-// Public returns the files that an identifier names, if this node remembers them
-// as public. Only Resolve can say whether they still are.
-func (n *Node) Public(id manifest.Hash) (source.Listing, bool) {
-	listing, ok := n.resolver.catalog.Recall(source.Target{ID: id}, fingerprintOf(""))
-	if ok && !listing.Private {
-		return listing, true
-	}
-	return n.gate.pinned(source.Target{ID: id})
 }
 
 // Sealed returns the record of a file that is sealed on this node and matches.

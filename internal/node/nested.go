@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -13,19 +12,6 @@ import (
 
 // The identifier of a file in a repository's folder gives a listing with only its base name, and so with no origin. If no
 // node has the file any more it must come from the hub, so it is fetched under its commit's own listing.
-
-// placeAtHub returns the listing of the commit that a single file came from, and its entry there, unless it is on this node.
-func (n *Node) placeAtHub(ctx context.Context, l source.Listing, token string) (commit source.Listing, _ source.Entry, found bool) {
-	if l.Origin() != source.NoOrigin || len(l.Files) != 1 || len(l.Requires) != 1 || !n.gate.lacksSome(l.Files) {
-		return commit, source.Entry{}, false
-	}
-	commit, _, err := n.resolveRepo(ctx, l.Requires[0], token, func(string) {})
-	i := slices.IndexFunc(commit.Files, func(e source.Entry) bool { return e.Key == l.Files[0].Key })
-	if err != nil || i < 0 {
-		return commit, source.Entry{}, false
-	}
-	return commit, commit.Files[i], true
-}
 
 // fetchRenamed fetches a file of a commit, and passes it to the callbacks as the entry that an identifier has named.
 func (n *Node) fetchRenamed(ctx context.Context, id manifest.Hash, commit source.Listing, listed, as source.Entry, token string,

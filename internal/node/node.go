@@ -8,7 +8,7 @@
 // A pull goes through these parts in order. A want is one caller's request for one file, and sealing a file verifies it
 // against the origin's digest and makes it read-only.
 //
-//	resolver   turns a name into a listing of files
+//	listings   turns a name into a listing of files
 //	pull       registers a want for each file, on the caller's goroutine
 //	wants      tell the core what is wanted, once an open file has room
 //	openFiles  opens a closed file, and makes room for it
@@ -27,7 +27,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +38,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/coding"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/node/state"
@@ -109,6 +109,8 @@ const slowDiskLeaveWait = time.Minute
 
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
+	resolver
+
 	cfg Config
 	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
 	reloaded atomic.Pointer[Config]
@@ -124,13 +126,9 @@ type Node struct {
 	wants     *wants
 	windows   windows
 	overlaps  overlaps
-	resolver  *resolver
-	saves     *saveQueue
-	// announcing has the revisions whose pins are being announced; see noteSaved.
-	announcing sync.Map
-	// followUps has the refusals that are being followed up, and whether each has come again since. The loop owns it.
-	followUps map[followUp]bool
-	gate      *gate
+	listings  *listings.Service
+	origin    *origin.Client
+	catalog   *catalog.Catalog
 	collector *gc.Collector
 	jobWorker *jobs.Worker
 	console   *jobs.Console
@@ -140,9 +138,7 @@ type Node struct {
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
-	proofReplies proofReplies
-	checkpoints  checkpoints
-	sampling     int // how many samples are being fetched for others
+	checkpoints checkpoints
 }
 
 // coreLoop is what the parts that run on the loop know of it: its queue, which cannot make them wait, and the core.
@@ -160,7 +156,8 @@ type host struct {
 	*codedLinks
 	*wants
 	*leases
-	*resolver
+	listings.Lookups
+	*locator
 	*rosterFile
 	*receiptFile
 }
@@ -199,13 +196,13 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log}); err != nil {
 		return nil, err
 	}
-	listings, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
+	remembered, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
 	if err != nil {
 		return nil, err
 	}
-	listings.UseHub(client.Hub.Address())
+	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New()}
+	n := &Node{cfg: cfg, loop: loop.New(), origin: client, catalog: remembered}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -213,9 +210,14 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
-	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
+	n.listings, err = listings.Open(listings.Config{
+		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins,
+		Origin: client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
+	}, listingsHost{n})
+	if err != nil {
 		return nil, err
 	}
+	n.resolver = n.listings
 	n.jobWorker = jobs.NewWorker(jobs.Config{
 		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
 	}, n.loop.Queue, jobHost{n})
@@ -223,17 +225,12 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wants = newWants(inside, &n.counters)
 	n.openFiles = newOpenFiles(inside, files, n.wants, cfg.Log)
-	n.resolver = newResolver(inside, client, listings, n.openFiles, &n.counters, cfg.Log)
-	n.resolver.unheard, n.saves = n.noteUnheard, newSaveQueue(n.resolver)
-	n.resolver.saved = n.noteSaved
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
-	n.saves.titles = n.names.Titles
-	n.openCollector(files, listings)
-	n.openFiles.private = n.gate.ledger
-	n.resolver.gate = n.gate
-	n.wants.bases = coding.NewLibrary(files, n.gate.ledger)
+	n.openCollector(files)
+	n.openFiles.private = n.listings.Ledger()
+	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
@@ -243,30 +240,37 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
 	}
+	n.startCore(inside, roster)
+	return n, nil
+}
+
+// startCore builds the core from the parts, and gives it to those that call it.
+func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
+	cfg, client := n.cfg, n.origin
 	receipts := &receiptFile{loop: n.loop.Queue, cfg: cfg}
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
 	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
+	sources := &locator{loop: inside, origin: client, openFiles: n.openFiles, log: cfg.Log, locating: map[source.Key]bool{}}
 	n.core = core.New(time.Now(), n.coreConfig(roster, receipts), host{
-		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
+		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.listings.ForCore(), sources, n.roster, receipts,
 	})
 	inside.core, n.roster.remembered = n.core, n.core.Remembered
+	n.listings.Connect(n.core, n.names, n.collector)
 	n.openFiles.reportStored()
-	return n, nil
 }
 
 // openCollector makes the collector, and tells the other parts what may not be removed.
-func (n *Node) openCollector(files *storage.Store, listings *catalog.Catalog) {
+func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
 	files.Kept = n.names.Keeps
 	n.collector = gc.New(gc.Config{
-		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
+		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: n.names, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
 	n.wants.onHold = n.collector.Holds().Has
-	n.gate.pins, n.gate.atStake = n.collector.Pins, n.collector.AtStake
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
@@ -279,10 +283,10 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
-		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
+		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
-		ProofReplied: n.proofReplies.deliver, Sample: n.sampleForOthers, Checkpointed: n.checkpoints.deliver,
+		ProofReplied: n.listings.ProofReplied, Sample: n.listings.SampleForOthers, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,
 		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
@@ -309,7 +313,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
-	n.loop.Work(func() { n.repeatPins(n.loop.Context()) })
+	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	n.loop.Work(func() {
@@ -335,7 +339,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Stop()
 	n.transport.Close()
 	n.loop.Wait()
-	n.resolver.origin.Close()
+	n.origin.Close()
 	return n.openFiles.store.Close()
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
@@ -20,9 +21,9 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 		n.awaitCheckpoint(ctx)
 	}
 	if r.Action == inventory.Pin && caller.Operator {
-		ctx, cancel := context.WithTimeout(ctx, pinSearchTime) // What is left over is announced later.
+		ctx, cancel := context.WithTimeout(ctx, listings.PinSearchTime) // What is left over is announced later.
 		defer cancel()
-		n.announcePins(ctx, report.Releases)
+		n.listings.AnnouncePins(ctx, report.Releases)
 	}
 	return report, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -318,7 +319,7 @@ func (n *Node) retires() bool {
 	if !n.names.Drained() {
 		return false
 	}
-	for item := range n.resolver.catalog.All() {
+	for item := range n.catalog.All() {
 		if item.Added() || item.Origin() == source.NoOrigin && len(n.names.Titles(item.Sum())) == 0 { // It may have pulled one.
 			return false
 		}
@@ -329,7 +330,7 @@ func (n *Node) retires() bool {
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
-	return n.names.Expand(ctx, prefix, fingerprintOf(token), waiting)
+	return n.names.Expand(ctx, prefix, listings.CredentialOf(token), waiting)
 }
 
 // namesHost implements names.Host.
@@ -421,7 +422,7 @@ func (n namesHost) Has(files []source.Entry) bool {
 
 // Files implements names.Host. Every pull and every addition leaves its list in the catalog.
 func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
-	n.resolver.catalog.Search(source.Target{ID: b.ID}, func(item catalog.Item) bool {
+	n.catalog.Search(source.Target{ID: b.ID}, func(item catalog.Item) bool {
 		if published.Describes(item.Files, b) {
 			files = item.Files
 		}
@@ -477,10 +478,10 @@ func (n namesHost) CouldKeep(ctx context.Context, keys []source.Key) error {
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
 // full identifier would be enough to pull the files.
 func (n namesHost) Complete(prefix string, credential catalog.Credential) []manifest.Hash {
-	if n.awaitSaves() != nil {
+	if n.listings.AwaitSaves() != nil {
 		return nil
 	}
-	return n.resolver.catalog.Complete(prefix, func(item catalog.Item) bool {
+	return n.catalog.Complete(prefix, func(item catalog.Item) bool {
 		return item.Allows(credential) && !item.HasQuery()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -27,7 +28,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
 	if !target.ID.IsZero() && len(entries) == 1 {
-		if commit, listed, found := n.placeAtHub(ctx, listing, token); found {
+		if commit, listed, found := n.listings.PlaceAtHub(ctx, listing, token); found {
 			return n.fetchRenamed(ctx, target.ID, commit, listed, entries[0], token, update, sealed)
 		}
 	}
@@ -38,41 +39,36 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
 	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
 ) error {
-	allowed, stop := n.keepAccess(ctx, listing, token, forRenewal(func(reason string) {
+	permit := n.listings.NewPermit(target, listing, token)
+	allowed, err := permit.Begin(ctx, func(reason string) {
 		for _, e := range entries[:min(len(entries), 1)] {
 			update(status.File{Path: e.Path, Key: e.Key, Waiting: reason})
 		}
-	}))
-	defer stop()
-	if allowed.Err() != nil {
-		return context.Cause(allowed)
+	})
+	if err != nil {
+		return err
 	}
-	owner := n.keeperOf(listing, token)
-	if owner != (access.Owner{}) {
-		if err := n.gate.markPrivate(source.Keys(listing.Files), owner); err != nil {
-			return err
-		}
-	}
+	defer permit.Close()
 	p := &pull{
-		node: n, question: n.question(target, token), token: token, listing: listing, update: update,
-		release: releaseOf(n.resolver.origin.Owner(listing.Target(), ""), entries),
+		node: n, permit: permit, target: target, token: token, listing: listing, update: update,
+		release: releaseOf(n.origin.Owner(listing.Target(), ""), entries),
 		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
-		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]deliveredFile{},
+		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries),
 	}
-	p.owner, p.keys = owner, source.Keys(p.queue)
+	p.keys = source.Keys(p.queue)
 	p.later = max(expected, effortOf(entries))
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
 	}
 	p.supplied = !n.mayBeLost(target)
-	p.lent, p.began = expected > 0, time.Now()
+	p.lent = expected > 0
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
 	n.loop.Post(n.coded.review)
 	p.want()
-	n.saves.files(allowed, p.question, listing, chosen(entries))
-	err := p.await(allowed)
+	permit.SaveChosen(allowed, entries)
+	err = p.await(allowed)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
 		err = context.Cause(allowed)
 	}
@@ -82,27 +78,6 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		p.note.End(err)
 	}
 	return err
-}
-
-// NoteRelease marks some files of a listing as used now, and records them as one release that peers can pull by its
-// identifier. Fetch does both for the files that it gets, but a caller does not ask it for those that it has already.
-func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry,
-	token string,
-) {
-	notes, whole := chosen(files), true
-	for _, e := range files {
-		_ = n.openFiles.store.Touch(ctx, e.Key) // At worst it is evicted early.
-		if record, _ := n.openFiles.store.Record(e.Key); record.Sealed && !n.needsProof(listing, token, e, record) {
-			notes[e.Path] = deliveredFile{record.Root, record.ID}
-		} else {
-			whole = false
-		}
-	}
-	if whole {
-		n.saves.release(ctx, n.question(target, token), listing, notes)
-	} else {
-		n.saves.files(ctx, n.question(target, token), listing, notes)
-	}
 }
 
 // await delivers each file as it is granted, and shows the progress of the rest.
@@ -157,18 +132,16 @@ func sizeClass(e source.Entry) int {
 
 // pull is one call of Fetch. It belongs to the caller's goroutine.
 type pull struct {
-	node     *Node
-	question wire.Question
-	token    string
-	listing  source.Listing // It is shared with other callers.
-	lent     bool           // The caller asks for the listing's files one by one.
-	release  uint64
-	owner    access.Owner // stands for the repository or bucket, if that is private
-	update   func(status.File)
-	sealed   func(source.Entry, storage.Record, string) error
-	note     jobs.Note
-
-	began, outdatedSince time.Time
+	node    *Node
+	permit  *listings.Permit
+	target  source.Target
+	token   string
+	listing source.Listing // It is shared with other callers.
+	lent    bool           // The caller asks for the listing's files one by one.
+	release uint64
+	update  func(status.File)
+	sealed  func(source.Entry, storage.Record, string) error
+	note    jobs.Note
 
 	queue     []source.Entry
 	keys      []source.Key // of the queue
@@ -178,15 +151,7 @@ type pull struct {
 	window    pullSpan // It belongs to the loop.
 	granted   chan grant
 	shown     map[*want]status.File
-	delivered map[string]deliveredFile // by path
-	// earlier has the roots of the files that are known to have been delivered from this source, once a proof is needed.
-	earlier map[source.Key]manifest.Hash
-	// searched is when the other nodes were last asked for those.
-	searched time.Time
-	// served has the files that other nodes know the hub to have served to the pull's token.
-	served map[source.Key]bool
-	// excused is when a public file was last delivered although its permission was overdue.
-	excused time.Time
+	delivered map[string]listings.Delivered // by path
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
 	// supplied is false while the pull may evict no last copy.
@@ -202,20 +167,20 @@ func (p *pull) want() {
 	window := p.node.windows.resize(p, len(p.wants), min(len(p.wants)+len(p.queue), cap(p.granted)))
 	for ; len(p.wants) < window; p.queue = p.queue[1:] {
 		x := &want{
-			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
+			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.permit.Question()),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
 		x.unsupplied = !p.supplied && p.node.needsPeers(p.listing, p.queue[0])
-		x.pinned = p.node.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
+		x.pinned = p.permit.Pinned()
 		if !p.lent { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()
 		}
 		p.later -= uint64(wire.Effort(x.location.Key.Size))
-		x.source = p.node.ownerOf(x.location, p.token)
+		x.source = p.node.listings.OwnerOf(x.location, p.token)
 		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.
-			x.owner = p.owner
+			x.owner = p.permit.Owner()
 		}
-		x.location.Confined = p.question.Target.Confined
+		x.location.Confined = p.target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
 	// The files that are under way need room together, because they are opened in any order. The last ones that were
@@ -257,7 +222,7 @@ func (p *pull) show() error {
 			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != "" && x.route.fetching == 0))
 		}
 	})
-	if err := cmp.Or(err, hopeless, p.checkOutdated(files)); err != nil {
+	if err := cmp.Or(err, hopeless, p.permit.CheckOutdated(files)); err != nil {
 		return err
 	}
 	// The keepers of an unpublished release have removed it, so waiting would be for ever.
@@ -287,7 +252,7 @@ func (p *pull) show() error {
 
 func (p *pull) tell(f status.File) {
 	p.note.Update(p.node.openFiles.shownTo(access.Owner{}, f)) // Anyone may read the live page.
-	p.update(p.node.openFiles.shownTo(p.owner, f))
+	p.update(p.node.openFiles.shownTo(p.permit.Owner(), f))
 }
 
 func (p *pull) deliver(ctx context.Context, g grant) error {
@@ -295,7 +260,10 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	if g.problem != nil && g.problem.Unsupplied {
 		return p.regroup(ctx)
 	} else if g.problem != nil {
-		p.noteRefusal(ctx, g.want)
+		var own *errcode.Error
+		if p.node.loop.Call(func() { own = g.want.route.problem }) == nil {
+			p.permit.NoteRefusal(ctx, own)
+		}
 		return fmt.Errorf("%s: %w", entry.Path, g.problem)
 	}
 	if err := p.checkIdentifier(entry, g.record); err != nil {
@@ -304,11 +272,11 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	if err := p.checkAccess(ctx, g); err != nil {
 		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
-	p.delivered[entry.Path] = deliveredFile{g.record.Root, g.record.ID}
+	p.delivered[entry.Path] = listings.Delivered{Root: g.record.Root, ID: g.record.ID}
 	if last := len(p.wants)+len(p.queue) == 1; last && p.lent {
-		p.node.saves.files(ctx, p.question, p.listing, p.delivered)
+		p.permit.SaveFiles(ctx, p.delivered)
 	} else if last {
-		p.node.saves.release(ctx, p.question, p.listing, p.delivered)
+		p.permit.SaveRelease(ctx, p.delivered)
 	}
 	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.want.before)
 	p.tell(g.progress)
@@ -324,29 +292,19 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	return nil
 }
 
-// checkAccess returns nil if the caller may have a sealed file now. The context ends when the hub takes access away.
+// checkAccess returns nil if the caller may have a sealed file now.
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
-	loc := g.want.location
-	waiting := func(reason string) {
-		p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
-	}
-	if p.node.needsProof(p.listing, p.token, loc.Entry, g.record) {
-		if err := p.awaitProof(ctx, g, waiting); err != nil {
-			return err
-		}
-	}
-	if p.needsPresence(loc.Key) {
-		if err := p.awaitPresence(ctx, g.want, waiting); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(p.confirmAccess(ctx, waiting), ctx.Err())
+	x := g.want
+	file := listings.File{Location: x.location, Record: g.record, Path: g.path, Fetched: func() bool { return len(x.route.brought) > 0 }}
+	return p.permit.Check(ctx, file, func(reason string) {
+		p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Held: g.progress.Held, Waiting: reason})
+	})
 }
 
 // checkIdentifier makes sure, in a pull by identifier, that a file really belongs to that identifier. The listing came
 // from a peer, and cannot be trusted.
 func (p *pull) checkIdentifier(entry source.Entry, record storage.Record) error {
-	id := p.question.Target.ID
+	id := p.target.ID
 	if id.IsZero() || (record.ID == id && len(p.listing.Files) == 1) {
 		return nil
 	}

@@ -47,17 +47,7 @@ func (h collectorHost) Ask(surplus *wire.Surplus) {
 }
 
 // AwaitListings implements gc.Host.
-func (h collectorHost) AwaitListings() error { return h.node.awaitSaves() }
-
-// awaitSaves returns once the listings that are being saved are in the catalog.
-func (n *Node) awaitSaves() error {
-	var saved <-chan struct{}
-	if err := n.loop.Call(func() { saved = n.resolver.turns.Take(n.loop.Queue, func() {}) }); err != nil {
-		return err
-	}
-	<-saved
-	return nil
-}
+func (h collectorHost) AwaitListings() error { return h.node.listings.AwaitSaves() }
 
 // CloseAbandoned closes the unfinished files that nobody is using. They keep
 // their pieces, and give back the space that was set aside for the rest.

@@ -51,7 +51,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 
 // diagnose says in a sentence what the pulls are waiting for or, if they are moving, what limits their speed.
 func (n *Node) diagnose(files []status.File, pace core.Pace) string {
-	if noCoordinator := n.core.WhyNoCoordinator(); noCoordinator != "" && len(files)+len(n.resolver.questions) > 0 {
+	if noCoordinator := n.core.WhyNoCoordinator(); noCoordinator != "" && len(files)+n.listings.Busy().Questions > 0 {
 		return "waiting: " + noCoordinator
 	}
 	for _, f := range files {
@@ -64,7 +64,7 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 			return "waiting for a private file; the pull itself says why"
 		}
 	}
-	if len(files) == 0 && len(n.resolver.questions) > 0 {
+	if len(files) == 0 && n.listings.Busy().Questions > 0 {
 		return "waiting for a listing from the origin or from peers; the pull itself says why"
 	}
 	if limit := n.reloaded.Load().DownloadRate; limit > 0 && pace.Rate > limit*3/4 {

@@ -7,9 +7,8 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -35,7 +34,7 @@ func (n *Node) mayBeLost(target source.Target) bool {
 
 // needsPeers reports whether only another node could supply a file.
 func (n *Node) needsPeers(l source.Listing, e source.Entry) bool {
-	return !l.Locate(e).HasOrigin() && n.gate.lacks(e)
+	return !l.Locate(e).HasOrigin() && n.listings.Lacks(e)
 }
 
 // awaitSupply reports whether each file that may be lost is whole on some machine, and waits a while for that.
@@ -51,35 +50,18 @@ func (n *Node) awaitSupply(ctx context.Context, target source.Target, l source.L
 			return true
 		}
 		tell := func(reason string) { update(status.File{Path: missing[0].Path, Key: missing[0].Key, Waiting: reason}) }
-		n.gate.evicting.Add(1)
-		whole := n.wholeInFleet(ctx, n.question(target, token), token, tell)
+		n.listings.NoteEvicting(1)
+		whole := n.listings.WholeInFleet(ctx, target, token, tell)
 		i := slices.IndexFunc(missing, func(e source.Entry) bool { return !whole[e.Root] })
 		if i < 0 {
-			context.AfterFunc(whilePulling, func() { n.gate.evicting.Add(-1) })
+			context.AfterFunc(whilePulling, func() { n.listings.NoteEvicting(-1) })
 			return true
 		}
-		n.gate.evicting.Add(-1)
+		n.listings.NoteEvicting(-1)
 		update(status.File{Path: missing[i].Path, Key: missing[i].Key, Waiting: noSupply})
-		if sleep(ctx, supplyPause/2+rand.N(supplyPause)) != nil { // Two that have heard each other must fall out of step.
+		if loop.Sleep(ctx, supplyPause/2+rand.N(supplyPause)) != nil { // Two that have heard each other must fall out of step.
 			return false
 		}
-	}
-}
-
-// wholeInFleet returns the roots of those of an identifier's files that some machine has whole just now.
-func (n *Node) wholeInFleet(ctx context.Context, q wire.Question, token string, waiting func(reason string)) map[manifest.Hash]bool {
-	for since := time.Now(); ; {
-		answer, err := n.awaitAnswer(ctx, q, token, waiting)
-		if err != nil || answer.Listing == nil {
-			return nil
-		} else if lead(answer, since) > 0 {
-			continue
-		}
-		whole := map[manifest.Hash]bool{}
-		for _, e := range answer.Lacks.Rest(answer.Listing.Files) {
-			whole[e.Root] = true
-		}
-		return whole
 	}
 }
 
@@ -112,7 +94,7 @@ func (p *pull) regroup(ctx context.Context) error {
 	p.keys, p.granted = source.Keys(p.queue), make(chan grant, cap(p.granted))
 	clear(p.shown)
 	p.node.windows.leave(p)
-	if p.supplied = p.node.awaitSupply(ctx, p.question.Target, p.listing, p.queue, p.token, p.tell); ctx.Err() != nil {
+	if p.supplied = p.node.awaitSupply(ctx, p.target, p.listing, p.queue, p.token, p.tell); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	p.want()

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -35,7 +35,7 @@ func TestAnAnswersAgeIsCheckedWhenItIsUsed(t *testing.T) {
 
 	private, _, err := w.mirror.node.Resolve(w.Context(), source.Target{Repo: "org/private", Revision: "main"}, "good", func(string) {})
 	w.must(err)
-	w.plant(question{target: private.Target(), token: "revoked"}, private, node.AccessLife)
+	w.plant(question{target: private.Target(), token: "revoked"}, private, listings.AccessLife)
 	if r := w.do("HEAD /org/private/resolve/"+private.Commit+"/"+shard, "Authorization: Bearer revoked"); r.StatusCode == http.StatusOK {
 		t.Error("a permission of a minute ago was used")
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -131,7 +131,7 @@ func (x *exchange) fail(err error) {
 	switch {
 	case errors.Is(err, errStopping):
 		r = x.sendAway()
-	case errors.Is(err, node.ErrOwnName):
+	case errors.Is(err, listings.ErrOwnName):
 		r = refusal{status: http.StatusForbidden, message: err.Error()}
 	case !ok:
 		r = refuse(errcode.From(err), x.token() == "")

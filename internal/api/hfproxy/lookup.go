@@ -9,7 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -63,7 +63,7 @@ func (a answer) serves(came time.Time) bool {
 		return true // The node has judged that.
 	}
 	dated := a.listing.Asked
-	if a.life == node.AccessLife {
+	if a.life == listings.AccessLife {
 		dated = a.listing.Allowed
 	}
 	return source.Elapsed(cmp.Or(dated, a.began), came) < a.life
@@ -154,7 +154,7 @@ func (x *exchange) askSince(q question, came time.Time) (source.Listing, error) 
 func (x *exchange) share(q question, came time.Time, poll func() bool) (_ *share[answer], leave func(), _ error) {
 	for {
 		sh, release := x.listings.joinAs(api.Caller(x.r.Context()), q, x.resolve(q))
-		leave = func() { release(node.AccessLife) } // The work ends by itself.
+		leave = func() { release(listings.AccessLife) } // The work ends by itself.
 		err := x.await(sh.ready, poll, nil)
 		if errors.Is(err, context.Canceled) {
 			select {
@@ -224,7 +224,7 @@ func (m *Mirror) resolve(q question) work[answer] {
 				m.leads.add(q, a.asked, listing.Taken)
 			}
 			_, leave := m.listings.join(q, m.keep(a))
-			leave(node.AccessLife)
+			leave(listings.AccessLife)
 			return hold(ctx, offer, a, m.timing.branch)
 		}
 		return m.keep(a)(ctx, offer)
@@ -257,7 +257,7 @@ func (m *Mirror) askNode(ctx context.Context, q question) (listing source.Listin
 
 // keep returns the work of remembering a commit's listing, or a refusal.
 func (m *Mirror) keep(a answer) work[answer] {
-	life := node.AccessLife // A commit never changes, but who may read it can.
+	life := listings.AccessLife // A commit never changes, but who may read it can.
 	// A refusal can be lifted at any time, and a published commit can be unpublished.
 	if a.err != nil || a.listing.Published != nil {
 		life = m.timing.branch

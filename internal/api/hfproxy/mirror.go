@@ -20,6 +20,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
@@ -94,7 +95,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 	m.readers.most = maxResumable
 	m.fresh = NewLedger(filepath.Join(cfg.Data, "served", "fresh"))
 	m.fresh.most = maxFreshPasses
-	n.ShareLedger(func(f node.Former) bool {
+	n.ShareLedger(func(f listings.Former) bool {
 		return m.machine.SentBetween(f.Page, f.Key.String(), f.After, f.Before) ||
 			m.readers.SentBetween(downloadName(f.Repo, f.Revision, f.Path), f.Key.String(), f.After, f.Before)
 	})

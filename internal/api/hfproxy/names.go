@@ -7,7 +7,7 @@ import (
 
 	"github.com/jellydator/ttlcache/v3"
 
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -28,7 +28,7 @@ type nameBook struct {
 
 func newNameBook() *nameBook {
 	return &nameBook{unsaved: ttlcache.New(ttlcache.WithCapacity[question, names](maxNamedCommits),
-		ttlcache.WithTTL[question, names](node.AccessLife), ttlcache.WithDisableTouchOnHit[question, names]())}
+		ttlcache.WithTTL[question, names](listings.AccessLife), ttlcache.WithDisableTouchOnHit[question, names]())}
 }
 
 func (b *nameBook) add(commit question, name source.Target, taken time.Time) {

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api"
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -145,7 +145,7 @@ func (x *exchange) noteRefusal(p place, resp *http.Response) {
 	if target, err := parseTarget(p.repo, source.DefaultRevision); err == nil {
 		q := question{target: target, token: x.token(), afterRefusal: true}
 		sh, leave := x.listings.joinAs(api.Caller(x.r.Context()), q, x.lookAgain(q))
-		defer leave(node.AccessLife) // The work ends by itself.
+		defer leave(listings.AccessLife) // The work ends by itself.
 		select {
 		case <-sh.ready:
 		case <-x.r.Context().Done():

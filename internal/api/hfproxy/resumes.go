@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 )
 
 // A download may begin at one of a machine's endpoints and be resumed at another: the daemon's, or that of any job. So the
@@ -43,7 +43,7 @@ type sending struct {
 	// Resumes asks that no other version has ever been sent. Peek asks just that, and records nothing.
 	Resumes, Peek bool
 	// Former, if set, asks only what the fleet remembers of the branch.
-	Former *node.Former `json:",omitempty"`
+	Former *listings.Former `json:",omitempty"`
 }
 
 // downloadName returns the name of a download in the machine's ledgers.
@@ -71,7 +71,7 @@ func (t *transfer) sending(part Part, resumes bool) sending {
 // part of a download may have come from another machine, or under another token.
 func (t *transfer) hadOther(before time.Time) bool {
 	s := t.sending(Tail, true)
-	s.Former = &node.Former{Repo: t.listing.Repo, Revision: t.target.Revision, Path: t.entry.Path, Key: t.entry.Key, Before: before}
+	s.Former = &listings.Former{Repo: t.listing.Repo, Revision: t.target.Revision, Path: t.entry.Path, Key: t.entry.Key, Before: before}
 	s.Former.Page = s.Name
 	admitted, _ := t.tellMachine(s)
 	return !admitted

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -41,20 +42,20 @@ func lacksIdentifier(l source.Listing) bool {
 func outsideHistory(key source.Key) bool { return key.Kind == source.SHA256 && key.Size > 0 }
 
 // needsPresence reports whether the hub must show that it has a file, before the pull is given that.
-func (p *pull) needsPresence(key source.Key) bool {
-	return lacksIdentifier(p.listing) && outsideHistory(key) && !p.node.gate.ledger.Served(p.question.Credential, key)
+func (p *Permit) needsPresence(key source.Key) bool {
+	return lacksIdentifier(p.listing) && outsideHistory(key) && !p.service.gate.ledger.Served(p.question.Credential, key)
 }
 
 // awaitPresence returns once the hub is known to serve a file to the pull's token.
-func (p *pull) awaitPresence(ctx context.Context, x *want, waiting func(string)) error {
-	n, loc := p.node, x.location
+func (p *Permit) awaitPresence(ctx context.Context, f File, waiting func(string)) error {
+	s, loc := p.service, f.Location
 	subject := access.OwnerOf(fmt.Sprint("present", p.owner, p.question.Credential))
 	query := wire.ProofQuery{ID: rand.Uint64(), Owner: subject, Key: loc.Key}
 	var shown bool
-	if err := n.loop.Call(func() { shown = len(x.route.brought) > 0 || p.served[loc.Key] }); err != nil {
+	if err := s.loop.Call(func() { shown = f.Fetched() || p.served[loc.Key] }); err != nil {
 		return err
 	}
-	for failing := n.gate.recalled.has(p.listing.Target(), p.question.Credential, accessLimit); !shown; failing = true {
+	for failing := s.gate.recalled.has(p.listing.Target(), p.question.Credential, accessLimit); !shown; failing = true {
 		if failing && p.servedElsewhere(ctx, loc.Key) {
 			break
 		}
@@ -63,24 +64,24 @@ func (p *pull) awaitPresence(ctx context.Context, x *want, waiting func(string))
 			return err
 		}
 	}
-	n.gate.warn(n.gate.ledger.RecordServed(p.question.Credential, loc.Key))
+	s.gate.warn(s.gate.ledger.RecordServed(p.question.Credential, loc.Key))
 	query.Outcome = wire.ProofPassed
-	return n.loop.Call(func() { n.core.Send(&query) })
+	return s.loop.Call(func() { s.core.Send(&query) })
 }
 
 // askPresence has the site ask the hub once. It fails only if the pull must end.
-func (p *pull) askPresence(ctx context.Context, loc source.Location, query wire.ProofQuery, waiting func(string),
+func (p *Permit) askPresence(ctx context.Context, loc source.Location, query wire.ProofQuery, waiting func(string),
 ) (shown bool, _ error) {
-	n := p.node
+	s := p.service
 	turn, cancel := context.WithTimeout(ctx, presenceTurn)
 	defer cancel()
-	if proven, err := n.awaitTurn(turn, query, waiting); errors.Is(err, context.DeadlineExceeded) {
+	if proven, err := s.awaitTurn(turn, query, waiting); errors.Is(err, context.DeadlineExceeded) {
 		waiting(awaitingPresence + "this machine is waiting for its turn to ask")
 		return false, ctx.Err()
 	} else if proven || err != nil {
 		return proven, err
 	}
-	failure := n.resolver.origin.Hub.Serves(ctx, loc, p.token)
+	failure := s.cfg.Origin.Hub.Serves(ctx, loc, p.token)
 	if failure == nil {
 		return true, nil
 	}
@@ -89,9 +90,9 @@ func (p *pull) askPresence(ctx context.Context, loc source.Location, query wire.
 		waiting(awaitingPresence + why.Message)
 	} else {
 		query.Outcome = wire.ProofFailed
-		n.loop.Post(func() { n.core.Send(&query) })
+		s.loop.Post(func() { s.core.Send(&query) })
 	}
-	current, remembered, err := n.resolveRepo(ctx, p.listing.Target(), p.token, waiting)
+	current, remembered, err := s.resolveRepo(ctx, p.listing.Target(), p.token, waiting)
 	switch {
 	case why.Passing() && err != nil, refusalIn(err, p.token) == wire.RevisionRefused:
 		return false, err // A forced push takes no access away, and the pull can start over.
@@ -101,18 +102,18 @@ func (p *pull) askPresence(ctx context.Context, loc source.Location, query wire.
 	default:
 		waiting("the hub does not serve the file, and cannot say now whether it has dropped the commit: " + why.Message)
 	}
-	return false, sleep(ctx, max(proofRetry, why.RetryAfter))
+	return false, loop.Sleep(ctx, max(proofRetry, why.RetryAfter))
 }
 
 const awaitingPresence = "no machine that answers has seen the hub serve this file to this token, so the hub has to show that it would: "
 
 // servedElsewhere reports whether some node has a record that the hub served a file to the pull's token.
-func (p *pull) servedElsewhere(ctx context.Context, key source.Key) bool {
-	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
+func (p *Permit) servedElsewhere(ctx context.Context, key source.Key) bool {
+	ctx, cancel := context.WithTimeout(ctx, PinSearchTime)
 	defer cancel()
-	q := p.node.question(source.Target{Repo: p.listing.Repo, Revision: servedPrefix + key.String()}, p.token)
+	q := p.service.question(source.Target{Repo: p.listing.Repo, Revision: servedPrefix + key.String()}, p.token)
 	q.Saved = true
-	known, _, err := p.node.lookUp(ctx, q, "", func(string) {})
+	known, _, err := p.service.lookUp(ctx, q, "", func(string) {})
 	if err != nil {
 		return false
 	}

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -95,7 +95,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 // repoOwner ignores case, as the hub does.
 func repoOwner(repo string) access.Owner { return access.OwnerOf(strings.ToLower(repo)) }
 
-// keeperOfRepo is [Node.keeperOf] for a repository that is private now, whatever its listing says.
+// keeperOfRepo is [Service.keeperOf] for a repository that is private now, whatever its listing says.
 func keeperOfRepo(l source.Listing) access.Owner {
 	return access.OwnerOf(strings.ToLower(l.Repo) + l.Realm)
 }

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -18,8 +19,8 @@ import (
 // comparisonSilence is how long an addition waits for a coordinator that says nothing, before it compares by itself.
 const comparisonSilence = 10 * time.Second
 
-// hashForSite returns the SHA-256 of a file at its origin. If that is the expected one, the site reads it once.
-func (n *Node) hashForSite(ctx context.Context, loc source.Location, token string, key source.Key, expected manifest.Hash,
+// HashForSite returns the SHA-256 of a file at its origin. If that is the expected one, the site reads it once.
+func (s *Service) HashForSite(ctx context.Context, key source.Key, expected manifest.Hash, hashOrigin func() (manifest.Hash, error),
 ) (manifest.Hash, error) {
 	query := func(word string) wire.ProofQuery {
 		return wire.ProofQuery{ID: rand.Uint64(), Owner: access.OwnerOf(fmt.Sprint(word, expected)), Key: key}
@@ -27,20 +28,20 @@ func (n *Node) hashForSite(ctx context.Context, loc source.Location, token strin
 	match, doubt := query("matches\n"), query("may not match\n")
 	tell := func(q wire.ProofQuery, outcome wire.ProofOutcome) {
 		q.Outcome = outcome
-		n.loop.Post(func() { n.core.Send(&q) })
+		s.loop.Post(func() { s.core.Send(&q) })
 	}
-	if n.awaitComparison(ctx, match, doubt) {
+	if s.awaitComparison(ctx, match, doubt) {
 		return expected, nil
 	}
 	reading, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for sleep(reading, proofRetry) == nil {
+		for loop.Sleep(reading, proofRetry) == nil {
 			tell(match, wire.ProofUnderWay)
 		}
 	}()
-	sum, err := n.hashOrigin(ctx, loc, token)
+	sum, err := hashOrigin()
 	stop()
 	<-stopped
 	if err == nil && sum == expected {
@@ -52,19 +53,19 @@ func (n *Node) hashForSite(ctx context.Context, loc source.Location, token strin
 }
 
 // awaitComparison returns true once the site has seen a match, and false once this node is to compare.
-func (n *Node) awaitComparison(ctx context.Context, match, doubt wire.ProofQuery) bool {
+func (s *Service) awaitComparison(ctx context.Context, match, doubt wire.ProofQuery) bool {
 	replies := make(chan *wire.ProofReply, 2)
 	for _, q := range []wire.ProofQuery{match, doubt} {
-		n.proofReplies.Store(q.ID, replies)
-		defer n.proofReplies.Delete(q.ID)
+		s.proofReplies.Store(q.ID, replies)
+		defer s.proofReplies.Delete(q.ID)
 	}
 	var heard time.Time
 	for began := time.Now(); time.Since(began) < comparisonSilence || time.Since(heard) < comparisonSilence; {
 		var isolated bool
-		if n.loop.Call(func() {
-			n.core.Send(&match)
-			n.core.Send(&doubt)
-			isolated = n.core.View().Isolated != ""
+		if s.loop.Call(func() {
+			s.core.Send(&match)
+			s.core.Send(&doubt)
+			isolated = s.core.View().Isolated != ""
 		}) != nil {
 			return false
 		}

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"cmp"
@@ -20,9 +20,9 @@ const retryHerePause = time.Second
 
 // isOwnServer reports whether an address is of this machine alone. A node that listens on loopback has its whole site on
 // this machine.
-func (n *Node) isOwnServer(address string) bool {
+func (s *Service) isOwnServer(address string) bool {
 	u, err := url.Parse(address)
-	if err != nil || n.cfg.embedded() || n.cfg.Listen.Addr().IsLoopback() {
+	if err != nil || !s.cfg.Listen.IsValid() || s.cfg.Listen.Addr().IsLoopback() {
 		return false
 	}
 	host := strings.TrimSuffix(u.Hostname(), ".")
@@ -30,24 +30,24 @@ func (n *Node) isOwnServer(address string) bool {
 	return ip.Unmap().IsLoopback() || ip.IsUnspecified() || strings.HasSuffix("."+host, ".localhost")
 }
 
-// ownKey returns the key of a server's file. Servers on different machines may give one ETag to different files.
-func (n *Node) ownKey(server string, key source.Key) source.Key {
-	if n.isOwnServer(server) {
-		return key.At(n.cfg.Listen.Addr().String())
+// OwnKey returns the key of a server's file. Servers on different machines may give one ETag to different files.
+func (s *Service) OwnKey(server string, key source.Key) source.Key {
+	if s.isOwnServer(server) {
+		return key.At(s.cfg.Listen.Addr().String())
 	}
 	return key
 }
 
 // answerHere is awaitAnswer for a server on this machine.
-func (n *Node) answerHere(ctx context.Context, q wire.Question, token string, waiting func(reason string)) (*wire.Answer, error) {
+func (s *Service) answerHere(ctx context.Context, q wire.Question, token string, waiting func(reason string)) (*wire.Answer, error) {
 	for {
-		answer, downloaded := n.resolver.askOrigin(ctx, q, token, nil, func() {})
-		if err := cmp.Or(n.loop.Call(func() { n.resolver.downloaded(downloaded) }), ctx.Err()); err != nil {
+		answer, downloaded := s.resolver.askOrigin(ctx, q, token, nil, func() {})
+		if err := cmp.Or(s.loop.Call(func() { s.resolver.host.Downloaded(downloaded) }), ctx.Err()); err != nil {
 			return nil, err
 		}
 		if answer.Listing != nil {
 			for i, e := range answer.Listing.Files {
-				answer.Listing.Files[i].Key = n.ownKey(n.resolver.origin.Owner(q.Target, token), e.Key)
+				answer.Listing.Files[i].Key = s.OwnKey(s.cfg.Origin.Owner(q.Target, token), e.Key)
 			}
 		}
 		if answer.Problem == nil || !answer.Problem.Passing() {

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -44,47 +44,47 @@ type followUp struct {
 }
 
 // followUp begins it in the background, once the refusal has been reported.
-func (n *Node) followUp(refused wire.Question, token string, askHub bool) {
+func (s *Service) followUp(refused wire.Question, token string, askHub bool) {
 	q := followUp{refused, askHub}
 	if q.Target.Origin() != source.HubOrigin || q.Refusal != wire.TokenRefused && q.Refusal != wire.RepoRefused {
 		return
 	}
 	q.Target.Revision = ""
-	n.loop.Post(func() {
-		if _, begun := n.followUps[q]; begun {
-			n.followUps[q] = true
-		} else if len(n.followUps) < maxFollowUps {
-			n.beginFollowUp(q, token)
+	s.loop.Post(func() {
+		if _, begun := s.followUps[q]; begun {
+			s.followUps[q] = true
+		} else if len(s.followUps) < maxFollowUps {
+			s.beginFollowUp(q, token)
 		}
 	})
 }
 
 // beginFollowUp runs on the loop. A refusal that comes meanwhile closes the other names again, so it gets a turn afterwards.
-func (n *Node) beginFollowUp(q followUp, token string) {
-	if n.followUps == nil {
-		n.followUps = map[followUp]bool{}
+func (s *Service) beginFollowUp(q followUp, token string) {
+	if s.followUps == nil {
+		s.followUps = map[followUp]bool{}
 	}
-	n.followUps[q] = false
-	n.loop.Work(func() {
-		n.settleOtherNames(n.loop.Context(), q, token)
-		n.loop.Post(func() {
-			again := n.followUps[q]
-			if delete(n.followUps, q); again {
-				n.beginFollowUp(q, token)
+	s.followUps[q] = false
+	s.loop.Work(func() {
+		s.settleOtherNames(s.loop.Context(), q, token)
+		s.loop.Post(func() {
+			again := s.followUps[q]
+			if delete(s.followUps, q); again {
+				s.beginFollowUp(q, token)
 			}
 		})
 	})
 }
 
-func (n *Node) settleOtherNames(ctx context.Context, q followUp, token string) {
+func (s *Service) settleOtherNames(ctx context.Context, q followUp, token string) {
 	search := func(realm string) []wire.Alias {
-		_, err := n.searchPins(ctx, wire.Question{Target: source.Target{Repo: q.Target.Repo, Revision: wire.NamesOf + realm}, Saved: true})
+		_, err := s.searchPins(ctx, wire.Question{Target: source.Target{Repo: q.Target.Repo, Revision: wire.NamesOf + realm}, Saved: true})
 		return aliasesIn(err)
 	}
 	// A report travels as a refusal that takes nothing away, so that a node which does not know of it ignores it.
 	report := func(repo, revision string) {
 		target := source.Target{Repo: repo, Revision: revision}
-		_, _ = n.searchPins(ctx, wire.Question{Target: target, Credential: q.Credential, Refusal: wire.Unusable})
+		_, _ = s.searchPins(ctx, wire.Question{Target: target, Credential: q.Credential, Refusal: wire.Unusable})
 	}
 	own := search("")
 	if len(own) == 0 {
@@ -101,9 +101,9 @@ func (n *Node) settleOtherNames(ctx context.Context, q followUp, token string) {
 		return
 	}
 	names := search(realm)
-	for _, l := range n.allowedAmong(ctx, names[:min(len(names), wire.MaxNames)], q.Target.Repo, token) {
+	for _, l := range s.allowedAmong(ctx, names[:min(len(names), wire.MaxNames)], q.Target.Repo, token) {
 		if l.Realm == realm {
-			n.gate.allowed(l, q.Credential, false)
+			s.gate.allowed(l, q.Credential, false)
 			report(l.Repo, fmt.Sprintf(reopenFormat, realm, l.Allowed.UnixNano(), l.Private))
 		}
 	}
@@ -111,38 +111,38 @@ func (n *Node) settleOtherNames(ctx context.Context, q followUp, token string) {
 
 // allowedAmong asks the hub about the names other than one, and reports its refusals, with no follow-up. Those close the rest
 // again, so the listings that it returns are from after them.
-func (n *Node) allowedAmong(ctx context.Context, names []wire.Alias, except, token string) (allowed []source.Listing) {
+func (s *Service) allowedAmong(ctx context.Context, names []wire.Alias, except, token string) (allowed []source.Listing) {
 	var reported time.Time
 	for _, alias := range names {
 		name, _, commit := alias.Named()
-		if strings.EqualFold(name, except) || n.names.Owns(name) {
+		if strings.EqualFold(name, except) || s.names.Owns(name) {
 			continue
 		}
 		// A commit is asked for, since news of a branch that has moved would change what memory answers.
-		q := n.question(source.Target{Repo: name, Revision: commit}, token)
-		if l, ok, err := n.allowedNow(ctx, q.Target, token); ok {
+		q := s.question(source.Target{Repo: name, Revision: commit}, token)
+		if l, ok, err := s.allowedNow(ctx, q.Target, token); ok {
 			allowed = append(allowed, l)
 		} else if revokes(err, token) && !errcode.From(err).Local {
-			q.Refusal = n.extentOf(ctx, q.Target, token, err)
-			_, _, _ = n.reportRefusal(ctx, q, err)
+			q.Refusal = s.extentOf(ctx, q.Target, token, err)
+			_, _, _ = s.reportRefusal(ctx, q, err)
 			reported = time.Now()
 		}
 	}
 	for i, l := range allowed {
 		if l.Allowed.Before(reported) {
-			allowed[i], _, _ = n.allowedNow(ctx, l.Target(), token)
+			allowed[i], _, _ = s.allowedNow(ctx, l.Target(), token)
 		}
 	}
 	return allowed
 }
 
 // allowedNow returns the listing that the hub, asked after this call began, gives a token, or else an empty one.
-func (n *Node) allowedNow(ctx context.Context, target source.Target, token string) (_ source.Listing, ok bool, _ error) {
+func (s *Service) allowedNow(ctx context.Context, target source.Target, token string) (_ source.Listing, ok bool, _ error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, AccessLife)
 	defer cancel()
 	for {
-		listing, remembered, err := n.lookUp(ctx, n.question(target, token), token, func(string) {})
+		listing, remembered, err := s.lookUp(ctx, s.question(target, token), token, func(string) {})
 		if err != nil || remembered {
 			return source.Listing{}, false, err
 		} else if !listing.Allowed.Before(began) {

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -28,11 +29,11 @@ const (
 	// The age runs from when the hub was asked, so revoked access ends within a minute.
 	accessLimit = 45 * time.Second
 
-	// pinSearchTime is how long the fleet has to find a pin after a refusal.
-	pinSearchTime = 2500 * time.Millisecond
+	// PinSearchTime is how long the fleet has to find a pin after a refusal.
+	PinSearchTime = 2500 * time.Millisecond
 	// anonymousTime bounds the anonymous lookup that is tried when the hub has rate-limited a caller's token. A
 	// remembered listing is used only after that.
-	anonymousTime = pinSearchTime + 500*time.Millisecond
+	anonymousTime = PinSearchTime + 500*time.Millisecond
 	// spareRepeats is how often a search for an identifier may name a repository that has refused already, beyond once
 	// for each of them.
 	spareRepeats = 3
@@ -40,23 +41,23 @@ const (
 
 // Resolve returns the listing of a target's files, if the token may read them. It sets remembered if the origin could
 // not answer and an earlier listing was used instead. It retries temporary failures, and calls waiting with the reason.
-func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (s *Service) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	for began := time.Now(); ; {
 		switch target.Origin() {
 		case source.NoOrigin:
-			listing, remembered, err = n.resolveID(ctx, target, token, waiting)
+			listing, remembered, err = s.resolveID(ctx, target, token, waiting)
 		case source.HubOrigin:
-			listing, remembered, err = n.resolveRepo(ctx, target, token, waiting)
+			listing, remembered, err = s.resolveRepo(ctx, target, token, waiting)
 		default:
-			listing, remembered, err = n.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
+			listing, remembered, err = s.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
 		}
 		away, doubted := errors.AsType[pinAwayError](err)
 		if !doubted || awaitedPin(err, began) {
 			return listing, remembered, err
 		}
 		waiting(away.Error())
-		if err := sleep(ctx, pinRetry); err != nil {
+		if err := loop.Sleep(ctx, pinRetry); err != nil {
 			return source.Listing{}, false, err
 		}
 	}
@@ -64,18 +65,18 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 
 // resolveURL resolves a target at an origin other than the hub. Callers with different credentials do not share
 // lookups, so the origin checks each credential itself, even if the site has the files already.
-func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, need freshness, waiting func(reason string),
+func (s *Service) resolveURL(ctx context.Context, target source.Target, token string, need freshness, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if err := n.checkURL(ctx, target.URL, waiting); err != nil {
+	if err := s.checkURL(ctx, target.URL, waiting); err != nil {
 		return listing, false, err
 	}
-	q := n.question(target, token)
-	listing, remembered, err = n.lookUpWithin(ctx, q, token, need, waiting)
+	q := s.question(target, token)
+	listing, remembered, err = s.lookUpWithin(ctx, q, token, need, waiting)
 	switch {
 	case err == nil:
-		n.gate.allowed(listing, q.Credential, remembered)
+		s.gate.allowed(listing, q.Credential, remembered)
 	case target.Origin() == source.S3Origin && (errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.RepoNotFound)):
-		q.Target.Revision, q.Refusal = storePrefix+source.RealmOf(n.resolver.origin.Owner(target, token)), wire.RevisionRefused
+		q.Target.Revision, q.Refusal = storePrefix+source.RealmOf(s.cfg.Origin.Owner(target, token)), wire.RevisionRefused
 	case errcode.Is(err, errcode.FileNotFound):
 		q.Refusal = wire.RevisionRefused
 	case errcode.Is(err, errcode.Invalid) && q.Valid():
@@ -87,7 +88,7 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 		q.Refusal = wire.TokenRefused
 	}
 	if q.Refusal != 0 {
-		pin, pinned, away := n.reportRefusal(ctx, q, err)
+		pin, pinned, away := s.reportRefusal(ctx, q, err)
 		if pinned {
 			waiting("the server no longer gives the file, but an operator has pinned it")
 			return pin, true, nil
@@ -99,40 +100,40 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 
 // resolveRepo asks the hub about a repository, unless the name is in one of the fleet's own namespaces. If the hub
 // refuses, it succeeds only for a release that an operator has pinned.
-func (n *Node) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (s *Service) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if own, err := n.OwnsName(ctx, target.Repo, waiting); err != nil {
+	if own, err := s.host.OwnsName(ctx, target.Repo, waiting); err != nil {
 		return listing, false, err
 	} else if own {
-		listing, err = n.names.Resolve(ctx, target, waiting)
+		listing, err = s.names.Resolve(ctx, target, waiting)
 		return listing, false, err
 	}
-	q := n.question(target, token)
-	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
-	if n.names.Owns(target.Repo) { // The node learnt of the namespace while the hub was being asked.
-		return n.resolveRepo(ctx, target, token, waiting)
+	q := s.question(target, token)
+	listing, remembered, err = s.lookUp(ctx, q, token, waiting)
+	if s.names.Owns(target.Repo) { // The node learnt of the namespace while the hub was being asked.
+		return s.resolveRepo(ctx, target, token, waiting)
 	}
-	if err == nil && remembered && token != "" && !listing.Private && n.Throttled(target.Repo, token) {
+	if err == nil && remembered && token != "" && !listing.Private && s.Throttled(target.Repo, token) {
 		// The remembered listing was public when it was saved. A caller could exhaust its token's quota on purpose to
 		// keep getting it, so ask the hub anonymously whether the repository is still public.
 		brief, cancel := context.WithTimeout(ctx, anonymousTime)
 		defer cancel()
-		public, fromMemory, why := n.resolveRepo(brief, target, "", func(string) {})
+		public, fromMemory, why := s.resolveRepo(brief, target, "", func(string) {})
 		if why == nil && !fromMemory && public.Commit != listing.Commit {
-			n.gate.asked(n.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token), public.Allowed)
+			s.gate.asked(s.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token), public.Allowed)
 			return public, false, nil
 		}
 		if refusalIn(why, "") != 0 {
-			listing, remembered, err = n.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
+			listing, remembered, err = s.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
 		}
 	}
 	if err == nil && !remembered {
-		if listing, err = n.withRealm(ctx, listing, token, waiting); err != nil && !revokes(err, token) {
+		if listing, err = s.withRealm(ctx, listing, token, waiting); err != nil && !revokes(err, token) {
 			return listing, false, err
 		}
 	}
 	refusal := err
-	if listing, remembered, err = n.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
+	if listing, remembered, err = s.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
 		waiting("the hub refuses " + target.Repo + ", but an operator has pinned it")
 	}
 	return listing, remembered, err
@@ -140,75 +141,75 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 
 // applyAnswer records the hub's permission or refusal, and returns what the caller gets: the listing, a pinned release
 // in its place, or the error.
-func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
+func (s *Service) applyAnswer(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
 ) (source.Listing, bool, error) {
-	if q.Refusal = n.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
+	if q.Refusal = s.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
 		var pinned bool
 		var away error
-		listing, pinned, away = n.reportRefusal(ctx, q, err)
-		if n.followUp(q, token, true); !pinned && (away != nil || q.Refusal == wire.Unusable) {
+		listing, pinned, away = s.reportRefusal(ctx, q, err)
+		if s.followUp(q, token, true); !pinned && (away != nil || q.Refusal == wire.Unusable) {
 			return source.Listing{}, false, cmp.Or(away, err)
 		} else if !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
 		}
 		if remembered = true; token != "" && q.Refusal != wire.RevisionRefused {
 			// It may be only the token that the hub refuses. A pin stands in for nothing that it still shows to everyone.
-			if listing, remembered, err = n.resolveRepo(ctx, q.Target, "", func(string) {}); err != nil {
+			if listing, remembered, err = s.resolveRepo(ctx, q.Target, "", func(string) {}); err != nil {
 				return source.Listing{}, false, err
 			}
 		}
-		n.gate.pinsUsed.add(listing.Target(), q.Credential)
-		n.gate.allowed(listing, q.Credential, true)
+		s.gate.pinsUsed.add(listing.Target(), q.Credential)
+		s.gate.allowed(listing, q.Credential, true)
 		return listing, remembered, nil
 	} else if err != nil {
 		return listing, false, err
 	}
-	n.gate.allowed(listing, q.Credential, remembered)
+	s.gate.allowed(listing, q.Credential, remembered)
 	return listing, remembered, nil
 }
 
 // noteUnheard records a permission or a refusal that no caller waits for any more. A hub that is slower than memory gives
 // no others.
-func (n *Node) noteUnheard(answer *wire.Answer, token string) {
+func (s *Service) noteUnheard(answer *wire.Answer, token string) {
 	q := answer.Question
 	if answer.Problem == nil {
 		listing := *answer.Listing
 		listing.Allowed = answer.Asked.Add(answer.Lasted)
-		if n.gate.allowed(listing, q.Credential, false); !lacksRealm(listing) {
+		if s.gate.allowed(listing, q.Credential, false); !lacksRealm(listing) {
 			return
 		}
-		ctx, cancel := context.WithTimeout(n.loop.Context(), AccessLife)
+		ctx, cancel := context.WithTimeout(s.loop.Context(), AccessLife)
 		defer cancel()
-		if listing, err := n.withRealm(ctx, listing, token, func(string) {}); err == nil {
-			n.loop.Post(func() { n.resolver.save(q, listing) })
+		if listing, err := s.withRealm(ctx, listing, token, func(string) {}); err == nil {
+			s.loop.Post(func() { s.resolver.save(q, listing) })
 		}
 	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
-		q.Refusal = n.extentOf(n.loop.Context(), q.Target, token, answer.Problem)
-		_, _, _ = n.reportRefusal(n.loop.Context(), q, answer.Problem)
+		q.Refusal = s.extentOf(s.loop.Context(), q.Target, token, answer.Problem)
+		_, _, _ = s.reportRefusal(s.loop.Context(), q, answer.Problem)
 		// A follow-up asks for commits, and two refused names must not follow each other up for ever.
-		n.followUp(q, token, !q.Target.NamesCommit())
+		s.followUp(q, token, !q.Target.NamesCommit())
 	}
 }
 
 // extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is hidden from one token
 // counts as closed to all, unless the hub then shows it to a caller with none.
-func (n *Node) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
+func (s *Service) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
 	switch {
-	case errcode.Is(err, errcode.Invalid) && n.question(target, token).Valid():
+	case errcode.Is(err, errcode.Invalid) && s.question(target, token).Valid():
 		return wire.Unusable
-	case errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && n.isPublicNow(ctx, target):
+	case errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && s.isPublicNow(ctx, target):
 		return wire.TokenRefused
 	}
 	return refusalIn(err, token)
 }
 
 // isPublicNow reports whether the hub, asked after this call began, shows a target to everyone.
-func (n *Node) isPublicNow(ctx context.Context, target source.Target) bool {
+func (s *Service) isPublicNow(ctx context.Context, target source.Target) bool {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, anonymousTime)
 	defer cancel()
 	for {
-		listing, remembered, err := n.lookUp(ctx, n.question(target, ""), "", func(string) {})
+		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
 		if err != nil || remembered || listing.Private {
 			return false
 		} else if !listing.Allowed.Before(began) {
@@ -238,23 +239,23 @@ func refusalIn(err error, token string) wire.Refusal {
 
 // reportRefusal tells every node of every site that the hub has refused a question, so that none lets this caller back
 // in from memory during a later outage. It returns the release if some node has it pinned, or an error if one that is away may.
-func (n *Node) reportRefusal(ctx context.Context, q wire.Question, refusal error) (_ source.Listing, pinned bool, away error) {
+func (s *Service) reportRefusal(ctx context.Context, q wire.Question, refusal error) (_ source.Listing, pinned bool, away error) {
 	began := time.Now()
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
-		ctx = n.loop.Context()
+		ctx = s.loop.Context()
 	}
-	listing, err := n.searchPins(ctx, q)
+	listing, err := s.searchPins(ctx, q)
 	if err == nil {
-		n.gate.notePin(q.Target)
+		s.gate.notePin(q.Target)
 		return listing, true, nil
 	}
 	// The lookup may have failed because no coordinator passed the report on, even to this node.
-	n.gate.refused(q)
-	if listing, pinned = n.gate.pinned(q.Target); !pinned {
-		away = n.pinAway(q.Target, refusal, err)
+	s.gate.refused(q)
+	if listing, pinned = s.gate.pinned(q.Target); !pinned {
+		away = s.pinAway(q.Target, refusal, err)
 		if aliases := aliasesIn(err); len(aliases) > 0 && !q.Target.NamesCommit() {
 			q.Target.Revision, q.Refusal = aliases[0].Commit, wire.Unusable // The hub has said nothing of the commit.
-			listing, pinned, awayToo := n.reportRefusal(ctx, q, refusal)
+			listing, pinned, awayToo := s.reportRefusal(ctx, q, refusal)
 			if pinned {
 				return listing, true, nil
 			}
@@ -276,19 +277,19 @@ func withPinAdvice(err error, target source.Target) error {
 // resolveID turns an identifier into files, and has the hub confirm the caller's access to them. The same content may
 // be in several repositories. After a refusal, nodes briefly skip the repository that refused, so asking again finds
 // the next one, however many there are.
-func (n *Node) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (s *Service) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if files, err := n.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
+	if files, err := s.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
 		return source.Listing{Files: files, Taken: time.Now()}, false, err
 	}
 	var refusal error
 	refused := map[string]bool{}
 	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {
-		if listing, err = n.findID(ctx, target, token, waiting); err != nil {
+		if listing, err = s.findID(ctx, target, token, waiting); err != nil {
 			break
 		}
 		commits := fmt.Sprint(listing.Commits(), listing.Realm)
-		listing, remembered, err = n.confirm(ctx, listing, token, waiting)
+		listing, remembered, err = s.confirm(ctx, listing, token, waiting)
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
 		}
@@ -302,7 +303,7 @@ func (n *Node) resolveID(ctx context.Context, target source.Target, token string
 }
 
 // confirm asks the hub whether the token may still read a listing that came from a node's memory.
-func (n *Node) confirm(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
+func (s *Service) confirm(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
 ) (_ source.Listing, remembered bool, _ error) {
 	listing, stranger := withTerms(listing)
 	commits := listing.Commits()
@@ -311,10 +312,10 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 			"the files are private, and their listing does not say from where; pull them by name")
 	}
 	if isRestricted(listing) {
-		return n.confirmRestricted(ctx, listing, stranger, token, waiting)
+		return s.confirmRestricted(ctx, listing, stranger, token, waiting)
 	}
 	for _, commit := range commits {
-		current, fromMemory, err := n.resolveRepo(ctx, commit, token, waiting)
+		current, fromMemory, err := s.resolveRepo(ctx, commit, token, waiting)
 		if err != nil {
 			return source.Listing{}, false, err
 		}
@@ -325,7 +326,7 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 		listing.Private = listing.Private || current.Private
 		if commit.Repo == listing.Repo {
 			// This node can then answer the same question during an outage, even if it is the last to have the files.
-			n.saves.files(ctx, n.question(commit, token), current, nil)
+			s.saves.files(ctx, s.question(commit, token), current, nil)
 		}
 	}
 	return listing, remembered, nil

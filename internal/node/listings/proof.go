@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -46,18 +47,18 @@ const (
 
 var errOtherBytes = errors.New("the origin sent other bytes")
 
-// ownerOf returns the repository, bucket or server that a location belongs to.
-func (n *Node) ownerOf(loc source.Location, token string) access.Owner {
-	return access.OwnerOf(n.resolver.origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token) + loc.Realm)
+// OwnerOf returns the repository, bucket or server that a location belongs to.
+func (s *Service) OwnerOf(loc source.Location, token string) access.Owner {
+	return access.OwnerOf(s.cfg.Origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token) + loc.Realm)
 }
 
 // keeperOf returns the owner who keeps a listing's files private. It is zero for a public listing, which keeps nothing
 // private, whoever has had its name before.
-func (n *Node) keeperOf(l source.Listing, token string) access.Owner {
+func (s *Service) keeperOf(l source.Listing, token string) access.Owner {
 	if !l.Private || l.Origin() == source.NoOrigin {
 		return access.Owner{}
 	}
-	return n.ownerOf(l.Locate(source.Entry{}), token)
+	return s.OwnerOf(l.Locate(source.Entry{}), token)
 }
 
 // needsProof reports whether a listing must have a sample of a sealed file served before it is given the file. A
@@ -65,38 +66,38 @@ func (n *Node) keeperOf(l source.Listing, token string) access.Owner {
 //
 // A listing may still say public when its repository has just been closed. It needs no proof if its realm shows that it
 // is of that repository, or if the file was there for anyone when the hub gave the listing.
-func (n *Node) needsProof(l source.Listing, token string, e source.Entry, record storage.Record) bool {
-	if e.Root == record.Root || len(n.gate.ledger.Owners(e.Key)) == 0 {
+func (s *Service) needsProof(l source.Listing, token string, e source.Entry, record storage.Record) bool {
+	if e.Root == record.Root || len(s.gate.ledger.Owners(e.Key)) == 0 {
 		return false
 	}
 	l.Private = l.Private || l.Realm != ""
-	return n.gate.ledger.PrivateElsewhere(e.Key, n.keeperOf(l, token)) && !n.gate.wasPublic(e.Key, l.Asked)
+	return s.gate.ledger.PrivateElsewhere(e.Key, s.keeperOf(l, token)) && !s.gate.wasPublic(e.Key, l.Asked)
 }
 
 // awaitProof returns once it is known that the pull's source really has a sealed file. It retries temporary failures,
 // and calls waiting with the reason.
-func (p *pull) awaitProof(ctx context.Context, g grant, waiting func(string)) error {
-	n, loc := p.node, g.want.location
-	if p.deliveredHere(loc.Key, g.record.Root) {
+func (p *Permit) awaitProof(ctx context.Context, f File, waiting func(string)) error {
+	s, loc := p.service, f.Location
+	if p.deliveredHere(loc.Key, f.Record.Root) {
 		return nil
 	}
-	sample, err := n.sampleOf(loc, g.path)
+	sample, err := s.sampleOf(loc, f.Path)
 	if err != nil {
-		return diskProblem(vfs.Problem(err))
+		return vfs.Problem(err)
 	}
 	// A public repository's proof is not that of a private one which had its name.
-	owner := n.ownerOf(loc, p.token)
+	owner := s.OwnerOf(loc, p.token)
 	query := wire.ProofQuery{ID: rand.Uint64(), Owner: access.OwnerOf(fmt.Sprint(owner, p.listing.Private)), Key: loc.Key}
 	if loc.Origin() == source.HubOrigin && !p.listing.Private && sample.Valid() {
 		query.Sample = sample
 	}
 	for mismatches := 0; ; {
-		if proven, err := n.awaitTurn(ctx, query, waiting); proven || err != nil {
+		if proven, err := s.awaitTurn(ctx, query, waiting); proven || err != nil {
 			return err
 		}
 		var err error
-		if !p.deliveredElsewhere(ctx, loc.Key, g.record.Root) {
-			err = n.compareSample(ctx, loc, p.token, sample)
+		if !p.deliveredElsewhere(ctx, loc.Key, f.Record.Root) {
+			err = s.compareSample(ctx, loc, p.token, sample)
 		}
 		why := errcode.From(err)
 		if errors.Is(err, errOtherBytes) {
@@ -106,17 +107,17 @@ func (p *pull) awaitProof(ctx context.Context, g grant, waiting func(string)) er
 		}
 		if err == nil {
 			query.Outcome = wire.ProofPassed
-			return n.loop.Call(func() { n.core.Send(&query) })
+			return s.loop.Call(func() { s.core.Send(&query) })
 		} else if !why.Passing() || mismatches == proofTries {
 			query.Outcome = wire.ProofFailed
-			n.loop.Post(func() { n.core.Send(&query) })
+			s.loop.Post(func() { s.core.Send(&query) })
 			if why.Kind == errcode.RevisionNotFound || why.Kind == errcode.Changed && loc.Key.ByAddress() {
 				return err // That takes no access away, and the pull can start over.
 			}
 			return unproven(err)
 		}
 		waiting("the file is private elsewhere, so this source has to serve a sample of it: " + why.Message)
-		if err := sleep(ctx, max(proofRetry, why.RetryAfter)); err != nil {
+		if err := loop.Sleep(ctx, max(proofRetry, why.RetryAfter)); err != nil {
 			return err
 		}
 	}
@@ -129,15 +130,15 @@ func unproven(cause error) error {
 
 // awaitTurn waits until the site has the proof, or until it is this node's turn to get it. A machine that
 // cannot reach its site does not go to the origin alone.
-func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery, waiting func(string)) (proven bool, _ error) {
+func (s *Service) awaitTurn(ctx context.Context, query wire.ProofQuery, waiting func(string)) (proven bool, _ error) {
 	replies := make(chan *wire.ProofReply, 1)
-	n.proofReplies.Store(query.ID, replies)
-	defer n.proofReplies.Delete(query.ID)
+	s.proofReplies.Store(query.ID, replies)
+	defer s.proofReplies.Delete(query.ID)
 	for {
 		var isolated string
-		if err := n.loop.Call(func() {
-			n.core.Send(&query)
-			isolated = n.core.View().Isolated
+		if err := s.loop.Call(func() {
+			s.core.Send(&query)
+			isolated = s.core.View().Isolated
 		}); err != nil {
 			return false, err
 		}
@@ -195,17 +196,17 @@ func spansOf(key source.Key, seed [16]byte) []span {
 
 // sampleOf describes the sample of the sealed file at path. Its places are derived from the fleet key, so an outsider can
 // neither predict them nor get others by trying again.
-func (n *Node) sampleOf(loc source.Location, path string) (*wire.Sample, error) {
+func (s *Service) sampleOf(loc source.Location, path string) (*wire.Sample, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	seed := n.fingerprint(fmt.Sprint("ranges to prove\n", loc.Key))
+	seed := s.host.Fingerprint(fmt.Sprint("ranges to prove\n", loc.Key))
 	spans := spansOf(loc.Key, seed)
 	sums := make([]digest, len(spans))
-	for i, s := range spans {
-		if sums[i], err = digestOf(io.NewSectionReader(file, s.offset, s.length), 0, s.length); err != nil {
+	for i, part := range spans {
+		if sums[i], err = digestOf(io.NewSectionReader(file, part.offset, part.length), 0, part.length); err != nil {
 			return nil, err
 		}
 	}
@@ -222,12 +223,12 @@ func sumOf(digests []digest) digest {
 
 // compareSample asks the origin for a sample. It asks for every range before it compares any, so that the origin cannot
 // tell which of them it had right.
-func (n *Node) compareSample(ctx context.Context, loc source.Location, token string, sample *wire.Sample) error {
+func (s *Service) compareSample(ctx context.Context, loc source.Location, token string, sample *wire.Sample) error {
 	spans := spansOf(loc.Key, sample.Seed)
 	theirs := make([]digest, len(spans))
-	err := n.readByRanges(ctx, loc, token, spans, theirs)
+	err := s.readByRanges(ctx, loc, token, spans, theirs)
 	if errcode.Is(err, errcode.Unranged) {
-		err = n.readSpans(ctx, loc, token, span{0, loc.Key.Size}, spans, theirs)
+		err = s.readSpans(ctx, loc, token, span{0, loc.Key.Size}, spans, theirs)
 	}
 	if err == nil && sumOf(theirs) != sample.Sum {
 		return errOtherBytes
@@ -236,11 +237,11 @@ func (n *Node) compareSample(ctx context.Context, loc source.Location, token str
 }
 
 // readByRanges asks the origin for each span by itself. The first goes alone, to find out whether ranges work.
-func (n *Node) readByRanges(ctx context.Context, loc source.Location, token string, spans []span, sums []digest) error {
+func (s *Service) readByRanges(ctx context.Context, loc source.Location, token string, spans []span, sums []digest) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(spansAtOnce)
-	for i, s := range spans {
-		read := func() error { return n.readSpans(ctx, loc, token, s, spans[i:i+1], sums[i:]) }
+	for i, part := range spans {
+		read := func() error { return s.readSpans(ctx, loc, token, part, spans[i:i+1], sums[i:]) }
 		if i > 0 {
 			group.Go(read)
 		} else if err := read(); err != nil {
@@ -251,23 +252,23 @@ func (n *Node) readByRanges(ctx context.Context, loc source.Location, token stri
 }
 
 // readSpans asks the origin for one range, and hashes some spans that lie in it.
-func (n *Node) readSpans(
+func (s *Service) readSpans(
 	ctx context.Context, loc source.Location, token string, asked span, spans []span, sums []digest,
 ) error {
-	body, err := n.resolver.origin.Open(ctx, loc, token, asked.offset, asked.length)
+	body, err := s.cfg.Origin.Open(ctx, loc, token, asked.offset, asked.length)
 	if err != nil {
 		return err
 	}
 	body = httpclient.Steady(body)
 	defer func() { _ = body.Close() }()
 	at := asked.offset
-	for i, s := range spans {
-		if sums[i], err = digestOf(body, s.offset-at, s.length); err != nil {
+	for i, part := range spans {
+		if sums[i], err = digestOf(body, part.offset-at, part.length); err != nil {
 			return err
 		}
-		at = s.offset + s.length
+		at = part.offset + part.length
 	}
-	n.loop.Post(func() { n.counters.received.Origin += at - asked.offset })
+	s.loop.Post(func() { s.host.Sampled(at - asked.offset) })
 	return nil
 }
 
@@ -280,13 +281,4 @@ func digestOf(r io.Reader, skip, length int64) (sum digest, err error) {
 		_, err = io.CopyN(hash, r, length)
 	}
 	return digest(hash.Sum(nil)), err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -24,13 +24,13 @@ const (
 // resolver gets listings for local callers from the coordinator, makes the lookups at the origin that the coordinator
 // assigns to this node, and saves listings in the catalog.
 type resolver struct {
-	loop      *coreLoop
-	origin    *origin.Client
-	catalog   *catalog.Catalog
-	gate      *gate
-	openFiles *openFiles
-	counters  *counters
-	log       *slog.Logger
+	loop    *loop.Queue
+	origin  *origin.Client
+	catalog *catalog.Catalog
+	gate    *gate
+	core    Core
+	host    Host
+	log     *slog.Logger
 	// unheard takes an answer of the hub's that came after its askers had left. It may wait.
 	unheard func(answer *wire.Answer, token string)
 	// saved is told of each target whose listing has been saved. It may read the disk.
@@ -47,8 +47,6 @@ type resolver struct {
 	lookups     int
 	read        []readListing
 	corrections int // waiting their turn
-	// locating are the private files whose links are being asked for, on behalf of helpers.
-	locating map[source.Key]bool
 }
 
 // question is a lookup that is under way, with the local callers who wait for its answer.
@@ -74,13 +72,6 @@ type asker struct {
 	waiting string
 }
 
-func newResolver(l *coreLoop, o *origin.Client, c *catalog.Catalog, s *openFiles, t *counters, log *slog.Logger) *resolver {
-	return &resolver{
-		loop: l, origin: o, catalog: c, openFiles: s, counters: t, log: log,
-		questions: map[wire.Question]*question{}, locating: map[source.Key]bool{},
-	}
-}
-
 func (r *resolver) ask(q wire.Question, token string, a *asker) {
 	if r.questions[q] == nil {
 		ctx, cancel := context.WithCancel(r.loop.Context())
@@ -88,7 +79,7 @@ func (r *resolver) ask(q wire.Question, token string, a *asker) {
 	}
 	a.waiting = r.questions[q].waiting
 	r.questions[q].askers = append(r.questions[q].askers, a)
-	r.loop.core.Ask(q)
+	r.core.Ask(q)
 }
 
 func (r *resolver) withdraw(q wire.Question, a *asker) {
@@ -99,7 +90,7 @@ func (r *resolver) withdraw(q wire.Question, a *asker) {
 	if open.askers = slices.DeleteFunc(open.askers, func(other *asker) bool { return other == a }); len(open.askers) == 0 {
 		open.cancel()
 		delete(r.questions, q)
-		r.loop.core.Withdraw(q)
+		r.core.Withdraw(q)
 	}
 }
 
@@ -139,10 +130,10 @@ func (r *resolver) Recall(q wire.Question) {
 	reply := func(memory *wire.Memory) {
 		r.loop.Post(func() {
 			r.recalls--
-			r.loop.core.Send(memory)
+			r.core.Send(memory)
 		})
 	}
-	search := func() { r.turns.Take(r.loop.Queue, func() { reply(r.gate.recall(q)) }) }
+	search := func() { r.turns.Take(r.loop, func() { reply(r.gate.recall(q)) }) }
 	if q.Target.ID.IsZero() {
 		search()
 		return
@@ -166,7 +157,7 @@ func (r *resolver) Probe() {
 		answered := r.origin.Probe(r.loop.Context())
 		r.loop.Post(func() {
 			if r.probes--; answered {
-				r.loop.core.Send(&wire.Probe{})
+				r.core.Send(&wire.Probe{})
 			}
 		})
 	})
@@ -174,7 +165,7 @@ func (r *resolver) Probe() {
 
 // save remembers a listing that this node has read from the origin. Callers' listings go through a saveQueue.
 func (r *resolver) save(q wire.Question, listing source.Listing) {
-	r.turns.Take(r.loop.Queue, func() { r.store(q, listing, nil, r.catalog.Save) })
+	r.turns.Take(r.loop, func() { r.store(q, listing, nil, r.catalog.Save) })
 }
 
 // store gives a listing to one of the catalog's two ways of saving. It runs in turn.

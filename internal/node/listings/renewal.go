@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -24,18 +25,18 @@ const (
 // keepAccess returns a context that is cancelled, with the refusal as its cause, if the origin revokes the token's
 // access to a listing. It checks in the background, so a hub that is slow or failing does not hold up a fetch that is
 // under way. The caller must call stop.
-func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
+func (s *Service) keepAccess(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
 ) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	if err := n.awaitRenewal(ctx, listing, token, waiting); err != nil {
+	if err := s.awaitRenewal(ctx, listing, token, waiting); err != nil {
 		cancel(err)
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for pause := time.Second; sleep(ctx, pause) == nil; {
+		for pause := time.Second; loop.Sleep(ctx, pause) == nil; {
 			pause = time.Second
-			if err := n.renew(ctx, listing, token, AccessLife, func(string) {}); revokes(err, token) {
+			if err := s.renew(ctx, listing, token, AccessLife, func(string) {}); revokes(err, token) {
 				cancel(err)
 			} else if err != nil {
 				pause = renewalRetry
@@ -59,10 +60,10 @@ func revokes(err error, token string) bool {
 }
 
 // awaitRenewal returns nil once none of a listing's permissions is too old to be used. It retries temporary failures.
-func (n *Node) awaitRenewal(ctx context.Context, listing source.Listing, token string, waiting func(reason string)) error {
+func (s *Service) awaitRenewal(ctx context.Context, listing source.Listing, token string, waiting func(reason string)) error {
 	for first := time.Now(); ; {
 		began := time.Now()
-		err := n.renew(ctx, listing, token, accessLimit, waiting)
+		err := s.renew(ctx, listing, token, accessLimit, waiting)
 		if err == nil && age(began) < AccessLife {
 			return nil
 		} else if err == nil {
@@ -73,29 +74,29 @@ func (n *Node) awaitRenewal(ctx context.Context, listing source.Listing, token s
 			return err
 		}
 		waiting(why.Message)
-		if err := sleep(ctx, renewalRetry); err != nil {
+		if err := loop.Sleep(ctx, renewalRetry); err != nil {
 			return err
 		}
 	}
 }
 
 // renew asks the origin again for each of a listing's permissions that is older than maxAge.
-func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration, waiting func(string),
+func (s *Service) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration, waiting func(string),
 ) error {
 	for _, commit := range listing.Permissions() {
-		q := n.question(permitted(commit, listing), token)
-		if n.gate.askedWithin(q, maxAge) {
+		q := s.question(permitted(commit, listing), token)
+		if s.gate.askedWithin(q, maxAge) {
 			continue
 		}
 		began := time.Now()
-		current, err := n.resolveAgain(ctx, listing, commit, token, waiting)
+		current, err := s.resolveAgain(ctx, listing, commit, token, waiting)
 		err = finalFor(listing, token, err)
 		gone, other := refusalIn(err, token) == wire.RevisionRefused, false
 		if gone && commit.Origin() == source.HubOrigin {
 			// A forced push takes no access away. But a gated repository tells anyone that it has no such commit, and so
 			// does one that has only inherited the name.
 			branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
-			current, _, err = n.resolveRepo(ctx, branch, token, waiting)
+			current, _, err = s.resolveRepo(ctx, branch, token, waiting)
 			err = finalFor(listing, token, err)
 			gone = refusalIn(err, token) == wire.RevisionRefused
 			other = err == nil && listing.Private && !current.Private && listing.Realm == ""
@@ -104,12 +105,12 @@ func (n *Node) renew(ctx context.Context, listing source.Listing, token string, 
 		case err == nil && commit.Repo == listing.Repo && (other || otherRealms(listing, current)):
 			return errcode.New(errcode.Denied, "%s is now the name of another repository; pull it again", commit.Repo)
 		case err == nil:
-			n.gate.asked(q, current.Allowed)
+			s.gate.asked(q, current.Allowed)
 		case gone && listing.Private && commit.Origin() == source.HubOrigin:
 			return errcode.New(errcode.Denied, "%s has neither this commit nor a branch %s, so the hub cannot confirm "+
 				"access to it; pull another revision", commit.Repo, source.DefaultRevision)
 		case gone:
-			n.gate.asked(q, began)
+			s.gate.asked(q, began)
 		default:
 			return err
 		}
@@ -122,17 +123,17 @@ func otherRealms(a, b source.Listing) bool {
 }
 
 // resolveAgain asks for one of a listing's permissions in the way that the listing was got.
-func (n *Node) resolveAgain(ctx context.Context, listing source.Listing, commit source.Target, token string,
+func (s *Service) resolveAgain(ctx context.Context, listing source.Listing, commit source.Target, token string,
 	waiting func(string),
 ) (current source.Listing, err error) {
 	began := time.Now()
 	switch {
 	case listing.Partial:
-		current, _, err = n.ResolveFile(ctx, commit, listing.Files[0].Path, token)
+		current, _, err = s.ResolveFile(ctx, commit, listing.Files[0].Path, token)
 	case commit.Origin() == source.HubOrigin:
-		current, _, err = n.resolveRepo(ctx, commit, token, waiting)
+		current, _, err = s.resolveRepo(ctx, commit, token, waiting)
 	default:
-		current, _, err = n.resolveURL(ctx, commit, token, freshness{since: began, renewal: true}, waiting)
+		current, _, err = s.resolveURL(ctx, commit, token, freshness{since: began, renewal: true}, waiting)
 	}
 	if err == nil && current.Allowed.IsZero() { // The name has turned out to be one of the fleet's own.
 		current.Allowed = began
@@ -140,17 +141,17 @@ func (n *Node) resolveAgain(ctx context.Context, listing source.Listing, commit 
 	return current, err
 }
 
-// confirmAccess returns nil if the pull's permissions are recent enough to deliver a file. They are, unless the
+// Confirm returns nil if the pull's permissions are recent enough to deliver a file. They are, unless the
 // renewals in the background have failed or this node has been paused. Files that were public are held up only briefly,
 // unless the origin has refused them.
-func (p *pull) confirmAccess(ctx context.Context, waiting func(reason string)) error {
+func (p *Permit) Confirm(ctx context.Context, waiting func(reason string)) error {
 	if p.excusable() {
 		if age(p.excused) < AccessLife {
 			return nil
 		}
 		patient, cancel := context.WithTimeout(ctx, publicPatience)
 		defer cancel()
-		err := p.node.awaitRenewal(patient, p.listing, p.token, forRenewal(waiting))
+		err := p.service.awaitRenewal(patient, p.listing, p.token, forRenewal(waiting))
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return err
 		} else if p.excusable() {
@@ -158,25 +159,24 @@ func (p *pull) confirmAccess(ctx context.Context, waiting func(reason string)) e
 			return nil
 		}
 	}
-	return p.node.awaitRenewal(ctx, p.listing, p.token, forRenewal(waiting))
+	return p.service.awaitRenewal(ctx, p.listing, p.token, forRenewal(waiting))
 }
 
 // excusable reports whether the pull's files were public, and have not lately been refused to its caller.
-func (p *pull) excusable() bool {
+func (p *Permit) excusable() bool {
 	return !p.listing.Private && !slices.ContainsFunc(p.listing.Permissions(), func(commit source.Target) bool {
-		return p.node.gate.refusals.has(commit, p.question.Credential, accessLimit)
+		return p.service.gate.refusals.has(commit, p.question.Credential, accessLimit)
 	})
 }
 
-// noteRefusal reports it if the hub or a store has refused the pull's own token a private file, just as if it had refused a lookup.
-func (p *pull) noteRefusal(ctx context.Context, x *want) {
-	var own *errcode.Error
+// NoteRefusal reports it if the hub or a store has refused the pull's own token a private file, just as if it had refused a lookup.
+func (p *Permit) NoteRefusal(ctx context.Context, own *errcode.Error) {
 	if origin := p.listing.Origin(); !p.listing.Private || origin != source.HubOrigin && origin != source.S3Origin ||
-		p.node.loop.Call(func() { own = x.route.problem }) != nil || own == nil || own.Local || !revokes(own, p.token) {
+		own == nil || own.Local || !revokes(own, p.token) {
 		return
 	}
-	q := p.node.question(p.listing.Target(), p.token)
+	q := p.service.question(p.listing.Target(), p.token)
 	q.Refusal = refusalIn(own, p.token)
-	_, _, _ = p.node.reportRefusal(ctx, q, own)
-	p.node.followUp(q, p.token, true)
+	_, _, _ = p.service.reportRefusal(ctx, q, own)
+	p.service.followUp(q, p.token, true)
 }

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -28,10 +28,10 @@ func sameSource(a, b source.Listing) bool {
 }
 
 // deliveredHere reports whether this node has delivered a file under the pull's repository before, in any commit.
-func (p *pull) deliveredHere(key source.Key, root manifest.Hash) bool {
+func (p *Permit) deliveredHere(key source.Key, root manifest.Hash) bool {
 	if p.earlier == nil {
 		p.earlier = map[source.Key]manifest.Hash{}
-		for item := range p.node.gate.catalog.Named(p.listing.Target()) {
+		for item := range p.service.gate.catalog.Named(p.listing.Target()) {
 			for _, e := range item.Files {
 				if !e.Root.IsZero() && sameSource(item.Listing, p.listing) {
 					p.earlier[e.Key] = e.Root
@@ -43,16 +43,16 @@ func (p *pull) deliveredHere(key source.Key, root manifest.Hash) bool {
 }
 
 // deliveredElsewhere reports whether some node remembers delivering a file under the pull's commit.
-func (p *pull) deliveredElsewhere(ctx context.Context, key source.Key, root manifest.Hash) bool {
+func (p *Permit) deliveredElsewhere(ctx context.Context, key source.Key, root manifest.Hash) bool {
 	if age(p.searched) < witnessPause {
 		return false
 	}
 	defer func() { p.searched = time.Now() }()
-	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
+	ctx, cancel := context.WithTimeout(ctx, PinSearchTime)
 	defer cancel()
-	q := p.node.question(p.listing.Target(), p.token)
+	q := p.service.question(p.listing.Target(), p.token)
 	q.Saved = true
-	saved, _, err := p.node.lookUp(ctx, q, "", func(string) {})
+	saved, _, err := p.service.lookUp(ctx, q, "", func(string) {})
 	if err != nil || !sameSource(saved, p.listing) {
 		return false
 	}
@@ -64,18 +64,18 @@ func (p *pull) deliveredElsewhere(ctx context.Context, key source.Key, root mani
 	return p.earlier[key] == root
 }
 
-// sampleForOthers fetches the sample of a public file for a member that cannot, with no token. It runs on the loop.
-func (n *Node) sampleForOthers(query *wire.ProofQuery) {
-	s, result := query.Sample, wire.ProofQuery{ID: query.ID, Owner: query.Owner, Key: query.Key, Outcome: wire.ProofAbandoned}
-	if s == nil || n.sampling == maxSampling {
+// SampleForOthers fetches the sample of a public file for a member that cannot, with no token. It runs on the loop.
+func (s *Service) SampleForOthers(query *wire.ProofQuery) {
+	sample, result := query.Sample, wire.ProofQuery{ID: query.ID, Owner: query.Owner, Key: query.Key, Outcome: wire.ProofAbandoned}
+	if sample == nil || s.sampling == maxSampling {
 		return
 	}
-	n.sampling++
-	loc := source.Location{Repo: s.Repo, Commit: s.Commit, Entry: source.Entry{Path: s.Path, Key: query.Key}}
-	n.loop.Work(func() {
+	s.sampling++
+	loc := source.Location{Repo: sample.Repo, Commit: sample.Commit, Entry: source.Entry{Path: sample.Path, Key: query.Key}}
+	s.loop.Work(func() {
 		err := errOtherBytes
 		for range proofTries {
-			if err = n.compareSample(n.loop.Context(), loc, "", s); !errors.Is(err, errOtherBytes) {
+			if err = s.compareSample(s.loop.Context(), loc, "", sample); !errors.Is(err, errOtherBytes) {
 				break
 			}
 		}
@@ -85,9 +85,9 @@ func (n *Node) sampleForOthers(query *wire.ProofQuery) {
 		} else if errors.Is(err, errOtherBytes) || slices.Contains(missing, errcode.From(err).Kind) {
 			result.Outcome = wire.ProofFailed
 		}
-		n.loop.Post(func() {
-			n.sampling--
-			n.core.Send(&result)
+		s.loop.Post(func() {
+			s.sampling--
+			s.core.Send(&result)
 		})
 	})
 }

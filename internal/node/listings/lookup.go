@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"cmp"
@@ -57,7 +57,7 @@ type order struct {
 func (r *resolver) reply(to order, answer *wire.Answer) {
 	sent := *answer
 	sent.Stamp, sent.Age, sent.Asked = to.stamp, source.Elapsed(answer.Asked, to.arrived), time.Time{}
-	r.loop.core.Send(&sent)
+	r.core.Send(&sent)
 }
 
 // Lookup implements core.Host. A token is used only for the caller that supplied it. The lookup of a repository goes on
@@ -93,7 +93,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	}
 	detach := open.detach
 	r.lookups++
-	known, paused := cmp.Or(r.known(q), m.Confirmed), r.loop.core.WatchPauses()
+	known, paused := cmp.Or(r.known(q), m.Confirmed), r.core.WatchPauses()
 	r.loop.Work(func() {
 		answer, downloaded := r.askOrigin(ctx, q, open.token, known, func() { r.awaitLeave(ctx, q, open) })
 		var correction *wire.Correction
@@ -106,7 +106,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			detach()
 			open.busy = false
 			r.lookups--
-			if r.downloaded(downloaded); len(downloaded) > 0 {
+			if r.host.Downloaded(downloaded); len(downloaded) > 0 {
 				open.downloaded = answer
 			}
 			if correction != nil {
@@ -148,7 +148,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 ) (answer *wire.Answer, downloaded []storage.Record) {
 	began := time.Now()
 	var reported atomic.Int64 // as a time since began
-	report := func() { r.loop.Post(func() { r.loop.core.Send(&wire.LookupProgress{Question: q}) }) }
+	report := func() { r.loop.Post(func() { r.core.Send(&wire.LookupProgress{Question: q}) }) }
 	ctx = httpclient.WithProgress(ctx, func() {
 		if now := time.Since(began); now-time.Duration(reported.Load()) >= lookupProgressPause {
 			reported.Store(int64(now))
@@ -174,7 +174,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		}
 		awaitLeave()
 		if err = ctx.Err(); err == nil {
-			record, current, err = r.download(ctx, q.Target, token, unversioned.Size)
+			record, current, err = r.host.Download(ctx, q.Target, token, unversioned.Size)
 		}
 		allowed = time.Now()
 		if asked = allowed; err == nil {
@@ -237,16 +237,8 @@ func (r *resolver) pursueLeave(q wire.Question, open *question, granted bool) {
 		close(open.leave)
 		open.leave = nil
 	} else if open.leave != nil {
-		r.loop.core.Send(&wire.LookupProgress{Question: q, Download: true})
+		r.core.Send(&wire.LookupProgress{Question: q, Download: true})
 	}
-}
-
-// downloaded takes in the files that askOrigin has stored.
-func (r *resolver) downloaded(records []storage.Record) {
-	for _, record := range records {
-		r.counters.received.Origin += record.Key.Size
-	}
-	r.openFiles.imported(records)
 }
 
 // known returns the latest listing that this node has read of a question's repository with its token, or nil.
@@ -275,10 +267,36 @@ func (r *resolver) correct(c *wire.Correction) {
 		return
 	}
 	r.corrections++
-	r.turns.Take(r.loop.Queue, func() {
+	r.turns.Take(r.loop, func() {
 		if err := r.catalog.Correct(c.Target, c.Commit, c.Sum, c.Taken); err != nil {
 			r.log.Warn("cannot correct a remembered listing; check the disk", "target", c.Target, "error", err)
 		}
 		r.loop.Post(func() { r.corrections-- })
+	})
+}
+
+// lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves no listing.
+func (r *resolver) lookUpForOthers(q wire.Question, from order) {
+	if q.Target.Origin() != source.HubOrigin || r.lookups >= maxDetached {
+		return
+	}
+	r.lookups++
+	anonymous := wire.Question{Target: q.Target}
+	known, paused := r.known(anonymous), r.core.WatchPauses()
+	r.loop.Work(func() {
+		defer r.loop.Post(func() { r.lookups-- })
+		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
+		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
+			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
+		}
+		r.loop.Post(func() {
+			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {
+				r.keepRead(anonymous, listing, listing.Sum())
+			}
+			// This node's own settings, and its own pause, are no answer for others.
+			if why := answer.Problem; why == nil || !why.Local && (!why.Passing() || !paused()) {
+				r.reply(from, answer)
+			}
+		})
 	})
 }

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -31,10 +31,10 @@ type Former struct {
 }
 
 // ShareLedger has the node answer for its endpoint too, which remembers a download when no listing does.
-func (n *Node) ShareLedger(sentOther func(Former) bool) { n.gate.sentOther.Store(&sentOther) }
+func (s *Service) ShareLedger(sentOther func(Former) bool) { s.gate.sentOther.Store(&sentOther) }
 
 // HadOther reports whether some node remembers such a version. It does not wait for those that are away.
-func (n *Node) HadOther(ctx context.Context, f Former) bool {
+func (s *Service) HadOther(ctx context.Context, f Former) bool {
 	text, err := json.Marshal(f)
 	if err != nil {
 		return false
@@ -43,28 +43,28 @@ func (n *Node) HadOther(ctx context.Context, f Former) bool {
 	// A reader that seeks would cost a search each time.
 	span := fmt.Sprint(f.After.IsZero(), f.Before.UnixNano())
 	file := source.Target{Repo: f.Repo, Revision: f.Revision + ":" + f.Path + ":" + span, ID: f.Key.Digest}
-	if n.gate.unchanged.has(file, catalog.Credential{}, accessLimit) {
+	if s.gate.unchanged.has(file, catalog.Credential{}, accessLimit) {
 		return false
 	}
-	if n.gate.former(string(text)) != nil {
+	if s.gate.former(string(text)) != nil {
 		return true
 	}
-	patient, cancel := context.WithTimeout(ctx, pinSearchTime)
+	patient, cancel := context.WithTimeout(ctx, PinSearchTime)
 	defer cancel()
-	_, _, err = n.lookUp(patient, q, "", func(reason string) {
+	_, _, err = s.lookUp(patient, q, "", func(reason string) {
 		if strings.HasPrefix(reason, wire.NobodyKnows) {
 			cancel()
 		}
 	})
 	if errcode.Is(err, errcode.FileNotFound) { // Everybody has answered.
-		n.gate.unchanged.add(file, catalog.Credential{})
+		s.gate.unchanged.add(file, catalog.Credential{})
 	}
 	return err == nil
 }
 
 // Lists reports whether this node remembers the very file that a Former is about. Whoever names that has seen its listing.
-func (n *Node) Lists(f Former) bool {
-	for item := range n.gate.catalog.Named(source.Target{Repo: f.Repo}) {
+func (s *Service) Lists(f Former) bool {
+	for item := range s.gate.catalog.Named(source.Target{Repo: f.Repo}) {
 		if slices.ContainsFunc(item.Files, func(e source.Entry) bool { return e.Path == f.Path && e.Key == f.Key }) {
 			return true
 		}

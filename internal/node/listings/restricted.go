@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"cmp"
@@ -89,7 +89,7 @@ func (g *gate) realmOfAddition(commits []source.Target) string {
 
 // confirmRestricted is confirm for such an addition. Anyone may have asked, so it does not say which repositories those are.
 // A stranger needs the very commits: a file may have been purged from a repository before that was opened to others.
-func (n *Node) confirmRestricted(ctx context.Context, listing source.Listing, stranger bool, token string, waiting func(string),
+func (s *Service) confirmRestricted(ctx context.Context, listing source.Listing, stranger bool, token string, waiting func(string),
 ) (_ source.Listing, remembered bool, _ error) {
 	const subject = "some of the files are from a private or gated repository"
 	discreet := func(reason string) {
@@ -101,10 +101,10 @@ func (n *Node) confirmRestricted(ctx context.Context, listing source.Listing, st
 	denial := errcode.New(errcode.Denied, subject+"; pull with a token that may read it")
 	var sources []source.Listing
 	for _, commit := range listing.Commits() {
-		current, fromMemory, err := n.resolveRepo(ctx, commit, token, discreet)
+		current, fromMemory, err := s.resolveRepo(ctx, commit, token, discreet)
 		if refusalIn(finalFor(listing, token, err), token) == wire.RevisionRefused && !stranger { // A forced push takes no access away.
 			commit.Revision = source.DefaultRevision
-			current, fromMemory, err = n.resolveRepo(ctx, commit, token, discreet)
+			current, fromMemory, err = s.resolveRepo(ctx, commit, token, discreet)
 			if err == nil && !current.Private && !opensToReaders(listing) {
 				err = denial // It may be another's repository.
 			}

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"cmp"
@@ -16,9 +16,9 @@ import (
 // a search, an eviction or a shutdown waits behind them.
 const maxWaitingSaves = 8
 
-// deliveredFile is what a listing learns from the delivery of one of its files. It is zero for a file that has only
+// Delivered is what a listing learns from the delivery of one of its files. It is zero for a file that has only
 // been chosen.
-type deliveredFile struct{ root, id manifest.Hash }
+type Delivered struct{ Root, ID manifest.Hash }
 
 // saveQueue takes the listings that callers want remembered to the catalog. A save costs as much as its listing is long,
 // and a client of the endpoint asks for every file by itself, so the saves of one listing that wait together are one.
@@ -30,7 +30,7 @@ type saveQueue struct {
 	titles func(sum manifest.Hash) []inventory.Title
 
 	mu      sync.Mutex
-	waiting map[saveName]map[string]deliveredFile // by path
+	waiting map[saveName]map[string]Delivered // by path
 }
 
 // saveName is the same for the callers who were given one value of a listing, which nobody changes.
@@ -42,12 +42,12 @@ type saveName struct {
 }
 
 func newSaveQueue(r *resolver) *saveQueue {
-	return &saveQueue{resolver: r, slots: make(chan struct{}, maxWaitingSaves), waiting: map[saveName]map[string]deliveredFile{}}
+	return &saveQueue{resolver: r, slots: make(chan struct{}, maxWaitingSaves), waiting: map[saveName]map[string]Delivered{}}
 }
 
 // release saves a listing, and records the given files of it as a release that can be pulled by its identifier.
 // It waits for a place in the queue, and gives up if ctx ends first.
-func (s *saveQueue) release(ctx context.Context, q wire.Question, listing source.Listing, sealed map[string]deliveredFile) {
+func (s *saveQueue) release(ctx context.Context, q wire.Question, listing source.Listing, sealed map[string]Delivered) {
 	if s.enter(ctx) {
 		s.inTurn(func() {
 			listing, ids := withRoots(listing, sealed)
@@ -61,7 +61,7 @@ func (s *saveQueue) release(ctx context.Context, q wire.Question, listing source
 }
 
 // files is release for files that were not asked for together. There may be none.
-func (s *saveQueue) files(ctx context.Context, q wire.Question, listing source.Listing, sealed map[string]deliveredFile) {
+func (s *saveQueue) files(ctx context.Context, q wire.Question, listing source.Listing, sealed map[string]Delivered) {
 	if len(listing.Files) == 0 {
 		return
 	}
@@ -85,14 +85,14 @@ func (s *saveQueue) files(ctx context.Context, q wire.Question, listing source.L
 
 // join adds files to the save that waits under a name, and reports whether there was one. With open, it otherwise
 // begins one.
-func (s *saveQueue) join(name saveName, sealed map[string]deliveredFile, open bool) (joined bool) {
+func (s *saveQueue) join(name saveName, sealed map[string]Delivered, open bool) (joined bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, joined = s.waiting[name]; !joined && open {
-		s.waiting[name] = map[string]deliveredFile{}
+		s.waiting[name] = map[string]Delivered{}
 	}
 	for path, file := range sealed {
-		if all := s.waiting[name]; all != nil && all[path] == (deliveredFile{}) {
+		if all := s.waiting[name]; all != nil && all[path] == (Delivered{}) {
 			all[path] = file
 		}
 	}
@@ -113,7 +113,7 @@ func (s *saveQueue) enter(ctx context.Context) bool {
 func (s *saveQueue) inTurn(save func()) {
 	r := s.resolver
 	r.loop.Post(func() {
-		r.turns.Take(r.loop.Queue, func() {
+		r.turns.Take(r.loop, func() {
 			save()
 			<-s.slots
 		})
@@ -121,7 +121,7 @@ func (s *saveQueue) inTurn(save func()) {
 }
 
 // withRoots returns a listing with the roots of its sealed files, and their identifiers by path.
-func withRoots(listing source.Listing, sealed map[string]deliveredFile) (_ source.Listing, ids map[string]manifest.Hash) {
+func withRoots(listing source.Listing, sealed map[string]Delivered) (_ source.Listing, ids map[string]manifest.Hash) {
 	if len(sealed) == 0 {
 		return listing, nil
 	}
@@ -129,17 +129,53 @@ func withRoots(listing source.Listing, sealed map[string]deliveredFile) (_ sourc
 	listing.Files = slices.Clone(listing.Files)
 	for i, e := range listing.Files {
 		if file, ok := sealed[e.Path]; ok {
-			listing.Files[i].Root, ids[e.Path] = cmp.Or(file.root, e.Root), file.id
+			listing.Files[i].Root, ids[e.Path] = cmp.Or(file.Root, e.Root), file.ID
 		}
 	}
 	return listing, ids
 }
 
 // chosen returns the notes for files that a caller has asked for. A pin of their release will require them.
-func chosen(files []source.Entry) map[string]deliveredFile {
-	notes := make(map[string]deliveredFile, len(files))
+func chosen(files []source.Entry) map[string]Delivered {
+	notes := make(map[string]Delivered, len(files))
 	for _, e := range files {
-		notes[e.Path] = deliveredFile{}
+		notes[e.Path] = Delivered{}
 	}
 	return notes
+}
+
+// AwaitSaves returns once the listings that are being saved are in the catalog.
+func (s *Service) AwaitSaves() error {
+	var saved <-chan struct{}
+	if err := s.loop.Call(func() { saved = s.InTurn(func() {}) }); err != nil {
+		return err
+	}
+	<-saved
+	return nil
+}
+
+// NoteName remembers a file that has been lent under one more name of its commit.
+func (s *Service) NoteName(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string) {
+	s.saves.files(ctx, s.question(target, token), listing, chosen([]source.Entry{entry}))
+}
+
+// NoteRelease marks some files of a listing as used now, and records them as one release that peers can pull by its
+// identifier. Fetch does both for the files that it gets, but a caller does not ask it for those that it has already.
+func (s *Service) NoteRelease(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry,
+	token string,
+) {
+	notes, whole := chosen(files), true
+	for _, e := range files {
+		_ = s.cfg.Store.Touch(ctx, e.Key) // At worst it is evicted early.
+		if record, _ := s.cfg.Store.Record(e.Key); record.Sealed && !s.needsProof(listing, token, e, record) {
+			notes[e.Path] = Delivered{Root: record.Root, ID: record.ID}
+		} else {
+			whole = false
+		}
+	}
+	if whole {
+		s.saves.release(ctx, s.question(target, token), listing, notes)
+	} else {
+		s.saves.files(ctx, s.question(target, token), listing, notes)
+	}
 }

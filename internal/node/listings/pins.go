@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -65,10 +67,10 @@ func finalFor(l source.Listing, token string, err error) error {
 }
 
 // pinAway returns the error for a search that found no pin, if it may have missed one, or else nil.
-func (n *Node) pinAway(target source.Target, refusal, searchErr error) error {
+func (s *Service) pinAway(target source.Target, refusal, searchErr error) error {
 	message := errcode.From(searchErr).Message
 	if !strings.HasPrefix(message, wire.PinAway) {
-		if !errors.Is(searchErr, context.DeadlineExceeded) || !n.gate.heardOfPin(target) {
+		if !errors.Is(searchErr, context.DeadlineExceeded) || !s.gate.heardOfPin(target) {
 			return nil
 		}
 		message = wire.PinAway
@@ -135,61 +137,61 @@ func (g *gate) aliasesOf(commit source.Target) (aliases []wire.Alias) {
 }
 
 // searchPins puts a refusal, or the news of a pin, to every node.
-func (n *Node) searchPins(ctx context.Context, q wire.Question) (source.Listing, error) {
-	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
+func (s *Service) searchPins(ctx context.Context, q wire.Question) (source.Listing, error) {
+	ctx, cancel := context.WithTimeout(ctx, PinSearchTime)
 	defer cancel()
-	listing, _, err := n.lookUp(ctx, q, "", func(string) {})
+	listing, _, err := s.lookUp(ctx, q, "", func(string) {})
 	return listing, err
 }
 
-// repeatPins announces the pins now and then, for the machines and sites that are new or were away. Nodes with the same pin
+// RepeatPins announces the pins now and then, for the machines and sites that are new or were away. Nodes with the same pin
 // take turns, since each hears the others.
-func (n *Node) repeatPins(ctx context.Context) {
+func (s *Service) RepeatPins(ctx context.Context) {
 	for pause := time.Second; ctx.Err() == nil; {
-		n.announcePins(ctx, nil)
-		period := n.pinPeriod()
+		s.AnnouncePins(ctx, nil)
+		period := s.pinPeriod()
 		rest := period + rand.N(period)
-		for ; pause < minPinPeriod/2 && sleep(ctx, pause) == nil; pause *= 2 {
+		for ; pause < minPinPeriod/2 && loop.Sleep(ctx, pause) == nil; pause *= 2 {
 			rest -= pause
-			n.nameNamelessPins(ctx)
+			s.nameNamelessPins(ctx)
 		}
-		_ = sleep(ctx, rest)
+		_ = loop.Sleep(ctx, rest)
 	}
 }
 
 // nameNamelessPins asks again for the names of the pinned commits that this node knows by none. The first announcement may
 // have come before its site had formed.
-func (n *Node) nameNamelessPins(ctx context.Context) {
-	pins, _ := n.gate.pins()
+func (s *Service) nameNamelessPins(ctx context.Context) {
+	pins, _ := s.gate.pins()
 	var nameless []inventory.Summary
 	for _, pin := range pins {
-		if commit := (source.Target{Repo: pin.Name, Revision: pin.Version}); commit.NamesCommit() && len(n.gate.aliasesOf(commit)) == 0 {
+		if commit := (source.Target{Repo: pin.Name, Revision: pin.Version}); commit.NamesCommit() && len(s.gate.aliasesOf(commit)) == 0 {
 			nameless = append(nameless, inventory.Summary{Title: pin.Title})
 		}
 	}
 	if len(nameless) > 0 {
-		n.announcePins(ctx, nameless)
+		s.AnnouncePins(ctx, nameless)
 	}
 }
 
 // pinPeriod returns the time after which a pin is announced again. It grows with the site, since all its members reply.
-func (n *Node) pinPeriod() time.Duration {
+func (s *Service) pinPeriod() time.Duration {
 	var members int
-	_ = n.loop.Call(func() { members = n.core.View().Members })
+	_ = s.loop.Call(func() { members = s.core.View().Members })
 	return max(minPinPeriod, time.Duration(members)*time.Second)
 }
 
-func (n *Node) heardOfPinLately(target source.Target) bool {
-	last := n.gate.announced.Get(pinMark(target))
-	return last != nil && time.Since(last.Value()) < n.pinPeriod()
+func (s *Service) heardOfPinLately(target source.Target) bool {
+	last := s.gate.announced.Get(pinMark(target))
+	return last != nil && time.Since(last.Value()) < s.pinPeriod()
 }
 
-// announcePins tells the fleet of this node's public pins, unless it has lately heard of them itself. For those that have just
+// AnnouncePins tells the fleet of this node's public pins, unless it has lately heard of them itself. For those that have just
 // been made it asks all the same, since another node may have more names for them, and be about to retire.
-func (n *Node) announcePins(ctx context.Context, made []inventory.Summary) {
-	pins, _ := n.gate.pins() // `kettle ls` reports a file of pins that cannot be read.
+func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
+	pins, _ := s.gate.pins() // `kettle ls` reports a file of pins that cannot be read.
 	fresh := func(pin inventory.Release) bool {
-		return slices.ContainsFunc(made, func(s inventory.Summary) bool { return pin.Same(inventory.Release{Title: s.Title}) })
+		return slices.ContainsFunc(made, func(m inventory.Summary) bool { return pin.Same(inventory.Release{Title: m.Title}) })
 	}
 	var group errgroup.Group
 	group.SetLimit(pinsAtOnce)
@@ -199,61 +201,71 @@ func (n *Node) announcePins(ctx context.Context, made []inventory.Summary) {
 			continue
 		}
 		if target.Origin() == source.HTTPOrigin {
-			group.Go(func() error { n.announcePin(ctx, target, ""); return nil })
+			group.Go(func() error { s.announcePin(ctx, target, ""); return nil })
 			continue
 		}
 		target.Revision = pin.Version
 		group.Go(func() error {
-			if !n.heardOfPinLately(target) || fresh(pin) {
-				n.announceCommit(ctx, target)
+			if !s.heardOfPinLately(target) || fresh(pin) {
+				s.announceCommit(ctx, target)
 			}
 			return nil
 		})
 		revisions := []string{source.DefaultRevision}
-		for item := range n.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
+		for item := range s.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
 			revisions = append(revisions, item.Revisions...)
 		}
 		slices.Sort(revisions)
 		for _, revision := range slices.Compact(revisions) {
-			group.Go(func() error { n.announcePin(ctx, target, revision); return nil })
+			group.Go(func() error { s.announcePin(ctx, target, revision); return nil })
 		}
 	}
 	_ = group.Wait()
 }
 
 // announcePin tells the fleet that a pin answers for a revision, unless this node has lately heard so itself.
-func (n *Node) announcePin(ctx context.Context, target source.Target, revision string) {
-	if target.Revision = revision; !n.heardOfPinLately(target) {
-		_, _, _ = n.lookUp(ctx, wire.Question{Target: target, Refusal: wire.PinMade}, "", func(string) {})
+func (s *Service) announcePin(ctx context.Context, target source.Target, revision string) {
+	if target.Revision = revision; !s.heardOfPinLately(target) {
+		_, _, _ = s.lookUp(ctx, wire.Question{Target: target, Refusal: wire.PinMade}, "", func(string) {})
 	}
 }
 
 // announceCommit tells the fleet of a pinned commit, and saves the names that other nodes have for it. The pin then answers for
 // those when their nodes have gone.
-func (n *Node) announceCommit(ctx context.Context, commit source.Target) {
-	_, _, err := n.lookUp(ctx, wire.Question{Target: commit, Refusal: wire.PinMade}, "", func(string) {})
-	listing, known := n.gate.catalog.Search(commit, func(item catalog.Item) bool { return !item.Private })
+func (s *Service) announceCommit(ctx context.Context, commit source.Target) {
+	_, _, err := s.lookUp(ctx, wire.Question{Target: commit, Refusal: wire.PinMade}, "", func(string) {})
+	listing, known := s.gate.catalog.Search(commit, func(item catalog.Item) bool { return !item.Private })
 	for _, alias := range aliasesIn(err) {
 		if known && alias.Commit == listing.Commit {
 			listing.Taken = alias.Taken
 			q := wire.Question{Target: source.Target{Repo: commit.Repo, Revision: alias.Revision}}
-			n.resolver.store(q, listing, nil, n.gate.catalog.SaveFiles)
+			s.resolver.store(q, listing, nil, s.gate.catalog.SaveFiles)
 		}
 	}
 }
 
 // noteSaved announces a revision that has turned out to name a commit that this node has pinned.
-func (n *Node) noteSaved(target source.Target) {
-	if target.Origin() != source.HubOrigin || n.gate.heardOfPin(target) {
+func (s *Service) noteSaved(target source.Target) {
+	if target.Origin() != source.HubOrigin || s.gate.heardOfPin(target) {
 		return
 	}
-	if _, pinned := n.gate.pinned(target); !pinned {
+	if _, pinned := s.gate.pinned(target); !pinned {
 		return
 	}
-	if _, busy := n.announcing.LoadOrStore(pinMark(target), nil); !busy {
-		n.loop.Work(func() {
-			defer n.announcing.Delete(pinMark(target))
-			n.announcePin(n.loop.Context(), target, target.Revision)
+	if _, busy := s.announcing.LoadOrStore(pinMark(target), nil); !busy {
+		s.loop.Work(func() {
+			defer s.announcing.Delete(pinMark(target))
+			s.announcePin(s.loop.Context(), target, target.Revision)
 		})
 	}
+}
+
+// Public returns the files that an identifier names, if this node remembers them
+// as public. Only Resolve can say whether they still are.
+func (s *Service) Public(id manifest.Hash) (source.Listing, bool) {
+	listing, ok := s.resolver.catalog.Recall(source.Target{ID: id}, CredentialOf(""))
+	if ok && !listing.Private {
+		return listing, true
+	}
+	return s.gate.pinned(source.Target{ID: id})
 }

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -12,16 +12,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-func (n *Node) question(target source.Target, token string) wire.Question {
+func (s *Service) question(target source.Target, token string) wire.Question {
 	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
 		token = "" // The hub's token is never sent to a bare server.
 	}
-	return wire.Question{Target: target, Credential: fingerprintOf(token)}
+	return wire.Question{Target: target, Credential: CredentialOf(token)}
 }
 
-// fingerprintOf returns what nodes call a token, or zero for none. It does not depend on the fleet key, so that who was
+// CredentialOf returns what nodes call a token, or zero for none. It does not depend on the fleet key, so that who was
 // let in and who was refused outlast a change of that key.
-func fingerprintOf(token string) catalog.Credential {
+func CredentialOf(token string) catalog.Credential {
 	if token == "" {
 		return catalog.Credential{}
 	}
@@ -31,30 +31,30 @@ func fingerprintOf(token string) catalog.Credential {
 
 // lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no
 // access, which is left to Resolve.
-func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
+func (s *Service) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	return n.lookUpWithin(ctx, q, token, freshness{since: time.Now()}, waiting)
+	return s.lookUpWithin(ctx, q, token, freshness{since: time.Now()}, waiting)
 }
 
-func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
+func (s *Service) lookUpWithin(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	target := q.Target
-	if server := n.resolver.origin.Owner(target, token); target.Confined && target.URL != "" &&
-		!n.cfg.Origins.Allows(server) {
+	if server := s.cfg.Origin.Owner(target, token); target.Confined && target.URL != "" &&
+		!s.cfg.Origins.Allows(server) {
 		// This is checked here, since the lookup may be made by another node, which allows other origins.
 		return listing, false, httpclient.Forbidden(server)
 	}
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
-	if own, ok := n.gate.pinnedAddition(q); ok {
+	if own, ok := s.gate.pinnedAddition(q); ok {
 		own.Asked = time.Now()
 		own.Allowed = own.Asked
 		return own, false, nil
 	}
-	ask := n.awaitAnswer
-	if q.Refusal == 0 && target.URL != "" && n.isOwnServer(n.resolver.origin.Owner(target, token)) {
-		ask = n.answerHere
+	ask := s.awaitAnswer
+	if q.Refusal == 0 && target.URL != "" && s.isOwnServer(s.cfg.Origin.Owner(target, token)) {
+		ask = s.answerHere
 	}
 	for ; ; need.repeated = true {
 		answer, err := ask(ctx, q, token, waiting)
@@ -68,18 +68,18 @@ func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, 
 		case answer.Problem != nil:
 			return listing, false, answer.Problem
 		}
-		listing = n.confine(target, *answer.Listing)
+		listing = s.confine(target, *answer.Listing)
 		listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
 		return listing, answer.Remembered, checkListing(target, *answer.Listing)
 	}
 }
 
 // awaitAnswer asks the coordinator a question, and returns its final answer.
-func (n *Node) awaitAnswer(ctx context.Context, q wire.Question, token string, waiting func(reason string),
+func (s *Service) awaitAnswer(ctx context.Context, q wire.Question, token string, waiting func(reason string),
 ) (*wire.Answer, error) {
 	a := &asker{answer: make(chan *wire.Answer, 1)}
-	n.loop.Post(func() { n.resolver.ask(q, token, a) })
-	defer n.loop.Post(func() { n.resolver.withdraw(q, a) })
+	s.loop.Post(func() { s.resolver.ask(q, token, a) })
+	defer s.loop.Post(func() { s.resolver.withdraw(q, a) })
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for said := ""; ; {
@@ -93,8 +93,8 @@ func (n *Node) awaitAnswer(ctx context.Context, q wire.Question, token string, w
 			return answer, nil
 		case <-ticker.C:
 			var reason string
-			err := n.loop.Call(func() {
-				if reason = n.core.WhyNoCoordinator(); reason == "" {
+			err := s.loop.Call(func() {
+				if reason = s.core.WhyNoCoordinator(); reason == "" {
 					reason = a.waiting
 				}
 			})
@@ -126,8 +126,8 @@ func checkListing(target source.Target, l source.Listing) error {
 
 // confine takes the URL out of a listing that was found by its identifier, unless
 // the caller could have named that URL itself, and meant the same server. Its files then come from peers only.
-func (n *Node) confine(target source.Target, l source.Listing) source.Listing {
-	if target.URL == "" && (n.isOwnServer(l.URL) || target.Confined && (l.HasQuery() || !n.cfg.Origins.Allows(l.URL))) {
+func (s *Service) confine(target source.Target, l source.Listing) source.Listing {
+	if target.URL == "" && (s.isOwnServer(l.URL) || target.Confined && (l.HasQuery() || !s.cfg.Origins.Allows(l.URL))) {
 		l.URL = ""
 	}
 	return l

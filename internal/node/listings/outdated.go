@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"strings"
@@ -13,9 +13,9 @@ import (
 // outdatedPatience is how long a pull whose listing is outdated waits for peers to finish it all the same.
 const outdatedPatience = 5 * time.Second
 
-// checkOutdated fails a pull that has been waiting for what only a new lookup can bring. The error is errcode.Changed, on
+// CheckOutdated fails a pull that has been waiting for what only a new lookup can bring. The error is errcode.Changed, on
 // which the command looks its target up again.
-func (p *pull) checkOutdated(files []status.File) error {
+func (p *Permit) CheckOutdated(files []status.File) error {
 	var why error
 	for _, f := range files {
 		if f.Waiting != "" && why == nil {
@@ -34,8 +34,8 @@ func (p *pull) checkOutdated(files []status.File) error {
 }
 
 // outdated returns why the listing can no longer be fetched from the origin, if that is so, given why a file waits.
-func (p *pull) outdated(waiting string) error {
-	gate, commit, credential := p.node.gate, p.listing.Target(), p.question.Credential
+func (p *Permit) outdated(waiting string) error {
+	gate, commit, credential := p.service.gate, p.listing.Target(), p.question.Credential
 	switch p.question.Target.Origin() {
 	case source.HTTPOrigin:
 		// Without an ETag the lookup is the download, and no piece can be fetched by itself.

@@ -1,4 +1,4 @@
-package node
+package listings
 
 import (
 	"context"
@@ -41,20 +41,20 @@ func lacksRealm(l source.Listing) bool {
 }
 
 // withRealm returns a listing that the hub has just given, in the realm that its history shows.
-func (n *Node) withRealm(ctx context.Context, l source.Listing, token string, waiting func(reason string),
+func (s *Service) withRealm(ctx context.Context, l source.Listing, token string, waiting func(reason string),
 ) (_ source.Listing, err error) {
 	if !lacksRealm(l) {
 		return l, nil
 	}
-	if known := n.gate.realms.Get(l.Target()); known != nil {
+	if known := s.gate.realms.Get(l.Target()); known != nil {
 		l.Realm = known.Value()
 		return l, nil
 	}
-	l.Realm, err = n.findRealm(ctx, l, token, waiting)
+	l.Realm, err = s.findRealm(ctx, l, token, waiting)
 	if errors.Is(err, errTokenOrCommit) { // It holds for this caller alone, if that still has access.
-		_, _, err = n.lookUp(ctx, n.question(l.Target(), token), token, waiting)
+		_, _, err = s.lookUp(ctx, s.question(l.Target(), token), token, waiting)
 	} else if err == nil {
-		n.gate.realms.Set(l.Target(), l.Realm, ttlcache.DefaultTTL)
+		s.gate.realms.Set(l.Target(), l.Realm, ttlcache.DefaultTTL)
 	}
 	if err != nil {
 		return source.Listing{}, err
@@ -62,8 +62,8 @@ func (n *Node) withRealm(ctx context.Context, l source.Listing, token string, wa
 	return l, nil
 }
 
-func (n *Node) findRealm(ctx context.Context, l source.Listing, token string, waiting func(reason string)) (string, error) {
-	for item := range n.gate.catalog.Named(l.Target()) {
+func (s *Service) findRealm(ctx context.Context, l source.Listing, token string, waiting func(reason string)) (string, error) {
+	for item := range s.gate.catalog.Named(l.Target()) {
 		if item.Private && item.Commit == l.Commit {
 			return item.Realm, nil
 		}
@@ -72,7 +72,7 @@ func (n *Node) findRealm(ctx context.Context, l source.Listing, token string, wa
 	search, stop := context.WithCancel(ctx)
 	defer stop()
 	q := wire.Question{Target: source.Target{Repo: l.Repo, Revision: lastSeen}, Saved: true}
-	last, _, err := n.lookUp(search, q, "", func(reason string) {
+	last, _, err := s.lookUp(search, q, "", func(reason string) {
 		if strings.HasPrefix(reason, wire.NobodyKnows) {
 			stop()
 		} else {
@@ -86,7 +86,7 @@ func (n *Node) findRealm(ctx context.Context, l source.Listing, token string, wa
 	}
 	patient, cancel := context.WithTimeout(ctx, lineagePatience)
 	defer cancel()
-	_, _, err = n.lookUp(patient, n.question(last.Target(), token), token, waiting)
+	_, _, err = s.lookUp(patient, s.question(last.Target(), token), token, waiting)
 	if revokes(err, token) {
 		return byHistory + source.RealmOf(l.Commit), errTokenOrCommit
 	} else if err != nil && ctx.Err() == nil {

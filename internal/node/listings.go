@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// resolver is the part of listings.Service that the node's own callers use.
+type resolver interface {
+	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (_ source.Listing, remembered bool, _ error)
+	ResolveAfresh(ctx context.Context, target source.Target, token string) (_ source.Listing, remembered bool, _ error)
+	ResolveFile(ctx context.Context, target source.Target, path, token string) (_ source.Listing, remembered bool, _ error)
+	Begun(target source.Target, key source.Key) (source.Listing, bool)
+	Public(id manifest.Hash) (source.Listing, bool)
+	CheckURL(ctx context.Context, address string) error
+	Throttled(repo, token string) bool
+	NoteName(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string)
+	NoteRelease(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string)
+	ShareLedger(sentOther func(listings.Former) bool)
+	HadOther(ctx context.Context, f listings.Former) bool
+	Lists(f listings.Former) bool
+}
+
+// listingsHost implements listings.Host.
+type listingsHost struct{ *Node }
+
+// Fingerprint implements listings.Host.
+func (h listingsHost) Fingerprint(text string) [16]byte { return h.fingerprint(text) }
+
+// Sampled implements listings.Host.
+func (h listingsHost) Sampled(bytes int64) { h.counters.received.Origin += bytes }
+
+// Downloaded implements listings.Host.
+func (h listingsHost) Downloaded(records []storage.Record) {
+	for _, record := range records {
+		h.counters.received.Origin += record.Key.Size
+	}
+	h.openFiles.imported(records)
+}

@@ -1,0 +1,95 @@
+package listings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// This file has the two lookups that a node sends to the hub directly, because the site's shared lookup cannot answer
+// them. Each makes one attempt, and applies the same rule of access as Resolve. After a temporary failure, callers fall
+// back on Resolve.
+
+// ResolveAfresh is Resolve for a repository that has just been changed through this node. The site's answer may be a few
+// seconds old, and so from before the change.
+func (s *Service) ResolveAfresh(ctx context.Context, target source.Target, token string,
+) (listing source.Listing, remembered bool, err error) {
+	if own, err := s.host.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
+		return s.resolveRepo(ctx, target, token, func(string) {})
+	}
+	began := time.Now()
+	listing, err = s.cfg.Origin.Lookup(ctx, target, token, nil)
+	listing.Asked = cmp.Or(listing.Asked, began)
+	listing.Allowed = listing.Asked
+	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, err)
+}
+
+// ResolveFile returns a listing that says whether a revision has a file, without using the hub's API. The listing is
+// partial, unless the hub has refused and a pinned release stands in.
+func (s *Service) ResolveFile(ctx context.Context, target source.Target, path, token string,
+) (listing source.Listing, remembered bool, err error) {
+	if own, err := s.host.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
+		return s.resolveRepo(ctx, target, token, func(string) {})
+	}
+	began := time.Now()
+	listing, err = s.cfg.Origin.Hub.LookupFile(ctx, target, path, token)
+	listing.Asked, listing.Allowed = began, began
+	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, err)
+}
+
+// ErrOwnName is the answer to a request that would ask the hub about one of the fleet's own namespaces.
+var ErrOwnName = errcode.New(errcode.Invalid, "this name is in one of the fleet's own namespaces, "+
+	"which the hub is never asked about; download it as NAMESPACE/NAME, and change it with `kettle publish`")
+
+// CheckURL returns ErrOwnName for a URL that would ask the hub about one of the fleet's own namespaces. Every request
+// whose URL a caller chooses must pass it, whatever its form. Names of repositories go through [Host.OwnsName].
+func (s *Service) CheckURL(ctx context.Context, address string) error {
+	return s.checkURL(ctx, address, func(string) {})
+}
+
+// checkURL is CheckURL for a caller who is told why it waits.
+func (s *Service) checkURL(ctx context.Context, address string, waiting func(reason string)) error {
+	for _, owner := range source.HubOwners(address, s.cfg.Hub) {
+		if own, err := s.host.OwnsName(ctx, owner+"/name", waiting); own || err != nil {
+			return cmp.Or[error](err, ErrOwnName)
+		}
+	}
+	return nil
+}
+
+// Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.
+func (s *Service) Throttled(repo, token string) bool {
+	return s.gate.throttles.has(source.Target{Repo: repo}, CredentialOf(token), AccessLife)
+}
+
+// Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
+// with that version, as it would with a commit, since looking the URL up again would cost the origin another copy.
+func (s *Service) Begun(target source.Target, key source.Key) (source.Listing, bool) {
+	if target.Origin() != source.HTTPOrigin || target.Confined && !s.cfg.Origins.Allows(target.URL) {
+		return source.Listing{}, false
+	}
+	memory := s.gate.recall(s.question(target, ""))
+	l := memory.Listing
+	if l == nil || l.Private || memory.Verdicts.Revision.Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
+		l.Locate(l.Files[0]).HasOrigin() {
+		return source.Listing{}, false
+	}
+	return *l, true
+}
+
+// PlaceAtHub returns the listing of the commit that a single file came from, and its entry there, unless it is on this node.
+func (s *Service) PlaceAtHub(ctx context.Context, l source.Listing, token string) (commit source.Listing, _ source.Entry, found bool) {
+	if l.Origin() != source.NoOrigin || len(l.Files) != 1 || len(l.Requires) != 1 || !s.gate.lacksSome(l.Files) {
+		return commit, source.Entry{}, false
+	}
+	commit, _, err := s.resolveRepo(ctx, l.Requires[0], token, func(string) {})
+	i := slices.IndexFunc(commit.Files, func(e source.Entry) bool { return e.Key == l.Files[0].Key })
+	if err != nil || i < 0 {
+		return commit, source.Entry{}, false
+	}
+	return commit, commit.Files[i], true
+}

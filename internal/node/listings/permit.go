@@ -1,0 +1,107 @@
+package listings
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Permit is one caller's leave to be given the files of a listing, which it keeps current. It belongs to the caller's goroutine.
+type Permit struct {
+	service  *Service
+	question wire.Question
+	token    string
+	listing  source.Listing // It is shared with other callers.
+	owner    access.Owner   // stands for the repository or bucket, if that is private
+	stop     func()
+
+	began, outdatedSince time.Time
+
+	// earlier has the roots of the files that are known to have been delivered from this source, once a proof is needed.
+	earlier map[source.Key]manifest.Hash
+	// searched is when the other nodes were last asked for those.
+	searched time.Time
+	// served has the files that other nodes know the hub to have served to the pull's token.
+	served map[source.Key]bool
+	// excused is when a public file was last delivered although its permission was overdue.
+	excused time.Time
+}
+
+// File is a sealed file that a caller is about to be given.
+type File struct {
+	Location source.Location
+	Record   storage.Record
+	Path     string
+	// Fetched reports whether some of it came from the origin with the caller's token. It is called on the loop.
+	Fetched func() bool
+}
+
+// NewPermit returns a permit for a listing that Resolve has given the token.
+func (s *Service) NewPermit(target source.Target, l source.Listing, token string) *Permit {
+	return &Permit{service: s, question: s.question(target, token), token: token, listing: l, owner: s.keeperOf(l, token)}
+}
+
+// Begin waits until the permit is current, and marks the listing's files if they are private. It returns a context that ends
+// if the origin takes access away. Unless it fails, the caller must call Close.
+func (p *Permit) Begin(ctx context.Context, waiting func(reason string)) (allowed context.Context, _ error) {
+	allowed, p.stop = p.service.keepAccess(ctx, p.listing, p.token, forRenewal(waiting))
+	p.began = time.Now()
+	err := context.Cause(allowed)
+	if err == nil && p.owner != (access.Owner{}) {
+		err = p.service.gate.markPrivate(source.Keys(p.listing.Files), p.owner)
+	}
+	if err != nil {
+		p.stop()
+	}
+	return allowed, err
+}
+
+// Close stops renewing the permit.
+func (p *Permit) Close() { p.stop() }
+
+// Question returns what the caller asked for, as other nodes know it.
+func (p *Permit) Question() wire.Question { return p.question }
+
+// Owner returns who keeps the listing's files private, or zero.
+func (p *Permit) Owner() access.Owner { return p.owner }
+
+// Pinned reports whether the origin has refused the caller, and a pin stands in for it.
+func (p *Permit) Pinned() bool {
+	return p.service.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
+}
+
+// Check returns nil if the caller may have a sealed file now.
+func (p *Permit) Check(ctx context.Context, f File, waiting func(reason string)) error {
+	if p.service.needsProof(p.listing, p.token, f.Location.Entry, f.Record) {
+		if err := p.awaitProof(ctx, f, waiting); err != nil {
+			return err
+		}
+	}
+	if p.needsPresence(f.Location.Key) {
+		if err := p.awaitPresence(ctx, f, waiting); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(p.Confirm(ctx, waiting), ctx.Err())
+}
+
+// SaveChosen remembers the listing, and that the caller has asked for some of its files.
+func (p *Permit) SaveChosen(ctx context.Context, files []source.Entry) {
+	p.SaveFiles(ctx, chosen(files))
+}
+
+// SaveFiles remembers the listing, with what the delivery of some files has shown of them.
+func (p *Permit) SaveFiles(ctx context.Context, files map[string]Delivered) {
+	p.service.saves.files(ctx, p.question, p.listing, files)
+}
+
+// SaveRelease is SaveFiles for files that were asked for together. They can then be pulled by their identifier.
+func (p *Permit) SaveRelease(ctx context.Context, files map[string]Delivered) {
+	p.service.saves.release(ctx, p.question, p.listing, files)
+}

@@ -1,0 +1,182 @@
+// Package listings turns names into lists of files, and decides who may have those files.
+//
+// [Service.Resolve] gives a caller a listing (access.go), by way of the site's coordinator (resolve.go, resolver.go), which has
+// some node ask the origin (lookup.go). A [Permit] then keeps the caller's access current while the files are fetched. The gate
+// is what the node remembers of the origin's answers, for an outage.
+//
+// The package knows the rest of the daemon only through [Core], [Names] and [Host].
+package listings
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// progressPause is how often a caller who waits is told why.
+const progressPause = 500 * time.Millisecond
+
+// Config is what a Service works with.
+type Config struct {
+	Data, Hub string
+	// Listen is unset for an embedded node.
+	Listen wire.Addr
+	// Origins are the servers whose URLs any user may pull.
+	Origins source.Origins
+	Origin  *origin.Client
+	Store   *storage.Store
+	Catalog *catalog.Catalog
+	Loop    *loop.Loop
+	Log     *slog.Logger
+}
+
+// Core is the part of core.Node that lookups use. Its methods are called on the loop.
+type Core interface {
+	Ask(wire.Question)
+	Withdraw(wire.Question)
+	Send(wire.Message)
+	Added()
+	WatchPauses() (paused func() bool)
+	WhyNoCoordinator() string
+	View() core.View
+}
+
+// Names are the fleet's published releases, about which the hub is never asked.
+type Names interface {
+	Owns(repo string) bool
+	Resolve(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error)
+	Identified(ctx context.Context, id manifest.Hash, waiting func(reason string)) ([]source.Entry, error)
+	Titles(sum manifest.Hash) []inventory.Title
+}
+
+// Pins are the releases that an operator has pinned on this node.
+type Pins interface {
+	Pins() ([]inventory.Release, error)
+	AtStake(source.Key) bool
+}
+
+// Host is the rest of the daemon.
+type Host interface {
+	// OwnsName is [Names.Owns], once the node has had a chance to learn the fleet's namespaces.
+	OwnsName(ctx context.Context, repo string, waiting func(reason string)) (bool, error)
+	// Fingerprint returns a hash that only the fleet can compute.
+	Fingerprint(text string) [16]byte
+	// Download stores a file whose key cannot be known until all of it has been read.
+	Download(ctx context.Context, target source.Target, token string, size int64) (_ storage.Record, asked time.Time, _ error)
+	// Downloaded takes in such files, and Sampled counts other bytes from the origin. Both are called on the loop.
+	Downloaded([]storage.Record)
+	Sampled(bytes int64)
+}
+
+// Service is one node's listings. Its methods are safe for concurrent use, unless they say that they run on the loop.
+type Service struct {
+	cfg   Config
+	loop  *loop.Loop
+	core  Core
+	names Names
+	host  Host
+
+	gate     *gate
+	resolver *resolver
+	saves    *saveQueue
+	// announcing has the revisions whose pins are being announced; see noteSaved.
+	announcing sync.Map
+	// followUps has the refusals that are being followed up, and whether each has come again since. The loop owns it.
+	followUps    map[followUp]bool
+	proofReplies proofReplies
+	sampling     int // how many samples are being fetched for others
+}
+
+// Open reads what the node remembers of access. The caller must call Connect before the loop runs.
+func Open(cfg Config, host Host) (*Service, error) {
+	gate, err := openGate(cfg.Data, cfg.Store, cfg.Catalog, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate}
+	s.resolver = &resolver{
+		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
+		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
+	}
+	s.saves = newSaveQueue(s.resolver)
+	return s, nil
+}
+
+// Connect gives the service the parts that are built after it.
+func (s *Service) Connect(c Core, names Names, pins Pins) {
+	s.core, s.resolver.core = c, c
+	s.names, s.saves.titles = names, names.Titles
+	s.gate.pins, s.gate.atStake = pins.Pins, pins.AtStake
+}
+
+// Lookups is the part of core.Host that is about listings.
+type Lookups interface {
+	Lookup(*wire.Lookup)
+	Answered(*wire.Answer)
+	Recall(wire.Question)
+	Probe()
+}
+
+// ForCore returns the service's part of core.Host.
+func (s *Service) ForCore() Lookups { return s.resolver }
+
+// Correct updates or drops the remembered listings that disagree with what the hub has just said. It runs on the loop.
+func (s *Service) Correct(c *wire.Correction) { s.resolver.correct(c) }
+
+// ProofReplied passes the coordinator's reply to the caller who waits for it.
+func (s *Service) ProofReplied(reply *wire.ProofReply) { s.proofReplies.deliver(reply) }
+
+// Ledger returns the record of which files are private.
+func (s *Service) Ledger() *access.Ledger { return s.gate.ledger }
+
+// Importing returns the context for an import whose files an owner keeps private from their first byte.
+func (s *Service) Importing(ctx context.Context, owner access.Owner) context.Context {
+	return s.gate.importing(ctx, owner)
+}
+
+// Lacks reports whether a file is not whole on this node.
+func (s *Service) Lacks(e source.Entry) bool { return s.gate.lacks(e) }
+
+// NoteEvicting counts the pulls that may be about to evict last copies, which are then offered to nobody.
+func (s *Service) NoteEvicting(delta int32) { s.gate.evicting.Add(delta) }
+
+// Memory returns what this node would tell a coordinator that asked it a question.
+func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q) }
+
+// Verdict returns the hub's last known word on a token and a target's repository.
+func (s *Service) Verdict(target source.Target, token string) wire.Verdict {
+	return s.gate.verdict(access.Caller{Repo: ledgerName(target), Credential: CredentialOf(token)})
+}
+
+// HeardOfPin reports whether the node knows that a release of a target's name has been pinned somewhere.
+func (s *Service) HeardOfPin(target source.Target) bool { return s.gate.heardOfPin(target) }
+
+// InTurn runs a job on a worker, after the catalog's operations so far and before any later one. It is called on the loop.
+func (s *Service) InTurn(job func()) (done <-chan struct{}) {
+	return s.resolver.turns.Take(s.loop.Queue, job)
+}
+
+// Work counts what is under way.
+type Work struct {
+	// Questions wait for the coordinator, Lookups for the origin, and Saves for the catalog.
+	Questions, Lookups, Saves int
+	// FollowUps are the refusals that are being followed up.
+	FollowUps int
+}
+
+// Busy returns what is under way. It runs on the loop.
+func (s *Service) Busy() Work {
+	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots), FollowUps: len(s.followUps)}
+}
