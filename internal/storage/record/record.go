@@ -1,0 +1,143 @@
+// Package record keeps the small files that the daemon saves.
+//
+// A record is one value, written as a line of JSON behind its CRC-32. It is replaced whole, so a power cut leaves the
+// old value or the new one. A type may gain fields: unknown ones are ignored, and missing ones are zero. JSON cannot
+// carry a string that is not UTF-8, so use []byte for those.
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// ErrDamaged reports a record that was read to its end, and does not match its checksum.
+var ErrDamaged = errors.New("the record is damaged")
+
+const (
+	draftSuffix = ".new"
+	copySuffix  = ".copy"
+)
+
+// File is the place of a record, in a folder that exists. Its owner must not let calls overlap.
+type File[T any] struct {
+	fs    vfs.FS
+	paths []string // The first that is intact is believed.
+}
+
+// At returns the record at a path.
+func At[T any](fsys vfs.FS, path string) File[T] { return File[T]{fsys, []string{path}} }
+
+// Twice is [At] for a value that cannot be learnt again. It is also kept in a second file, and [File.Load] mends either
+// from the other.
+func Twice[T any](fsys vfs.FS, path string) File[T] {
+	return File[T]{fsys, []string{path, path + copySuffix}}
+}
+
+// Load returns the saved value. Its error matches [fs.ErrNotExist] if there is none, and [ErrDamaged] if it is lost. Any
+// other error says nothing about the record, so the caller must not replace it, and should try again.
+func (f File[T]) Load() (value T, _ error) {
+	var unreadable, damaged, absent error
+	for _, path := range f.paths {
+		line, err := f.read(path)
+		text, intact := open(line)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			absent = cmp.Or(absent, err)
+		case err != nil:
+			unreadable = err
+		case !intact:
+			damaged = cmp.Or(damaged, error(&fs.PathError{Op: "read", Path: path, Err: ErrDamaged}))
+		default:
+			if err := json.Unmarshal(text, &value); err != nil {
+				return *new(T), &fs.PathError{Op: "decode", Path: path, Err: err}
+			}
+			f.mend(path, line)
+			return value, nil
+		}
+	}
+	return value, cmp.Or(unreadable, damaged, absent)
+}
+
+// mend finishes a Save that was interrupted, so that a value which was loaded once is loaded again after a power cut.
+// It is silent, because a disk that takes no writes must still give its records.
+func (f File[T]) mend(believed string, line []byte) {
+	for _, path := range f.paths {
+		if path == believed {
+			continue
+		}
+		if other, err := f.read(path); err != nil || !bytes.Equal(other, line) {
+			_ = f.replace(path, line)
+		}
+	}
+	_ = f.fs.SyncDir(filepath.Dir(believed))
+}
+
+// Save makes a value durable. After an error, Load gives the old value or the new one.
+func (f File[T]) Save(value T) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("cannot encode %s: %w", f.paths[0], err)
+	}
+	for _, path := range f.paths {
+		if err := f.replace(path, seal(text)); err != nil {
+			return vfs.Problem(err)
+		}
+	}
+	return vfs.Problem(f.fs.SyncDir(filepath.Dir(f.paths[0])))
+}
+
+// Remove durably deletes the record, if there is one. It needs no free space.
+func (f File[T]) Remove() error {
+	for _, path := range f.paths {
+		_ = f.fs.Remove(path + draftSuffix)
+		if err := f.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return vfs.Problem(err)
+		}
+	}
+	return vfs.Problem(f.fs.SyncDir(filepath.Dir(f.paths[0])))
+}
+
+func (f File[T]) read(path string) ([]byte, error) {
+	file, err := f.fs.Open(path, vfs.Read)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
+// replace syncs a line under another name before it takes the place of path, so path is never seen half written.
+func (f File[T]) replace(path string, line []byte) error {
+	draft := path + draftSuffix
+	file, err := f.fs.Open(draft, vfs.Update)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(line, 0); err == nil {
+		err = file.Truncate(int64(len(line))) // A crash may have left a longer draft.
+	}
+	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
+		err = f.fs.Rename(draft, path)
+	}
+	if err != nil {
+		_ = f.fs.Remove(draft)
+	}
+	return err
+}
+
+func seal(text []byte) []byte { return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text) }
+
+func open(line []byte) (text []byte, intact bool) {
+	_, text, _ = bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+	return text, len(text) > 0 && bytes.Equal(line, seal(text))
+}
