@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os/signal"
@@ -32,16 +33,22 @@ func newSimCommand() *cobra.Command {
 
 // drawFlag adds the flag that chooses what a seed stands for, and returns the choice.
 func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
-	// Each of these five aims the search at one kind of schedule, which the general draw reaches seldom or never; how much sooner
+	// Each of these six aims the search at one kind of schedule, which the general draw reaches seldom or never; how much sooner
 	// that finds a bug was not measured. They are off because each leaves the other kinds out. Use the one that covers what you
 	// have changed. See, in their order, journal/finding-a-forgetful-seed.md, journal/pairs-of-faults.md,
-	// journal/first-independent-checks.md, journal/four-ways-back-to-the-origin.md and journal/the-real-range.md.
+	// journal/first-independent-checks.md, journal/four-ways-back-to-the-origin.md, journal/the-real-range.md and
+	// journal/who-may-use-the-origin.md.
 	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
 	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
 	stored := cmd.Flags().Bool("stored", false, "draw only schedules in which a release that the site stores is pulled under faults")
 	helpers := cmd.Flags().Bool("helpers", false, "draw members that fetch for others: gateways, and sites that lend their links")
 	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
-	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size")
+	loss := cmd.Flags().Bool("loss", false, "draw sites that lose most of their machines, or are cut into several sides")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size", "loss")
+	// These two put the rules for mass loss under any of those draws. They are off so that a seed means what it has always meant.
+	// Use them after a change to votes. See journal/who-may-use-the-origin.md.
+	spot := cmd.Flags().Bool("spot", false, "mark about half of the machines as spot")
+	giveUpAfter := cmd.Flags().Duration("give-up-after", 0, "give the nodes this --give-up-after, such as 25s")
 	// Tries the step by which a site goes on without its majority; its yield was not measured. Off because the general draw covers
 	// a finite --split-wait. Use it after a change to votes. See journal/bugs/only-a-majority-decides.md.
 	operator := cmd.Flags().Bool("operator", false, "give the nodes no --split-wait, and have an operator give up a lost majority")
@@ -51,6 +58,8 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	deep := cmd.Flags().Bool("deep-queues", false, "keep 64 KiB in flight on a thin link, as behind a deep queue")
 	draw := func(seed uint64) sim.Scenario {
 		switch {
+		case *loss:
+			return sim.DrawLoss(seed)
 		case *amnesia:
 			return sim.DrawAmnesia(seed)
 		case *realSize:
@@ -68,6 +77,10 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	return func(seed uint64) sim.Scenario {
 		s := draw(seed)
 		s.Operator = s.Operator || *operator
+		s.GiveUpAfter = cmp.Or(*giveUpAfter, s.GiveUpAfter)
+		if *spot {
+			s = s.WithSpot()
+		}
 		if *deep {
 			s.ThinWindow = 64 << 10
 		}

@@ -259,7 +259,7 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names,
+			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}

@@ -136,6 +136,8 @@ type Node struct {
 	fleet     *fleetEnds
 	names     *names.Service
 	roster    *rosterFile
+	// keptChanged wakes watchKeeps.
+	keptChanged chan struct{}
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
@@ -203,7 +205,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New(), origin: client, catalog: remembered}
+	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -314,6 +316,8 @@ func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
+	n.core.SetKeeps(n.keepsFiles())
+	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

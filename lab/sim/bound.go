@@ -114,6 +114,11 @@ func (f *fetch) charge(piece int, bytes int64) {
 		b.excused += bytes
 		return
 	}
+	if d := f.copyOfSide; d != nil && d.excused[f.Key] < f.Key.Size {
+		d.excused[f.Key] += bytes
+		b.excused += bytes
+		return
+	}
 	if f.atHand.Test(uint(piece)) {
 		return
 	}
@@ -313,6 +318,9 @@ func (m *machine) watchPause() {
 		led := c != nil && c.process == l.under && c.process.running() && c.process.core.Majority() && len(c.up.throttles) == 0
 		l.disturbed = m.process == nil || cut || len(m.up.throttles) > 0 || (!led && !m.namedToSuccessor()) ||
 			m.world.InventoryPage > 0 // It may not have listed its files yet.
+	}
+	if w := m.world; w.GiveUpAfter != 0 && w.now-l.heard > w.GiveUpAfter-silenceMargin {
+		l.disturbed = true
 	}
 	if l.disturbed && l.spared {
 		m.die()

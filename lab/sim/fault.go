@@ -72,6 +72,10 @@ func (w *world) strike(s *place, f Fault) {
 	case Isolate:
 		w.say("FAULT", "%s site %s", f.Kind, s.name)
 		w.mend(f, s.name, w.cut(func(from, to *machine) bool { return (from.site == s) != (to.site == s) }))
+	case Shatter:
+		w.shatter(s, f)
+	case Destroy:
+		w.destroy(s, w.aim(s, f))
 	case Split, Mute, Deafen, Sever:
 		w.divide(s, f, w.aim(s, f))
 	default:

@@ -25,13 +25,15 @@ type fetch struct {
 	streaming, returned  bool
 	excused              bool           // it cannot help reading what the site holds
 	atHand               *bitset.BitSet // see ownSide
+	copyOfSide           *side          // see excusedBy
 }
 
 // Fetch implements core.Host.
 func (p *process) Fetch(lease wire.Lease) {
 	f := &fetch{process: p, Lease: lease, file: p.slots[lease.Key].file, began: p.world.now}
 	p.fetches, f.excused = append(p.fetches, f), f.unavoidable()
-	f.atHand = f.ownSide()
+	f.atHand, f.copyOfSide = f.ownSide(), f.excusedBy()
+	f.checkSide()
 	if lease.Audit {
 		f.audit()
 		return

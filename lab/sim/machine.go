@@ -28,7 +28,12 @@ type place struct {
 	hub      hub
 	bills    map[source.Key]*bill
 	rifts    []*rift
-	taken    int64 // the bytes of the distinct pieces that have entered the site
+	// These are for sides.go. Healed is when the last Shatter ended, and givenUp is set once the operator has stepped in.
+	sides   []*side
+	census  census
+	healed  time.Duration
+	givenUp bool
+	taken   int64 // the bytes of the distinct pieces that have entered the site
 }
 
 func (w *world) newPlace(index int, s Site) *place {
@@ -41,6 +46,7 @@ func (w *world) newPlace(index int, s Site) *place {
 			world: w, site: p, name: fmt.Sprint(p.name, i), addr: addr,
 			up: pipe{rate: rate}, down: pipe{rate: rate}, disk: newDisk(),
 		}
+		m.spot = slices.Contains(s.Spot, i)
 		m.firewalled = s.Gateways > 0 && i < s.Nodes-s.Gateways
 		m.credential = uint64(1 + i%max(w.Tokens, 1))
 		if s.IsWeak(i) {
@@ -84,6 +90,12 @@ type machine struct {
 	credential uint64
 	// firewalled is set if it never reaches the hub.
 	firewalled bool
+	spot       bool
+	// booted is set from its first boot, at bootedAt.
+	booted, destroyed bool
+	bootedAt          time.Duration
+	// side is the one that it is on, if the site is divided, and lastSide the one that it was last cut off with.
+	side, lastSide *side
 
 	process *process // nil while none runs
 	off     bool     // it has no power
@@ -124,6 +136,9 @@ func (m *machine) boot() {
 	}
 	w := m.world
 	w.say(m.name, "boots")
+	if !m.booted {
+		m.booted, m.bootedAt = true, w.now
+	}
 	m.endLeaving()
 	if w.BootstrapExpect == 0 && m.amnesiac() {
 		r := m.site.openRift(w.now)
@@ -133,9 +148,9 @@ func (m *machine) boot() {
 	m.process, m.off = p, false
 	cfg := core.Config{
 		Site: membership.Config{
-			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
+			Self: m.addr, Name: m.site.name, Seeds: m.joinList(), Spot: m.spot,
 			DeadAfter: w.DeadAfter, SplitWait: w.nodesSplitWait(), RestartGrace: w.RestartGrace,
-			BootstrapExpect: w.BootstrapExpect,
+			GiveUpAfter: cmp.Or(w.GiveUpAfter, membership.Forever), BootstrapExpect: w.BootstrapExpect,
 		},
 		Hub:     "https://hub",
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts, Loans: m.disk.loans,

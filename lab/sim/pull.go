@@ -58,6 +58,8 @@ func (m *machine) pull(spec Pull) {
 	w.say(m.name, "pulls %s", p.listing.Repo)
 	if m.process != nil {
 		p.resume()
+	} else if !m.booted && spec.Node >= m.site.Nodes-m.site.Spares {
+		m.boot()
 	}
 	if spec.Cancel > 0 {
 		w.await(spec.Cancel, p.cancel)

@@ -27,6 +27,8 @@ type Scenario struct {
 	OriginLimit int64
 	// These define dead; see site.Config.
 	DeadAfter, SplitWait, RestartGrace time.Duration
+	// GiveUpAfter is as in membership.Config. Zero means for ever.
+	GiveUpAfter time.Duration
 	// Operator gives the nodes the default --split-wait, which is for ever. If a site is still in trouble SplitWait after
 	// the last fault, an operator runs `kettle give-up` there.
 	Operator bool
@@ -54,6 +56,9 @@ type Site struct {
 	// Link is each machine's rate, each way. Origin is the site's rate from the
 	// hub, and Connection what one response gets at most.
 	Link, Origin, Connection int64
+	// Spares is how many of the Nodes, counted from the last, boot only with their first pull. Spot are the numbers of spot machines.
+	Spares int
+	Spot   []int
 	// Weak is how many machines upload at only WeakUp. They are spread evenly over the site.
 	Weak   int
 	WeakUp int64
@@ -93,6 +98,8 @@ type Fault struct {
 	Count int
 	// Victims, if set, names them by their numbers instead.
 	Victims []int
+	// Groups are the sides of a Shatter, by the machines' numbers.
+	Groups [][]int
 	// The fault begins Delay after the site has taken in this share of all releases.
 	Progress float64
 	Delay    time.Duration
@@ -118,6 +125,7 @@ const (
 	Kill       Kind = "kill"      // the process dies; its machine refuses connections
 	Wipe       Kind = "wipe"      // the same, and it comes back with an empty disk
 	PowerOff   Kind = "power-off" // the machine falls silent, and loses its last writes
+	Destroy    Kind = "destroy"   // the machine falls silent, and never returns
 	Leave      Kind = "leave"     // the process says goodbye and stops
 	Pause      Kind = "pause"     // the process freezes; its kernel goes on
 	Throttle   Kind = "throttle"  // its link slows to a crawl, both ways
@@ -128,6 +136,7 @@ const (
 // The faults of the network. None of them keeps a machine from the hub.
 const (
 	Split   Kind = "split"   // the victims reach only each other
+	Shatter Kind = "shatter" // each group reaches only itself
 	Mute    Kind = "mute"    // what the victims send to others is lost
 	Deafen  Kind = "deafen"  // what others send to the victims is lost
 	Sever   Kind = "sever"   // the victims and the coordinator cannot reach each other
@@ -168,8 +177,8 @@ const (
 // String describes the scenario in a few lines.
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: dead after %s, split wait %s, restart grace %s, WAN rate %d\n",
-		s.Seed, s.DeadAfter, s.SplitWait, s.RestartGrace, s.WANRate)
+	fmt.Fprintf(&b, "seed %d: dead after %s, give up after %s, split wait %s, restart grace %s, WAN rate %d\n",
+		s.Seed, s.DeadAfter, s.GiveUpAfter, s.SplitWait, s.RestartGrace, s.WANRate)
 	for i, site := range s.Sites {
 		fmt.Fprintf(&b, "site %s: %+v\n", siteName(i), site)
 	}
@@ -194,7 +203,9 @@ func (f Fault) String() string {
 		start = "the repair"
 	}
 	whom := fmt.Sprintf("%d × %s", f.Count, f.Aim)
-	if f.Victims != nil {
+	if f.Groups != nil {
+		whom = fmt.Sprint("groups ", f.Groups)
+	} else if f.Victims != nil {
 		whom = fmt.Sprint("machines ", f.Victims)
 	}
 	return fmt.Sprintf("%s, site %s, %s, at %s + %s, for %s", f.Kind, siteName(f.Site), whom, start, f.Delay, length)

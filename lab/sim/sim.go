@@ -32,6 +32,8 @@ type Result struct {
 	Busy                time.Duration
 	// PeerBytes is what the machines sent to each other of pieces, whether it was kept or not.
 	PeerBytes int64
+	// Sides counts the sides of a Shatter or a Destroy that used the origin.
+	Sides int
 	// Events counts the simulation's steps.
 	Events int64
 }
@@ -87,8 +89,10 @@ func (w *world) build() {
 	for i, s := range w.Sites {
 		w.sites = append(w.sites, w.newPlace(i, s))
 	}
-	for _, m := range w.machines {
-		w.after(w.upTo(w.BootSpread), m.boot)
+	for _, s := range w.sites {
+		for _, m := range s.machines[:s.Nodes-s.Spares] {
+			w.after(w.upTo(w.BootSpread), m.boot)
+		}
 	}
 	for _, p := range w.Pulls {
 		w.await(p.At, func() { w.sites[p.Site].machines[p.Node].pull(p) })

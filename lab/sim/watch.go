@@ -51,7 +51,7 @@ func (w *world) nodesSplitWait() time.Duration {
 func (w *world) giveUp() {
 	for _, s := range w.sites {
 		m := s.coordinator()
-		if m == nil {
+		if m == nil || w.mustGoOnAlone(s) {
 			continue
 		}
 		lost := 0
@@ -61,6 +61,7 @@ func (w *world) giveUp() {
 			}
 		}
 		if p := m.process; 2*lost >= len(m.disk.roster.Members) {
+			s.givenUp = true
 			p.post(func() { p.core.GiveUp(true) })
 		}
 	}
@@ -69,6 +70,10 @@ func (w *world) giveUp() {
 // patience is how long a healthy fleet may take: the longest silence, time to
 // give up the dead, and three copies by the slowest way in.
 func (w *world) patience() time.Duration {
+	return w.SplitWait + w.DeadAfter + max(w.threeCopies(), 2*w.MaxWait)
+}
+
+func (w *world) threeCopies() time.Duration {
 	slowest := w.Sites[0].Origin
 	for _, s := range w.Sites {
 		slowest = min(slowest, s.Origin, s.Connection)
@@ -79,7 +84,7 @@ func (w *world) patience() time.Duration {
 	if w.WANRate > 0 {
 		slowest = min(slowest, w.WANRate)
 	}
-	return w.SplitWait + w.DeadAfter + max(time.Duration(3*w.size()/slowest)*time.Second, 2*w.MaxWait)
+	return time.Duration(3*w.size()/slowest) * time.Second
 }
 
 // judgeWait records the wait of a machine that no fault touched.

@@ -49,9 +49,9 @@ type Config struct {
 	Remotes map[string][]wire.Addr
 	// OriginRate and WANRate are as in lease.Config.
 	OriginRate, WANRate int64
-	// NoLending and DeadAfter are as in lease.Config.
-	NoLending bool
-	DeadAfter time.Duration
+	// NoLending, DeadAfter and GiveUpAfter are as in lease.Config.
+	NoLending              bool
+	DeadAfter, GiveUpAfter time.Duration
 
 	// Directory is what earlier coordinators told this node of the machines' names.
 	Directory jobs.Directory
@@ -102,7 +102,8 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.replicas = replicas{self: cfg.Self, roster: roster, tracker: c.tracker}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Tracker: c.tracker, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
-		NoLending: cfg.NoLending, DeadAfter: cfg.DeadAfter, Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
+		NoLending: cfg.NoLending, DeadAfter: cfg.DeadAfter, GiveUpAfter: cfg.GiveUpAfter,
+		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
 	})
 	if handover := inherited.Handover(); handover != nil {
 		c.inherit(handover)

@@ -68,6 +68,7 @@ func joinedSite(members int) *testSite {
 	o.election = membership.NewElection(o.now, membership.Config{
 		Self: addrs[0], Name: "a",
 		DeadAfter: membership.DefaultDeadAfter, SplitWait: membership.DefaultSplitWait, RestartGrace: membership.DefaultRestartGrace,
+		GiveUpAfter: membership.DefaultGiveUpAfter,
 	}, dialer, membership.Record{})
 	o.Coordinator = coordinator.New(o.now, coordinator.Config{
 		Self: addrs[0], Site: "a", Dialer: dialer, Rand: rand.New(rand.NewPCG(1, 1)),

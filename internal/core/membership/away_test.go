@@ -139,7 +139,7 @@ func TestASnapshotFromBeforeAnAdditionDoesNotPassForAMachineThatHasCrashed(t *te
 			net := withSpareAddress()
 			for range 2 { // The second comes too soon for an edition of its own.
 				net.nodes[4].disk = net.nodes[3].disk
-				net.nodes[3].Session().Send(&wire.Report{Added: true})
+				net.nodes[3].Session().Send(&wire.Report{Added: true, Keeps: true})
 				net.pass(lives)
 			}
 			if net.kill(3); !alone && lives == settle {

@@ -28,7 +28,7 @@ func TestAMemberThatStopsRefusingMayHaveRestartedBehindACut(t *testing.T) {
 	o.refusing = nil
 	o.pass(3*time.Second, 0)
 	o.wantAlive("after the grace", 1, true)
-	if o.voters() != 2 {
+	if o.tally.voters != 2 {
 		t.Error("it has not got its vote back")
 	}
 }
@@ -39,6 +39,7 @@ func TestAMinorityGoesOnAfterTheSplitWaitButKeepsTheRoster(t *testing.T) {
 	o.wantLeasing("within the wait", false)
 	o.pass(time.Second, 0)
 	o.wantLeasing("after it", true)
+	o.NeverGoOn(o.now)
 	o.join(0, 5, 6)
 	o.pass(2*o.cfg.SplitWait, 0, 5, 6)
 	if voters, _ := o.copyOf(5).line.byVote(); !slices.Equal(voters, addrs(0, 1, 2)) || o.agreed() {
@@ -124,11 +125,11 @@ func TestOnlyTheFirstHandshakeOfASilenceIsASignOfLife(t *testing.T) {
 		}
 	}
 	shakeHands(o.cfg.DeadAfter - time.Second)
-	if o.voters() != 3 {
+	if o.tally.voters != 3 {
 		t.Fatal("it has lost its vote within DeadAfter of the first handshake")
 	}
 	shakeHands(3 * time.Second)
-	if m := o.Member(everyone[2]); m == nil || m.presence != Dormant || o.voters() != 2 {
+	if m := o.Member(everyone[2]); m == nil || m.presence != Dormant || o.tally.voters != 2 {
 		t.Fatal("after that it must be dormant, and have no vote")
 	}
 	o.refusing = []int{2}

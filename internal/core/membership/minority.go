@@ -72,7 +72,11 @@ func (r *Roster) group() (g group) {
 // siteSize returns the largest size that any of the group has heard lately.
 func (r *Roster) siteSize(now time.Time) wire.SiteSize {
 	listed := wire.SiteSize{Voters: r.tally.votes, Machines: r.line.size()}
-	return larger(larger(listed, r.edition.Size), r.minority.sizes.largest(now))
+	size := larger(larger(listed, r.edition.Size), r.minority.sizes.largest(now))
+	if r.tally.presentSpotVoters > 0 { // All count as lasting.
+		size.Voters = size.Machines
+	}
+	return size
 }
 
 // patience returns how long this coordinator's group waits, if it goes on by itself at all.

@@ -60,6 +60,7 @@ func TestASiteThatMovesAtOnceKeepsItsMajority(t *testing.T) {
 
 func TestAMinorityThatMovesStaysAMinority(t *testing.T) {
 	net := settled(5, 0)
+	net.majorityOnly = true
 	net.kill(0, 1, 2, 3, 4)
 	moved := net.move(0, 1, 1) // A disk that was copied has one vote.
 	if net.pass(2 * deadAfter); len(net.leaders()) > 0 {

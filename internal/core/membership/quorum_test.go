@@ -31,14 +31,19 @@ func TestTheMajorityLapsesBeforeItsMembersAreSilent(t *testing.T) {
 	o.wantLeasing("just before the others fall silent", false)
 }
 
-func TestNewcomersDoNotMakeAMajority(t *testing.T) {
+func TestNewcomersMakeAMajorityOnlyAfterTheGrace(t *testing.T) {
 	o := running(t, 3)
 	o.pass(2*time.Second, 0)
 	o.join(0, 5, 6, 7)
-	o.pass(5*time.Second, 0, 5, 6, 7)
+	o.pass(o.cfg.RestartGrace-2*time.Second, 0, 5, 6, 7)
 	o.wantLeasing("with one of three, and three non-voters", false)
 	if got := o.copyOf(5).line.addrs(); !slices.Equal(got, addrs(0, 1, 2)) {
 		t.Errorf("a non-voter was passed on: %v", got)
+	}
+	o.pass(time.Second, 0, 5, 6, 7)
+	o.wantLeasing("after the grace", true)
+	if voters, _ := o.copyOf(5).line.byVote(); !slices.Equal(voters, addrs(0, 5, 6, 7)) {
+		t.Errorf("the voters are %v, and not the group", voters)
 	}
 }
 

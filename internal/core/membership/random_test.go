@@ -66,6 +66,7 @@ func newHistory(seed uint64) *history {
 	running := 1 + h.rand.IntN(size)
 	seeds := order[:1+h.rand.IntN(min(running, 3))]
 	h.network = boot(size, seeds...)
+	h.majorityOnly = true
 	for i, n := range h.nodes {
 		n.cfg.SplitWait, n.cfg.RestartGrace, n.cfg.DeadAfter = membership.DefaultSplitWait, shortGrace, shortDeadAfter
 		h.start(i)

@@ -59,7 +59,7 @@ func TestAMemberThatAnswersHasNotExited(t *testing.T) {
 	o.kill(2)
 	o.pass(time.Second, 0, 1)
 	o.hearInfo(o.now, wiretest.NewLink(everyone[2], "a", wire.ForSite), &wire.CoordinatorInfo{})
-	if o.voters() != 3 {
+	if o.tally.voters != 3 {
 		t.Error("it has no vote, though it may be about to follow a rival")
 	}
 }

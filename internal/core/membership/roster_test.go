@@ -36,7 +36,7 @@ func addrs(nodes ...int) (list []wire.Addr) {
 func config(self int, seeds ...int) Config {
 	return Config{
 		Self: everyone[self], Name: "a", Seeds: addrs(seeds...),
-		DeadAfter: 20 * time.Second, SplitWait: time.Minute, RestartGrace: 5 * time.Second,
+		DeadAfter: 20 * time.Second, SplitWait: time.Minute, RestartGrace: 5 * time.Second, GiveUpAfter: Forever,
 	}
 }
 
@@ -182,7 +182,7 @@ func (o *coordinator) copyOf(node int) *memory {
 	var known memory
 	for _, m := range o.links[node].Sent {
 		if heartbeat, ok := m.(*wire.Heartbeat); ok {
-			known.hear(heartbeat)
+			known.hear(time.Time{}, heartbeat)
 		}
 	}
 	return &known

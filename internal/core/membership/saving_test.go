@@ -1,12 +1,9 @@
 package membership_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // powerCut has a node lose the writes that it has not finished, and return at once on the far side of a cut, with some others.
@@ -106,9 +103,7 @@ func TestASiteOutlivesAnOnlyVoterWhoseDiskRefusesTheRoster(t *testing.T) {
 	net.pass(4 * time.Second)
 	net.kill(0)
 	net.pass(deadAfter + settle)
-	var bug error
 	if !net.nodes[1].Majority() {
-		bug = errors.New("the two healthy machines wait")
+		t.Error("the two healthy machines wait")
 	}
-	knownissue.Expect(t, bug)
 }

@@ -28,16 +28,19 @@ type network struct {
 	cut   func(from, to *node) bool
 	// rejects makes the cut refuse connections, as a firewall may.
 	rejects bool
+	// majorityOnly keeps every minority from going on.
+	majorityOnly bool
 }
 
 type node struct {
 	*membership.Election
-	net        *network
-	cfg        membership.Config
-	disk       membership.Record
-	exited     bool
-	cannotDial bool
-	stopBy     time.Time // when it gives up its goodbye
+	net          *network
+	cfg          membership.Config
+	disk         membership.Record
+	exited       bool
+	cannotDial   bool
+	keepsNothing bool
+	stopBy       time.Time // when it gives up its goodbye
 	// lag is how long a write takes. Queued are the records that wait for one, and written is when the first of them is saved.
 	lag     time.Duration
 	queued  []membership.Record
@@ -66,6 +69,7 @@ func boot(size int, seeds ...int) *network {
 	net := &network{now: time.Unix(1e9, 0), cut: func(_, _ *node) bool { return false }}
 	for i := range size {
 		cfg := membership.Config{Self: wiretest.Addr(i), Name: "a", DeadAfter: deadAfter, SplitWait: splitWait, RestartGrace: 2 * settle}
+		cfg.GiveUpAfter = membership.Forever
 		net.nodes = append(net.nodes, &node{net: net, cfg: cfg})
 	}
 	slices.SortFunc(net.nodes, func(a, b *node) int { return cmp.Compare(membership.Rank(a.cfg.Self), membership.Rank(b.cfg.Self)) })
@@ -96,12 +100,18 @@ func (net *network) pass(d time.Duration) {
 				}
 				continue
 			}
+			if r := n.Roster(); r != nil && net.majorityOnly {
+				r.NeverGoOn(net.now)
+			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving()})
+				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: !n.keepsNothing})
 			}
 			n.SayGoodbye()
 			if r := n.Roster(); r != nil {
 				r.Coverage().Review(net.now, noBudget{})
+				if !r.TallyIsRight() {
+					panic("the running counts are wrong")
+				}
 			}
 		}
 	}

@@ -43,7 +43,9 @@ func larger(a, b wire.SiteSize) wire.SiteSize {
 
 // agreedSize is the size of a roster that has a majority.
 func (r *Roster) agreedSize() wire.SiteSize {
-	size := wire.SiteSize{Voters: r.tally.votes, Machines: r.line.size()}
+	// While spot machines vote, one that has not joined yet is probably another of them.
+	lasts := func(m *Entry) bool { return m.role == voter && !m.Spot && (m.Present() || r.tally.presentSpotVoters == 0) }
+	size := wire.SiteSize{Voters: r.count(lasts), Machines: r.line.size() - r.count(func(m *Entry) bool { return m.role == presumedVoter })}
 	for _, seed := range r.cfg.Seeds {
 		if m := r.members[seed]; m != nil && r.isAgreedSeed(m) {
 			size.Seeds++
@@ -54,7 +56,7 @@ func (r *Roster) agreedSize() wire.SiteSize {
 
 // isAgreedSeed goes by the coordinator's seeds. If each machine went by its own, each could be its own only seed.
 func (r *Roster) isAgreedSeed(m *Entry) bool {
-	return m.role != presumedVoter && (!m.Spot || m.role == voter) && r.cfg.isSeed(m.Addr)
+	return m.role != presumedVoter && !m.Spot && r.cfg.isSeed(m.Addr)
 }
 
 // noteSize is called on every tick. A size that is still the agreed one never grows old.

@@ -111,6 +111,7 @@ func TestAGoodbyeDoesNotCostASiteItsMajority(t *testing.T) {
 
 func TestALeaverCannotUseItsVoteOnTheOtherSideOfASplit(t *testing.T) {
 	net := settled(3, 0)
+	net.majorityOnly = true
 	net.split(2)
 	net.stop(t, 0, 1)
 	net.split(0)

@@ -65,8 +65,12 @@ func (s *Swarm) pursueSuspects() {
 			s.drop(n)
 		}
 		for _, f := range s.order {
-			if f.wants() {
-				s.approach(f, addr, true)
+			if !f.wants() {
+				continue
+			}
+			s.approach(f, addr, true)
+			if _, starved := s.Needs(f.key); starved { // The coordinator gives up only on a suspicion that lasts.
+				s.offenders[addr].last = s.now
 			}
 		}
 	}

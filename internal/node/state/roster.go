@@ -30,7 +30,7 @@ const (
 	rosterFile    = "roster"
 	spare         = ".spare" // A file with this suffix keeps room for the roster.
 	rosterHeading = "kettle roster %d %q"
-	rosterVersion = 2 // Version 1 has no edition, and no members without a vote.
+	rosterVersion = 3 // Version 1 has no edition, and no members without a vote. Version 2 does not say who keeps files.
 	editionLine   = "edition %d %d"
 	dead          = "dead "
 	away          = "away " // This and the next are read, and no longer written.
@@ -42,6 +42,9 @@ const (
 	absentLine    = "absent %s %d vanished=%t retired=%t restored=%t doubtful=%t"
 	movedLine     = "moved %s %d stopped=%t copied=%t"
 	stopped       = "stopped"
+	sizeLine      = "size %d %d %d largest %d %d %d seed=%t seceded=%t"
+	keeps         = "keeps "
+	spareLine     = "spare "
 	inode         = "inode "
 )
 
@@ -89,6 +92,9 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 		}
 		record.Edition.Peak += len(record.Members)
 	}
+	if version < 3 {
+		record.Keepers = record.Listed()
+	}
 	if !bytes.HasSuffix(text, []byte("\n")) { // See markOutdated. Any member may have a vote by now, and there may be more.
 		record.Members, record.Voteless, record.Unconfirmed = record.Listed(), nil, nil
 		record.Copied, record.Edition.Peak, whole = true, 0, false
@@ -103,6 +109,12 @@ func readEntry(entry string, record *membership.Record) {
 	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
 		return
 	}
+	size, largest := &record.Edition.Size, &record.Largest
+	if _, err := fmt.Sscanf(entry, sizeLine, &size.Voters, &size.Seeds, &size.Machines, &largest.Voters, &largest.Seeds, &largest.Machines,
+		&record.Seed, &record.Edition.Seceded); err == nil {
+		return
+	}
+	entry, isSpare := strings.CutPrefix(entry, spareLine)
 	if address, ok := strings.CutPrefix(entry, self); ok {
 		record.Self, _ = netip.ParseAddrPort(address)
 		return
@@ -116,7 +128,7 @@ func readEntry(entry string, record *membership.Record) {
 		}
 	}
 	var address string
-	var machine wire.Absentee
+	machine := wire.Absentee{Spare: isSpare}
 	if _, err := fmt.Sscanf(entry, absentLine, &address, &machine.Edition, &machine.Vanished, &machine.Retired, &machine.Restored,
 		&machine.Doubtful); err == nil {
 		machine.Addr, _ = netip.ParseAddrPort(address)
@@ -141,6 +153,8 @@ func readEntry(entry string, record *membership.Record) {
 		entry, list = address, &record.Voteless
 	} else if address, ok := strings.CutPrefix(entry, unconfirmed); ok {
 		entry, list = address, &record.Unconfirmed
+	} else if address, ok := strings.CutPrefix(entry, keeps); ok {
+		entry, list = address, &record.Keepers
 	}
 	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) {
 		*list = append(*list, addr)
@@ -216,8 +230,16 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	write(voteless, record.Voteless)
 	write(unconfirmed, record.Unconfirmed)
 	write(dead, record.Dead)
+	write(keeps, record.Keepers)
+	size, largest := record.Edition.Size, record.Largest
+	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
+		record.Seed, record.Edition.Seceded))
 	for _, machine := range record.Edition.Away.List() {
-		line(fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored, machine.Doubtful))
+		entry := fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored, machine.Doubtful)
+		if machine.Spare {
+			entry = spareLine + entry
+		}
+		line(entry)
 	}
 	if record.Edition.Away.Unnamed {
 		line(moreAway)

@@ -52,8 +52,10 @@ type Config struct {
 	NoLending bool
 	// DeadAfter is how long the site waits for another that has fallen silent with pieces that this one lent it.
 	DeadAfter time.Duration
-	Rand      *rand.Rand
-	Send      func(wire.Addr, wire.Message)
+	// GiveUpAfter is how long a holder may supply nothing before all its pieces are fetched again.
+	GiveUpAfter time.Duration
+	Rand        *rand.Rand
+	Send        func(wire.Addr, wire.Message)
 }
 
 // Table is a site's leases.

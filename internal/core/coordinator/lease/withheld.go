@@ -13,7 +13,8 @@ const suspectWait = 3 * time.Second
 
 // allowForWithheld plans a file without its holders that are out of reach, once nothing else is left to fetch. Their
 // pieces cost slack like those of any silent member. But they have been waited for long enough to be a tail, so a file
-// that has no slack, or a last part that fits under the origin bound, is fetched again even so.
+// that has no slack, or a last part that fits under the origin bound, is fetched again even so. After Config.GiveUpAfter
+// they are dead, and so is the rest.
 func (p *plan) allowForWithheld(n *need) {
 	var reach *availability.Reach
 	if n.tally.Paid.All() {
@@ -30,12 +31,15 @@ func (p *plan) allowForWithheld(n *need) {
 		return
 	}
 	free := n.tally.Paid.Difference(reach.Tally.Paid)
-	if !n.Key.Tiny() {
+	// A holder is out of reach only once it has supplied nothing for Config.DeadAfter.
+	givenUp := p.now.Sub(n.watch.withheldSince) > p.cfg.GiveUpAfter-p.cfg.DeadAfter
+	waits := !n.Key.Tiny() && !givenUp
+	if waits {
 		free.InPlaceDifference(reach.Withheld)
 	}
 	n.tally, n.withheldBy = reach.Tally, reach.Holders
 	n.budget.Excuse(free)
-	if !n.Key.Tiny() && reach.Withheld.Any() && reach.Tally.Once.Union(reach.Withheld).All() {
+	if waits && reach.Withheld.Any() && reach.Tally.Once.Union(reach.Withheld).All() {
 		n.lastPart = n.budget.AllowLastPart(reach.Withheld.Difference(p.leased(n.File, (*lease).brings)))
 	}
 }
@@ -47,6 +51,6 @@ func (n *need) withheldAdvice() string {
 	if m.Dormant() {
 		why = "which seems to be paused, or unable to connect"
 	}
-	return fmt.Sprintf("they are on %s, %s. Fetching them again would pass the origin bound; "+
-		"to do that, run `kettle give-up`", m.Addr, why)
+	return fmt.Sprintf("they are on %s, %s. Fetching them again would pass the origin bound, "+
+		"so that waits for --give-up-after, or for `kettle give-up`", m.Addr, why)
 }
