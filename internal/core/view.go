@@ -48,6 +48,9 @@ func (n *Node) Majority() bool { return n.election.Majority() }
 // They may be going on as a site too.
 func (n *Node) Seceded() bool { return n.election.Seceded() }
 
+// Present is [membership.Election.Present].
+func (n *Node) Present() []wire.Addr { return n.election.Present() }
+
 // Absent is [membership.Election.Absent].
 func (n *Node) Absent() int { return n.election.Absent() }
 

@@ -255,7 +255,8 @@ func DrawLoss(seed uint64) Scenario {
 		For: oneOf(d, d.upTo(s.DeadAfter), d.upTo(2*s.SplitWait), 3*s.SplitWait),
 	}
 	s.Faults = []Fault{first}
-	if part := first.Groups[0]; first.For == 3*s.SplitWait && len(part) > 1 && d.oneIn(2) { // Thirds of thirds must not qualify.
+	// Thirds of thirds must not qualify. A spare may never have heard of the first size, so these have none.
+	if part := first.Groups[0]; first.For == 3*s.SplitWait && len(part) > 1 && site.Spares == 0 {
 		later := s.SplitWait + 5*time.Second
 		s.Faults = append(s.Faults, Fault{Kind: Shatter, Groups: d.groups(part), Delay: strike + later, For: first.For - later})
 		s.Releases = append(s.Releases, d.release())

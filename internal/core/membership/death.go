@@ -59,7 +59,7 @@ func (r *Roster) rejected(now time.Time, addr wire.Addr, cause wire.Cause) {
 	}
 	r.rejection = rejection{at: now, by: addr, cause: cause}
 	if cause == wire.Stranger || m.role == presumedVoter {
-		m.heard = now
+		m.heard, m.unmet = now, false
 	}
 }
 
@@ -77,7 +77,7 @@ func (r *Roster) noteHandshakes(now time.Time) {
 	for _, p := range r.probes.open {
 		m, delivery := r.members[p.link.Peer()], p.link.Delivery()
 		if m != nil && !m.greeted.After(m.heard) && delivery.Established {
-			m.greeted = now
+			m.greeted, m.unmet = now, false
 		}
 		if since, vanished := r.vanished[p.link.Peer()]; vanished && since.IsZero() && delivery.Accepted {
 			r.vanished[p.link.Peer()] = now

@@ -45,15 +45,15 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	return e
 }
 
-// SetSeeds replaces the seeds, as when their names have come to mean other addresses. The roster stays as it is, so no
+// SetSeeds replaces the seeds and the contacts, as when their names have come to mean other addresses. The roster stays as it is, so no
 // voter is lost. A search that is under way starts again, since the seeds are part of its line of succession.
-func (e *Election) SetSeeds(now time.Time, seeds []wire.Addr) {
-	if slices.Equal(seeds, e.cfg.Seeds) {
+func (e *Election) SetSeeds(now time.Time, seeds, contacts []wire.Addr) {
+	if slices.Equal(seeds, e.cfg.Seeds) && slices.Equal(contacts, e.cfg.Contacts) {
 		return
 	}
-	e.cfg.Seeds = seeds
+	e.cfg.Seeds, e.cfg.Contacts = seeds, contacts
 	if e.roster != nil {
-		e.roster.cfg.Seeds = seeds
+		e.roster.cfg.Seeds, e.roster.cfg.Contacts = seeds, contacts
 	}
 	if e.search != nil {
 		e.search.end()
@@ -204,6 +204,9 @@ func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 		e.search = newSearch(now, e.cfg, e.dialer, e.ahead(), replyTimeout(e.memory.line.size()), e.session.jitter)
 		e.search.reserve = e.inReserve()
 		e.search.setLast(now, &e.session)
+		if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
+			hints = slices.Concat(e.cfg.Contacts, hints)
+		}
 		for _, addr := range hints {
 			e.search.hint(addr)
 		}

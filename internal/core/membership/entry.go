@@ -70,6 +70,8 @@ type Entry struct {
 
 	presence Presence
 	heard    time.Time
+	// unmet is set until this coordinator has had a sign of life from it.
+	unmet bool
 	// slept is how long the coordinator has been paused since the member last showed life in its session.
 	slept time.Duration
 	// greeted is when a probe first completed its handshake with the member after heard; see noteHandshakes.

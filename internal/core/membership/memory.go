@@ -222,9 +222,9 @@ func (e *Election) knownLine() *line {
 }
 
 // eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only
-// if it is one of its own seeds, or has none. Otherwise a node that cannot reach its site would start another. A node
+// if it is one of its own seeds, or has neither seeds nor contacts. Otherwise a node that cannot reach its site would start another. A node
 // that is leaving may not.
 func (e *Election) eligible() bool {
 	_, listed := e.memory.line.place(e.cfg.Self)
-	return e.leaving == staying && (listed || len(e.cfg.Seeds) == 0 || e.cfg.isSeed(e.cfg.Self))
+	return e.leaving == staying && (listed || len(e.cfg.Seeds)+len(e.cfg.Contacts) == 0 || e.cfg.isSeed(e.cfg.Self))
 }

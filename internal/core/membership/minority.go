@@ -39,8 +39,10 @@ type group struct {
 type minorityState struct {
 	// sizes are those that members have joined with. They are not passed on, or they would never grow old.
 	sizes sizeWindow
-	// since is when the majority was last there, and qualified is since when the group has been large enough, or zero.
-	since, qualified time.Time
+	// since is when the majority was last there.
+	since time.Time
+	// searched is how long it took to replace the last coordinator. The members that have not been met were last heard before that.
+	searched time.Duration
 	// regathered is when a machine that had long been missing last came back. If a cut is healing, more are on their way.
 	regathered time.Time
 }
@@ -97,35 +99,33 @@ func (r *Roster) patience(now time.Time) (_ patience, goesOn bool) {
 	}
 }
 
-// outlasts reports whether a missing member has been waited for long enough.
-func (p patience) outlasts(now time.Time, m *Entry) bool {
-	stopped := m.left || m.stayedDown(now, p.stopped)
-	return m.quietFor(now, p.silent) || (stopped && m.quietFor(now, p.stopped))
+// outwaited reports whether a missing member has been waited for long enough.
+func (r *Roster) outwaited(now time.Time, m *Entry, wait patience) bool {
+	stopped := m.left || m.stayedDown(now, wait.stopped)
+	if m.unmet {
+		now = now.Add(r.minority.searched)
+	}
+	return m.quietFor(now, wait.silent) || (stopped && m.quietFor(now, wait.stopped))
 }
 
 // reviewMinority has the group go on, if it is time.
 func (r *Roster) reviewMinority(now time.Time) {
 	s := &r.minority
 	if r.hasMajority {
-		s.since, s.qualified = now, time.Time{}
+		s.since = now
+		return
+	}
+	if settle := r.settleTime(); now.Sub(s.regathered) < settle || now.Sub(r.awake) < settle || !r.leaving.IsZero() {
 		return
 	}
 	wait, goesOn := r.patience(now)
-	if !goesOn || !r.leaving.IsZero() {
-		s.qualified = time.Time{}
-		return
-	}
-	if s.qualified.IsZero() {
-		s.qualified = now
-	}
-	settled := now.Sub(s.regathered) >= r.settleTime() && now.Sub(r.awake) >= r.settleTime()
-	if !settled || now.Sub(s.qualified) < replyTimeout(0) {
+	if !goesOn {
 		return
 	}
 	var lost []*Entry
 	var lostVotes int
 	for m := range r.all {
-		if !m.Present() && m.Addr != r.cfg.Self && wait.outlasts(now, m) {
+		if !m.Present() && m.Addr != r.cfg.Self && r.outwaited(now, m, wait) {
 			if lost = append(lost, m); m.hasVote() {
 				lostVotes++
 			}

@@ -123,14 +123,21 @@ func (r *Roster) probeAbsent(now time.Time) {
 			r.probes.start(now, seed, seedPace(), r.info)
 		}
 	}
-	if old := r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())]; len(old) > 0 {
-		if addr := old[int(now.Sub(r.began)/probePause)%len(old)]; r.isSought(addr) {
-			r.probe(now, addr)
-		}
-	}
+	r.probeInTurn(now, r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())])
+	r.probeInTurn(now, r.cfg.Contacts)
 	r.unprobed = r.absent(now)
 	slices.SortStableFunc(r.unprobed, r.probes.compareTurns)
 	r.probeNext(now)
+}
+
+// probeInTurn probes one of some addresses in each probePause. Any of them may be in another part of the site.
+func (r *Roster) probeInTurn(now time.Time, addrs []wire.Addr) {
+	if len(addrs) == 0 {
+		return
+	}
+	if addr := addrs[int(now.Sub(r.began)/probePause)%len(addrs)]; r.isSought(addr) {
+		r.probe(now, addr)
+	}
 }
 
 // probeNext starts as many of this tick's probes as there is room for.

@@ -32,7 +32,7 @@ func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordinato
 		r.mayBeRunning(m)
 		if !m.Present() { // It is alive, although its link may be too slow for it to join just now.
 			r.noteReturn(now, m)
-			m.heard = now
+			m.heard, m.unmet = now, false
 		}
 	}
 	if !theirs.Coordinator.IsValid() || theirs.Coordinator == r.cfg.Self {

@@ -74,8 +74,9 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.SlowBelow = last.heartbeat.SlowBelow
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
-		r.findOrAdd(now, entry.addr).keeps = entry.keeps
-		switch m := r.addVoter(now, entry.addr); {
+		m := r.findOrAdd(now, entry.addr)
+		m.keeps, m.unmet = entry.keeps, true
+		switch r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
 		case slices.Contains(known.presumed, m.Addr) && m.Addr != cfg.Self:
@@ -92,6 +93,9 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	}
 	r.findOrAdd(now, cfg.Self).Spot = cfg.Spot
 	r.minority.since = now
+	if r.phase == takingOver && last.heard.Before(now) {
+		r.minority.searched = now.Sub(last.heard)
+	}
 	r.hasMajority = r.majorityPresent()
 	r.promote(now)
 	r.probeAbsent(now)

@@ -43,7 +43,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.heard = now
+	m.heard, m.unmet = now, false
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false

@@ -20,6 +20,8 @@
 //	remind.go    how a running site finds a seed that has come back with an empty or old disk
 //	death.go     when a member is declared dead
 //	goodbye.go   how a member gives up its vote, and how the operator takes it
+//	minority.go  when a group without a majority goes on by itself, and size.go what it is measured against
+//	spot.go      why spot machines have no vote
 //	edition.go   which of two rosters is the later
 //	away.go      which machines have left, and may know something that the rest do not
 //	upgrade.go   why the upgraded part of a site waits for the rest
@@ -44,6 +46,8 @@ type Config struct {
 	Name  string
 	Rack  string
 	Seeds []wire.Addr
+	// Contacts are further nodes through which the site may be found, once the seeds have gone. They count for nothing.
+	Contacts []wire.Addr
 	// Spot marks a machine that may be taken away at any time. The others are lasting.
 	Spot bool
 

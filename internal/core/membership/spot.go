@@ -32,6 +32,19 @@ func (e *Election) Lasting() (machines []Machine) {
 	return machines
 }
 
+// Present returns the members that the coordinator hears. Any other node gets none.
+func (e *Election) Present() (addrs []wire.Addr) {
+	if e.roster == nil {
+		return nil
+	}
+	for m := range e.roster.all {
+		if m.Present() {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
+
 func (r *Roster) isLeaving(m *Entry) bool {
 	return m.Leaving() || m.visiting || (m.Addr == r.cfg.Self && !r.leaving.IsZero())
 }

@@ -101,6 +101,9 @@ func (b Budget) Charge(pieces *bitset.BitSet) int64 {
 // Affords reports whether the slack covers so many more bytes.
 func (b Budget) Affords(bytes int64) bool { return b.account.spent+bytes <= b.limit }
 
+// Left returns how many bytes of the slack are not used up.
+func (b Budget) Left() int64 { return b.limit - b.account.spent }
+
 // AffordsOptional is like Affords, for spending that only saves time. It leaves half of the slack for pieces that
 // cannot be had in any other way.
 func (b Budget) AffordsOptional(bytes int64) bool {

@@ -51,7 +51,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		}
 		room := p.hasRoom(route) && !o.origin.Failing()
 		run := o.Run(o.lease.First, o.lease.Count)
-		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
+		to := p.chooseWithinAllowance(o, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
 			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
 				!h.Held().IsSuperSet(run) && (o.urgency != secondCopy || !p.fetchers.lags(p.now, h.Member))

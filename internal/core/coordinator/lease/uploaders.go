@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"time"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
@@ -46,6 +48,43 @@ func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
 	default:
 		return 1
 	}
+}
+
+// unprovenWait is how long the origin link waits for some member to pass its pieces on, once none may be given more.
+const unprovenWait = time.Second
+
+// allowance returns how many more pieces of a file a member may be given. Until it has proved its uplink, the slack must be able
+// to replace all that only it has or is fetching. Its port may pass small messages and no pieces.
+func (p *plan) allowance(n *need, h *availability.Holding) int {
+	if proven(h) || len(n.tally.Wanters) < 2 || n.source != nil || n.Key.Tiny() || p.wholeOnly(n) {
+		return n.Layout.Pieces()
+	}
+	if p.fetchers.records[h.Member] == nil {
+		return max(1, int(n.budget.Left()/n.Layout.PieceLength))
+	}
+	alone := p.leased(n.File, func(l *lease) bool { return l.to == h.Member && l.fetches() })
+	alone.InPlaceUnion(h.Held())
+	alone.InPlaceDifference(n.tally.Twice)
+	return max(flag(alone.None()), int((n.budget.Left()-n.Bytes(alone))/n.Layout.PieceLength))
+}
+
+// chooseWithinAllowance is choose for a lease on the origin, which it shortens to the fetcher's allowance. If nobody passes
+// anything on, no choice is better than another, and the allowances are lifted.
+func (p *plan) chooseWithinAllowance(o *offer, eligible func(*availability.Holding) bool) *availability.Member {
+	w := o.watch
+	if to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool { return eligible(h) && p.allowance(o.need, h) > 0 }); to != nil {
+		w.exhaustedSince = time.Time{}
+		o.lease.Count = min(o.lease.Count, p.allowance(o.need, to.Holding(o.Key)))
+		return to
+	}
+	to := p.choose(o.need, o.fetchers, eligible)
+	if to != nil && w.exhaustedSince.IsZero() {
+		w.exhaustedSince = p.now
+	}
+	if p.now.Sub(w.exhaustedSince) < unprovenWait {
+		return nil
+	}
+	return to
 }
 
 // atRisk returns the pieces that are in the site, and that no proven uploader holds.
