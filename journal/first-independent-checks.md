@@ -107,7 +107,7 @@ Measured in an earlier round, on `65ad781`, longest first.
 
 ## On separate machines
 
-[separate-machines.md](../docs/design/separate-machines.md) has the results. Its check of every promise was of `0bad69e`, its
+[separate-machines.md](separate-machines.md) has the results. Its check of every promise was of `0bad69e`, its
 runs of power loss of `bd5351c`, those of 50 nodes of `b845f7f`, and those of 100 of `2a0905f`. A run on 600 virtual machines
 was prepared twice but not made: the machines could not be started, nor could 250.
 

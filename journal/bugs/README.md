@@ -1,6 +1,7 @@
 # Notes on single bugs
 
 Each describes the code as it was. [The journal](../README.md) has the decisions.
+[One list](before-the-first-release.md) has every change before the first release.
 
 ## storage and delivery
 

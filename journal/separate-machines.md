@@ -1,10 +1,10 @@
 # On separate machines
 
-The [lab](../reference/lab.md) runs on one kernel. It cannot cut a machine's power or step one node's clock.
+The [lab](../docs/reference/lab.md) runs on one kernel. It cannot cut a machine's power or step one node's clock.
 These runs do that on virtual machines.
 
-They were made before the swarm's present flow control. Its speed on such machines is in [the journal](../../journal/no-bbr-inside-a-site.md).
-[The journal](../../journal/first-independent-checks.md#on-separate-machines) names their commits, and the bugs that they found.
+They were made before the swarm's present flow control. Its speed on such machines is in [the journal](no-bbr-inside-a-site.md).
+[The journal](first-independent-checks.md#on-separate-machines) names their commits, and the bugs that they found.
 
 ## What is measured
 
@@ -20,7 +20,7 @@ Daemons ran with their default settings. The hub added 20 ms to each response.
 ## Every promise, under load
 
 Someone who had written none of the code ran every workload, and every run is counted here. **No promise was broken.**
-[`tests/machines`](../../tests/machines) has the workloads, the faults and the judge.
+[`tests/machines`](../tests/machines) has the workloads, the faults and the judge.
 
 There were twenty virtual machines of one core and 4 GiB, in sites of 9, 6 and 5 that were 40 to 120 ms apart, and one more for
 the hub. Each site's origin was capped at 30 MB/s, and had the others as `--remote`. Except in `sources`, `full` and `full-shard`, releases of 1,200, 600 and 300 MB,
@@ -55,7 +55,7 @@ power cut, and at the end. To test the judge, 17 errors were planted in a copy o
 | Nothing unasked is fetched | The hub sent no file that nobody had asked for. |
 
 Fourteen files cost between 1.4 and 2.0 times their size. In each case no live node had a good copy of the piece, so
-[promise 3](../reference/promises.md#3-origin-bytes-stay-within-13-times-each-file) does not apply. Five were on a disk
+[promise 3](../docs/reference/promises.md#3-origin-bytes-stay-within-13-times-each-file) does not apply. Five were on a disk
 that was wiped or restored, four arrived a second before their whole site lost power, four had their only holder cut off
 for longer than `--dead-after`, and one had a flipped bit.
 
@@ -140,7 +140,7 @@ the floor in the table. The pooled floor is 33.3 s, and the worst wait was 1.05 
 
 ## Repeating it
 
-[`tests/machines`](../../tests/machines) has the first check. The rest is done by hand.
+[`tests/machines`](../tests/machines) has the first check. The rest is done by hand.
 Build with `CGO_ENABLED=0 go build -o bin/ ./cmd/...`, and copy `bin/` and the output of
 `kettle keygen` to every machine. Measure the links first, with all machines sending at once, and
 cap the origin well below the slowest. Give each site a hub; equal `--seed`s serve equal content.
