@@ -37,6 +37,31 @@ func TestRandomFaultsAmongHelpers(t *testing.T) {
 	}
 }
 
+func TestRandomLossesAndSplits(t *testing.T) {
+	sides := map[int]int{}
+	for seed, r := range sim.RunAll(scaled(400), func(i int) sim.Scenario { return sim.DrawLoss(uint64(i)) }) {
+		if sides[r.Sides]++; r.Err != nil {
+			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --loss %d", r.Err, seed)
+		}
+	}
+	if sides[1] == 0 || sides[2] == 0 {
+		t.Errorf("the schedules had so many sides that fetched: %v", sides)
+	}
+}
+
+func TestRandomFaultsWithSpotMachines(t *testing.T) {
+	draw := func(i int) sim.Scenario {
+		s := sim.Draw(uint64(i)).WithSpot()
+		s.Operator, s.GiveUpAfter = true, 25*time.Second
+		return s
+	}
+	for seed, r := range sim.RunAll(scaled(200), draw) {
+		if r.Err != nil {
+			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --spot --operator --give-up-after 25s %d", r.Err, seed)
+		}
+	}
+}
+
 // Each of these schedules once broke the core. They mean the same only while Draw does, so most rules of membership
 // and of the budget have written scenarios instead, in coordination_test.go.
 func TestSchedulesThatOnceFailed(t *testing.T) {

@@ -46,6 +46,19 @@ func TestASiteThatLostItsMajoritySaysSoAndGoesOnAfterGiveUp(t *testing.T) {
 	s.awaitReady(survivor)
 }
 
+func TestAThirdOfASiteGoesOnByItselfAfterItsWait(t *testing.T) {
+	s := newSite(t, 3, []string{"--give-up-after", "4s"}, repo("org/model", 1, 1000))
+	s.awaitReady(s.nodes...)
+	s.awaitRosters(s.nodes...)
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} { // so that neither outlives the other
+		for _, n := range s.nodes[:2] {
+			s.check(n.daemon.cmd.Process.Signal(signal))
+		}
+	}
+	s.nodes[2].pull("org/model")()
+	s.awaitReady(s.nodes[2])
+}
+
 func TestStoppingAllButOneMachineAtOnceStrandsNobody(t *testing.T) {
 	s := newSite(t, 5, nil, repo("org/model", 1, 1000))
 	s.awaitRosters(s.nodes...)

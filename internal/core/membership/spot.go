@@ -88,11 +88,12 @@ func (r *Roster) relieveSpot(now time.Time) {
 	}
 }
 
-// shouldMakeWay reports whether a spot coordinator is to resign for a lasting machine. It does so seldom, in case the other
-// members cannot reach that one, and turn to this one again.
+// shouldMakeWay reports whether a spot coordinator is to resign for a lasting machine. If it has just done so, and the members
+// have turned to it again, they cannot reach that one.
 func (e *Election) shouldMakeWay(now time.Time) bool {
 	r := e.roster
-	if !e.cfg.Spot || now.Sub(e.madeWay) < stepDownFor || r.members[e.cfg.Self].hasVote() {
+	inVain := r.began.Sub(e.madeWay) < r.settleTime() && now.Sub(e.madeWay) < stepDownFor
+	if !e.cfg.Spot || inVain || r.members[e.cfg.Self].hasVote() {
 		return false
 	}
 	return len(r.line.changes) == 0 && r.hasLastingVoter()

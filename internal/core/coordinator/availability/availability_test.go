@@ -126,3 +126,27 @@ func TestOneMemberCannotFillTheTracker(t *testing.T) {
 		t.Error("room is not given back")
 	}
 }
+
+func TestWhoHoldsAFileAlone(t *testing.T) {
+	tracker, shared, own := availability.New(), wiretest.Key(1, 4), wiretest.Key(2, 4)
+	a, b := tracker.Member(wiretest.Addr(0)), tracker.Member(wiretest.Addr(1))
+	want := func(when string, alone bool) {
+		t.Helper()
+		if got := tracker.HoldsAlone(a.Addr); got != alone {
+			t.Errorf("%s, that it may hold a file alone is %t", when, got)
+		}
+	}
+	want("before its report", true)
+	for _, m := range []*availability.Member{a, b} {
+		tracker.StartSession(m, &wire.Inventory{}, 0)
+		tracker.SetPresent(m, true)
+		tracker.Update(m, wire.Holding{Key: shared, State: wire.Sealed})
+	}
+	want("with a file that both have", false)
+	tracker.Update(a, wire.Holding{Key: own, State: wire.Sealed})
+	want("with one of its own", true)
+	tracker.Update(b, wire.Holding{Key: own, State: wire.Sealed, Want: wire.Want{Release: 1}})
+	want("once the other has pulled that", false)
+	tracker.SetPresent(b, false)
+	want("once the other is silent", true)
+}

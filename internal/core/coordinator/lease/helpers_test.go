@@ -68,6 +68,7 @@ func newSite(members int) *site { return configure(lease.Config{Site: "a"}, memb
 func configure(cfg lease.Config, members int) *site {
 	s := &site{now: time.Unix(1e9, 0), sent: map[source.Key]int{}}
 	cfg.Tracker, cfg.Rand, cfg.Send = availability.New(), rand.New(rand.NewPCG(1, 2)), s.deliver
+	cfg.GiveUpAfter = 10 * time.Minute
 	cfg.Hub = new(uplink.Contact)
 	s.Table, s.Config = lease.New(cfg), cfg
 	for n := range members {

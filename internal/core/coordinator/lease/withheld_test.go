@@ -37,6 +37,12 @@ func TestWhatAHolderOutOfReachCostsTheOrigin(t *testing.T) {
 			if named := strings.Contains(why, holder.Addr.String()) && strings.Contains(why, "give-up"); named != (want < lacked) {
 				t.Errorf("%s, with the only copy of %d pieces: the asker is told %q", how, lacked, why)
 			}
+			if s.pass(s.GiveUpAfter - time.Minute); s.sent[file] != want {
+				t.Errorf("%s, with the only copy of %d pieces: the origin sent %d before the holder was dead", how, lacked, s.sent[file])
+			}
+			if s.pass(10 * time.Second); s.sent[file] != lacked {
+				t.Errorf("%s, with the only copy of %d pieces: the origin sent %d once the holder was dead", how, lacked, s.sent[file])
+			}
 		}
 	}
 }
@@ -79,6 +85,18 @@ func TestAFalseAccusationCostsTheOriginNothing(t *testing.T) {
 	for _, m := range s.members[:3] {
 		if !m.held[file].All() || s.sent[file] != 17 {
 			t.Errorf("%s has %d pieces of 17, and the origin sent %d", m.Addr, m.held[file].Count(), s.sent[file])
+		}
+	}
+}
+
+func TestAMemberThatPassesNothingOnIsFetchedAroundWithinTheSlack(t *testing.T) {
+	for bad := range 3 {
+		s, file := newSite(3), wiretest.Key(1, 160)
+		s.members[bad].cutOff = true
+		s.want(file, s.members...)
+		s.pass(30 * time.Second)
+		if healthy := s.members[(bad+1)%3].held[file]; !healthy.All() || s.sent[file] > 200 {
+			t.Errorf("with member %d cut off, another has %d pieces of 160, and the origin sent %d", bad, healthy.Count(), s.sent[file])
 		}
 	}
 }

@@ -1,0 +1,214 @@
+package membership_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	grace       = 2 * settle
+	giveUpAfter = 2 * deadAfter
+)
+
+// fleet is a site in which the nodes from size on have yet to start.
+type fleet struct {
+	size, spares int
+	seeds, spot  []int
+}
+
+func (f fleet) settled() *network {
+	net := boot(f.size+f.spares, f.seeds...)
+	for i, n := range net.nodes {
+		n.cfg.SplitWait, n.cfg.GiveUpAfter, n.cfg.Spot = membership.Forever, giveUpAfter, slices.Contains(f.spot, i)
+		net.start(i)
+		n.exited = i >= f.size
+	}
+	net.pass(settle)
+	return net
+}
+
+func upTo(from, to int) (nodes []int) {
+	for i := from; i < to; i++ {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+// vanish has some nodes fall silent for good.
+func (net *network) vanish(nodes ...int) {
+	net.kill(nodes...)
+	net.split(nodes...)
+}
+
+// discover starts some nodes with empty disks, and one contact in place of the seeds.
+func (net *network) discover(contact int, nodes ...int) {
+	for _, i := range nodes {
+		n := net.nodes[i]
+		n.cfg.Seeds, n.cfg.Contacts, n.disk = nil, []wire.Addr{net.nodes[contact].cfg.Self}, membership.Record{}
+	}
+	net.start(nodes...)
+}
+
+func TestWhenWhatIsLeftOfASiteGoesOn(t *testing.T) {
+	const atOnce, never = 0, membership.Forever
+	for name, c := range map[string]struct {
+		fleet
+		left []int
+		wait time.Duration
+	}{
+		"most machines":                   {fleet{size: 9, seeds: []int{0}}, upTo(4, 9), atOnce},
+		"most lasting machines":           {fleet{size: 9, seeds: []int{6}, spot: upTo(0, 6)}, []int{7, 8}, atOnce},
+		"most, if all are spot":           {fleet{size: 5, seeds: []int{0}, spot: upTo(0, 5)}, upTo(2, 5), atOnce},
+		"over half with newcomers":        {fleet{size: 9, spares: 4, seeds: []int{0}}, []int{8}, grace},
+		"half with newcomers":             {fleet{size: 8, spares: 3, seeds: []int{0}}, []int{7}, giveUpAfter},
+		"a spot machine and newcomers":    {fleet{size: 4, spares: 2, seeds: []int{0}, spot: []int{3}}, []int{3}, grace},
+		"newcomers that are spot":         {fleet{size: 9, spares: 3, seeds: []int{0}, spot: upTo(9, 12)}, []int{8}, never},
+		"a third":                         {fleet{size: 9, seeds: []int{0}}, upTo(6, 9), giveUpAfter},
+		"under a third":                   {fleet{size: 10, seeds: []int{0}}, upTo(7, 10), never},
+		"one of two":                      {fleet{size: 2, seeds: []int{0}}, []int{1}, giveUpAfter},
+		"one of four":                     {fleet{size: 4, seeds: []int{0}}, []int{3}, never},
+		"most seeds":                      {fleet{size: 9, seeds: []int{0, 7, 8}}, []int{7, 8}, giveUpAfter},
+		"half of the seeds":               {fleet{size: 9, seeds: []int{0, 8}}, []int{7, 8}, never},
+		"most machines, but none lasting": {fleet{size: 9, seeds: []int{0}, spot: upTo(3, 9)}, upTo(4, 9), giveUpAfter},
+		"a few spot machines":             {fleet{size: 9, seeds: []int{0}, spot: upTo(3, 9)}, upTo(5, 9), never},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net, spares := c.settled(), upTo(c.size, c.size+c.spares)
+			net.vanish(slices.DeleteFunc(upTo(0, c.size), func(i int) bool { return slices.Contains(c.left, i) })...)
+			net.discover(c.left[0], spares...)
+			if c.wait != atOnce {
+				net.pass(min(c.wait, 2*giveUpAfter) - time.Second)
+				net.wantSite(t, "just before its time")
+			}
+			if c.wait == never {
+				return
+			}
+			net.pass(5 * time.Second)
+			net.wantSite(t, "after it", slices.Concat(c.left, spares)...)
+			if seceded := net.nodes[c.left[0]].Seceded(); seceded != (c.wait != atOnce) {
+				t.Errorf("that it has seceded is %t", seceded)
+			}
+		})
+	}
+}
+
+func TestNewcomersDoNotGoOnWithoutAMachineThatWasAMember(t *testing.T) {
+	net := fleet{size: 5, spares: 4, seeds: []int{0}}.settled()
+	net.vanish(1, 2, 3, 4)
+	net.nodes[0].disk = membership.Record{Members: net.nodes[0].disk.Members} // as after damage
+	net.start(0)
+	net.discover(0, 5, 6, 7, 8)
+	net.pass(2 * giveUpAfter)
+	net.wantSite(t, "with no agreed roster on any disk")
+}
+
+func TestMachinesThatRestartBehindACutAreNoNewcomers(t *testing.T) {
+	net := fleet{size: 5, seeds: []int{0}}.settled()
+	net.stop(t, 10, 2, 3, 4)
+	net.split(2, 3, 4)
+	net.start(2, 3, 4)
+	net.pass(deadAfter - time.Second)
+	net.wantSite(t, "in a short cut", 0, 1)
+	net.pass(settle)
+	if !net.nodes[2].Majority() {
+		t.Error("three machines of five still wait after a long cut")
+	}
+}
+
+func TestThirdsOfThirdsWaitForAnHourAndThenAllMerge(t *testing.T) {
+	net := fleet{size: 9, seeds: []int{0}}.settled()
+	net.split(6, 7, 8)
+	net.pass(giveUpAfter + settle)
+	net.start(6, 7, 8) // The first size is on their disks.
+	net.pass(settle)
+	if len(net.leaders()) != 2 {
+		t.Fatalf("%d sides use the origin, and not two", len(net.leaders()))
+	}
+	net.kill(0, 1, 2, 3, 4, 5)
+	net.cut, net.rejects = func(_, _ *node) bool { return true }, true
+	net.pass(50 * time.Minute)
+	net.wantSite(t, "within the hour")
+	net.pass(100 * time.Minute)
+	if len(net.leaders()) != 3 {
+		t.Fatalf("after the hour, %d machines of a site of three use the origin", len(net.leaders()))
+	}
+	net.split()
+	net.start(0, 1, 2, 3, 4, 5)
+	net.pass(settle)
+	net.wantSite(t, "once all are back", upTo(0, 9)...)
+}
+
+func TestNoGroupGoesOnWhileAFirewallIsLiftedMachineByMachine(t *testing.T) {
+	net := fleet{size: 12, seeds: []int{0, 1, 2}}.settled()
+	free := 0
+	net.cut = func(from, to *node) bool {
+		return max(slices.Index(net.nodes, from), slices.Index(net.nodes, to)) >= free
+	}
+	net.pass(2 * giveUpAfter)
+	for free < 12 {
+		free++
+		net.pass(time.Second)
+	}
+	net.pass(settle)
+	net.wantSite(t, "once it is gone", upTo(0, 12)...)
+	if net.nodes[0].Seceded() {
+		t.Error("the first machines to meet gave up the rest")
+	}
+}
+
+func TestMachinesThatAreEachTheirOwnSeedDoNotAllGoOn(t *testing.T) {
+	net := fleet{size: 6, seeds: []int{0}}.settled()
+	for _, n := range net.nodes {
+		n.SetSeeds(net.now, []wire.Addr{n.cfg.Self}, nil)
+	}
+	net.pass(settle)
+	net.cut = func(_, _ *node) bool { return true }
+	net.pass(2 * giveUpAfter)
+	net.wantSite(t, "behind a firewall", 0)
+}
+
+func TestTwoSidesMergeThoughTheirLatestDeadAreReallyDead(t *testing.T) {
+	net := fleet{size: 3, spares: 40, seeds: []int{0}}.settled()
+	within := func(n *node) bool { i := slices.Index(net.nodes, n); return i == 2 || i >= 23 }
+	net.cut = func(from, to *node) bool { return within(from) != within(to) }
+	net.pass(giveUpAfter + settle)
+	for _, n := range net.nodes {
+		n.cfg.Seeds, n.cfg.Spot = nil, true
+		n.SetSeeds(net.now, nil, nil)
+	}
+	net.discover(0, upTo(3, 23)...)
+	net.discover(2, upTo(23, 43)...)
+	net.pass(settle)
+	net.kill(upTo(3, 43)...)
+	net.pass(grace + settle)
+	net.split()
+	net.pass(2 * settle)
+	net.wantSite(t, "once the cut has healed", 0, 1, 2)
+}
+
+func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
+	net := fleet{size: 5, seeds: []int{0}}.settled()
+	net.nodes[0].keepsNothing, net.nodes[4].keepsNothing = true, true
+	net.pass(settle)
+	want := func(when string, lacks bool, away int) {
+		t.Helper()
+		if r := net.leaders()[0]; r.LacksKeptFiles() != lacks || len(r.Away().List()) != away {
+			t.Fatalf("%s, that kept files may be missing is %t, and away are %v", when, r.LacksKeptFiles(), r.Away().List())
+		}
+	}
+	net.vanish(0, 4)
+	net.pass(settle)
+	want("while they are silent", false, 0)
+	net.pass(deadAfter)
+	want("once they are dead", false, 0)
+	net.vanish(0, 4, 1) // It coordinates, so its successor must have been told that it keeps files.
+	net.pass(settle)
+	want("while a keeper is silent", true, 0)
+	net.pass(deadAfter)
+	want("once that is dead", true, 1)
+}
