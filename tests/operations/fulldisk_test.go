@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestTheEndpointMakesRoomForItsRecord(t *testing.T) {
@@ -76,18 +75,12 @@ func TestTheEndpointServesABranchThoughNothingCanBeEvicted(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(n.data(), "filler"), make([]byte, 8<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("the disk did not fill: %v", err)
 	}
-	var bug error
 	for _, file := range pinned.Files { // Their records use up any block that the daemon frees meanwhile.
 		resp, err := http.Get("http://" + n.http + "/org/first/resolve/main/" + file.Path)
 		s.check(err)
 		s.check(resp.Body.Close())
-		if resp.StatusCode == http.StatusInsufficientStorage {
-			bug = errors.New(resp.Status)
-			break
-		}
 		if resp.StatusCode != http.StatusOK {
 			t.Fatal(resp.Status)
 		}
 	}
-	knownissue.Expect(t, bug)
 }

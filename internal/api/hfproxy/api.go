@@ -175,18 +175,19 @@ func (x *exchange) serveTree(p place, listing source.Listing) error {
 	query := x.r.URL.Query()
 	recursive, _ := strconv.ParseBool(query.Get("recursive"))
 	expand, _ := strconv.ParseBool(query.Get("expand"))
-	if expand && !query.Has(offsetParameter) && x.relayForDetail(p) { // Only the hub knows each file's last commit.
-		return nil
-	}
-	if query.Has("cursor") { // The hub sent the earlier pages, and only it can go on from there.
-		return x.relay(p)
-	}
 	dir := strings.Join(folder, "/")
 	prefix := strings.TrimPrefix(dir+"/", "/")
 	items := slices.DeleteFunc(tree(listing, expand), func(it item) bool {
 		below, inside := strings.CutPrefix(it.Path, prefix)
 		return !inside || !recursive && strings.Contains(below, "/")
 	})
+	x.noteListed(p, listing, items)
+	if expand && !query.Has(offsetParameter) && x.relayForDetail(p) { // Only the hub knows each file's last commit.
+		return nil
+	}
+	if query.Has("cursor") { // The hub sent the earlier pages, and only it can go on from there.
+		return x.relay(p)
+	}
 	if len(items) == 0 && dir != "" {
 		return x.absent(listing.Commit, dir)
 	}
@@ -237,6 +238,12 @@ func (x *exchange) servePaths(p place, listing source.Listing) error {
 	if err != nil {
 		return err
 	}
+	slices.Sort(asked.Paths)
+	items := slices.DeleteFunc(tree(listing, asked.Expand), func(it item) bool {
+		_, found := slices.BinarySearch(asked.Paths, it.Path)
+		return !found
+	})
+	x.noteListed(p, listing, items)
 	// JavaScript asks for the last commit of each file that it downloads, only to name a folder. Relaying that would cost
 	// the hub a request for each file on each machine.
 	if asked.Expand && asked.isJSON {
@@ -244,11 +251,7 @@ func (x *exchange) servePaths(p place, listing source.Listing) error {
 	} else if asked.Expand && x.relayForDetail(p) {
 		return nil
 	}
-	slices.Sort(asked.Paths)
-	x.reply(http.StatusOK, slices.DeleteFunc(tree(listing, asked.Expand), func(it item) bool {
-		_, found := slices.BinarySearch(asked.Paths, it.Path)
-		return !found
-	}))
+	x.reply(http.StatusOK, items)
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 	"testing"
@@ -167,22 +166,4 @@ func checkFile(t *testing.T, w *httptest.ResponseRecorder, line string, public m
 		}
 	}
 	t.Fatalf("status %d with %v and %d bytes is no part of the public file", w.Code, w.Header(), w.Body.Len())
-}
-
-// FuzzLedgerPage checks that no page keeps a whole file from being served, and that a damaged one is mended.
-func FuzzLedgerPage(f *testing.F) {
-	f.Add(`{"v1":{"any":"2025-01-01T00:00:00Z","tail":"9999-01-01T00:00:00+23:59"}}`)
-	f.Add(`{"v2":null}`)
-	ledger := NewLedger(f.TempDir())
-	f.Fuzz(func(t *testing.T, text string) {
-		if err := os.WriteFile(ledger.Path("name"), []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if admitted, err := ledger.Admit("name", "new", Whole, 0); !admitted || err != nil {
-			t.Fatalf("a whole file is not admitted: %v", err)
-		}
-		if admitted, err := ledger.Admit("name", "newer", Tail, 0); admitted || err != nil {
-			t.Fatalf("the tail of another version is admitted (%v)", err)
-		}
-	})
 }

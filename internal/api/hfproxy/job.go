@@ -59,24 +59,36 @@ func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Co
 	if users != "" && strings.TrimRight(users, "/") != own.hub.String() {
 		j.other, err = newRelay(users)
 	}
-	own.ledger = NewLedger(userLedger())
-	if daemon != nil {
-		j.daemon, own.toDaemon = own, true
-		own.hub = &url.URL{Scheme: "http", Host: "localhost"}
-		own.transport.Proxy = nil
-		own.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return daemon(ctx) }
+	if err != nil {
+		return nil, err
 	}
-	return j, err
+	if daemon == nil {
+		own.ledger = openLedger(usersLedger())
+		own.resumes = newResumes(own.ledger.admit)
+		return j, nil
+	}
+	j.daemon, own.resumes = own, newResumes((&daemonsLedger{daemon: own}).admit)
+	own.hub = &url.URL{Scheme: "http", Host: "localhost"}
+	own.transport.Proxy = nil
+	own.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return daemon(ctx) }
+	return j, nil
 }
 
-// userLedger returns the folder in which a user's jobs record what they have sent, or nothing if the user has no cache. A
-// job that is run again may resume a download, and hold another commit by then.
-func userLedger() string {
+// Close saves what the job has sent, on a machine with no daemon.
+func (j *Job) Close() {
+	if j.own.ledger != nil {
+		j.own.ledger.close()
+	}
+}
+
+// usersLedger returns where a user's jobs record what they have sent, on a machine with no daemon. A job that is run again
+// may resume a download, and hold another commit by then.
+func usersLedger() string {
 	cache, err := os.UserCacheDir()
 	if err != nil {
-		return ""
+		cache = os.DevNull // The ledger then lasts as long as the job.
 	}
-	return filepath.Join(cache, "kettle-served")
+	return filepath.Join(cache, "kettle-resumes")
 }
 
 func newRelay(address string) (*Mirror, error) {
@@ -85,7 +97,7 @@ func newRelay(address string) (*Mirror, error) {
 		return nil, errcode.New(errcode.Invalid, "the hub %q (from --hub or HF_ENDPOINT) is not a URL", address)
 	}
 	unchecked := func(context.Context, string) error { return nil } // Job.route checks.
-	return &Mirror{hub: hub, transport: newTransport(), check: unchecked, timing: usualTiming, passes: newPassBook()}, nil
+	return &Mirror{hub: hub, transport: newTransport(), check: unchecked, timing: usualTiming}, nil
 }
 
 // ServeHTTP implements http.Handler.
@@ -138,8 +150,11 @@ func (j *Job) route(x *exchange, p place) error {
 				if resp.StatusCode >= http.StatusBadRequest && resp.StatusCode != http.StatusRequestedRangeNotSatisfiable {
 					return nil
 				}
-				return t.admit(filePath(t.listing, t.entry.Path))
+				return t.admit()
 			})
+		}
+		if p.api && (p.verb == "tree" || p.verb == "paths-info") {
+			x.noteListed(p, pinned.Listing, tree(pinned.Listing, false))
 		}
 		hooks = append(hooks, pinned.hideCommit)
 		x.r = x.r.Clone(x.r.Context())
@@ -212,10 +227,9 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 		return true, x.serveListing(p, held.Listing)
 	}
 	if t := x.byName(p, held); t != nil {
-		location := filePath(held.Listing, t.entry.Path)
 		if x.r.Method == http.MethodHead {
-			return true, t.pin(location)
-		} else if err := t.admit(location); err != nil {
+			return true, t.pin()
+		} else if err := t.admit(); err != nil {
 			return true, err
 		}
 	}
@@ -228,16 +242,10 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 		return true, x.absent(held.Listing.Commit, path)
 	case x.r.Method == http.MethodHead:
 		return true, x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).run()
-	case p.verb == "raw" || !slices.ContainsFunc(held.Files, named) && x.toDaemon:
+	case p.verb == "raw" || !slices.ContainsFunc(held.Files, named):
 		return false, nil
 	}
-	t := x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i])
-	if err := t.admitVia(); err != nil {
-		return true, err
-	} else if !slices.ContainsFunc(held.Files, named) {
-		return false, nil
-	}
-	return t.sendHeld(held)
+	return x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).sendHeld(held)
 }
 
 // sendHeld sends a file from a release's folder. The job may have saved over that, so each piece is checked first. If

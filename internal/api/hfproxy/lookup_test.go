@@ -50,7 +50,7 @@ func TestABranchHasOneMeaningWhileTheAPIQuotaIsSpent(t *testing.T) {
 	w.spendAPIQuota()
 	w.restart()
 	w.expectRefusal(w.do(tree), 200, "")
-	w.moveBranch()
+	w.push(shardSize)
 	_, sum := w.content(shard)
 	if got := w.do(paths, "Body: paths="+shard); !strings.Contains(got.body, sum) {
 		t.Errorf("the file is described as %s, but its download would be %s", got.body, sum)

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -38,17 +37,9 @@ type Mirror struct {
 	transport  *http.Transport
 	check      func(ctx context.Context, address string) error // is asked before a request is relayed
 	writesFrom []netip.Prefix
-	ledger     *Ledger
-	// machine is the ledger of all the machine's endpoints. A job has none, but if toDaemon is set its hub does, which it
-	// leaves alone until daemonRests, in Unix nanoseconds.
-	machine     *Ledger
-	toDaemon    bool
-	daemonRests atomic.Int64
-	// readers has the private downloads of all tokens. It is apart, since anyone may ask what machine has under any name.
-	readers *Ledger
-	// fresh has the passes under which a whole file was asked for. A job has neither.
-	fresh    *Ledger
-	passes   *passBook
+	// ledger is nil in a job that uses its daemon's.
+	ledger   *ledger
+	resumes  resumes
 	leads    *nameBook
 	timing   timing
 	listings *shares[question, answer]
@@ -69,14 +60,13 @@ type timing struct {
 	branch    time.Duration // for which a branch is taken not to have moved
 	detail    time.Duration // that the hub gets to answer a question which the listing answers in part
 	report    time.Duration // that a job waits for its daemon to record a download
-	chain     time.Duration // that a range waits for those before it, which its client has sent with it
 	drain     time.Duration // that responses get to finish when the node stops
 }
 
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
 var usualTiming = timing{
 	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second,
-	detail: 5 * time.Second, report: 2 * time.Second, chain: 2 * time.Second, drain: 5 * time.Second,
+	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second,
 }
 
 // New returns a mirror of a node's hub.
@@ -84,20 +74,10 @@ func New(n *node.Node, cfg Config) *Mirror {
 	hub, _ := url.Parse(strings.TrimRight(cfg.Hub, "/")) // The node has checked it.
 	m := &Mirror{
 		node: n, hub: hub, transport: newTransport(), check: n.CheckURL, writesFrom: cfg.WritesFrom,
-		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
-		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), passes: newPassBook(),
-		leads: newNameBook(),
+		ledger: openLedger(filepath.Join(cfg.Data, "resumes")), timing: usualTiming, traffic: newTraffic(),
+		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), leads: newNameBook(),
 	}
-	m.machine = NewLedger(filepath.Join(cfg.Data, "served", "machine"))
-	m.machine.most = maxResumable
-	m.readers = NewLedger(filepath.Join(cfg.Data, "served", "readers"))
-	m.readers.most = maxResumable
-	m.fresh = NewLedger(filepath.Join(cfg.Data, "served", "fresh"))
-	m.fresh.most = maxFreshPasses
-	n.ShareLedger(func(f node.Former) bool {
-		return m.machine.SentBetween(f.Page, f.Key.String(), f.After, f.Before) ||
-			m.readers.SentBetween(downloadName(f.Repo, f.Revision, f.Path), f.Key.String(), f.After, f.Before)
-	})
+	m.resumes = newResumes(m.ledger.admit)
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)
@@ -109,6 +89,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 func (m *Mirror) Close() {
 	m.stop()
 	m.workers.Wait()
+	m.ledger.close()
 	m.transport.CloseIdleConnections()
 }
 

@@ -2,146 +2,129 @@ package hfproxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/jellydator/ttlcache/v3"
+
+	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// A download may begin at one of a machine's endpoints and be resumed at another: the daemon's, or that of any job. So the
-// daemon keeps a second ledger, of what they have all sent. Any user can write to that, so it has a bounded size, and if it
-// cannot be used it stops only resumes. Those do not get the benefit of a week's having passed, so no clock has a say.
+// "wget -c" and "curl -C -" ask a branch for the rest of a file without saying which version they have, and check no hash.
+// One rule refuses them: a range by a branch that starts past 0, with no If-Range, gets 409 if this machine has sent an
+// older version by that branch within a week, and has not since sent the new version's start. The whole file would be no
+// answer, since wget skips as much of that as it has, and appends the rest.
+//
+// Listing the new version by the branch counts as its start. HfFileSystem lists a file and then reads its footer first.
+//
+// journal/resumes-by-one-rule.md says what the rule lets through, and why.
 
 const (
 	// ResumesPattern is where [Mirror.ServeResumes] belongs, on the connections of jobs alone.
 	ResumesPattern = http.MethodPost + " " + resumesPath
 	resumesPath    = "/.kettle/resumes"
 
-	// resumesRest is how long a job asks about resumes alone once the daemon has not answered, so that a paused one does not
-	// slow every read.
-	resumesRest = 10 * time.Second
-	// maxResumable bounds the names in that ledger.
-	maxResumable = 1 << 15
+	// daemonRest is how long a job does without a daemon that has not answered, so that a paused one does not slow every read.
+	daemonRest = 10 * time.Second
+
+	// maxListed bounds the versions that an endpoint remembers having listed.
+	maxListed = 1 << 17
 )
 
-// sending is a response, as the machine's ledger is told of it.
-type sending struct {
-	Name, Version string
-	// Shared is the name of a private download without its token. It is only written to.
-	Shared string `json:",omitempty"`
-	Part   Part
-	Reach  int64
-	// Start is the offset of its first byte. Head, unless it is zero, is the length of an Inner part that begins the file.
-	Start, Head int64
-	// Resumes asks that no other version has ever been sent. Peek asks just that, and records nothing.
-	Resumes, Peek bool
-	// Former, if set, asks only what the fleet remembers of the branch.
-	Former *node.Former `json:",omitempty"`
+// resumes is an endpoint's share of the rule.
+type resumes struct {
+	// admit is that of the machine's ledger.
+	admit  func(context.Context, sending) bool
+	listed *ttlcache.Cache[manifest.Hash, struct{}]
 }
 
-// downloadName returns the name of a download in the machine's ledgers.
-func downloadName(repo, revision, path string) string {
-	sum := sha256.Sum256([]byte(strings.ToLower(repo) + "@" + revision + " " + path))
-	return hex.EncodeToString(sum[:])
+func newResumes(admit func(context.Context, sending) bool) resumes {
+	return resumes{admit, ttlcache.New(
+		ttlcache.WithCapacity[manifest.Hash, struct{}](maxListed), ttlcache.WithTTL[manifest.Hash, struct{}](sentMemory))}
 }
 
-func (t *transfer) sending(part Part, resumes bool) sending {
+// versionOf names the content that a repository has at a path.
+func versionOf(listing source.Listing, path, blob string) manifest.Hash {
+	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", strings.ToLower(listing.Repo), path, blob))
+}
+
+// noteListed records the files of an answer to tree or paths-info.
+func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
+	if revision, _ := p.revision(); revision == listing.Commit {
+		return
+	}
+	for _, it := range items {
+		blob := it.OID
+		if it.LFS != nil {
+			blob = it.LFS.OID
+		}
+		x.resumes.listed.Set(versionOf(listing, it.Path, blob), struct{}{}, ttlcache.DefaultTTL)
+	}
+}
+
+// admit records a GET by the name of a branch, or refuses it.
+func (t *transfer) admit() error {
+	var secret string
+	if t.listing.Private { // Any user can ask the ledger about a name, and must not learn which private files were sent.
+		secret = cmp.Or(t.listing.Realm, t.token())
+	}
+	branch := strings.TrimPrefix(strings.TrimPrefix(t.target.Revision, "refs/heads/"), "refs/tags/")
 	s := sending{
-		Name: downloadName(t.target.Repo, t.target.Revision, t.entry.Path), Version: t.entry.Key.String(), Part: part,
-		Reach: t.span.reach(), Start: t.span.start, Resumes: resumes,
+		Name:    sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret)),
+		Version: versionOf(t.listing, t.entry.Path, hfcache.BlobName(t.entry)),
+		Named:   t.listing.Taken,
+		// The trees of a repository that cannot be listed are relayed, so nothing shows which version its reader has seen.
+		Exempt: t.r.Header.Get("If-Range") != "" || t.listing.Partial && t.unlistable.has(t.target.Repo),
 	}
-	if t.listing.Private { // Nobody else may learn that it has been downloaded.
-		s.Name = downloadName(t.target.Repo, t.target.Revision, t.entry.Path+" "+t.token())
-		s.Shared = downloadName(t.listing.Repo, t.target.Revision, t.entry.Path)
+	s.Begins = t.span.start == 0 || t.resumes.listed.Has(s.Version)
+	if t.resumes.admit(t.r.Context(), s) {
+		return nil
 	}
-	if part == Inner && t.span.start == 0 {
-		s.Head = t.span.end
-	}
-	return s
+	return refusal{status: http.StatusConflict, message: fmt.Sprintf(
+		"this file has changed since it was last downloaded by the name of its branch, and two versions must not be mixed; "+
+			"download it from its first byte, or use %s", filePath(t.listing, t.entry.Path))}
 }
 
-// hadOther reports whether the fleet remembers that the branch had another version of the file before some time. The first
-// part of a download may have come from another machine, or under another token.
-func (t *transfer) hadOther(before time.Time) bool {
-	s := t.sending(Tail, true)
-	s.Former = &node.Former{Repo: t.listing.Repo, Revision: t.target.Revision, Path: t.entry.Path, Key: t.entry.Key, Before: before}
-	s.Former.Page = s.Name
-	admitted, _ := t.tellMachine(s)
-	return !admitted
-}
-
-// tellMachine records a download in the machine's ledger, and reports whether it may go on. Asked is false if a job
-// has no answer from a daemon.
-func (t *transfer) tellMachine(s sending) (admitted, asked bool) {
-	if t.machine != nil {
-		return t.admitSending(t.r.Context(), s), true
-	} else if !t.toDaemon {
-		return true, false
-	}
-	patience := t.timing.report
-	if s.Former != nil {
-		patience *= 2 // The daemon has to ask the other machines.
-	}
-	ctx, cancel := context.WithTimeout(t.r.Context(), patience)
-	defer cancel()
-	text, _ := json.Marshal(s) // It has only strings and numbers.
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, t.hub.String()+resumesPath, bytes.NewReader(text))
-	if err != nil || (!s.Resumes || s.Former != nil) && time.Now().UnixNano() < t.daemonRests.Load() {
-		return true, false
-	}
-	resp, err := t.transport.RoundTrip(r)
-	if err != nil {
-		if t.r.Context().Err() == nil {
-			t.daemonRests.Store(time.Now().Add(resumesRest).UnixNano())
-		}
-		return true, false
-	}
-	_ = resp.Body.Close()
-	return resp.StatusCode != http.StatusConflict, true
-}
-
-func (m *Mirror) admitSending(ctx context.Context, s sending) bool {
-	if s.Former != nil {
-		if m.machine.Sent(s.Name, s.Version) { // The download may well have begun here, so only a recent change counts.
-			s.Former.After = time.Now().Add(-Memory)
-		} else if now := time.Now(); now.After(s.Former.Before) { // It began elsewhere, perhaps with a later version than a job holds.
-			s.Former.Before = now
-		}
-		return !m.node.HadOther(ctx, *s.Former)
-	}
-	if other := (s.Resumes || s.Peek) && m.machine.SentOther(s.Name, s.Version); other || s.Peek {
-		return !other
-	}
-	admitted, err := m.admitIn(ctx, m.machine, s.Name, s)
-	if admitted = admitted || err != nil && !s.Resumes; admitted && s.Shared != "" {
-		_, _ = m.admitIn(ctx, m.readers, s.Shared, sending{Version: s.Version, Part: Whole})
-	}
-	return admitted
-}
-
-// ServeResumes takes a job's word that it is about to send part of a file.
+// ServeResumes lets jobs use the daemon's ledger, since a download may be resumed at any endpoint of the machine.
 func (m *Mirror) ServeResumes(w http.ResponseWriter, r *http.Request) {
-	const longest = 8 << 10
+	const longest = 1 << 10
 	var s sending
-	switch {
-	case json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil:
+	if json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil {
 		w.WriteHeader(http.StatusBadRequest)
-	case s.Former != nil && !m.node.Lists(*s.Former): // Any user can ask, and must not learn what a private repository has.
-	case !m.admitSending(r.Context(), s):
+	} else if !m.resumes.admit(r.Context(), s) {
 		w.WriteHeader(http.StatusConflict)
 	}
 }
 
-// readsInPlace reports whether a client is known to read ranges for use at once, and to keep no part under a branch's
-// name. It can join two versions only if the branch moves at the one endpoint that it uses, as it cannot in a job.
-func readsInPlace(r *http.Request) bool {
-	agent := strings.ToLower(r.UserAgent())
-	return slices.ContainsFunc([]string{"hf_hub/", "duckdb", "polars"}, func(name string) bool { return strings.Contains(agent, name) })
+// daemonsLedger is a job's way to ServeResumes. A job outlasts its daemon, so with no answer it sends what the hub would.
+type daemonsLedger struct {
+	daemon    *Mirror
+	restsTill atomic.Pointer[time.Time]
+}
+
+func (l *daemonsLedger) admit(ctx context.Context, s sending) bool {
+	if till := l.restsTill.Load(); till != nil && time.Now().Before(*till) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), l.daemon.timing.report)
+	defer cancel()
+	text, _ := json.Marshal(s)                                                                                         // It is plain data.
+	r, _ := http.NewRequestWithContext(ctx, http.MethodPost, l.daemon.hub.String()+resumesPath, bytes.NewReader(text)) // The URL is fixed.
+	resp, err := l.daemon.transport.RoundTrip(r)
+	if err != nil {
+		l.restsTill.Store(new(time.Now().Add(daemonRest)))
+		return true
+	}
+	_ = resp.Body.Close()
+	return resp.StatusCode != http.StatusConflict
 }

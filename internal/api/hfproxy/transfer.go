@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mime"
 	"net/http"
-	"path"
 	"strconv"
 	"time"
 
@@ -51,6 +49,7 @@ func (x *exchange) newTransfer(target source.Target, listing source.Listing, e s
 func (t *transfer) run() error {
 	switch {
 	case t.r.Method == http.MethodHead || t.span.size == 0:
+		t.span = whole(t.span.size)
 		t.begin()
 		return nil
 	case t.span.start >= t.span.size:
@@ -130,9 +129,6 @@ func (t *transfer) begin() {
 	t.describe()
 	t.set("ETag", etagOf(t.entry))
 	t.set("Content-Type", "application/octet-stream")
-	if t.r.URL.Query().Has(viaParameter) { // Or some clients would name the file after the query too.
-		t.set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": path.Base(t.entry.Path)}))
-	}
 	t.set("Content-Length", strconv.FormatInt(t.span.end-t.span.start, 10))
 	status := http.StatusOK
 	if t.span.ranged {

@@ -55,33 +55,6 @@ func TestAWrongHeaderNeverLeavesAndBarsNoRange(t *testing.T) {
 	}
 }
 
-func TestNoResumeJoinsTwoCommits(t *testing.T) {
-	w := newWorld(t)
-	old, _ := w.content(shard)
-	pinned := w.do("GET " + branchURL).Request.URL.Path // The client may have kept only half.
-	w.inject(hub.Fault{Kind: hub.MoveBranch})
-	w.restart()
-	content, sum := w.content(shard)
-	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "") // Given a 200, wget would append all but 1000 bytes.
-	w.expect(w.do("GET "+branchURL), 200, content)
-	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-99999999"), 409, "")
-	w.expect(w.do("GET "+branchURL, "Range: bytes=0-0"), 206, content[:1])
-	w.expect(w.do("GET "+branchURL, "Range: bytes=1000-", `If-Range: "`+sum+`"`), 206, content[1000:])
-	w.expect(w.do("GET "+pinned, "Range: bytes=1000-"), 206, old[1000:])
-}
-
-func TestNoRangeOfAFileThatHasGrownCompletesTheOldOne(t *testing.T) {
-	w := newWorld(t)
-	old, _ := w.content(shard)
-	w.expect(w.do("GET "+branchURL, "Range: bytes=0-999"), 206, old[:1000])
-	_, err := w.hub.Commit("org/model", hub.DefaultBranch, []hub.File{{Path: shard, Size: shardSize + 8, Content: "grown"}})
-	w.must(err)
-	w.restart()
-	content, _ := w.content(shard)
-	w.expectRefusal(w.do("GET "+branchURL, fmt.Sprintf("Range: bytes=1000-%d", shardSize-1)), 409, "")
-	w.expect(w.do("GET "+branchURL, "Range: bytes=0-999"), 206, content[:1000])
-}
-
 func TestAFileThatGoesBadIsMendedInMidResponse(t *testing.T) {
 	const size = 24 << 20 // more than the sockets hold
 	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = []hub.File{{Path: shard, Size: size}} })

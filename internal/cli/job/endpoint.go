@@ -30,13 +30,17 @@ func serve(releases []hfproxy.Release, hubs Hubs) (address string, stop func(), 
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
+		handler.Close()
 		return "", nil, fmt.Errorf("cannot give the job an endpoint: %w; check that the loopback interface is up", err)
 	}
 	server := api.New(listener)
 	server.Handle("/", handler)
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.Background())
 	go func() { _ = server.Serve(ctx) }() // The job notices if it fails.
-	return "http://" + listener.Addr().String(), stop, nil
+	return "http://" + listener.Addr().String(), func() {
+		cancel()
+		handler.Close()
+	}, nil
 }
 
 func endpointVariables(address string, hubs Hubs) []string {

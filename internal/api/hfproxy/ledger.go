@@ -1,0 +1,144 @@
+package hfproxy
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+const (
+	// sentMemory is how long a client may keep a part and still be protected.
+	sentMemory = 7 * 24 * time.Hour
+	// A version in steady use is saved again after sentRenewal. Saves are at least savePause apart.
+	sentRenewal = time.Hour
+	savePause   = time.Second
+	// maxSent bounds the ledger, to which any user can add. The names that were used longest ago go first.
+	maxSent = 1 << 15
+)
+
+// sending is a response that is about to give part of a file by the name of a branch.
+type sending struct {
+	// Name stands for the repository, the branch and the path, and Version for the content.
+	Name, Version manifest.Hash
+	// Named is when the branch had this version. It is long ago for a job that still holds an old commit.
+	Named time.Time
+	// Begins is set if the client starts from nothing, and Exempt if it may not be refused.
+	Begins, Exempt bool
+}
+
+// sent is the version that was last sent by a name.
+type sent struct {
+	Version manifest.Hash `json:"version"`
+	Named   time.Time     `json:"named"`
+	At      time.Time     `json:"at"`
+}
+
+// ledger remembers what a machine has sent by the names of branches. It decides from memory and saves in the background,
+// so a disk that is full or slow stops no download. It is safe for concurrent use.
+type ledger struct {
+	path    string
+	unsaved chan struct{}
+	// close saves what is left.
+	close func()
+
+	mu   sync.Mutex // makes deciding and recording one step
+	last *ttlcache.Cache[manifest.Hash, sent]
+}
+
+func openLedger(path string) *ledger {
+	l := &ledger{path: path, unsaved: make(chan struct{}, 1), last: ttlcache.New(ttlcache.WithCapacity[manifest.Hash, sent](maxSent))}
+	l.load()
+	ctx, stop := context.WithCancel(context.Background())
+	var saver sync.WaitGroup
+	saver.Go(func() { l.keepSaved(ctx) })
+	l.close = func() {
+		stop()
+		saver.Wait()
+	}
+	return l
+}
+
+// admit applies the rule that resumes.go states, and records what it lets through.
+func (l *ledger) admit(_ context.Context, s sending) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var last sent
+	if item := l.last.Get(s.Name); item != nil {
+		last = item.Value()
+	}
+	age := time.Since(last.At)
+	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && age < sentMemory+sentRenewal
+	if olderWasSent && !s.Begins {
+		return s.Exempt
+	}
+	if last.Version != s.Version || age >= sentRenewal {
+		l.last.Set(s.Name, sent{s.Version, s.Named, time.Now()}, ttlcache.NoTTL)
+		l.markUnsaved()
+	}
+	return true
+}
+
+// keepSaved saves each change, and tries again for as long as that fails.
+func (l *ledger) keepSaved(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-l.unsaved:
+			if !l.save() {
+				l.markUnsaved()
+			}
+			select {
+			case <-time.After(savePause):
+			case <-ctx.Done():
+			}
+		case <-ctx.Done():
+		}
+	}
+	if len(l.unsaved) > 0 {
+		l.save()
+	}
+}
+
+func (l *ledger) markUnsaved() {
+	select {
+	case l.unsaved <- struct{}{}:
+	default:
+	}
+}
+
+// load takes in what the file has of later date, since a user's jobs share one. It reports false if the file could not be
+// read. A damaged one has nothing to give.
+func (l *ledger) load() bool {
+	saved, err := record.At[map[manifest.Hash]sent](vfs.OS{}, l.path).Load()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known := l.last.Items()
+	for name, s := range saved {
+		if item := known[name]; item == nil && l.last.Len() < maxSent || item != nil && s.At.After(item.Value().At) {
+			l.last.Set(name, s, ttlcache.NoTTL)
+		}
+	}
+	return err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrDamaged)
+}
+
+func (l *ledger) save() bool {
+	if !l.load() {
+		return false
+	}
+	recent := map[manifest.Hash]sent{}
+	for name, item := range l.last.Items() {
+		if s := item.Value(); time.Since(s.At) < sentMemory+sentRenewal {
+			recent[name] = s
+		}
+	}
+	return os.MkdirAll(filepath.Dir(l.path), 0o700) == nil && record.At[map[manifest.Hash]sent](vfs.OS{}, l.path).Save(recent) == nil
+}
