@@ -61,7 +61,7 @@ func (l *limited) Accept() (net.Conn, error) {
 		}
 		who := callerOf(tcp)
 		if s := l.enter(who); s != nil {
-			return counted{tcp, who, s, sync.OnceFunc(func() { l.leave(who) })}, nil
+			return &counted{tcp, who, s, sync.OnceFunc(func() { l.leave(who) })}, nil
 		}
 		_ = conn.Close()
 	}
@@ -118,13 +118,13 @@ type counted struct {
 	release func()
 }
 
-func (c counted) Close() error {
+func (c *counted) Close() error {
 	c.release()
 	return c.TCPConn.Close()
 }
 
 // Reserve implements reserver.
-func (c counted) Reserve(ctx context.Context, bytes int64) (release func(), err error) {
+func (c *counted) Reserve(ctx context.Context, bytes int64) (release func(), err error) {
 	bytes = min(bytes, replyBytes)
 	return func() { c.share.replies.Release(bytes) }, c.share.replies.Acquire(ctx, bytes)
 }
@@ -148,7 +148,7 @@ func Reserve(request context.Context, bytes int64) (release func(), err error) {
 // Caller returns a value that is the same for all the requests of one caller. It is nil for those that come by the
 // control socket.
 func Caller(request context.Context) any {
-	if conn, ok := request.Value(connKey{}).(counted); ok {
+	if conn, ok := request.Value(connKey{}).(*counted); ok {
 		return conn.who
 	}
 	return nil

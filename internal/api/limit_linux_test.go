@@ -37,7 +37,7 @@ func TestACallerHasAShareOfTheEndpointsConnections(t *testing.T) {
 
 	dialFrom(1)
 	first := <-accepted
-	if who := callerOf(first.(counted).TCPConn); who != (caller{uid: os.Geteuid()}) {
+	if who := callerOf(first.(*counted).TCPConn); who != (caller{uid: os.Geteuid()}) {
 		t.Errorf("the caller is %+v", who)
 	}
 	if _, err := dialFrom(2).Read(make([]byte, 1)); !errors.Is(err, io.EOF) {

@@ -9,12 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
-)
-
-const (
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
 )
 
 // Server serves the handlers that are mounted on it, to callers that pass its guard.
@@ -40,16 +34,17 @@ func (s *Server) Serve(ctx context.Context) error {
 	defer connections.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	idle := newIdleConns()
+	connections.Go(func() { idle.run(ctx) })
 	server := &http.Server{
-		Handler:           guard{next: s.mux, names: s.names},
-		ReadHeaderTimeout: headerTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		IdleTimeout:       idleTimeout,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		Handler:        guard{next: s.mux, names: s.names},
+		MaxHeaderBytes: maxHeaderBytes,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, c.(*patient).Conn)
+			return context.WithValue(ctx, connKey{}, c)
 		},
-		ConnState: func(_ net.Conn, state http.ConnState) {
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			idle.observe(conn, state)
 			switch state {
 			case http.StateNew:
 				connections.Add(1)
@@ -59,7 +54,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		},
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(patientListener{s.listener}); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

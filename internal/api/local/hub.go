@@ -77,7 +77,7 @@ func (x *exchange) endpoint(ctx context.Context) error {
 	}
 	c := &conn{UnixConn: socket.(*net.UnixConn), account: x.account}
 	dispose := sync.OnceFunc(func() { x.account.dispose(c, func() { x.account.connections.Release(1) }) })
-	if err := node.ServeEndpoint(ctx, handed{c, x.account, dispose}); err != nil {
+	if err := node.ServeEndpoint(ctx, &handed{c, x.account, dispose}); err != nil {
 		return err
 	}
 	return x.send(reply{Endpoint: true}, theirs)
