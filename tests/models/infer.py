@@ -1,0 +1,41 @@
+"""Loads the model that is named on the command line, as any program would, and prints what it computes."""
+
+import hashlib
+import json
+import sys
+from collections.abc import Iterable
+
+import torch
+import transformers
+
+PROMPT = "The quickest way to boil water is"
+
+
+def digest(tensors: Iterable[torch.Tensor]) -> str:
+    total = hashlib.sha256()
+    for tensor in tensors:
+        total.update(tensor.contiguous().flatten().view(torch.uint8).numpy().data)
+    return total.hexdigest()
+
+
+def main(name: str) -> None:
+    # One thread adds in one order. Nothing is seeded, so a weight that was not loaded differs between runs.
+    torch.set_num_threads(1)
+    torch.set_grad_enabled(False)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(name)
+    architecture = transformers.AutoConfig.from_pretrained(name).architectures[0]
+    model = getattr(transformers, architecture).from_pretrained(name)
+    inputs = tokenizer(PROMPT, return_tensors="pt")
+    result = {
+        "tokens": inputs["input_ids"].tolist(),
+        "weights": digest(model.state_dict().values()),
+        "output": digest([model(**inputs)[0]]),
+    }
+    if model.can_generate():
+        tokens = model.generate(**inputs, max_new_tokens=12, do_sample=False)
+        result["text"] = tokenizer.decode(tokens[0])
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
