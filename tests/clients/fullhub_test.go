@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -77,7 +78,7 @@ func startFullHub(c *cluster.Cluster) *fullHub {
 	}
 	server := httptest.NewServer(mux)
 	c.Cleanup(server.Close)
-	h.url = server.URL
+	h.url = strings.Replace(server.URL, "127.0.0.1", "localhost", 1) // Python tells a hub from its CDN by the host.
 	return h
 }
 

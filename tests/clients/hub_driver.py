@@ -3,6 +3,7 @@
 hub_driver.py snapshot REPO CACHE   the folder of a snapshot
 hub_driver.py calls CACHE           what each of many calls returns or raises, as JSON
 hub_driver.py held REPO             what code that names no revision finds, one line each
+hub_driver.py footer REPO           the last bytes of a shard, read in place
 """
 
 import hashlib
@@ -102,6 +103,12 @@ def held(repo):
     print(*(pathlib.Path(path).read_text() for path in found))
 
 
+def footer(repo: str) -> str:
+    with hub.HfFileSystem().open(f"{repo}/{SHARD}") as file:
+        file.seek(-8, 2)
+        return file.read().hex()
+
+
 def outcome(call):
     try:
         return repr(call())
@@ -114,5 +121,7 @@ if sys.argv[1] == "snapshot":
     print(hub.snapshot_download(sys.argv[2], cache_dir=sys.argv[3]))
 elif sys.argv[1] == "held":
     held(sys.argv[2])
+elif sys.argv[1] == "footer":
+    print(footer(sys.argv[2]))
 else:
     print(json.dumps({name: outcome(call) for name, call in calls(sys.argv[2]).items()}))

@@ -1,12 +1,15 @@
 package clients
 
 import (
+	"encoding/hex"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/lab/history"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -90,4 +93,30 @@ func TestPythonOutlastsARestart(t *testing.T) {
 		t.Fatalf("the client did not retry and finish: %+v", r)
 	}
 	c.Holds(r.Stdout, model.Name)
+}
+
+// The endpoint refuses a careless resume, and this reader's requests look much like one.
+func TestPythonReadsTheEndOfAFileThatHasChanged(t *testing.T) {
+	drive := hubPython(t)
+	c := cluster.New(t, 0, model)
+	n := c.Serve(1)[0]
+	for range 2 {
+		files := c.Hub.Versions(model.Name, hub.DefaultBranch)
+		now := files[len(files)-1].Files
+		file := now[slices.IndexFunc(now, func(f history.Entry) bool { return f.Path == shard })]
+		content, err := io.ReadAll(c.Hub.Open(file.SHA256))
+		c.Must(err)
+		want := hex.EncodeToString(content[len(content)-8:])
+		for way, r := range map[string]cluster.Result{
+			"at the endpoint": drive(c, n.URL, "footer", model.Name)(), "in a job": underRun(c, c.Me(), model.Name, "footer", model.Name)(),
+		} {
+			if r.Stdout != want {
+				t.Errorf("%s: want %s, got %+v", way, want, r)
+			}
+		}
+		_, err = c.Hub.Commit(model.Name, hub.DefaultBranch, []hub.File{{Path: shard, Size: file.Size, Content: "changed"}})
+		c.Must(err)
+		n.Stop()
+		n.Boot()
+	}
 }
