@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -20,9 +19,6 @@ type resolver interface {
 	Throttled(repo, token string) bool
 	NoteName(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string)
 	NoteRelease(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string)
-	ShareLedger(sentOther func(listings.Former) bool)
-	HadOther(ctx context.Context, f listings.Former) bool
-	Lists(f listings.Former) bool
 }
 
 // listingsHost implements listings.Host.

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -57,13 +56,4 @@ func (s *openFiles) seekRoom(key source.Key) {
 			s.wants.tell(key)
 		})
 	})
-}
-
-// WithRoom calls write, which saves a small record in the data folder, and again after making room if the disk was full.
-func (n *Node) WithRoom(ctx context.Context, write func() error) error {
-	const size = 1 << 20
-	if err := write(); !errcode.Is(err, errcode.NoSpace) {
-		return err // The collector need not look at the store for this.
-	}
-	return n.collector.WithRoomFor(ctx, size, write)
 }

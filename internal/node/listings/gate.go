@@ -45,10 +45,6 @@ type gate struct {
 	recalled recent
 	// throttles has the lookups that the hub has recently rate-limited, by repository.
 	throttles recent
-	// unchanged has the files of branches that the fleet has lately known no earlier version of.
-	unchanged recent
-	// sentOther searches the ledger of the endpoint, if there is one.
-	sentOther atomic.Pointer[func(Former) bool]
 	// closed has the whole files that were public here until lately, by digest.
 	closed recent
 	// closedByOther has the names that were last closed by the refusal of another name.
@@ -77,7 +73,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	g := &gate{
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
-		closed: newRecent(), recalled: newRecent(), unchanged: newRecent(), realms: newRealms(), store: store,
+		closed: newRecent(), recalled: newRecent(), realms: newRealms(), store: store,
 		announced:     ttlcache.New(ttlcache.WithCapacity[access.Caller, time.Time](maxAnnounced)),
 		closedByOther: ttlcache.New(ttlcache.WithCapacity[access.Owner, struct{}](maxAnnounced)),
 	}
@@ -208,10 +204,6 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	}
 	if key, ok := strings.CutPrefix(q.Target.Revision, servedPrefix); ok && q.Saved {
 		memory.Listing = g.served(q, key)
-		return memory
-	}
-	if text, ok := strings.CutPrefix(q.Target.Revision, formerPrefix); ok && q.Saved {
-		memory.Listing = g.former(text)
 		return memory
 	}
 	if q.Saved && g.recallNames(memory) {

@@ -126,6 +126,9 @@ func (p *Permit) servedElsewhere(ctx context.Context, key source.Key) bool {
 	return p.served[key]
 }
 
+// noCommit stands in the answer to a search that is about no commit.
+const noCommit = "0000000000000000000000000000000000000000"
+
 // served answers that search: with nil unless the file was served, and else with all such files of a commit that has it.
 func (g *gate) served(q wire.Question, keyText string) *source.Listing {
 	key, err := source.ParseKey(keyText)

@@ -82,14 +82,6 @@ func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 	}
 }
 
-// LastNamed returns when a branch or tag was last known to name an item.
-func (c *Catalog) LastNamed(item Item, revision string) (_ time.Time, ever bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	saved, ever := item.record.Revisions[revision]
-	return later(saved, c.groups[item.at.group][item.at].revisions[revision]), ever
-}
-
 // LastPrivate returns the newest private listing of a repository, however its name was spelt.
 func (c *Catalog) LastPrivate(repo string) (Item, bool) {
 	for _, found := range c.matching(func(s summary) bool { return s.private != "" && strings.EqualFold(s.private, repo) }) {
