@@ -102,7 +102,7 @@ func (h *fullHub) routes() map[string]func(*http.Request) any {
 		"GET /api/organizations/org/overview": func(*http.Request) any { return object{"name": "org"} },
 		"GET /api/models/org/model/refs":      refs(model.Name),
 		"GET /api/kernels/org/kernel/refs":    refs("kernels/org/kernel"),
-		"GET /api/models/org/model/commits/main": func(*http.Request) any {
+		"GET /api/models/org/model/commits/{revision}": func(*http.Request) any {
 			return []object{{"id": head(model.Name), "title": "t", "message": "", "authors": []any{}, "date": "2025-01-02T03:04:05.000Z"}}
 		},
 		"GET /api/models": func(*http.Request) any { return []object{{"id": model.Name}} },

@@ -48,7 +48,7 @@ func TestPythonSeesTheSameHubUnderRun(t *testing.T) {
 		if len(c.Nodes) == 0 {
 			return direct(c, endpoint, args...)
 		}
-		return underRun(c, c.Me(), model.Name+" --exclude "+shard, args...)
+		return underRun(c, c.Me().With("HF_HUB_DISABLE_XET=1"), model.Name+" --exclude "+shard, args...) // The stand-in takes no Xet uploads.
 	}
 	compare(t, drive, map[string]string{"list_repo_files, gated, no token": "raises GatedRepoError"})
 }

@@ -1,0 +1,51 @@
+# Resumes by one rule
+
+2027-01-08
+
+`wget -c` and `curl -C -` ask a branch for the rest of a file, with no validator. If the branch has moved, they end with a file of the
+right size and two versions. The hub lets that happen. [The first design](no-wrong-file-from-ranges.md) tried to make it impossible.
+
+## How we knew that it had failed
+
+By 1e4ae05 it had five ledgers, a pass in every redirect, a search of the fleet, and fingerprints of wget, aria2, axel, Node, DuckDB and
+Polars: 666 lines in four files. Nine known issues were left. Five were joins that still got through. Four were downloads that the
+hub would have served and Kettle refused, one of them any download by a branch on a full disk. Each fix had opened a smaller
+hole, because a server cannot see what a client has on its disk.
+
+## Options
+
+| Design | Careless resume after a push | Honest clients |
+|---|---|---|
+| As the hub: remember nothing | Joins | Never refused |
+| Refuse every bare range by a branch | Refused | Every resume and every reader of Parquet is refused, push or no push |
+| 1e4ae05 | Mostly refused, fleet-wide | aria2 after a break, wget and axel in a job, and everyone on a full disk are refused |
+| **The version last sent by each branch** | Refused on the same machine, for a week | Refused only if their first request after a push starts past 0 |
+
+The last is one record for each name. A new download may resume at once, since its start replaces the record. That is also the
+hole: somebody else's start frees a stale part.
+
+## HfFileSystem
+
+The plain rule stops the hub's own library. `HfFileSystem` reads by the branch, with closed ranges, and a reader of Parquet begins with the
+footer. Closed ranges cannot simply be let through: a downloader that fetches two halves uses them too.
+
+- Exempting its `User-Agent` is one line, and is how the fingerprints began.
+- Counting a HEAD as the start would also let DuckDB through. But a home-made resumer asks for the size first, and so does `wget -c -N`.
+- **Counting a listing by the branch as the start** was chosen. The library always calls `tree` or `paths-info` to learn the size, and no
+  resumer does. `TestPythonReadsTheEndOfAFileThatHasChanged` runs the real library.
+
+So a reader that only sends a HEAD and then seeks is refused after a push, until somebody lists or begins the file. At 1e4ae05 DuckDB was exempt by name.
+
+The listed versions are kept by each endpoint, not in the ledger. The first idea was to mark the ledger's entries. But two jobs that hold different
+commits list at their starts, before there is an entry, and the older would then stop the newer at every file that it reached first.
+
+## A full disk
+
+The ledger used to be synced before each answer. It now decides from memory, and is saved at once in the background, at most once a second.
+A crash can lose that second, and a client then gets what the hub would give it.
+
+## Deadlines and pauses
+
+A daemon woken from a pause once closed connections whose requests were waiting. [One more second](bugs/a-request-that-waited-out-a-pause.md)
+cured most of that, but it was a deadline too, and a second pause or a starved process could use it up. The server now sets none, and counts
+ticks. The old failure was not brought back in eight runs of a 70 s pause on the old build, so this removes a cause that was found by reading.
