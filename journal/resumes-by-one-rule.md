@@ -48,4 +48,9 @@ A crash can lose that second, and a client then gets what the hub would give it.
 
 A daemon woken from a pause once closed connections whose requests were waiting. [One more second](bugs/a-request-that-waited-out-a-pause.md)
 cured most of that, but it was a deadline too, and a second pause or a starved process could use it up. The server now sets none, and counts
-ticks. The old failure was not brought back in eight runs of a 70 s pause on the old build, so this removes a cause that was found by reading.
+ticks.
+
+That was not the cause of the clean close that had been seen since, although we first took it for that. Eight runs of the check passed on the old build, and
+then one failed on the new. It had been started in the background, by a shell that exited during the pause. That orphans the process group, and the
+kernel sends SIGCONT to an orphaned group that has stopped members. `ps` showed a paused daemon running again. It then closed connections that had been silent
+for ten seconds, as it should. Letting the shell exit on purpose failed both builds in the same way, at the first try. Run such a check in the foreground, or under `setsid`.
