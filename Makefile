@@ -14,7 +14,7 @@ VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
 
-.PHONY: build dist release test test-all trials lint format fuzz bench audit audit-part helm chart
+.PHONY: build dist release test test-all trials lint lint-python format fuzz bench audit audit-part helm chart
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -48,6 +48,14 @@ trials: build ## Search random fleets for a broken promise, or replay TRIALS="SE
 
 lint: ## Check formatting, layering and likely bugs
 	$(LINT) run
+
+# The Python files that are not named here are older than these checks.
+PYTHON := tests/models
+
+lint-python: ## Check PYTHON with ruff and mypy, from the environment in tests/models/environment.yml
+	ruff check --no-cache $(PYTHON)
+	ruff format --no-cache --check $(PYTHON)
+	mypy --strict --cache-dir=/dev/null $(PYTHON)
 
 helm: ## Build Helm into bin/, for the chart's tests
 	go build -modfile=tools/helm.mod -o bin/ helm.sh/helm/v4/cmd/helm
