@@ -26,7 +26,11 @@ def main(name: str) -> None:
     architecture = transformers.AutoConfig.from_pretrained(name).architectures[0]
     model = getattr(transformers, architecture).from_pretrained(name)
     inputs = tokenizer(PROMPT, return_tensors="pt")
-    decoder = {"decoder_input_ids": inputs["input_ids"]} if model.config.is_encoder_decoder else {}
+    decoder = (
+        {"decoder_input_ids": inputs["input_ids"]}
+        if model.config.is_encoder_decoder
+        else {}
+    )
     result = {
         "tokens": inputs["input_ids"].tolist(),
         "weights": digest(model.state_dict().values()),
