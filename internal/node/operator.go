@@ -20,6 +20,9 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 	if (r.Action == inventory.Remove || r.Action == inventory.Collect) && !r.DryRun && report.Done != (inventory.Count{}) {
 		n.awaitCheckpoint(ctx)
 	}
+	if r.Action == inventory.Pin {
+		n.noteKept()
+	}
 	if r.Action == inventory.Pin && caller.Operator {
 		ctx, cancel := context.WithTimeout(ctx, listings.PinSearchTime) // What is left over is announced later.
 		defer cancel()

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -71,6 +72,7 @@ type need struct {
 
 func (p *plan) assess(f *availability.File) *need {
 	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key)}
+	n.watch.began = cmp.Or(n.watch.began, p.now)
 	n.returnable = p.reviewLent(f, n.watch)
 	n.budget = p.book.Budget(p.now, f, p.knowledge())
 	p.allowForWithheld(n)

@@ -92,6 +92,8 @@ type Table struct {
 // Its times measure a wait, so it lasts only while some member wants the file. Otherwise whoever asked next would find
 // that the pieces had long failed to spread, and the site would fetch them again beside an idle holder.
 type watch struct {
+	// began is when the file was first planned.
+	began time.Time
 	// exhaustedSince is since when no fetcher has had any allowance left, or zero.
 	exhaustedSince time.Time
 	// strandedSince is since when the site has lacked some piece that it has already fetched once, or the time of the

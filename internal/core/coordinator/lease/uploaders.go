@@ -50,13 +50,18 @@ func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
 	}
 }
 
-// unprovenWait is how long the origin link waits for some member to pass its pieces on, once none may be given more.
-const unprovenWait = time.Second
+const (
+	// unprovenWait is how long the origin link waits for some member to pass its pieces on, once none may be given more.
+	unprovenWait = time.Second
+	// companyWait is how long a lone asker may only be the first of several that ask together.
+	companyWait = 250 * time.Millisecond
+)
 
 // allowance returns how many more pieces of a file a member may be given. Until it has proved its uplink, the slack must be able
 // to replace all that only it has or is fetching. Its port may pass small messages and no pieces.
 func (p *plan) allowance(n *need, h *availability.Holding) int {
-	if proven(h) || len(n.tally.Wanters) < 2 || n.source != nil || n.Key.Tiny() || p.wholeOnly(n) {
+	lone := len(n.tally.Wanters) < 2 && (p.cfg.Tracker.Size() == 1 || p.now.Sub(n.watch.began) > companyWait)
+	if proven(h) || lone || n.source != nil || n.Key.Tiny() || p.wholeOnly(n) {
 		return n.Layout.Pieces()
 	}
 	if p.fetchers.records[h.Member] == nil {
