@@ -48,6 +48,8 @@ type Error struct {
 	// about the origin, and a user can bring it about. It is also set if the origin answers, but its files are changing.
 	// Neither is an outage, for which memory could stand in.
 	Exhausted bool `json:"exhausted,omitempty"`
+	// Inconclusive is set on a temporary failure in which all who answered have said "no such name", but some did not answer.
+	Inconclusive bool `json:"inconclusive,omitempty"`
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.
 	Source [16]byte `cbor:"60,keyasint,omitzero" json:"-"`
@@ -56,11 +58,19 @@ type Error struct {
 	Unsupplied bool `cbor:"-" json:"-"`
 	// Subject is the name of the repository or URL that the message is about, if it has one. It stays in this process.
 	Subject string `cbor:"-" json:"-"`
+	// Cause is the error that led to this one, if any. It stays in this process.
+	Cause error `cbor:"-" json:"-"`
 }
 
-// New returns a problem with a formatted message.
+// New returns a problem with a formatted message. As with fmt.Errorf, the errors that are formatted with %w are its cause.
 func New(kind Kind, format string, args ...any) *Error {
-	return &Error{Kind: kind, Message: clip(fmt.Sprintf(format, args...))}
+	formatted := fmt.Errorf(format, args...)
+	problem := &Error{Kind: kind, Message: clip(formatted.Error())}
+	switch formatted.(type) { //nolint:errorlint // This asks whether it wraps anything itself.
+	case interface{ Unwrap() error }, interface{ Unwrap() []error }:
+		problem.Cause = formatted
+	}
+	return problem
 }
 
 // clip shortens a message to what peers accept. One may quote any amount of what an origin or a user has sent, and a node
@@ -75,18 +85,26 @@ func clip(message string) string {
 
 func (e *Error) Error() string { return e.Message }
 
+// Unwrap returns the cause.
+func (e *Error) Unwrap() error {
+	if e == nil {
+		return nil
+	}
+	return e.Cause
+}
+
 // Passing reports whether the same request may succeed later.
 func (e *Error) Passing() bool {
 	return e.Kind == Throttled || e.Kind == Unavailable || e.Kind == Unranged
 }
 
-// From classifies any error, keeping its whole message. An error of no known
+// From classifies any error, keeping its whole message and its cause. An error of no known
 // kind is taken to be passing. From(nil) is nil.
 func From(err error) *Error {
 	if err == nil {
 		return nil
 	}
-	out := Error{Kind: Unavailable}
+	out := Error{Kind: Unavailable, Cause: err}
 	if known, ok := errors.AsType[*Error](err); ok {
 		out = *known
 	}
