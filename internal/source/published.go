@@ -13,9 +13,6 @@ const MinShortID = 7
 // LatestTag means the same as no tag, in a published name.
 const LatestTag = "latest"
 
-// MayKnowMore is in the error for a name that is not found, if that is temporary because some site did not answer.
-const MayKnowMore = "did not answer and may know more"
-
 // Publication says how a published name was resolved.
 type Publication struct {
 	Tag string `json:"tag"`
@@ -32,7 +29,7 @@ type Publication struct {
 // IsShortID reports whether text could be the start of an identifier, and is not a whole one.
 func IsShortID(text string) bool {
 	const wholeID = 64
-	return len(text) >= MinShortID && len(text) < wholeID && consistsOf(text, "0123456789abcdef")
+	return len(text) >= MinShortID && len(text) < wholeID && consistsOf(text, hexDigits)
 }
 
 // Namespace returns the organisation of a repository's name, or nothing if it has none. It is in lower case, because
@@ -60,7 +57,8 @@ func CheckNamespace(namespace string) error {
 
 // MeansLatest reports whether a revision of a published name stands for its latest tag.
 func MeansLatest(revision string) bool {
-	return revision == DefaultRevision || revision == LatestTag || revision == "HEAD"
+	short := ShortRevision(revision)
+	return short == DefaultRevision || short == LatestTag
 }
 
 // ParsePublished reads NAMESPACE/NAME@TAG. The tag becomes the target's revision.

@@ -87,12 +87,6 @@ func SplitRepo(repo string) (kind, name string) {
 	return modelKind, repo
 }
 
-// NamesCommit reports whether the target's revision is a commit, and not a branch or a tag.
-func (t Target) NamesCommit() bool {
-	const digits = 40
-	return len(t.Revision) == digits && consistsOf(t.Revision, "0123456789abcdef")
-}
-
 // validRepo also keeps a name from escaping the URL or folder it is put in.
 func validRepo(repo string) bool {
 	_, repo = SplitRepo(repo)

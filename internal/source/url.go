@@ -12,6 +12,7 @@ import (
 // Character classes of RFC 3986.
 const (
 	digits        = "0123456789"
+	hexDigits     = digits + "abcdef"
 	alphanumerics = digits + "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
 	unreserved    = alphanumerics + "-._~"
 	pathLiterals  = unreserved + "!$&'()*+,;=:@/"

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -167,8 +166,8 @@ var errUnlisted = errors.New("was unpublished meanwhile")
 // IsUnpublished reports whether an error says that no tag has a published commit any more, when that was looked up. While
 // another site is silent, such a "no" is a temporary failure. It is still reason enough to ask for the latest tag again.
 func IsUnpublished(err error) bool {
-	return errcode.Is(err, errcode.RevisionNotFound) || errcode.Is(err, errcode.RepoNotFound) ||
-		errcode.Is(err, errcode.Unavailable) && strings.Contains(err.Error(), source.MayKnowMore)
+	why, ok := errors.AsType[*errcode.Error](err)
+	return ok && (why.Kind == errcode.RevisionNotFound || why.Kind == errcode.RepoNotFound || why.Inconclusive)
 }
 
 // resolve asks the node for the listing. The caller must close the result.

@@ -169,8 +169,10 @@ func (d doubt) notFound(err error) error {
 	case d.quorate && d.caveat != "":
 		return errcode.New(errcode.Unavailable, "%v; but %s", err, d.caveat)
 	case len(d.unanswered) > 0:
-		return errcode.New(errcode.Unavailable, "%v; but %s %s "+source.MayKnowMore+", so try again when that is back",
+		problem := errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",
 			err, english.PluralWord(len(d.unanswered), "site", ""), english.WordSeries(d.unanswered, "and"))
+		problem.Inconclusive = true
+		return problem
 	}
 	return err
 }
