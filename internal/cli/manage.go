@@ -102,11 +102,8 @@ func newManageCommand(action inventory.Action, arguments, short, more string) (*
 
 func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	for _, name := range names {
-		if address, err := source.ParseAddress(name); err == nil && address.Presigned != "" {
-			name = address.URL // The signature is a secret, and no part of the name.
-		}
-		if url, err := source.NormalizeURL(name); err == nil {
-			name = url
+		if address, err := source.ParseAddress(name); err == nil && address.Origin() == source.HTTPOrigin {
+			name = address.Stating(address.SHA256).URL // A signature is a secret, and no part of the name.
 		}
 		opts.request.Names = append(opts.request.Names, name)
 	}

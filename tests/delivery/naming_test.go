@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/cluster"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -17,23 +16,13 @@ const weightsSize = 2<<20 + 7
 
 var twoFiles = hub.Repo{Name: "org/model", Files: []hub.File{{Path: "config.json", Size: 9}, {Path: "w.bin", Size: weightsSize}}}
 
-// notFound returns what a command said if it exited 3. It must otherwise have succeeded.
-func notFound(t *testing.T, r cluster.Result) error {
-	t.Helper()
-	if r.Code == 3 {
-		return errors.New(r.Stderr)
-	}
-	if r.Code != 0 {
-		t.Errorf("got %+v", r)
-	}
-	return nil
-}
-
 func TestPathTakesTheBaseNameOfAFilesAddress(t *testing.T) {
 	m := newMachine(t, daemonUID, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "sub/a", Size: 9}}})
 	alice := m.user(aliceUID)
 	alice.Run(0, "kettle", "pull", "hf://org/model/sub/a", "a", "--to", "mine")
-	knownissue.Expect(t, notFound(t, alice.Start("kettle", "path", "hf://org/model/sub/a", "a")()))
+	held := strings.TrimSpace(alice.Run(0, "kettle", "path", "hf://org/model/sub/a", "a").Stdout)
+	_, err := os.Stat(filepath.Join(held, "sub/a"))
+	m.Must(err)
 }
 
 func TestAFileOfARepositoryCanBePinnedByItsIdentifier(t *testing.T) {
@@ -42,7 +31,11 @@ func TestAFileOfARepositoryCanBePinnedByItsIdentifier(t *testing.T) {
 	root.Run(0, "kettle", "pull", twoFiles.Name, "--copy", "--to", "whole")
 	id := strings.Fields(root.Run(0, "kettle", "hash", "whole/w.bin").Stdout)[0]
 	root.Run(0, "kettle", "pull", id, "--copy", "--to", "single")
-	knownissue.Expect(t, notFound(t, root.Start("kettle", "pin", id)()))
+	m.contains(root.Run(2, "kettle", "rm", id).Stderr, "only some files of org/model")
+	root.Run(0, "kettle", "pin", id)
+	m.contains(root.Run(2, "kettle", "rm", twoFiles.Name).Stderr, "is pinned")
+	root.Run(0, "kettle", "unpin", id)
+	root.Run(0, "kettle", "rm", twoFiles.Name)
 }
 
 func TestVerifyMissesNoFileThatJoinedAPinLater(t *testing.T) {

@@ -83,15 +83,22 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 // name alone asks for the default branch. That is the target that was given without a revision, or else the first.
 func revisions(held pull.Held, all []pull.Held) []string {
 	all = slices.DeleteFunc(slices.Clone(all), func(h pull.Held) bool {
-		return !strings.EqualFold(h.Target.Repo, held.Target.Repo)
+		return !source.SameRepo(h.Target.Repo, held.Target.Repo)
 	})
 	names, defaults := []string{held.Target.Revision}, []string{source.DefaultRevision, "HEAD"}
 	if published := held.Listing.Published; published != nil {
 		names, defaults = append(names, published.Tag), append(defaults, source.LatestTag)
 	}
-	chosen := max(0, slices.IndexFunc(all, func(h pull.Held) bool { return slices.Contains(defaults, h.Target.Revision) }))
+	chosen := max(0, slices.IndexFunc(all, func(h pull.Held) bool {
+		return slices.Contains(defaults, source.ShortRevision(h.Target.Revision))
+	}))
 	if all[chosen].Target == held.Target {
 		names = append(names, defaults...)
+	}
+	// Offline, a client finds a branch or tag only as its ref is spelled. A target that was given by the short name keeps that.
+	short := source.ShortRevision(held.Target.Revision)
+	if !slices.ContainsFunc(all, func(h pull.Held) bool { return h.Target.Revision == short }) {
+		names = append(names, short)
 	}
 	return names
 }

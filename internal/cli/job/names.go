@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -32,23 +34,27 @@ func InheritedNames() (Names, error) {
 	return names, vfs.Problem(json.NewDecoder(file).Decode(&names))
 }
 
-func nameOf(repo, revision string) string {
-	if revision == "HEAD" {
-		revision = source.DefaultRevision
-	}
-	return strings.ToLower(repo) + "@" + revision
-}
-
 // Commit returns what a target means, or nothing if that is for its origin to say.
 func (n Names) Commit(t source.Target) string {
 	if t.Origin() != source.HubOrigin || t.NamesCommit() {
 		return ""
 	}
-	return n[nameOf(t.Repo, t.Revision)]
+	if commit, ok := n[nameOf(t.Repo, t.Revision)]; ok {
+		return commit
+	}
+	for _, name := range slices.Sorted(maps.Keys(n)) {
+		repo, revision, _ := strings.Cut(name, "@")
+		if source.SameRepo(repo, t.Repo) && source.MeansCommit(t.Revision, n[name], []string{revision}) {
+			return n[name]
+		}
+	}
+	return ""
 }
 
 // Add records that a revision of a repository means a commit.
 func (n Names) Add(repo, revision, commit string) { n[nameOf(repo, revision)] = commit }
+
+func nameOf(repo, revision string) string { return strings.ToLower(repo) + "@" + revision }
 
 // save writes the names to a new file, and returns its path.
 func (n Names) save() (string, error) {

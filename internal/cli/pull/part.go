@@ -2,6 +2,7 @@ package pull
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -21,10 +22,11 @@ func (p *Pull) narrow(remote *local.Pull) error {
 	if path == "" {
 		return nil
 	}
-	if p.request.Hold != nil { // A held file keeps its path in the repository.
-		if len(p.request.Filter.Paths) == 0 {
+	if p.request.Hold != nil { // A held file keeps its path in the repository, but can be chosen by the name that a pull gives it.
+		alone := func(name string) bool { return name == path || name == filepath.Base(path) && listsFile(remote.Listing, path) }
+		if !slices.ContainsFunc(p.request.Filter.Paths, func(name string) bool { return !alone(name) }) {
 			p.request.Filter.Paths = []string{path}
-		} else if !slices.Equal(p.request.Filter.Paths, []string{path}) {
+		} else {
 			p.request.Filter.Folder = path
 		}
 		return nil
@@ -40,6 +42,10 @@ func (p *Pull) narrow(remote *local.Pull) error {
 		}
 	}
 	return p.request.noSuchPath(path)
+}
+
+func listsFile(listing source.Listing, path string) bool {
+	return slices.ContainsFunc(listing.Files, func(e source.Entry) bool { return e.Path == path })
 }
 
 func (r Request) noSuchPath(path string) error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -43,7 +42,7 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 		r.Paths[e.Key] = e.Path
 	}
 	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
-		address, _, _ := strings.Cut(l.URL, "#") // A digest that the URL states is its version.
+		address := source.WithoutDigest(l.URL) // A digest that the URL states is its version.
 		r.Name, r.Version, r.Revisions = cmp.Or(address, l.Files[0].Path), id.String(), nil
 		if l.URL != "" {
 			r.Version = cmp.Or(l.Commit, l.Files[0].Key.Digest.String())
@@ -137,7 +136,7 @@ func (s *Snapshot) Has(r Release) bool {
 //
 //	NAME            every version of a repository or URL
 //	NAME@REVISION   a branch, a tag or the start of a commit
-//	HASH            the start of a version or an identifier, or failing that of a part which was pulled alone
+//	HASH            the start of a version or an identifier, or failing that of a part or a file
 //
 // No names choose everything, files that no release lists included. Unless
 // private is set, private releases that the caller does not hold have no name and show only as one sum.
@@ -161,12 +160,7 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 	}
 	chosen := make([]bool, len(visible))
 	for _, name := range names {
-		matches := func(r Release) bool { return s.Names(r, name) }
-		if !slices.ContainsFunc(visible, matches) {
-			matches = func(r Release) bool {
-				return s.means(r, name) || slices.ContainsFunc(r.Parts, func(id manifest.Hash) bool { return starts(id.String(), name) })
-			}
-		}
+		matches := s.matcher(visible, name)
 		if !slices.ContainsFunc(visible, matches) {
 			return nil, errcode.New(errcode.FileNotFound, "this node has nothing of %s; `kettle ls` shows what it has", name)
 		}
@@ -181,34 +175,6 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 		}
 	}
 	return selected, nil
-}
-
-func starts(hash, prefix string) bool {
-	return len(prefix) >= source.MinShortID && strings.HasPrefix(hash, prefix)
-}
-
-// Names reports whether a name means the whole of a release.
-func (s *Snapshot) Names(r Release, name string) bool {
-	return s.spells(r, name) || !s.Meanings[name].Part && s.means(r, name)
-}
-
-func (s *Snapshot) means(r Release, name string) bool {
-	return slices.ContainsFunc(s.Meanings[name].Names, func(other string) bool { return s.spells(r, other) })
-}
-
-func (s *Snapshot) spells(r Release, name string) bool {
-	name = strings.TrimPrefix(name, "hf://")
-	if revision, ok := strings.CutPrefix(name, r.Name+"@"); ok {
-		return slices.Contains(r.Revisions, revision) || starts(r.Version, revision)
-	}
-	ids := []manifest.Hash{r.ID}
-	if len(r.Paths) == 1 {
-		for key := range r.Paths {
-			ids = append(ids, s.Files[key].ID)
-		}
-	}
-	return strings.TrimSuffix(name, "/") == strings.TrimSuffix(r.Name, "/") || starts(r.Version, name) ||
-		slices.ContainsFunc(ids, func(id manifest.Hash) bool { return !id.IsZero() && starts(id.String(), name) })
 }
 
 func (s *Snapshot) unlisted() Release {
