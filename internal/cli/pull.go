@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -108,6 +109,8 @@ func runPull(cmd *cobra.Command, opts fetchOptions, argument string, dryRun bool
 	if opts.request.To != "" && opts.request.Cache != "" {
 		return errcode.New(errcode.Invalid, "give either --to (or --local-dir) or --cache-dir, not both")
 	}
+	// No shell expands the ~ of --to=~/model.
+	opts.request.To, opts.request.Cache = hf.ExpandHome(opts.request.To), hf.ExpandHome(opts.request.Cache)
 	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -14,8 +15,8 @@ import (
 // new one every time they are asked.
 const maxRenewals = 3
 
-// Token is [hf.Token].
-func Token() string { return hf.Token() }
+// Token returns the calling user's hub token, or nothing.
+func Token() string { return hf.FindLogin(context.Background()).Token }
 
 // Credential is the calling process's token for one address. It is found when it is first needed, because that may take
 // a request or a program. Only one call of Use may run at a time.
@@ -24,6 +25,7 @@ type Credential struct {
 	token   string
 	found   bool
 	fixed   bool
+	trouble string // as in hf.Login
 
 	mu       sync.Mutex // guards what follows
 	renewals int
@@ -52,16 +54,24 @@ func (c *Credential) Use(ctx context.Context, use func(token string) error) (err
 	for {
 		err := use(c.token)
 		if !errcode.Is(err, errcode.Denied) || !c.mayRenew() {
-			return err
+			return c.explain(err)
 		}
 		newer, findErr := c.find(ctx)
 		if errcode.Is(findErr, errcode.Unavailable) {
 			return findErr // The token has only expired, as far as anyone knows.
 		} else if findErr != nil || newer == c.token {
-			return err
+			return c.explain(err)
 		}
 		c.token = newer
 	}
+}
+
+// explain adds to the hub's refusal what was wrong with the user's login.
+func (c *Credential) explain(err error) error {
+	if c.trouble != "" && (errcode.Is(err, errcode.Denied) || errcode.Is(err, errcode.RepoNotFound)) {
+		return fmt.Errorf("%w\nNote that %s", err, c.trouble)
+	}
+	return err
 }
 
 // Holds says how many bytes of a file the caller has by now. If that is more than ever, the token has worked, and its
@@ -89,6 +99,8 @@ func (c *Credential) find(ctx context.Context) (string, error) {
 	case source.S3Origin:
 		return s3.Token(ctx)
 	default: // An identifier may turn out to be of a repository.
-		return hf.Token(), nil
+		login := hf.FindLogin(ctx)
+		c.trouble = login.Trouble
+		return login.Token, nil
 	}
 }

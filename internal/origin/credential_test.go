@@ -2,6 +2,7 @@ package origin
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -21,5 +22,13 @@ func TestCredentialsAreRenewedAsLongAsEachBringsBytes(t *testing.T) {
 			return errcode.New(errcode.Denied, "expired")
 		})
 		wantKind(t, err, want)
+	}
+}
+
+func TestARefusalSaysWhyNoTokenWasSent(t *testing.T) {
+	t.Setenv("HF_HUB_DISABLE_IMPLICIT_TOKEN", "1")
+	err := CredentialFor(source.Address{Target: repo}).Use(t.Context(), func(string) error { return errcode.New(errcode.Denied, "no") })
+	if wantKind(t, err, errcode.Denied); !strings.Contains(err.Error(), "HF_HUB_DISABLE_IMPLICIT_TOKEN") {
+		t.Error(err)
 	}
 }

@@ -24,29 +24,16 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// gitHashSize is the length in bytes of a commit or a git object name.
+// gitHashSize is the length in bytes of a git object name.
 const gitHashSize = 20
 
-// Root returns the cache folder that the calling user's clients would use.
-func Root() (string, error) {
-	dir := cmp.Or(
-		os.Getenv("HF_HUB_CACHE"),
-		os.Getenv("HUGGINGFACE_HUB_CACHE"),
-		filepath.Join(cmp.Or(os.Getenv("HF_HOME"), filepath.Join(cmp.Or(os.Getenv("XDG_CACHE_HOME"), "~/.cache"), "huggingface")), "hub"),
-	)
-	if rest, ok := strings.CutPrefix(dir, "~/"); ok {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return "", errcode.New(errcode.Invalid, "cannot find the Hugging Face cache: %v; set HF_HOME, or use --to", err)
-		}
-		dir = filepath.Join(home, rest)
-	}
-	return filepath.Abs(dir)
-}
+// Root is [hf.CacheDir].
+func Root() (string, error) { return hf.CacheDir() }
 
 // Snapshot is one commit of one repository in a cache.
 type Snapshot struct {
@@ -58,7 +45,7 @@ type Snapshot struct {
 
 // NewSnapshot names a snapshot. It writes nothing.
 func NewSnapshot(root, repo, commit string) (Snapshot, error) {
-	if !isCommit(commit) {
+	if !source.IsCommit(commit) {
 		return Snapshot{}, errcode.New(errcode.Invalid, "the hub gave %q as the commit of %s", commit, repo)
 	}
 	s := Repository(root, repo)
@@ -93,22 +80,29 @@ type treeFile struct {
 	LFSSize   *int64 `json:"lfs_size,omitempty"`
 }
 
+type tree struct {
+	Files  map[string]treeFile `json:"files"`
+	Format int                 `json:"format_version"`
+}
+
 // WriteTree records every file of the commit, whether or not it will be pulled.
 func (s Snapshot) WriteTree(files []source.Entry) error {
-	tree := make(map[string]treeFile, len(files))
+	t := tree{Files: make(map[string]treeFile, len(files)), Format: 1}
 	for _, e := range files {
 		f := treeFile{Size: e.Key.Size, BlobID: BlobName(e)}
 		if e.Key.Kind == source.SHA256 {
 			f.BlobID, f.LFSSHA256, f.LFSSize = e.GitOID, BlobName(e), &e.Key.Size
 		}
-		tree[e.Path] = f
+		t.Files[e.Path] = f
 	}
-	text, err := json.Marshal(map[string]any{"format_version": 1, "files": tree})
+	text, err := json.Marshal(t)
 	if err != nil {
 		return err
 	}
-	return s.writeFile(path.Join("trees", s.commit+".json"), text)
+	return s.writeFile(treeName(s.commit), text)
 }
+
+func treeName(commit string) string { return "trees/" + commit + ".json" }
 
 // Link puts a file into the snapshot. Its blob must be durable already.
 func (s Snapshot) Link(e source.Entry) error {
@@ -153,15 +147,10 @@ func (s Snapshot) Ref(revision string) (Ref, error) {
 	if err == nil {
 		text, err = fs.ReadFile(vfs.PlainFS{Root: repo}, "refs/"+revision)
 	}
-	if commit := strings.TrimSpace(string(text)); err == nil && isCommit(commit) {
+	if commit := strings.TrimSpace(string(text)); err == nil && source.IsCommit(commit) {
 		return Ref{commit, info.ModTime().UnixNano()}, nil
 	}
 	return Ref{}, vfs.Problem(err)
-}
-
-func isCommit(name string) bool {
-	digest, err := hex.DecodeString(name)
-	return err == nil && len(digest) == gitHashSize
 }
 
 // WriteRef points a branch or tag at the snapshot. A commit needs no ref.

@@ -1,7 +1,9 @@
 package hfcache
 
 import (
+	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -47,22 +49,28 @@ func (s Snapshot) Snapshots() (commits []string, err error) {
 	defer func() { _ = root.Close() }()
 	snapshots, err := fs.ReadDir(vfs.PlainFS{Root: root}, "snapshots")
 	for _, entry := range snapshots {
-		if entry.IsDir() && isCommit(entry.Name()) {
+		if entry.IsDir() && source.IsCommit(entry.Name()) {
 			commits = append(commits, entry.Name())
 		}
 	}
 	return commits, vfs.Problem(err)
 }
 
-// Remove deletes the snapshots of some other commits. It gives removeBlobs the blobs that no other snapshot
-// uses, each with the content that its name promises, and gets back those that were kept. Their links stay,
-// and so does anything in a snapshot that is not a link to a blob. It returns the commits that are wholly
-// gone, and the paths that stayed.
+// Judge decides whether files are as they were delivered. Paths are relative to dir.
+type Judge interface {
+	// Has reports whether a file has the content of a key.
+	Has(dir, path string, key source.Key) bool
+	// Prune removes those of some files that have the content of their keys, and returns the others.
+	Prune(dir string, files map[string]source.Key) (kept []string, err error)
+}
+
+// Remove deletes the snapshots of some other commits, and the blobs that no other snapshot uses. A file that has been
+// modified stays, with its links, and so does anything in a snapshot that its commit lacks. It returns the commits that
+// are wholly gone, and the paths that stayed.
 //
 // The blobs go first, so that an interrupted removal can be run again. Clients take a link without its blob
 // for a file that is not cached.
-func (s Snapshot) Remove(commits []string, removeBlobs func(map[string]source.Key) (kept []string, err error),
-) (removed, stayed []string, err error) {
+func (s Snapshot) Remove(commits []string, judge Judge) (removed, stayed []string, err error) {
 	repo, err := vfs.OpenFolder(s.RepoDir())
 	if err != nil {
 		return nil, nil, vfs.Problem(err)
@@ -72,21 +80,26 @@ func (s Snapshot) Remove(commits []string, removeBlobs func(map[string]source.Ke
 	if err != nil {
 		return nil, nil, vfs.Problem(err)
 	}
-	kept, err := removeBlobs(found.unusedBlobs(repo))
+	blobs := found.unusedBlobs(repo)
+	s.unlinkShared(blobs, judge)
+	kept, err := judge.Prune(s.BlobDir(), blobs)
+	if err == nil {
+		stayed, err = judge.Prune(s.RepoDir(), found.plain)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	for name, blob := range found.files {
-		if blob == "" || slices.Contains(kept, blob) {
+	for name, blob := range found.links {
+		if slices.Contains(kept, blob) {
 			stayed = append(stayed, name)
 		} else if err := repo.Remove(name); err != nil {
 			return nil, nil, vfs.Problem(err)
 		}
 	}
 	for _, dir := range slices.Backward(found.folders) {
-		if repo.Remove(dir) == nil && path.Dir(dir) == "snapshots" {
+		if err := repo.Remove(dir); path.Dir(dir) == "snapshots" && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 			removed = append(removed, path.Base(dir))
-			_ = repo.Remove(path.Join("trees", path.Base(dir)+".json")) // older clients write none
+			_ = repo.Remove(treeName(path.Base(dir))) // older clients write none
 		}
 	}
 	return removed, stayed, nil
@@ -94,8 +107,11 @@ func (s Snapshot) Remove(commits []string, removeBlobs func(map[string]source.Ke
 
 // survey describes the snapshots that are to be removed.
 type survey struct {
-	// files maps each of their paths to the blob that it links to, or to "".
-	files map[string]string
+	// links maps each of their links to a blob to its name.
+	links map[string]string
+	// plain has all their other files, with the content that the commit's tree gives, if any. A cache without symbolic links has
+	// only these.
+	plain map[string]source.Key
 	// folders has each parent before its children.
 	folders []string
 	// needed are the blobs of all the other snapshots.
@@ -103,9 +119,18 @@ type survey struct {
 }
 
 func surveySnapshots(repo *os.Root, commits []string) (survey, error) {
-	found := survey{files: map[string]string{}, needed: map[string]bool{}}
-	plain := vfs.PlainFS{Root: repo}
-	err := fs.WalkDir(plain, "snapshots", func(name string, entry fs.DirEntry, err error) error {
+	found := survey{links: map[string]string{}, plain: map[string]source.Key{}, needed: map[string]bool{}}
+	folder := vfs.PlainFS{Root: repo}
+	listed := map[string]source.Key{}
+	for _, commit := range commits {
+		var t tree
+		text, _ := fs.ReadFile(folder, treeName(commit))
+		_ = json.Unmarshal(text, &t) // Without it, plain files stay.
+		for name, f := range t.Files {
+			listed[path.Join("snapshots", commit, name)] = keyOf(cmp.Or(f.LFSSHA256, f.BlobID), f.Size)
+		}
+	}
+	err := fs.WalkDir(folder, "snapshots", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "snapshots" {
 			return err
 		}
@@ -117,30 +142,32 @@ func surveySnapshots(repo *os.Root, commits []string) (survey, error) {
 		case entry.IsDir():
 			found.folders = append(found.folders, name)
 		case path.Dir(path.Join(path.Dir(name), target)) == "blobs":
-			found.files[name] = path.Base(target)
+			found.links[name] = path.Base(target)
 		default:
-			found.files[name] = ""
+			found.plain[name] = listed[name]
 		}
 		return nil
 	})
 	return found, err
 }
 
-// unusedBlobs is the reverse of BlobName. A name that is no digest gets a key that matches nothing.
 func (v survey) unusedBlobs(repo *os.Root) map[string]source.Key {
 	blobs := map[string]source.Key{}
-	for _, name := range v.files {
-		info, err := repo.Lstat(path.Join("blobs", name))
-		if name == "" || v.needed[name] || err != nil {
-			continue
+	for _, name := range v.links {
+		if info, err := repo.Lstat(path.Join("blobs", name)); err == nil && !v.needed[name] {
+			blobs[name] = keyOf(name, info.Size())
 		}
-		key := source.Key{Kind: source.GitBlob, Size: info.Size()}
-		digest, _ := hex.DecodeString(name)
-		if len(digest) == len(manifest.Hash{}) {
-			key.Kind = source.SHA256
-		}
-		copy(key.Digest[:], digest)
-		blobs[name] = key
 	}
 	return blobs
+}
+
+// keyOf is the reverse of BlobName. A name that is no digest gets a key that matches nothing.
+func keyOf(name string, size int64) source.Key {
+	key := source.Key{Kind: source.GitBlob, Size: size}
+	digest, _ := hex.DecodeString(name)
+	if len(digest) == len(manifest.Hash{}) {
+		key.Kind = source.SHA256
+	}
+	copy(key.Digest[:], digest)
+	return key
 }

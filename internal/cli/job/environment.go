@@ -13,13 +13,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/api/hfproxy"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // legacyCaches are variables that some libraries prefer to HF_HUB_CACHE. They are replaced only if they are set,
 // because the libraries warn about them.
-var legacyCaches = []string{"HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE", "DIFFUSERS_CACHE"}
+var legacyCaches = []string{
+	"HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE", "PYTORCH_TRANSFORMERS_CACHE", "PYTORCH_PRETRAINED_BERT_CACHE", "DIFFUSERS_CACHE",
+}
 
 // Prepare returns the variables by which a command finds the holds. It adds theirs to names. The caller must call cleanUp
 // after the command.
@@ -132,7 +135,7 @@ func addUsersRepos(cache string) {
 	roots := []string{root}
 	held, _ := os.ReadDir(cache)
 	for _, name := range legacyCaches {
-		roots = append(roots, os.Getenv(name))
+		roots = append(roots, hf.ExpandPath(os.Getenv(name)))
 	}
 	for _, root := range roots {
 		entries, _ := os.ReadDir(root)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -50,7 +51,7 @@ func newDestination(r Request, listing source.Listing, files []source.Entry, o O
 		return nil, err
 	}
 	revision := cmp.Or(r.Commit, r.Target.Revision) // What a name means in a job is no ref for anybody else.
-	c := &cache{snapshot: snapshot, commit: listing.Commit, revision: revision, prune: r.Prune, observer: o}
+	c := &cache{snapshot: snapshot, commit: listing.Commit, revision: revision, prune: r.Prune, observer: o, noLinks: hf.NoSymlinks()}
 	if r.Commit != "" {
 		c.heldAs = r.Target.Revision
 	}

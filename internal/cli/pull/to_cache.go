@@ -27,6 +27,8 @@ type cache struct {
 	heldAs   string
 	prune    bool
 	observer Observer
+	// noLinks puts the files themselves in the snapshot, as the hub's client does where it is told to make no symbolic links.
+	noLinks bool
 	// lock is the open folder of blobs. Every pull holds a shared lock on it, and pruning takes an exclusive
 	// one, because a snapshot that is still being filled has no ref and would pass for an earlier revision.
 	lock parent
@@ -42,7 +44,7 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 	if err := checkFolder(c, files, data); err != nil {
 		return err
 	}
-	if c.lock, err = descend(c.contentDir(), "."); err != nil {
+	if c.lock, err = descend(c.snapshot.BlobDir(), "."); err != nil {
 		return vfs.Problem(err)
 	}
 	if err := c.await(ctx, c.lock, unix.LOCK_SH, "another pull is pruning this repository's cache"); err != nil {
@@ -71,19 +73,35 @@ func tryLock(folder parent, how int) bool {
 	return !errors.Is(unix.Flock(int(folder.file.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
-func (c *cache) place(e source.Entry, put func() (Method, error)) (Method, error) {
-	method, err := put()
+func (c *cache) place(e source.Entry, put func() (Method, error)) (method Method, err error) {
+	if c.noLinks {
+		return put()
+	}
+	err = c.snapshot.Replacing(e, func() (err error) {
+		method, err = put()
+		return err
+	})
 	if err != nil {
 		return "", err
 	}
 	return method, c.snapshot.Link(e)
 }
 
-func (c *cache) contentPath(e source.Entry) string { return hfcache.BlobName(e) }
+func (c *cache) contentPath(e source.Entry) string {
+	if c.noLinks {
+		return e.Path
+	}
+	return hfcache.BlobName(e)
+}
 
 func (c *cache) dir() string { return c.snapshot.Dir() }
 
-func (c *cache) contentDir() string { return c.snapshot.BlobDir() }
+func (c *cache) contentDir() string {
+	if c.noLinks {
+		return c.snapshot.Dir()
+	}
+	return c.snapshot.BlobDir()
+}
 
 // finish writes the ref, and then names or prunes the snapshots that no ref points to.
 func (c *cache) finish(ctx context.Context) error {
@@ -122,15 +140,22 @@ func (c *cache) finish(ctx context.Context) error {
 	if err != nil || len(detached) == 0 {
 		return err
 	}
-	removed, modified, err := c.snapshot.Remove(detached, func(blobs map[string]source.Key) ([]string, error) {
-		var leftovers []leftover
-		for name, key := range blobs {
-			leftovers = append(leftovers, leftover{path: name, keys: []source.Key{key}})
-		}
-		_, modified, err := prune(ctx, c.contentDir(), leftovers)
-		return modified, err
-	})
+	removed, modified, err := c.snapshot.Remove(detached, judge{ctx})
 	noteAbout(c.observer, removed, "Removed earlier revisions from the cache")
 	noteAbout(c.observer, modified, "Kept files of earlier revisions, because they have been modified")
 	return err
+}
+
+// judge implements hfcache.Judge for the length of one call.
+type judge struct{ ctx context.Context }
+
+func (j judge) Has(dir, path string, key source.Key) bool { return hasFile(j.ctx, dir, path, key) }
+
+func (j judge) Prune(dir string, files map[string]source.Key) (kept []string, err error) {
+	var leftovers []leftover
+	for path, key := range files {
+		leftovers = append(leftovers, leftover{path: path, keys: []source.Key{key}})
+	}
+	_, kept, err = prune(j.ctx, dir, leftovers)
+	return kept, err
 }
