@@ -15,6 +15,7 @@ const (
 	digitsMD5       = "25f9e794323b453885f5181f1b624d0b"
 	digitsMD5InB64  = "JfnnlDI7RTiF9RgfG2JNCw=="
 	digitsSHA256    = "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="
+	digitsSHA512    = "2eZ2LdHI6vbWGzxhkvxAjU1tXxF20MKRabwk5xw/J0rSf81YEbMT1oH35V7ALXPUmclUVba1u1A6z1dPuo/+hQ=="
 	digitsPartsMD5  = "393e928fcf5925fcbd3a06aaf20b2d38-3"
 	digitsPartsCRC  = "+vEo6Q==-3"
 	anotherStoresID = "00112233445566778899aabbccddeeff"
@@ -55,6 +56,13 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 		"Google":              {[]string{"X-Goog-Hash", "crc32c=4waSgw==, md5=" + digitsMD5InB64}, false, false, true},
 		"Azure":               {[]string{"Content-MD5", digitsMD5InB64}, false, false, true},
 		"RFC 9530":            {[]string{"Repr-Digest", "sha-256=:" + digitsSHA256 + ":"}, false, false, true},
+		"SHA-512":             {[]string{"X-Amz-Checksum-Sha512", digitsSHA512}, true, false, true},
+		"MD5 under KMS":       {[]string{"X-Amz-Checksum-Md5", digitsMD5InB64, tag, quoted(anotherStoresID), "X-Amz-Server-Side-Encryption", "aws:kms"}, true, false, true},
+		"XXH64":               {[]string{"X-Amz-Checksum-Xxhash64", "jLhB20DmroM="}, true, false, true},
+		"XXH3":                {[]string{"X-Amz-Checksum-Xxhash3", "ctyxi2ehff8="}, true, false, true},
+		"XXH128":              {[]string{"X-Amz-Checksum-Xxhash128", "MxGUd+3l3NXpcWQnaB1YYA=="}, true, false, true},
+		"XXH128 of parts":     {[]string{"X-Amz-Checksum-Xxhash128", "ErQiR284cp3+cqW4IYL0bQ==-3", tag, `"v-3"`}, true, false, true},
+		"SHA-512 by RFC 9530": {[]string{"Repr-Digest", "sha-512=:" + digitsSHA512 + ":"}, false, false, true},
 		"a malformed one":     {[]string{"Content-MD5", "AAAA"}, false, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,12 +5,16 @@ import (
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/binary"
 	"hash"
 	"hash/crc32"
 	"hash/crc64"
 	"math"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 )
 
 // Algorithm is a kind of checksum that servers give for a file. Its number is part of a Checked key.
@@ -24,6 +28,12 @@ const (
 	SumMD5
 	SumSHA1
 	SumSHA256
+	SumSHA512
+	SumXXH64
+	SumXXH3
+	SumXXH128
+
+	lastAlgorithm = SumXXH128
 )
 
 var nvmeTable = sync.OnceValue(func() *crc64.Table { return crc64.MakeTable(0x9a6c9329ac4bc9b5) })
@@ -43,6 +53,14 @@ func (a Algorithm) New() hash.Hash {
 		return sha1.New()
 	case SumSHA256:
 		return sha256.New()
+	case SumSHA512:
+		return sha512.New()
+	case SumXXH64:
+		return xxhash.New()
+	case SumXXH3:
+		return xxh3.New()
+	case SumXXH128:
+		return xxh3.New128()
 	}
 	return nil
 }

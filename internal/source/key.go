@@ -153,7 +153,7 @@ func (k Key) Valid() bool {
 	if k.Kind == GitBlob && [12]byte(k.Digest[gitDigestLength:]) != [12]byte{} {
 		return false
 	}
-	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > SumSHA256) {
+	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > lastAlgorithm) {
 		return false
 	}
 	return k.Kind >= SHA256 && k.Kind <= Checked && k.Size >= 0 && k.Size <= MaxSize

@@ -38,24 +38,47 @@ var checksumHeaders = []checksumHeader{
 	{name: "Content-Md5", algorithm: source.SumMD5, ofBody: true},
 }
 
+// laterHeaders come after an S3 ETag, since a file that had a key by that must keep it.
+var laterHeaders = []checksumHeader{
+	{name: "X-Amz-Checksum-Sha512", algorithm: source.SumSHA512, ofBody: true},
+	{name: "X-Amz-Checksum-Md5", algorithm: source.SumMD5, ofBody: true},
+	{name: "X-Amz-Checksum-Xxhash128", algorithm: source.SumXXH128, ofBody: true},
+	{name: "X-Amz-Checksum-Xxhash3", algorithm: source.SumXXH3, ofBody: true},
+	{name: "X-Amz-Checksum-Xxhash64", algorithm: source.SumXXH64, ofBody: true},
+	{name: "Repr-Digest", label: "sha-512", algorithm: source.SumSHA512},
+	{name: "Digest", label: "sha-512", algorithm: source.SumSHA512},
+	{name: "Content-Digest", label: "sha-512", algorithm: source.SumSHA512, ofBody: true},
+}
+
+// FromS3 reports whether a response says that an S3 store has sent it.
+func FromS3(resp *http.Response) bool { return resp.Header.Get("X-Amz-Request-Id") != "" }
+
 // Checksum returns the checksum that a response gives for its whole file, or zero. If parts is not zero, the file was
-// uploaded in that many parts, and the checksum is of theirs. Set s3 if the server is known to be an S3 store.
-func Checksum(resp *http.Response, s3 bool) (sum source.Checksum, parts int) {
-	h := resp.Header
-	if h.Get("X-Goog-Stored-Content-Encoding") == "gzip" && !IsEncoded(h) {
+// uploaded in that many parts, and the checksum is of theirs. Set s3ETags if the server makes its ETags as S3 does.
+func Checksum(resp *http.Response, s3ETags bool) (sum source.Checksum, parts int) {
+	if resp.Header.Get("X-Goog-Stored-Content-Encoding") == "gzip" && !IsEncoded(resp.Header) {
 		return sum, 0 // The server has unpacked the bytes that its checksums are of.
 	}
-	etag, count, _ := strings.Cut(strings.Trim(h.Get("ETag"), `"`), "-")
+	sum, parts = firstChecksum(resp, checksumHeaders)
+	if sum.Algorithm == 0 && s3ETags {
+		sum, parts = md5InETag(resp.Header)
+	}
+	if sum.Algorithm == 0 {
+		sum, parts = firstChecksum(resp, laterHeaders)
+	}
+	return sum, parts
+}
+
+func firstChecksum(resp *http.Response, headers []checksumHeader) (_ source.Checksum, parts int) {
+	_, count, _ := strings.Cut(strings.Trim(resp.Header.Get("ETag"), `"`), "-")
 	uploadedIn, _ := strconv.Atoi(count)
-	for _, c := range checksumHeaders {
-		text, suffix, _ := strings.Cut(c.find(h), "-")
-		if sum = c.decode(text); sum.Algorithm == 0 || c.ofBody && resp.StatusCode != http.StatusOK {
+	for _, c := range headers {
+		text, suffix, _ := strings.Cut(c.find(resp.Header), "-")
+		sum := c.decode(text)
+		if sum.Algorithm == 0 || c.ofBody && !coversFile(resp, sum) {
 			continue
 		}
-		if c.ofBody && resp.Request != nil && resp.Request.Method == http.MethodHead && resp.ContentLength != 0 && sum.Checker().Matches() {
-			continue // It is of the HEAD's own body, which is empty.
-		}
-		kind := h.Get("X-Amz-Checksum-Type")
+		kind := resp.Header.Get("X-Amz-Checksum-Type")
 		composite := suffix != "" || kind == "COMPOSITE" || kind == "" && count != "" && c.algorithm != source.SumCRC64NVME
 		if !strings.HasPrefix(c.name, "X-Amz-") || !composite {
 			return sum, 0
@@ -64,15 +87,25 @@ func Checksum(resp *http.Response, s3 bool) (sum source.Checksum, parts int) {
 			return sum, uploadedIn
 		}
 	}
-	// S3's ETag is an MD5, unless the object is encrypted with a key of the customer's. Some stores mark an ETag that is
-	// no MD5 by calling it that of one part.
-	encryption := h.Get("X-Amz-Server-Side-Encryption") + h.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm")
-	plain := encryption == "" || encryption == "AES256" && h.Get("X-Amz-Server-Side-Encryption") != ""
-	plain = plain && h.Get("X-Amz-Storage-Class") != "EXPRESS_ONEZONE" // Those buckets make their ETags up.
-	if (s3 || h.Get("X-Amz-Request-Id") != "") && plain && (count == "" || uploadedIn > 1) {
-		if sum = (checksumHeader{algorithm: source.SumMD5, hex: true}).decode(etag); sum.Algorithm != 0 {
-			return sum, uploadedIn
-		}
+	return source.Checksum{}, 0
+}
+
+// coversFile reports whether the checksum of a response's body is that of the file, and not of a range, or of a HEAD's own empty body.
+func coversFile(resp *http.Response, sum source.Checksum) bool {
+	withheld := resp.Request != nil && resp.Request.Method == http.MethodHead && resp.ContentLength != 0
+	return resp.StatusCode == http.StatusOK && (!withheld || !sum.Checker().Matches())
+}
+
+// md5InETag reads S3's ETag, which is an MD5 unless the object is encrypted with a key of the customer's.
+func md5InETag(h http.Header) (_ source.Checksum, parts int) {
+	etag, count, _ := strings.Cut(strings.Trim(h.Get("ETag"), `"`), "-")
+	parts, _ = strconv.Atoi(count)
+	switch encryption := h.Get("X-Amz-Server-Side-Encryption"); {
+	case encryption != "" && encryption != "AES256", h.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") != "":
+	case h.Get("X-Amz-Storage-Class") == "EXPRESS_ONEZONE": // Those buckets make their ETags up.
+	case count != "" && parts <= 1: // Some stores mark an ETag that is no MD5 by calling it that of one part.
+	default:
+		return checksumHeader{algorithm: source.SumMD5, hex: true}.decode(etag), parts
 	}
 	return source.Checksum{}, 0
 }

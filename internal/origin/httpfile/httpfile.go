@@ -168,7 +168,7 @@ func describeProbed(r httpclient.Request, resp *http.Response, address string, s
 	file.ETag, file.Via = etag, via(r, resp)
 	file.Key, err = source.URLKey(address, etag, size)
 	file.Key = file.Key.At(file.Via)
-	if sum, parts := httpclient.Checksum(resp, false); parts == 0 {
+	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); parts == 0 {
 		file.Key = file.Key.With(sum)
 	}
 	return file, err

@@ -167,7 +167,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 		}
 	}
 	d.body = httpclient.ReportProgress(ctx, body)
-	if sum, parts := httpclient.Checksum(resp, false); sum.Algorithm != 0 && parts == 0 {
+	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); sum.Algorithm != 0 && parts == 0 {
 		d.checker = sum.Checker()
 		d.body = io.TeeReader(d.body, d.checker)
 	}

@@ -12,10 +12,8 @@ import (
 // checksum returns the checksum in the answer to an object's HEAD, or zero. That of an object which was uploaded in
 // parts is of use only if the store says how long they are, and all but the last are alike, as every common tool makes them.
 func (b bucket) checksum(ctx context.Context, key string, head *http.Response) (source.Checksum, error) {
-	sum, parts := httpclient.Checksum(head, true)
-	if b.OpaqueETags && sum.Algorithm == source.SumMD5 {
-		return source.Checksum{}, nil
-	} else if parts == 0 {
+	sum, parts := httpclient.Checksum(head, !b.OpaqueETags)
+	if parts == 0 {
 		return sum, nil
 	}
 	first, last := head.ContentLength, head.ContentLength
