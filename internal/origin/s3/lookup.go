@@ -9,11 +9,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -42,8 +39,8 @@ const (
 	commitLength = 40
 )
 
-// Lookup implements origin.Origin. The target is the object of that key if there is one, and otherwise a folder: all
-// the objects under that prefix. The listing of a folder has a Commit, which changes whenever any of its objects does.
+// Lookup implements origin.Origin. The target is the object of that key if there is one that does not stand for a folder, and
+// otherwise all the objects under that prefix. The listing of a folder has a Commit, which changes whenever any of its objects does.
 //
 // Every listing is private, even that of a bucket which is open to all. An s3:// URL does not say which store it is on,
 // so the listing must be kept from callers who have other settings.
@@ -57,81 +54,33 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	_, key := source.SplitS3(target.URL)
 	prefix := folderPrefix(key)
 
+	var named object
 	var refusal error
 	if key != prefix {
-		file, err := b.describe(ctx, key, key[strings.LastIndexByte(key, '/')+1:])
+		named, err = b.describe(ctx, key, key[strings.LastIndexByte(key, '/')+1:])
 		switch {
-		case err == nil:
-			listing.Files = []source.Entry{file}
+		case err == nil && named.Key.Size > 0 && !named.marker:
+			listing.Files = []source.Entry{named.Entry}
 			return listing, b.checkPaths(key, listing.Files)
 		case errcode.Is(err, errcode.Denied):
 			refusal = err // A store also answers so for a missing key, if the caller may not list the whole bucket.
-		case !errcode.Is(err, errcode.FileNotFound):
+		case err != nil && !errcode.Is(err, errcode.FileNotFound):
 			return source.Listing{}, err
 		}
 	}
 	listing.Files, err = b.folder(ctx, prefix)
-	if refusal != nil && errcode.Is(err, errcode.FileNotFound) {
-		err = refusal
+	if errcode.Is(err, errcode.FileNotFound) {
+		if named.Key.Valid() && !named.marker { // It is empty, and stands for no folder.
+			listing.Files = []source.Entry{named.Entry}
+			return listing, b.checkPaths(key, listing.Files)
+		}
+		err = cmp.Or(refusal, err)
 	}
 	if err != nil {
 		return source.Listing{}, err
 	}
 	listing.Commit = listing.ObjectsSum().String()[:commitLength]
 	return listing, nil
-}
-
-// folder describes the objects under a prefix. Each is asked about at another time, so together they might be a folder that
-// never was. It therefore lists them again, and asks again about those that have changed. The result is the folder of that second
-// list, unless an object is written twice meanwhile.
-func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, error) {
-	described := map[listedObject]source.Entry{}
-	files, err := b.sweep(ctx, prefix, described)
-	if err != nil || len(files) == 1 {
-		return files, err
-	}
-	return b.sweep(ctx, prefix, described)
-}
-
-// listedObject is a version of an object, as a list spells it.
-type listedObject struct{ path, etag string }
-
-// sweep lists a prefix, and adds to described the objects that it lacks. It asks about each one, because a list has no
-// digests, and because the right to list objects is not the right to read them.
-func (b bucket) sweep(ctx context.Context, prefix string, described map[listedObject]source.Entry) ([]source.Entry, error) {
-	r := b.request(http.MethodGet, prefix)
-	listed, err := b.list(ctx, r, prefix)
-	if err != nil {
-		return nil, err
-	}
-	if len(listed) == 0 {
-		return nil, r.Fail(errcode.FileNotFound,
-			"the bucket has no such object, and none under that prefix; check the name")
-	}
-	slices.SortFunc(listed, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
-	if err := b.checkPaths(prefix, listed); err != nil {
-		return nil, err
-	}
-	files := make([]source.Entry, len(listed))
-	heads, ctx := errgroup.WithContext(ctx)
-	heads.SetLimit(parallelHeads)
-	for i := 0; i < len(files) && ctx.Err() == nil; i++ {
-		var known bool
-		if files[i], known = described[listedObject{listed[i].Path, listed[i].ETag}]; !known {
-			heads.Go(func() (err error) {
-				files[i], err = b.describe(ctx, prefix+listed[i].Path, listed[i].Path)
-				return err
-			})
-		}
-	}
-	cancelled := ctx.Err() // Wait ends the context in any case.
-	if err = cmp.Or(heads.Wait(), cancelled); errcode.Is(err, errcode.FileNotFound) {
-		return nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being removed from the prefix; waiting for that to end"))
-	}
-	for i, e := range listed {
-		described[listedObject{e.Path, e.ETag}] = files[i]
-	}
-	return files, err
 }
 
 func (b bucket) checkPaths(key string, files []source.Entry) error {
@@ -152,15 +101,16 @@ type page struct {
 	NextContinuationToken string
 }
 
-// list returns an entry for each object under a prefix, with only its path and the ETag as the list spells it.
-func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (files []source.Entry, err error) {
+// list reads all the pages of the objects under a prefix.
+func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (l objectList, err error) {
+	l.etags = map[string]string{}
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
 	pathBytes := 0
 	for range maxPages {
 		r.URL = &url.URL{Path: "/", RawQuery: strings.ReplaceAll(query.Encode(), "+", "%20")}
 		p, err := retry(ctx, func() (page, error) { return b.readPage(ctx, r) })
 		if err != nil {
-			return nil, err
+			return l, err
 		}
 		for _, object := range p.Contents {
 			key := object.Key
@@ -169,28 +119,28 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			}
 			path, within := strings.CutPrefix(key, prefix)
 			if err != nil || !within {
-				return nil, r.Garbled("a key that is not under the prefix")
+				return l, r.Garbled("a key that is not under the prefix")
 			}
-			// Consoles make objects that stand for folders, and the hub's client leaves its notes in what it downloads.
+			// A key that ends in a slash stands for a folder, and the hub's client leaves its notes in what it downloads.
 			if !strings.HasSuffix(key, "/") && !strings.Contains("/"+path, "/.cache/huggingface/") {
-				etag := strings.Clone(object.ETag[:min(len(object.ETag), maxListedETag)])
-				files = append(files, source.Entry{Path: path, ETag: etag})
+				l.etags[path] = strings.Clone(object.ETag[:min(len(object.ETag), maxListedETag)])
 				pathBytes += len(path)
 			}
 		}
-		if len(files) > maxObjects || pathBytes > maxPathBytes {
+		if len(l.etags) > maxObjects || pathBytes > maxPathBytes {
 			break
 		}
 		if !p.IsTruncated {
-			return files, nil
+			return l, nil
 		}
 		if p.NextContinuationToken == "" {
-			return nil, r.Fail(errcode.Invalid,
+			return l, r.Fail(errcode.Invalid,
 				"the store does not say where its list goes on; it must support ListObjectsV2")
 		}
+		l.paged = true
 		query.Set("continuation-token", p.NextContinuationToken)
 	}
-	return nil, r.Fail(errcode.Invalid, "the prefix has over %d objects or %d MiB of names; pull a longer one",
+	return l, r.Fail(errcode.Invalid, "the prefix has over %d objects or %d MiB of names; pull a longer one",
 		maxObjects, maxPathBytes>>20)
 }
 
@@ -208,19 +158,22 @@ func (b bucket) readPage(ctx context.Context, r httpclient.Request) (p page, err
 }
 
 // describe asks about one object, which proves that the caller may read it.
-func (b bucket) describe(ctx context.Context, key, path string) (source.Entry, error) {
+func (b bucket) describe(ctx context.Context, key, path string) (object, error) {
 	r := b.request(http.MethodHead, key)
 	r.Header.Set("X-Amz-Checksum-Mode", "ENABLED")
 	resp, err := retry(ctx, func() (*http.Response, error) { return b.send(ctx, r) })
 	if err != nil {
-		return source.Entry{}, err
+		return object{}, err
 	}
 	httpclient.Discard(resp)
 	httpclient.Progress(ctx)
 
 	size := resp.ContentLength
-	file := source.Entry{Path: path, ETag: httpclient.StrongETag(resp.Header)}
+	file := object{Entry: source.Entry{Path: path, ETag: httpclient.StrongETag(resp.Header)}}
+	file.marker = isMarker(key, resp)
 	switch {
+	case file.marker:
+		return file, nil
 	case resp.StatusCode != http.StatusOK || size < 0:
 		return file, r.Garbled("no size for the object")
 	case size > source.MaxSize:

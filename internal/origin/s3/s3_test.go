@@ -13,7 +13,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // These tests have the answers that a real store does not give on request. tests/objectstore has the rest.
@@ -166,29 +165,4 @@ func TestLogsThatKeepChangingHoldUpNoLookup(t *testing.T) {
 	if l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || len(l.Files) != 2 {
 		t.Errorf("got %+v, %v", l.Files, err)
 	}
-}
-
-func TestNoLookupJoinsObjectsThatAreWrittenTwice(t *testing.T) {
-	var lists atomic.Int32
-	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.Method == http.MethodGet:
-			fmt.Fprintf(w, `<ListBucketResult><Contents><Key>run/a</Key><ETag>"1"</ETag></Contents>`+
-				`<Contents><Key>run/marker</Key><ETag>"%d"</ETag></Contents></ListBucketResult>`, lists.Add(1))
-		case strings.HasSuffix(r.URL.Path, "marker") && lists.Load() > 1:
-			w.Header().Set("ETag", `"3"`) // It has been written once more, and the other object before it.
-		default:
-			w.Header().Set("ETag", `"1"`)
-		}
-		if r.Method == http.MethodHead {
-			w.Header().Set("Content-Length", "9")
-		}
-	}))
-	defer store.Close()
-	token := tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
-	var bug error
-	if l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err == nil && l.Files[0].ETag != l.Files[1].ETag {
-		bug = fmt.Errorf("got %s with %s", l.Files[0].ETag, l.Files[1].ETag)
-	}
-	knownissue.Expect(t, bug)
 }

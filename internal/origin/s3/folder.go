@@ -1,0 +1,164 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Invariant: the files of a listing were all under the prefix at one moment, and no others were.
+//
+// S3 has no snapshots. A list comes in pages, and each object is asked about at yet another time, so together they might be a
+// folder that never was. The prefix is therefore listed until two lists agree. The one exception is for objects that change
+// between every two lists, as logs do. A pull that leaves those out must not wait for them, and one that wants them finds
+// them changed again as it fetches them.
+
+// maxLists bounds how often one lookup lists a prefix.
+const maxLists = 5
+
+// objectList is what a list says of a prefix.
+type objectList struct {
+	// etags has each object's ETag as the list spells it, by its path.
+	etags map[string]string
+	// paged is set if it took several requests, and so may be of no one moment.
+	paged bool
+}
+
+// changesSince returns the paths that have been added, removed or written.
+func (l objectList) changesSince(earlier objectList) (paths []string) {
+	for p, etag := range l.etags {
+		if old, had := earlier.etags[p]; !had || old != etag {
+			paths = append(paths, p)
+		}
+	}
+	for p := range earlier.etags {
+		if _, has := l.etags[p]; !has {
+			paths = append(paths, p)
+		}
+	}
+	return paths
+}
+
+// object is what a HEAD says of one.
+type object struct {
+	source.Entry
+	// marker is set if it says itself that it stands for a folder. It then has no key.
+	marker bool
+}
+
+// folder describes the files under a prefix.
+func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, error) {
+	r := b.request(http.MethodGet, prefix)
+	var last objectList
+	objects := map[string]object{} // as they were after the last list
+	changes := map[string]int{}    // how many lists have shown a change of each path, the first included
+	for lists := 1; lists <= maxLists; lists++ {
+		list, err := b.list(ctx, r, prefix)
+		if err != nil {
+			return nil, err
+		}
+		changed := list.changesSince(last)
+		for _, p := range changed {
+			changes[p]++
+		}
+		onlyLogs := !slices.ContainsFunc(changed, func(p string) bool { return changes[p] < maxLists })
+		if onlyLogs { // or nothing at all
+			return b.filesAmong(prefix, objects)
+		}
+		if err := b.update(ctx, prefix, objects, list, changed); err != nil {
+			return nil, err
+		}
+		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
+		asListed := !slices.ContainsFunc(changed, func(p string) bool {
+			return strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
+		})
+		if lists > 1 && !list.paged && asListed {
+			return b.filesAmong(prefix, objects)
+		}
+		last = list
+	}
+	return nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being written to the prefix; waiting for that to end"))
+}
+
+// update asks about the objects that have changed, because a list has no digests, and because the right to list objects is
+// not the right to read them.
+func (b bucket) update(ctx context.Context, prefix string, objects map[string]object, list objectList, changed []string) error {
+	var paths []string
+	for _, p := range changed {
+		delete(objects, p)
+		if _, listed := list.etags[p]; listed {
+			paths = append(paths, p)
+		}
+	}
+	slices.Sort(paths)
+	for _, p := range paths { // Such a path as ../a would ask about another object.
+		if err := b.checkPaths(prefix, []source.Entry{{Path: p}}); err != nil {
+			return err
+		}
+	}
+	described := make([]object, len(paths))
+	heads, ctx := errgroup.WithContext(ctx)
+	heads.SetLimit(parallelHeads)
+	for i := 0; i < len(paths) && ctx.Err() == nil; i++ {
+		heads.Go(func() (err error) {
+			described[i], err = b.describe(ctx, prefix+paths[i], paths[i])
+			return err
+		})
+	}
+	cancelled := ctx.Err() // Wait ends the context in any case.
+	err := cmp.Or(heads.Wait(), cancelled)
+	if errcode.Is(err, errcode.FileNotFound) {
+		return httpclient.Unsettled(b.request(http.MethodGet, prefix).Fail(errcode.Unavailable,
+			"objects are being removed from the prefix; waiting for that to end"))
+	}
+	for i, p := range paths {
+		objects[p] = described[i]
+	}
+	return err
+}
+
+// filesAmong leaves out the objects that stand for folders: the markers, and any empty one that has others under its name.
+func (b bucket) filesAmong(prefix string, objects map[string]object) (files []source.Entry, _ error) {
+	folders := map[string]bool{}
+	for p := range objects {
+		for dir := path.Dir(p); dir != "." && !folders[dir]; dir = path.Dir(dir) {
+			folders[dir] = true
+		}
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(objects), manifest.ComparePaths) {
+		if o := objects[p]; !o.marker && (o.Key.Size > 0 || !folders[p]) {
+			files = append(files, o.Entry)
+		}
+	}
+	if len(files) == 0 {
+		return nil, b.request(http.MethodGet, prefix).Fail(errcode.FileNotFound,
+			"the bucket has no such object, and none under that prefix; check the name")
+	}
+	return files, b.checkPaths(prefix, files)
+}
+
+// isMarker reports whether the answer to a HEAD is about an object by which some tool has marked a folder.
+func isMarker(key string, head *http.Response) bool {
+	const s3syncETag = `"d66759af42f282e1ba19144df2d405d0"` // the MD5 of the one text that s3sync puts in them all
+	kind, _, _ := strings.Cut(head.Header.Get("Content-Type"), ";")
+	switch {
+	case head.ContentLength != 0:
+		return head.Header.Get("ETag") == s3syncETag
+	case strings.HasSuffix(key, "_$folder$"): // Hadoop and EMR
+		return true
+	case kind == "application/x-directory", kind == "httpd/unix-directory", kind == "application/directory": // s3fs, Nextcloud, Swift
+		return true
+	}
+	return strings.EqualFold(head.Header.Get("X-Amz-Meta-Hdi_isfolder"), "true") // copies from Azure
+}

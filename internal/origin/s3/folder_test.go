@@ -1,0 +1,121 @@
+package s3
+
+import (
+	"crypto/md5"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// store is a bucket. An object's content may be followed by |TYPE.
+type store struct {
+	sync.Mutex
+	objects  map[string]string
+	pageSize int
+	// after, if set, is called after each request, and may write.
+	after func(r *http.Request)
+}
+
+func etagOf(content string) string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(content))) }
+
+func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.Lock()
+	defer s.Unlock()
+	if s.after != nil {
+		defer s.after(r)
+	}
+	if r.Method == http.MethodHead {
+		object, ok := s.objects[strings.TrimPrefix(r.URL.Path, "/b/")]
+		content, kind, _ := strings.Cut(object, "|")
+		maps.Copy(w.Header(), http.Header{"Etag": {etagOf(content)}, "Content-Length": {fmt.Sprint(len(content))}, "Content-Type": {kind}})
+		if !ok {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return
+	}
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(key string) bool {
+		return !strings.HasPrefix(key, r.FormValue("prefix")) || key <= r.FormValue("continuation-token")
+	})
+	fmt.Fprint(w, "<ListBucketResult>")
+	if len(keys) > s.pageSize {
+		keys = keys[:s.pageSize]
+		fmt.Fprintf(w, "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>", keys[len(keys)-1])
+	}
+	for _, key := range keys {
+		content, _, _ := strings.Cut(s.objects[key], "|")
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><ETag>%s</ETag></Contents>", key, etagOf(content))
+	}
+	fmt.Fprint(w, "</ListBucketResult>")
+}
+
+// lookUp returns the ETags of a target's files, by their paths.
+func (s *store) lookUp(t *testing.T, url string) (map[string]string, error) {
+	server := httptest.NewServer(s)
+	defer server.Close()
+	l, err := newClient(t).Lookup(t.Context(), source.Target{URL: url}, tokenOf(account{Endpoint: server.URL}), nil)
+	etags := map[string]string{}
+	for _, e := range l.Files {
+		etags[e.Path] = e.ETag
+	}
+	return etags, err
+}
+
+func TestAnObjectThatStandsForAFolderIsNoFile(t *testing.T) {
+	s := &store{pageSize: 1000, objects: map[string]string{
+		"m": "", "m/": "", "m_$folder$": "", "m/a": "1", "m/empty": "", "m/sub": "", "m/sub/": "", "m/sub_$folder$": "", "m/sub/b": "2",
+		"m/bare": "|application/x-directory; charset=UTF-8", "m/cloud": "|httpd/unix-directory",
+		"old": "{E40327BF-517A-46e8-A6C3-AF51BC263F59}", "old/c": "3", "both": "4", "both/d": "5",
+	}}
+	for key, want := range map[string]string{
+		"m": "a empty sub/b", "m/": "a empty sub/b", "m/sub": "b", "m/empty": "empty", "m/bare": "", "old": "c", "both": "both", "both/": "d",
+	} {
+		files, err := s.lookUp(t, "s3://b/"+key)
+		if got := strings.Join(slices.Sorted(maps.Keys(files)), " "); got != want || errcode.Is(err, errcode.FileNotFound) != (want == "") {
+			t.Errorf("%s has %q (%v), want %q", key, got, err, want)
+		}
+	}
+}
+
+func TestALookupGivesAFolderThatOnceWas(t *testing.T) {
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := &store{pageSize: []int{2, 1000}[seed%2], objects: map[string]string{}}
+		var states []map[string]string
+		write := func() {
+			s.objects[fmt.Sprint("run/", random.IntN(5))] = fmt.Sprint(len(states))
+			state := map[string]string{}
+			for key, content := range s.objects {
+				state[strings.TrimPrefix(key, "run/")] = etagOf(content)
+			}
+			states = append(states, state)
+		}
+		write()
+		writes := random.IntN(8)
+		s.after = func(*http.Request) {
+			for ; writes > 0 && random.IntN(2) == 0; writes-- {
+				write()
+			}
+		}
+		got, err := s.lookUp(t, "s3://b/run/")
+		if err != nil && !errcode.From(err).Exhausted || err == nil && !slices.ContainsFunc(states, func(s map[string]string) bool { return maps.Equal(s, got) }) {
+			t.Fatalf("with the seed %d, got %v (%v), and the folder has been %v", seed, got, err, states)
+		}
+	}
+}
+
+func TestAPrefixThatKeepsGrowingHoldsUpNoLookup(t *testing.T) {
+	s := &store{pageSize: 1000, objects: map[string]string{"run/0": "0"}}
+	s.after = func(*http.Request) { s.objects[fmt.Sprint("run/", len(s.objects))] = "1" }
+	if files, err := s.lookUp(t, "s3://b/run/"); err != nil || len(files) == 0 {
+		t.Errorf("got %v, %v", files, err)
+	}
+}
