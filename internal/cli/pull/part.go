@@ -23,7 +23,9 @@ func (p *Pull) narrow(remote *local.Pull) error {
 		return nil
 	}
 	if p.request.Hold != nil { // A held file keeps its path in the repository, but can be chosen by the name that a pull gives it.
-		alone := func(name string) bool { return name == path || name == filepath.Base(path) && listsFile(remote.Listing, path) }
+		alone := func(name string) bool {
+			return name == path || name == filepath.Base(path) && listsFile(remote.Listing, path)
+		}
 		if !slices.ContainsFunc(p.request.Filter.Paths, func(name string) bool { return !alone(name) }) {
 			p.request.Filter.Paths = []string{path}
 		} else {
