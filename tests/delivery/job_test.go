@@ -1,19 +1,13 @@
 package delivery
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -114,39 +108,6 @@ func (m machine) killRunAndGuard(u cluster.User, job *exec.Cmd, dir string, pid 
 	}
 }
 
-func TestAWorkerThatHasLeftItsJobsKeyringKeepsItsFiles(t *testing.T) {
-	m := newSmallMachine(t, public, other)
-	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
-		cluster.Missing(t, "python3, to join a keyring as a login does")
-	}
-	alice := m.user(aliceUID)
-	// A file that was opened before the login would keep the job's keyring, so the worker has none.
-	login := fmt.Sprintf(`/usr/bin/python3 -c 'import ctypes, os; ctypes.CDLL(None).syscall(%d, %d, None); os.setsid()
-os.closerange(0, 100); open("pid", "w").write(str(os.getpid())); os.rename("pid", "worker"); os.execvp("sleep", ["sleep", "300"])' &
-		until [ -s worker ]; do sleep 0.01; done; echo $PPID >guard; `, unix.SYS_KEYCTL, unix.KEYCTL_JOIN_SESSION_KEYRING)
-	job, dir, pid := m.startJob(alice, public.Name, login)
-	worker := m.worker(alice.Home)
-	var noted struct {
-		Keyring   int
-		Processes []int
-	}
-	m.Await("the guard has seen the worker", func() bool {
-		locks, _ := filepath.Glob(filepath.Join(dir, "..", ".lock*"))
-		text, _ := os.ReadFile(locks[0])
-		_, text, _ = bytes.Cut(text, []byte(" "))
-		return json.Unmarshal(text, &noted) == nil && slices.Contains(noted.Processes, worker.Pid)
-	})
-	m.killRunAndGuard(alice, job, dir, pid)
-	m.Await("the job's keyring is gone", func() bool {
-		_, err := unix.KeyctlInt(unix.KEYCTL_DESCRIBE, noted.Keyring, 0, 0, 0)
-		return noted.Keyring == 0 || errors.Is(err, unix.ENOKEY)
-	})
-	alice.Run(6, "kettle", "path", other.Name)
-	m.Holds(dir, public.Name)
-	alice.Run(0, "kettle", "unhold", public.Name)
-	m.awaitGone(dir)
-}
-
 func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T) {
 	m := newSmallMachine(t, public, other)
 	alice := m.user(aliceUID)
@@ -157,9 +118,7 @@ func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T)
 		m.restart()
 	}
 	m.Must(worker.Kill())
-	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, false); err != nil {
-		alice.Run(0, "kettle", "unhold", public.Name) // Without keyrings, the node cannot know.
-	}
+	alice.Run(0, "kettle", "unhold", public.Name)
 	m.awaitGone(dir)
 }
 

@@ -10,19 +10,19 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
 
-// Invariant: no process of a job outlives its holds.
+// Invariant: while `kettle run` or its guard lives, no process of the job outlives its holds.
 //
 // The guard is a small process between `kettle run` and the command. It has the locks, adopts the command's orphans, and
 // ends only after the last of them. If either it or `kettle run` is killed, the other kills the job, and waits for
 // whatever it may not kill. The command inherits the locks too, but that alone would not do: Python and sudo close the
-// descriptors that they do not know. So if both are killed, the node goes by the note that the guard has left in the locks.
+// descriptors that they do not know. So if both are killed, the node finds the guard's mark in the locks, and keeps the
+// holds for [hold.OrphanLife].
 
 // GuardCommand is the first argument with which Run starts the program again, to have it call [Guard].
 const GuardCommand = "guard-job"
@@ -60,7 +60,7 @@ func Guard(args []string) error {
 	adoptOrphans()
 	runtime.LockOSThread() // The kernel kills the command when the thread that started it ends.
 	var pid int
-	notes, err := hold.BeginJob(locks)
+	err := hold.BeginJob(locks)
 	if err == nil {
 		pid, err = syscall.ForkExec(args[1], args[2:], &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: dieWithParent()})
 	}
@@ -73,7 +73,6 @@ func Guard(args []string) error {
 	// The command stays with the terminal. The guard must survive a kill of that group, and keep none of its pipes open.
 	_, _ = unix.Setsid()
 	_, _, _ = os.Stdin.Close(), os.Stdout.Close(), os.Stderr.Close()
-	stopNoting := keepNoting(notes)
 	if status, ok := supervise(pid, ended, signalsFrom(line)); ok {
 		report(outcome{Status: status})
 		for anyChildEnds() {
@@ -82,59 +81,8 @@ func Guard(args []string) error {
 		_ = syscall.Kill(pid, syscall.SIGKILL) // Finding the others takes longer.
 		killDescendants()
 	}
-	stopNoting()
 	hold.EndJob(locks)
 	return nil
-}
-
-// notePause is how long a process may go unnoted.
-const notePause = time.Second
-
-// keepNoting keeps the job's processes in its notes, until stop has returned.
-func keepNoting(notes *hold.Notes) (stop func()) {
-	stopped := make(chan struct{})
-	go func() {
-		for seen := (family{}); ; {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(notePause):
-				notes.Saw(seen.descendants())
-			}
-		}
-	}()
-	return func() { stopped <- struct{}{} }
-}
-
-// family says of each process whether it descends from this one. That never changes, since this one adopts orphans.
-type family map[int]bool
-
-// descendants brings the family up to date, and returns its members in order. Only a new process is read.
-func (f *family) descendants() (pids []int) {
-	all, old := processes(), *f
-	*f = family{0: false, os.Getpid(): true}
-	var place func(pid int) (descends, known bool)
-	place = func(pid int) (descends, known bool) {
-		if descends, known = (*f)[pid]; known {
-			return descends, true
-		}
-		if descends, known = old[pid]; !known {
-			if parent, ok := parentOf(pid); ok { // If that has just ended, the next look finds the new one.
-				descends, known = place(parent)
-			}
-		}
-		if known {
-			(*f)[pid] = descends
-		}
-		return descends, known
-	}
-	for _, pid := range all {
-		if descends, _ := place(pid); descends && pid != os.Getpid() {
-			pids = append(pids, pid)
-		}
-	}
-	slices.Sort(pids)
-	return pids
 }
 
 func children() []int {

@@ -48,7 +48,11 @@ func begin(t *testing.T, data string, terms Terms) (d *Draft, stored string, put
 	files := []source.Entry{entry}
 	d, err = open(data, slog.DiscardHandler).Begin(t.Context(), 1, source.Listing{Repo: "org/model", Files: files}, files, terms)
 	check(t, err)
-	t.Cleanup(func() { d.set.remove(filepath.Base(d.hold.dir)) })
+	t.Cleanup(func() {
+		if id := filepath.Base(d.hold.dir); d.set.holds[id] != nil {
+			d.set.remove(id)
+		}
+	})
 	return d, stored, func() error {
 		_, err := d.Put(t.Context(), entry, stored, verified, id, false)
 		return err

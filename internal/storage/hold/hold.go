@@ -5,7 +5,7 @@
 // while the hold lasts. It lasts while any of these is true:
 //
 //   - its time has not run out;
-//   - a process of one of its jobs lives;
+//   - one of its jobs has its lock;
 //   - it is mounted as a volume, by a driver that will say when it is not.
 //
 // None of them needs a running node, so holds outlive restarts.
@@ -70,15 +70,16 @@ type Set struct {
 	holds    map[string]*hold
 	scanned  bool
 
-	mu   sync.Mutex // guards keys; never held during I/O
-	keys map[source.Key]int
+	mu       sync.Mutex // guards the counts of holds below; never held during I/O
+	keys     map[source.Key]int
+	versions map[string]int
 }
 
 // Open reads the holds in a data folder.
 func Open(data string, store *storage.Store, makeRoom func(context.Context, int64) error, log *slog.Logger) *Set {
 	s := &Set{
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
-		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
+		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{}, versions: map[string]int{},
 	}
 	_ = s.scan() // List tries again.
 	return s
@@ -110,6 +111,15 @@ func (s *Set) Has(key source.Key) bool {
 	defer s.mu.Unlock()
 	return s.keys[key] > 0
 }
+
+// HasCommit reports whether any of a commit's files are held. It does no I/O.
+func (s *Set) HasCommit(repo, commit string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.versions[versionOf(repo, commit)] > 0
+}
+
+func versionOf(name, version string) string { return strings.ToLower(name) + "@" + version }
 
 // List removes the holds that have ended, and describes the rest.
 func (s *Set) List() (holds []inventory.Held) {
@@ -194,7 +204,7 @@ func (s *Set) remove(id string) {
 	// The record goes last, or what a crash leaves would pass for a hold that has lost it.
 	entries, err := os.ReadDir(h.dir)
 	for _, e := range entries {
-		if e.Name() != recordName {
+		if !strings.HasPrefix(e.Name(), recordName) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(h.dir, e.Name())))
 		}
 	}
@@ -214,9 +224,15 @@ func (s *Set) count(r inventory.Release, change int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key := range r.Paths {
-		s.keys[key] += change
-		if s.keys[key] == 0 {
-			delete(s.keys, key)
-		}
+		tally(s.keys, key, change)
+	}
+	if len(r.Paths) > 0 {
+		tally(s.versions, versionOf(r.Name, r.Version), change)
+	}
+}
+
+func tally[K comparable](counts map[K]int, key K, change int) {
+	if counts[key] += change; counts[key] == 0 {
+		delete(counts, key)
 	}
 }

@@ -22,7 +22,9 @@ func TestADamagedRecordIsReportedAndKeepsItsFolder(t *testing.T) {
 	path := filepath.Join(d.hold.dir, recordName)
 	text, err := os.ReadFile(path)
 	check(t, err)
-	check(t, os.WriteFile(path, bytes.Replace(text, []byte(`"until":"2`), []byte(`"until":"0`), 1), 0o600))
+	for _, path := range []string{path, path + ".copy"} {
+		check(t, os.WriteFile(path, bytes.Replace(text, []byte(`"until":"2`), []byte(`"until":"0`), 1), 0o600))
+	}
 
 	var log strings.Builder
 	open(data, slog.NewTextHandler(&log, nil)).List()

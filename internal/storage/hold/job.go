@@ -3,13 +3,13 @@ package hold
 import (
 	"crypto/rand"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,90 +19,33 @@ import (
 // This file decides whether a job still runs.
 //
 // Each job has a lock file of its own, which the hold's record names. The job runs while that is locked. But a process can close
-// the lock and outlive those who have it, so a free lock proves nothing. The file therefore has a note in it from just before
-// the job's first process until just after its last. If the note is left behind, the kernel is asked about the keyring that it
-// names, which every process of the job has inherited. That needs no sight of those processes, which the node's sandbox hides.
-// A process leaves the keyring when it begins a login, as under `su -`, so the note also has the IDs of those last seen.
+// the lock and outlive those who have it, so a free lock proves nothing. The file is therefore not empty from just before the
+// job's first process until just after its last. If it is left so, the job's guard was killed, and nothing shows whether a
+// worker lives on. The hold then lasts a fixed time.
 
-// lockPrefix starts the name of a lock file, .lock_RANDOM_BOOT. An earlier build had one file of just that name, with no notes.
+// lockPrefix starts the name of a lock file, .lock_RANDOM_BOOT.
 const lockPrefix = ".lock"
 
-// maxNote bounds what is read from a lock file, since the job can write to it.
-const maxNote = 1 << 16
+// OrphanLife is how long a hold outlasts a job whose guard was killed. That lets a surviving worker load its model. It is no
+// longer because a scheduler's last resort kills a job whole, and the next job may need the room.
+const OrphanLife = time.Hour
 
-// maxNoted is how many processes fit in that.
-const maxNoted = 8000
-
-type note struct {
-	// Keyring is 0 if the job has none of its own.
-	Keyring int `json:"keyring"`
-	// Processes are IDs in the PID namespace Space.
-	Processes []int  `json:"processes,omitempty"`
-	Space     string `json:"space,omitempty"`
-}
-
-// pidSpace names the namespace in which this process reads IDs of processes. It is empty if the system does not say.
-func pidSpace() string {
-	name, _ := os.Readlink("/proc/self/ns/pid")
-	return name
-}
-
-// mayHaveSurvivor reports whether one of the noted IDs is in use. A signal of 0 tells that even of a hidden process.
-func (n note) mayHaveSurvivor() bool {
-	return n.Space == pidSpace() && slices.ContainsFunc(n.Processes, func(pid int) bool {
-		return pid > 0 && !errors.Is(unix.Kill(pid, 0), unix.ESRCH)
-	})
-}
-
-// Notes is what a job writes in its locks.
-type Notes struct {
-	locks  []*os.File
-	note   note
-	length int
-}
-
-// BeginJob notes in a job's locks that it has processes. The caller must be locked to its thread, and start them from that.
-func BeginJob(locks []*os.File) (*Notes, error) {
-	n := &Notes{locks: locks, note: note{Keyring: joinNewKeyring(), Space: pidSpace()}}
-	return n, n.write()
-}
-
-// Saw notes which processes the job has now.
-func (n *Notes) Saw(pids []int) {
-	if pids = pids[:min(len(pids), maxNoted)]; !slices.Equal(pids, n.note.Processes) {
-		n.note.Processes = pids
-		_ = n.write() // The old note, or a damaged one, is left.
-	}
-}
-
-func (n *Notes) write() error {
-	text := vfs.EncodeLine(n.note)
-	n.length = max(n.length, len(text)) // It never shrinks, so that one write replaces it.
-	text = append(text, strings.Repeat(" ", n.length-len(text))...)
-	for _, lock := range n.locks {
-		// A length needs no room on the disk, and is enough to keep the hold. An earlier build's lock is read-only.
-		if err := lock.Truncate(int64(len(text))); err != nil && !errors.Is(err, unix.EINVAL) {
+// BeginJob marks a job's locks, before its first process starts. A length needs no room on the disk.
+func BeginJob(locks []*os.File) error {
+	for _, lock := range locks {
+		if err := lock.Truncate(1); err != nil {
 			return err
 		}
-		_, _ = lock.WriteAt(text, 0)
 	}
 	return nil
 }
 
-// EndJob notes in a job's locks that its last process has ended.
+// EndJob clears the marks, after the job's last process has ended.
 func EndJob(locks []*os.File) {
 	for _, lock := range locks {
-		_ = lock.Truncate(0) // The node then asks the kernel.
+		_ = lock.Truncate(0) // The hold then lasts for OrphanLife.
 	}
 }
-
-type jobState int
-
-const (
-	jobRuns    jobState = iota // or may, for all that a failed call says
-	jobEnded                   // with all its processes
-	jobUnknown                 // and will stay so
-)
 
 // newLock makes a lock file, and returns it locked. Only the node can open it.
 func (h *hold) newLock() (*os.File, error) {
@@ -127,41 +70,32 @@ func (h *hold) lock(name string, flag, how int) (*os.File, error) {
 	return file, nil
 }
 
-// jobState judges a job by the name of its lock file.
-func (h *hold) jobState(name string) jobState {
-	state := h.notedState(name)
-	if parts := strings.Split(name, "_"); state == jobUnknown && len(parts) == 3 {
-		if then, now := parts[2], thisBoot(); then != "" && now != "" && then != now {
-			return jobEnded
-		}
+// judgeJob says by the name of its lock file whether a job runs, or may for all that a failed call says. If not, doubt is how
+// long its hold should last nevertheless.
+func (h *hold) judgeJob(name string) (running bool, doubt time.Duration) {
+	running, doubt = h.readLock(name)
+	if parts := strings.Split(name, "_"); len(parts) == 3 && isOtherBoot(parts[2]) {
+		doubt = 0 // No worker outlives its machine.
 	}
-	return state
+	return running, doubt
 }
 
-func (h *hold) notedState(name string) jobState {
+func (h *hold) readLock(name string) (running bool, doubt time.Duration) {
 	file, err := h.lock(name, os.O_RDONLY, unix.LOCK_EX)
-	if errors.Is(err, fs.ErrNotExist) {
-		return jobUnknown
+	if errors.Is(err, fs.ErrNotExist) { // Somebody has deleted it, and the whole job may still be running.
+		return false, doubtLife
 	} else if err != nil {
-		return jobRuns
+		return true, 0
 	}
 	defer func() { _ = file.Close() }()
-	text, err := io.ReadAll(io.LimitReader(file, maxNote))
-	switch n, _ := vfs.DecodeLine[note](text); {
-	case err != nil:
-		return jobRuns
-	case len(text) == 0:
-		return jobEnded
-	case n.Keyring <= 0:
-		return jobUnknown
-	default:
-		state := keyringState(n.Keyring)
-		if state == jobEnded && n.mayHaveSurvivor() { // It may start others, or its ID may be another's by now.
-			return jobUnknown
-		}
-		return state
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err != nil, 0
 	}
+	return false, OrphanLife
 }
+
+func isOtherBoot(boot string) bool { return boot != "" && thisBoot() != "" && boot != thisBoot() }
 
 // surveyJobs reports whether a hold has a job that runs, and takes the others out of its record. One whose fate cannot be
 // known leaves the hold some time, which its user can end.
@@ -177,15 +111,15 @@ func (s *Set) surveyJobs(h *hold) (running bool) {
 		}
 	}
 	for _, name := range names {
-		state := h.jobState(name)
-		if state == jobRuns {
+		runs, doubt := h.judgeJob(name)
+		if runs {
 			running = true
 			continue
 		} else if h.unread { // The record cannot be changed yet.
 			continue
 		}
-		if state == jobUnknown {
-			h.term = h.atLeast(doubtLife)
+		if doubt > 0 {
+			h.term = h.atLeast(doubt)
 			s.log.Warn("cannot tell whether a job has left processes behind; keeping its folder for a while, or until `kettle unhold`",
 				"folder", h.dir, "until", h.Until)
 		}

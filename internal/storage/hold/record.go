@@ -13,14 +13,15 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	records "github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// doubtLife is how long a hold whose record is missing or beyond repair lasts from the node's start, and one whose job
-// may have left processes behind.
+// doubtLife is how long a hold whose record is missing or beyond repair lasts from the node's start, and one whose job's
+// lock file has been deleted.
 const doubtLife = 7 * 24 * time.Hour
 
-// record is what the disk says about a hold. Its file has it twice, so that a flipped bit loses nothing.
+// record is what the disk says about a hold. It is kept twice, so that a flipped bit loses nothing.
 type record struct {
 	UID int `json:"uid"`
 	// Release has only the files that are held.
@@ -33,47 +34,29 @@ type record struct {
 	VolumesLost bool `json:"volumes_lost,omitempty"`
 }
 
-// decode returns an intact copy of a record, if there is one, and whether the text is as save would write it.
-func decode(text []byte) (r record, found, intact bool) {
-	if bytes.HasPrefix(text, []byte("{")) && json.Unmarshal(text, &r) == nil { // An earlier build wrote no checksum.
-		return r, true, false
-	}
-	for line := range bytes.Lines(text) {
-		if r, ok := vfs.DecodeLine[record](line); ok {
-			return r, true, bytes.Equal(text, encode(r))
-		}
-	}
-	return record{}, false, false
-}
-
-// encode leaves an empty line between the copies, so that one damaged line break cannot join them.
-func encode(r record) []byte {
-	line := vfs.EncodeLine(r)
-	return slices.Concat(line, []byte("\n"), line)
+func (h *hold) file() records.File[record] {
+	return records.Twice[record](vfs.OS{}, filepath.Join(h.dir, recordName))
 }
 
 // load reads a hold's record. A failed read says nothing about the record, so the hold then lasts until a read works.
 func (s *Set) load(h *hold) error {
-	text, err := os.ReadFile(filepath.Join(h.dir, recordName))
+	r, err := h.file().Load()
 	missing := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !missing {
+	if err != nil && !missing && !errors.Is(err, records.ErrDamaged) {
 		if !h.unread {
 			s.log.Error("cannot read a hold's record; keeping its folder, and trying again", "error", err)
 		}
 		h.unread = true
 		return vfs.Problem(err)
 	}
-	r, found, intact := decode(text)
 	switch {
 	case missing && h.isEmpty(): // A crash came before its first record, which comes before its first file.
-	case !found:
+	case err != nil:
 		r = record{term: newTerm(doubtLife), VolumesLost: true}
 		s.log.Error("a hold's record is damaged or missing; hold its release again, or its folder will be removed unless it is mounted",
 			"folder", h.dir, "at", r.Until)
-	case !intact:
-		s.log.Warn("a hold's record is damaged or of an earlier build; nothing is lost, and it is written again", "folder", h.dir)
 	}
-	h.record, h.unread, h.saved, h.stale = r, false, intact, found && !intact
+	h.record, h.unread, h.saved = r, false, err == nil
 	s.count(r.Release, 1)
 	// A backup may have been restored without its modes. An ACL shows as the group's right to enter, and no more.
 	if info, err := os.Stat(h.dir); err == nil && r.Release.Private && info.Mode()&0o047 != 0 {
@@ -100,23 +83,21 @@ func (h *hold) forVolumes() bool { return strings.HasPrefix(filepath.Base(h.dir)
 
 // save makes r the hold's record durably. It writes nothing if the disk has r already, so that needs no room.
 func (h *hold) save(r record) error {
-	path, text := filepath.Join(h.dir, recordName), encode(r)
-	if h.saved {
-		if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
-			h.adopt(r, false)
-			return nil
+	if !h.saved || !h.hasSaved(r) {
+		err := h.file().Save(r)
+		if h.saved = err == nil; err != nil {
+			return err
 		}
-	}
-	err := vfs.Replace(path, path+".new", text)
-	if err == nil {
-		err = vfs.OS{}.SyncDir(h.dir)
-	}
-	h.saved = err == nil
-	if err != nil {
-		return vfs.Problem(err)
 	}
 	h.adopt(r, false)
 	return nil
+}
+
+func (h *hold) hasSaved(r record) bool {
+	old, err := h.file().Load()
+	was, _ := json.Marshal(old) // A record always has a JSON form, and its times compare only in that.
+	now, _ := json.Marshal(r)
+	return err == nil && bytes.Equal(was, now)
 }
 
 // adopt takes the terms of r. The rest of a record is read by drafts without a lock.

@@ -1,7 +1,7 @@
 package hold
 
 import (
-	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -28,25 +28,14 @@ func exists(path string) bool {
 func TestNoFlippedBitLosesAnythingOfARecord(t *testing.T) {
 	data := t.TempDir()
 	_, path, _ := kept(t, data, Terms{Volume: "/pod"})
-	text, err := os.ReadFile(path)
-	check(t, err)
-	for bit := range 8 * len(text) {
-		flipped := slices.Clone(text)
-		flipped[bit/8] ^= 1 << (bit % 8)
-		if r, _, _ := decode(flipped); !slices.Equal(r.Volumes, []string{"/pod"}) {
-			t.Fatalf("with bit %d flipped, the volumes are %q", bit, r.Volumes)
+	for _, path := range []string{path, path + ".copy"} {
+		text, err := os.ReadFile(path)
+		check(t, err)
+		text[len(text)/2] ^= 1
+		check(t, os.WriteFile(path, text, 0o600))
+		if s := open(data, slog.DiscardHandler); !slices.Equal(s.Volumes(), []string{"/pod"}) || !s.Has(entry.Key) {
+			t.Fatalf("with a bit of %s flipped, the volumes are %q", path, s.Volumes())
 		}
-	}
-}
-
-func TestARecordOfAnEarlierBuildKeepsItsVolumes(t *testing.T) {
-	data := t.TempDir()
-	d, path, _ := kept(t, data, Terms{Volume: "/pod"})
-	text, err := json.Marshal(d.hold.record)
-	check(t, err)
-	check(t, os.WriteFile(path, text, 0o600))
-	if s := open(data, slog.DiscardHandler); !slices.Equal(s.Volumes(), []string{"/pod"}) || !s.Has(entry.Key) {
-		t.Errorf("the volumes are %q", s.Volumes())
 	}
 }
 
@@ -58,7 +47,7 @@ func TestAVolumeWithoutItsRecordLastsUntilTheDriverHasSpoken(t *testing.T) {
 			data := t.TempDir()
 			d, path, file := kept(t, data, Terms{Volume: "/pod"})
 			id := filepath.Base(d.hold.dir)
-			check(t, lose(path))
+			check(t, errors.Join(lose(path), lose(path+".copy")))
 			var s *Set
 			for range 2 { // Saving the record must not end the doubt.
 				s = open(data, slog.DiscardHandler)
@@ -80,7 +69,7 @@ func TestAVolumeWithoutItsRecordLastsUntilTheDriverHasSpoken(t *testing.T) {
 func TestARecordThatCannotBeReadIsReadAgain(t *testing.T) {
 	data := t.TempDir()
 	d, path, _ := kept(t, data, Terms{For: 30 * 24 * time.Hour})
-	check(t, os.Rename(path, path+".aside"))
+	check(t, errors.Join(os.Rename(path, path+".aside"), os.Remove(path+".copy")))
 	check(t, os.Mkdir(path, 0o700))
 	s := open(data, slog.DiscardHandler)
 	s.List()
@@ -94,7 +83,7 @@ func TestARecordThatCannotBeReadIsReadAgain(t *testing.T) {
 func TestAPathOutlastsItsDeletedRecord(t *testing.T) {
 	data := t.TempDir()
 	_, path, file := kept(t, data, Terms{For: time.Hour})
-	check(t, os.Remove(path))
+	check(t, errors.Join(os.Remove(path), os.Remove(path+".copy")))
 	open(data, slog.DiscardHandler).List()
 	if !exists(file) {
 		t.Error("the folder has been removed")
@@ -104,7 +93,7 @@ func TestAPathOutlastsItsDeletedRecord(t *testing.T) {
 func TestARecordThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
 	data := t.TempDir()
 	d, path, _ := kept(t, data, Terms{For: 30 * 24 * time.Hour})
-	check(t, os.Remove(path))
+	check(t, errors.Join(os.Remove(path), os.Remove(path+".copy")))
 	d.set.List()
 	if holds := open(data, slog.DiscardHandler).List(); len(holds) != 1 || !holds[0].Until.Equal(d.hold.Until) {
 		t.Errorf("the holds are %+v", holds)

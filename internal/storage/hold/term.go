@@ -33,9 +33,9 @@ func (t term) left() time.Duration {
 	switch {
 	case t.isOfThisBoot():
 		return t.Uptime - vfs.Uptime()
-	case t.Boot != "" && thisBoot() != "":
+	case isOtherBoot(t.Boot):
 		return t.Most
-	default: // It is empty, of an earlier build, or on a system that does not name its boots.
+	default: // It is empty, or names no boot.
 		return time.Until(t.Until)
 	}
 }

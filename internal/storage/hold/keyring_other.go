@@ -1,7 +1,0 @@
-//go:build !linux
-
-package hold
-
-func joinNewKeyring() int { return 0 }
-
-func keyringState(int) jobState { return jobUnknown }
