@@ -210,25 +210,6 @@ func TestASingleFileThatWasDeletedSparesNothing(t *testing.T) {
 	pullNotes(t, r, nextCommit, map[string]string{"shard": "2"}, `earlier revision: "weights"`)
 }
 
-func TestSingleFilesCrowdOutNoRecord(t *testing.T) {
-	r, _ := pullManySingly(t)
-	if unix.Setxattr(t.TempDir(), "user.probe", make([]byte, 3<<10), 0) != nil {
-		t.Skip("this filesystem has no room for a record")
-	}
-	many := map[string]string{"old": "1"}
-	for i := range 45 {
-		many[fmt.Sprint("file-", i)] = fmt.Sprint(i)
-	}
-	other := pull.Request{Target: source.Target{Repo: "org/third", Revision: "main"}, To: r.To}
-	_, err := run(t, pull.New(other, new(notes)), &localtest.Node{Commit: commit, Files: many})
-	must(t, err)
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	_, err = run(t, pull.New(r, new(notes)), &localtest.Node{Commit: nextCommit, Files: map[string]string{"new": "1"}})
-	must(t, err)
-	_, err = os.Stat(filepath.Join(r.To, "old"))
-	must(t, err)
-}
-
 func TestAJobPrunesNoLaterJobsSnapshot(t *testing.T) {
 	r, files := pull.Request{Target: repo, Cache: t.TempDir(), Prune: true, Commit: nextCommit}, map[string]string{"config": "2"}
 	later := pullNotes(t, r, nextCommit, files, "holds as "+repo.String(), "by the snapshot's path", "may be later than this one")
@@ -318,8 +299,7 @@ func TestAnotherHomeLeavesTheLastOfManySingleFiles(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(r.To, "old")); err == nil {
 		t.Error("the single files have left no room for the release's record")
 	}
-	_, gone := os.Stat(filepath.Join(r.To, last))
-	knownissue.Expect(t, gone)
+	wantFile(t, r.To, last)
 }
 
 func TestPruneRemovesTheFilesOfAPullThatWasOvertaken(t *testing.T) {
@@ -332,12 +312,27 @@ func TestPruneRemovesTheFilesOfAPullThatWasOvertaken(t *testing.T) {
 	if err == nil {
 		t.Fatal("the slow pull succeeded, although one of its files was replaced")
 	}
-	heard := new(notes)
-	_, err = run(t, pull.New(r, heard), &localtest.Node{Commit: nextCommit, Files: next})
+	pullNotes(t, r, nextCommit, next, `earlier revision: "old"`)
+	wantFiles(t, r.To, next)
+}
+
+func wantFile(t *testing.T, path ...string) {
+	t.Helper()
+	_, err := os.Stat(filepath.Join(path...))
 	must(t, err)
-	var bug error
-	if _, err := os.Stat(filepath.Join(r.To, "old")); err == nil {
-		bug = fmt.Errorf("a file of the earlier revision is left, and the notes are %q", heard.text)
+}
+
+func TestPruneRemovesOnlyWhatAPullOfTheRepositoryWrote(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	for _, name := range []string{"same", "replaced", "later", "deleted"} {
+		must(t, os.WriteFile(filepath.Join(r.To, name), []byte("1"), 0o644))
 	}
-	knownissue.Expect(t, bug)
+	first := map[string]string{"same": "1", "replaced": "2", "later": "1", "deleted": "1", "new": "1"}
+	pullNotes(t, r, commit, first)
+	must(t, os.Remove(filepath.Join(r.To, "deleted")))
+	pullNotes(t, r, commit, first)
+	first["later"] = "2"
+	pullNotes(t, r, nextCommit, first)
+	pullNotes(t, r, commit, map[string]string{"x": "1"}, `earlier revision: "deleted", "later", "new", "replaced"`, `which --prune leaves: "same"`)
+	wantFiles(t, r.To, map[string]string{"same": "1", "x": "1"})
 }

@@ -22,7 +22,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// This file remembers what pulls have put in a folder, without adding a file to it.
+// This file remembers what pulls have put in a folder, without adding a file to it: scripts expect exactly the
+// repository's files there, and the hub's client refuses to upload a folder with anything else in .cache.
 //
 // A record is an extended attribute of the folder, so it follows the folder to other users, containers and
 // machines. If the filesystem has no room for that, it is a file in the user's state folder. Each choice of
@@ -52,6 +53,8 @@ type recordedFile struct {
 	Key  source.Key `json:"key"`
 	// ID is set once a file has been placed whose key has no digest of its content.
 	ID manifest.Hash `json:"id,omitzero"`
+	// Found is set if the file was there before any pull of this source wrote it. Somebody else wants it, so it is never pruned.
+	Found bool `json:"found,omitempty"`
 }
 
 func newRecord(repo string, files []source.Entry) record {
@@ -63,18 +66,22 @@ func newRecord(repo string, files []source.Entry) record {
 	return r
 }
 
-// learn takes the IDs of those files that are in the record and have no digest. It reports whether any was new.
-func (r record) learn(files []recordedFile) (news bool) {
+// learn takes what another account of the same files knows: the IDs of those that have no digest, and which a pull has written.
+func (r record) learn(files []recordedFile) {
 	byPath := map[string]recordedFile{}
 	for _, f := range files {
 		byPath[f.Path] = f
 	}
 	for i, own := range r.Files {
-		if f := byPath[own.Path]; own.Key.ByAddress() && own.ID.IsZero() && f.Key == own.Key && !f.ID.IsZero() {
-			r.Files[i].ID, news = f.ID, true
+		f := byPath[own.Path]
+		if f.Key != own.Key {
+			continue
+		}
+		r.Files[i].Found = own.Found && f.Found
+		if own.Key.ByAddress() {
+			r.Files[i].ID = cmp.Or(own.ID, f.ID)
 		}
 	}
-	return news
 }
 
 func shortHash(data []byte) string {
@@ -104,11 +111,7 @@ func decodeRecord(packed []byte) (r record, ok bool) {
 func (r record) saveIn(dir parent) (err error) {
 	packed := r.encode()
 	for _, store := range dir.recordStores() {
-		put := func() error { return store.put(r.name, packed) }
-		if err = put(); errors.Is(err, unix.ENOSPC) && store == (attributes{dir.file}) {
-			err = dir.displaceMemos(put)
-		}
-		if err == nil {
+		if err = store.put(r.name, packed); err == nil {
 			break
 		}
 	}

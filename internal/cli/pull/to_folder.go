@@ -3,12 +3,15 @@ package pull
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"maps"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -29,9 +32,11 @@ type folder struct {
 	inherited bool
 	// prepare makes the folder and records the pull in it, once.
 	prepare func() error
+	unsaved sync.Once // for the note that it could not be recorded
 	// single is set for a pull of one file by URL or identifier. That is no revision of anything.
 	single bool
-	// recorded is false if the pull needs no record: it is of a single file that no release has delivered, so its memo will do.
+	// recorded is false if the pull needs no record: it is of a single file that no release has delivered. One that
+	// comes later finds the file there, and so leaves it.
 	recorded bool
 	// written has the paths that the pull has created, also before it started over. Those need no --prune to be removed.
 	written *sync.Map
@@ -48,7 +53,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
 	if f.single {
 		f.own = newRecord(singles, files)
-		f.recorded = recordedKeys{}.claims(filepath.Join(f.resolved(), files[0].Path), "", files[0].Key)
+		f.recorded = len(recordedKeys{}.of(filepath.Join(f.resolved(), files[0].Path), "")) > 0
 	} else {
 		f.own, f.recorded = newRecord(sourceName(r.Target), files), true
 	}
@@ -86,18 +91,64 @@ func (f *folder) open(ctx context.Context, _ source.Listing, files []source.Entr
 	if err := cmp.Or(checkNoClaims(files), checkFolder(f, files, data)); err != nil {
 		return err
 	}
-	return f.clearWay(ctx)
+	if f.single {
+		return nil
+	}
+	if err := f.clearWay(ctx); err != nil {
+		return err
+	}
+	return f.markFound(ctx)
 }
 
-// has reports whether anything but a folder is at a path. It follows no symbolic link.
+// markFound notes which of the pull's files are there already, though no pull of this source has written them.
+func (f *folder) markFound(ctx context.Context) error {
+	// The files are looked at first, since another pull records a file before it writes it.
+	for i, file := range f.own.Files {
+		info := f.lstat(file.Path)
+		f.own.Files[i].Found = info != nil && info.Size() == file.Key.Size && info.Mode().IsRegular()
+	}
+	written, found := map[string]bool{}, map[string]source.Key{}
+	for _, r := range f.records() {
+		for _, file := range r.Files {
+			if r.Repo == f.own.Repo && file.Found {
+				found[file.Path] = file.Key
+			} else if r.Repo == f.own.Repo {
+				written[file.Path] = true
+			}
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(maxPlacing)
+	for i, file := range f.own.Files {
+		switch {
+		case !file.Found || written[file.Path]:
+			f.own.Files[i].Found = false
+		case found[file.Path] != file.Key && !file.Key.ByAddress(): // Without a digest, its size is all that can be compared.
+			group.Go(func() error {
+				f.own.Files[i].Found = hasFile(ctx, f.path, file.Path, file.Key)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait()
+	return ctx.Err()
+}
+
+// has reports whether anything but a folder is at a path.
 func (f *folder) has(rel string) bool {
+	info := f.lstat(rel)
+	return info != nil && !info.IsDir()
+}
+
+// lstat describes what is at a path, or returns nil. It follows no symbolic link.
+func (f *folder) lstat(rel string) fs.FileInfo {
 	parent, err := openExisting(f.path, path.Dir(rel))
 	if err != nil {
-		return false
+		return nil
 	}
 	defer parent.close()
-	info, err := parent.root.Lstat(path.Base(rel))
-	return err == nil && !info.IsDir()
+	info, _ := parent.root.Lstat(path.Base(rel))
+	return info
 }
 
 // records returns the folder's records, to be read only.
@@ -112,9 +163,6 @@ func (f *folder) records() []record {
 
 // clearWay prunes now the leftovers that would stop the pull: a file where a folder is needed, or the reverse.
 func (f *folder) clearWay(ctx context.Context) error {
-	if f.single {
-		return nil
-	}
 	if err := f.takeBack(ctx); err != nil || !f.prune {
 		return err
 	}
@@ -168,17 +216,9 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 		}
 	}
 	isNew := !f.has(e.Path) // A file that is right already may be replaced too, by a link.
-	if isNew {
-		f.dropMemo(e.Path)
-	}
 	method, err := put()
 	if err == nil && isNew && method != Present {
 		f.written.Store(e.Path, nil)
-	}
-	if err == nil && f.single {
-		if err := f.saveMemo(e); err != nil {
-			f.observer.Note("Cannot record this pull, so the --prune of a release with the same file may remove it: " + err.Error() + ".")
-		}
 	}
 	return method, err
 }
@@ -192,22 +232,28 @@ func (f *folder) saveRecord() error {
 	defer dir.close()
 	for _, r := range dir.records() { // An earlier pull of the same files must not be forgotten.
 		if r.name == f.own.name {
-			f.own.learn(r.Files)
+			if f.own.learn(r.Files); slices.Equal(f.own.Files, r.Files) {
+				return nil
+			}
 		}
 	}
 	if err := f.own.saveIn(dir); err != nil {
-		f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
+		f.unsaved.Do(func() {
+			f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
+		})
 	}
 	return nil
 }
 
-// remember adds to the record what the placed files have turned out to be, where their keys do not say.
+// remember adds to the record what the placed files have turned out to be, where their keys do not say. It also restores the
+// record, since a later revision's pull may have dropped from it the files that had not come yet.
 func (f *folder) remember(placed map[string]local.Sealed) {
 	var files []recordedFile
 	for _, s := range placed {
-		files = append(files, recordedFile{s.Entry.Path, s.Entry.Key, s.ID})
+		files = append(files, recordedFile{Path: s.Entry.Path, Key: s.Entry.Key, ID: s.ID, Found: true}) // That leaves Found as it is.
 	}
-	if f.recorded && f.own.learn(files) {
+	if f.recorded && len(files) > 0 {
+		f.own.learn(files)
 		_ = f.saveRecord() // The pull's last check looks at the folder.
 	}
 }
@@ -251,7 +297,7 @@ func (f *folder) finish(ctx context.Context) error {
 		}
 		noteAbout(f.observer, paths, sentence)
 	}
-	noteAbout(f.observer, foreign, "This folder also has files that were pulled singly or from another repository, which --prune leaves")
+	noteAbout(f.observer, foreign, "This folder also has files that were there first, or were pulled singly or from another repository, which --prune leaves")
 	noteAbout(f.observer, f.unrecorded(),
 		"This folder also has files that are not in this revision. No pull recorded them, so --prune leaves them")
 	f.tidy(ctx, records)
@@ -259,14 +305,16 @@ func (f *folder) finish(ctx context.Context) error {
 }
 
 // leftovers returns the recorded files that are still there, and that this revision lacks or has with other
-// content. Those that were pulled from another repository are foreign: people put those together on purpose.
+// content. Those that were also pulled from another source, or were there first, are foreign: people put those together on purpose.
 func (f *folder) leftovers(records []record) (earlier []leftover, foreign []string) {
 	ours := map[string]leftover{}
-	others := map[string]bool{}
+	others, found := map[string]bool{}, map[string]bool{}
 	for _, r := range records {
 		for _, file := range r.Files {
 			switch {
 			case f.chosen[file.Path] || f.listed[file.Path] == file.Key || !f.has(file.Path):
+			case r.Repo == f.own.Repo && file.Found:
+				found[file.Path] = true
 			case r.Repo == f.own.Repo:
 				ours[file.Path] = ours[file.Path].or(file)
 			default:
@@ -276,12 +324,15 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 	}
 	elsewhere, dir := recordedKeys{}, f.resolved()
 	for p, l := range ours {
-		if others[p] || f.hasMemo(l) || elsewhere.claims(filepath.Join(dir, p), dir, l.keys...) {
+		delete(found, p)
+		claimed := slices.ContainsFunc(elsewhere.of(filepath.Join(dir, p), dir), func(key source.Key) bool { return mayBeAny(key, l.keys) })
+		if others[p] || claimed || f.hasMemo(l) {
 			others[p] = true
 		} else {
 			earlier = append(earlier, l)
 		}
 	}
+	maps.Copy(others, found)
 	return earlier, slices.Collect(maps.Keys(others))
 }
 
