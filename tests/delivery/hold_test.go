@@ -277,7 +277,7 @@ func TestUnholdSaysThatAFolderWithoutARecordStays(t *testing.T) {
 	dir := alice.Run(0, "kettle", "path", public.Name).Stdout
 	alice.Run(0, "kettle", "ls") // The listing has been saved.
 	m.node.Kill()
-	m.Must(os.Remove(filepath.Join(dir, "..", ".record")))
+	m.Me().Run(0, "sh", "-c", `rm "$0"/../.record*`, dir)
 	m.node.Boot()
 	m.contains(alice.Run(0, "kettle", "unhold", public.Name).Stdout, "lost the records of 1")
 	m.Holds(dir, public.Name)

@@ -8,7 +8,6 @@ import (
 )
 
 func TestAFolderOfTheLastReleaseIsPrunedAsItWouldHaveBeen(t *testing.T) {
-	t.Parallel()
 	file := func(path string) hub.File { return hub.File{Path: path, Size: 100, Plain: true} }
 	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{file("config.json"), file("old.py"), file("single.json")}})
 	n := c.Me().Running(cluster.Format2).Serve()
