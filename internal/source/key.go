@@ -6,9 +6,11 @@ package source
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"strconv"
 	"strings"
 
@@ -29,10 +31,12 @@ const (
 	URL
 	// Checked keys hold a checksum that the server gives, and the start of the URL key's hash; see [Key.With].
 	Checked
+	// GitBlob256 keys hold the git object name of the content, in a repository whose hash is SHA-256.
+	GitBlob256
 )
 
 // kindNames are the kinds as a key's text spells them.
-var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked"}
+var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256"}
 
 const gitDigestLength = 20
 
@@ -63,6 +67,23 @@ func URLKey(url, etag string, size int64) (Key, error) {
 		return Key{}, fmt.Errorf("a size of %d bytes is outside 0 to 4 TiB", size)
 	}
 	return key, nil
+}
+
+// Hash returns a hash that turns content of the key's size into the key's digest, or nil for a key by address.
+func (k Key) Hash() hash.Hash {
+	var h hash.Hash
+	switch k.Kind {
+	case SHA256:
+		return sha256.New()
+	case GitBlob:
+		h = sha1.New()
+	case GitBlob256:
+		h = sha256.New()
+	default:
+		return nil
+	}
+	_, _ = fmt.Fprintf(h, "blob %d\x00", k.Size)
+	return h
 }
 
 // At returns the key of a URL that means one file at one place, and may mean another elsewhere. It returns k for no place,
@@ -156,7 +177,7 @@ func (k Key) Valid() bool {
 	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > lastAlgorithm) {
 		return false
 	}
-	return k.Kind >= SHA256 && k.Kind <= Checked && k.Size >= 0 && k.Size <= MaxSize
+	return k.Kind >= SHA256 && k.Kind <= GitBlob256 && k.Size >= 0 && k.Size <= MaxSize
 }
 
 // Compare orders keys, so that walks over them are repeatable.

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"crypto/sha1"
 	"slices"
 	"strings"
 
@@ -72,7 +73,7 @@ func ParsePublished(text string) (Target, error) {
 	case MeansLatest(tag):
 		return Target{}, errcode.New(errcode.Invalid,
 			"%q always means the tag that was published last; give a tag of its own, such as step-900", tag)
-	case target.NamesCommit():
+	case target.NamesCommit() && len(tag) == 2*sha1.Size: // A published commit has that length.
 		return Target{}, errcode.New(errcode.Invalid,
 			"hub clients would take a tag of 40 hexadecimal digits for a commit; shorten it, or add a prefix such as git-")
 	}

@@ -1,6 +1,8 @@
 package source
 
 import (
+	"crypto/sha1"
+	"crypto/sha256"
 	"slices"
 	"strings"
 )
@@ -8,11 +10,9 @@ import (
 // This file is the one place that knows how else a revision or a URL can be spelled. A target keeps the spelling that
 // its user typed, since only the hub can choose between a branch and a tag of one name. So compare with these functions.
 
-const commitDigits = 40
-
-// IsCommit reports whether a revision is a whole commit, and not a branch or a tag.
+// IsCommit reports whether a revision is a whole commit, and not a branch or a tag. Git names its objects by SHA-1 or SHA-256.
 func IsCommit(revision string) bool {
-	return len(revision) == commitDigits && consistsOf(revision, hexDigits)
+	return (len(revision) == 2*sha1.Size || len(revision) == 2*sha256.Size) && consistsOf(revision, hexDigits)
 }
 
 // NamesCommit reports whether the target's revision is a commit.

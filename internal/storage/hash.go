@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"context"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"io"
@@ -204,12 +203,11 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout) (*tab
 	return t, err
 }
 
-// gitKey returns the key that git's object name gives to data.
-func gitKey(ctx context.Context, data io.ReaderAt, size int64) (source.Key, error) {
-	h := sha1.New()
-	fmt.Fprintf(h, "blob %d\x00", size)
+// gitKey returns the key of some kind that git's object name gives to data.
+func gitKey(ctx context.Context, kind source.Kind, data io.ReaderAt, size int64) (source.Key, error) {
+	key := source.Key{Kind: kind, Size: size}
+	h := key.Hash()
 	err := stream(ctx, h, data, 0, size)
-	key := source.Key{Kind: source.GitBlob, Size: size}
 	copy(key.Digest[:], h.Sum(nil))
 	return key, err
 }
@@ -221,8 +219,8 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 	switch key.Kind {
 	case source.SHA256:
 		found.Digest = sum
-	case source.GitBlob:
-		found, err = gitKey(ctx, data, key.Size)
+	case source.GitBlob, source.GitBlob256:
+		found, err = gitKey(ctx, key.Kind, data, key.Size)
 	case source.Checked:
 		checker := key.Checksum().Checker()
 		if err = stream(ctx, checker, data, 0, key.Size); err == nil && !checker.Matches() {

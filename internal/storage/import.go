@@ -257,7 +257,7 @@ func CheckKeys(ctx context.Context, data *os.File, extra []source.Key) error {
 func importKeys(ctx context.Context, data io.ReaderAt, own source.Key, extra []source.Key) ([]source.Key, error) {
 	keys := []source.Key{own}
 	if own.Size <= maxGitBlob {
-		key, err := gitKey(ctx, data, own.Size)
+		key, err := gitKey(ctx, source.GitBlob, data, own.Size)
 		if err != nil {
 			return nil, err
 		}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -58,10 +57,10 @@ func (s Snapshot) Snapshots() (commits []string, err error) {
 
 // Judge decides whether files are as they were delivered. Paths are relative to dir.
 type Judge interface {
-	// Has reports whether a file has the content of a key.
-	Has(dir, path string, key source.Key) bool
-	// Prune removes those of some files that have the content of their keys, and returns the others.
-	Prune(dir string, files map[string]source.Key) (kept []string, err error)
+	// Has reports whether a file has the content of one of some keys.
+	Has(dir, path string, keys []source.Key) bool
+	// Prune removes those of some files that have the content of one of their keys, and returns the others.
+	Prune(dir string, files map[string][]source.Key) (kept []string, err error)
 }
 
 // Remove deletes the snapshots of some other commits, and the blobs that no other snapshot uses. A file that has been
@@ -111,7 +110,7 @@ type survey struct {
 	links map[string]string
 	// plain has all their other files, with the content that the commit's tree gives, if any. A cache without symbolic links has
 	// only these.
-	plain map[string]source.Key
+	plain map[string][]source.Key
 	// folders has each parent before its children.
 	folders []string
 	// needed are the blobs of all the other snapshots.
@@ -119,15 +118,15 @@ type survey struct {
 }
 
 func surveySnapshots(repo *os.Root, commits []string) (survey, error) {
-	found := survey{links: map[string]string{}, plain: map[string]source.Key{}, needed: map[string]bool{}}
+	found := survey{links: map[string]string{}, plain: map[string][]source.Key{}, needed: map[string]bool{}}
 	folder := vfs.PlainFS{Root: repo}
-	listed := map[string]source.Key{}
+	listed := map[string][]source.Key{}
 	for _, commit := range commits {
 		var t tree
 		text, _ := fs.ReadFile(folder, treeName(commit))
 		_ = json.Unmarshal(text, &t) // Without it, plain files stay.
 		for name, f := range t.Files {
-			listed[path.Join("snapshots", commit, name)] = keyOf(cmp.Or(f.LFSSHA256, f.BlobID), f.Size)
+			listed[path.Join("snapshots", commit, name)] = keysOf(cmp.Or(f.LFSSHA256, f.BlobID), f.Size)
 		}
 	}
 	err := fs.WalkDir(folder, "snapshots", func(name string, entry fs.DirEntry, err error) error {
@@ -151,23 +150,27 @@ func surveySnapshots(repo *os.Root, commits []string) (survey, error) {
 	return found, err
 }
 
-func (v survey) unusedBlobs(repo *os.Root) map[string]source.Key {
-	blobs := map[string]source.Key{}
+func (v survey) unusedBlobs(repo *os.Root) map[string][]source.Key {
+	blobs := map[string][]source.Key{}
 	for _, name := range v.links {
 		if info, err := repo.Lstat(path.Join("blobs", name)); err == nil && !v.needed[name] {
-			blobs[name] = keyOf(name, info.Size())
+			blobs[name] = keysOf(name, info.Size())
 		}
 	}
 	return blobs
 }
 
-// keyOf is the reverse of BlobName. A name that is no digest gets a key that matches nothing.
-func keyOf(name string, size int64) source.Key {
-	key := source.Key{Kind: source.GitBlob, Size: size}
+// keysOf is the reverse of BlobName. A name that is no digest gets keys that match nothing.
+func keysOf(name string, size int64) (keys []source.Key) {
+	kinds := []source.Kind{source.SHA256, source.GitBlob256}
 	digest, _ := hex.DecodeString(name)
-	if len(digest) == len(manifest.Hash{}) {
-		key.Kind = source.SHA256
+	if len(digest) == gitHashSize {
+		kinds = []source.Kind{source.GitBlob}
 	}
-	copy(key.Digest[:], digest)
-	return key
+	for _, kind := range kinds {
+		key := source.Key{Kind: kind, Size: size}
+		copy(key.Digest[:], digest)
+		keys = append(keys, key)
+	}
+	return keys
 }

@@ -60,7 +60,7 @@ func (s Snapshot) Replacing(e source.Entry, put func() error) error {
 }
 
 // unlinkShared removes those of some blobs that are links to an unmodified shared blob, or to one that has gone.
-func (s Snapshot) unlinkShared(blobs map[string]source.Key, judge Judge) {
+func (s Snapshot) unlinkShared(blobs map[string][]source.Key, judge Judge) {
 	cache, err := vfs.OpenFolder(s.root)
 	if err != nil {
 		return // They are then reported as kept.
@@ -73,7 +73,7 @@ func (s Snapshot) unlinkShared(blobs map[string]source.Key, judge Judge) {
 			continue
 		}
 		info, err := cache.Lstat(shared)
-		unmodified := err == nil && judge.Has(s.root, shared, keyOf(name, info.Size()))
+		unmodified := err == nil && judge.Has(s.root, shared, keysOf(name, info.Size()))
 		if (unmodified || errors.Is(err, fs.ErrNotExist)) && cache.Remove(link) == nil {
 			collect(cache, shared)
 		}

@@ -2,8 +2,6 @@ package pull
 
 import (
 	"context"
-	"crypto/sha1"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -130,21 +128,17 @@ func ignoreAbsent(err error) error {
 
 // hasContent reports whether one of the keys names the bytes of a file. It reads the file once for each kind of key.
 func hasContent(ctx context.Context, file io.ReaderAt, size int64, keys []source.Key) (bool, error) {
-	for _, kind := range []source.Kind{source.SHA256, source.GitBlob} {
+	for _, kind := range []source.Kind{source.SHA256, source.GitBlob, source.GitBlob256} {
 		if !slices.ContainsFunc(keys, func(k source.Key) bool { return k.Kind == kind && k.Size == size }) {
 			continue
 		}
-		h := sha256.New()
-		if kind == source.GitBlob {
-			h = sha1.New()
-			_, _ = fmt.Fprintf(h, "blob %d\x00", size)
-		}
+		found := source.Key{Kind: kind, Size: size}
+		h := found.Hash()
 		if err := copyAll(ctx, h, file, size); errors.Is(err, ErrChanged) {
 			return false, nil
 		} else if err != nil {
 			return false, err
 		}
-		found := source.Key{Kind: kind, Size: size}
 		copy(found.Digest[:], h.Sum(nil))
 		if slices.Contains(keys, found) {
 			return true, nil

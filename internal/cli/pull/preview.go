@@ -58,8 +58,8 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 	return preview, nil
 }
 
-// hasFile reports whether the file at relPath under dir hashes to a key.
-func hasFile(ctx context.Context, dir, relPath string, key source.Key) bool {
+// hasFile reports whether the file at relPath under dir hashes to one of some keys.
+func hasFile(ctx context.Context, dir, relPath string, keys ...source.Key) bool {
 	parent, err := openExisting(dir, path.Dir(relPath))
 	if err != nil {
 		return false
@@ -70,6 +70,6 @@ func hasFile(ctx context.Context, dir, relPath string, key source.Key) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	same, _ := hasContent(ctx, file, info.Size(), []source.Key{key})
+	same, _ := hasContent(ctx, file, info.Size(), keys)
 	return same
 }

@@ -149,12 +149,14 @@ func (c *cache) finish(ctx context.Context) error {
 // judge implements hfcache.Judge for the length of one call.
 type judge struct{ ctx context.Context }
 
-func (j judge) Has(dir, path string, key source.Key) bool { return hasFile(j.ctx, dir, path, key) }
+func (j judge) Has(dir, path string, keys []source.Key) bool {
+	return hasFile(j.ctx, dir, path, keys...)
+}
 
-func (j judge) Prune(dir string, files map[string]source.Key) (kept []string, err error) {
+func (j judge) Prune(dir string, files map[string][]source.Key) (kept []string, err error) {
 	var leftovers []leftover
-	for path, key := range files {
-		leftovers = append(leftovers, leftover{path: path, keys: []source.Key{key}})
+	for path, keys := range files {
+		leftovers = append(leftovers, leftover{path: path, keys: keys})
 	}
 	_, kept, err = prune(j.ctx, dir, leftovers)
 	return kept, err

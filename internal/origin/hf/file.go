@@ -74,7 +74,11 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 }
 
 // fileHeaders is what the resolver's responses have said of a file.
-type fileHeaders struct{ commit, digest, size string }
+type fileHeaders struct {
+	commit, digest, size string
+	// linked is set if the hub has stated the size of content that is kept outside git.
+	linked bool
+}
 
 // add takes what a response says and earlier ones have not.
 func (f *fileHeaders) add(resp *http.Response) {
@@ -82,12 +86,13 @@ func (f *fileHeaders) add(resp *http.Response) {
 	f.commit = cmp.Or(f.commit, resp.Header.Get("X-Repo-Commit"))
 	f.digest = cmp.Or(f.digest, unquote("X-Linked-Etag"))
 	f.size = cmp.Or(f.size, resp.Header.Get("X-Linked-Size"))
+	f.linked = f.linked || resp.Header.Get("X-Linked-Size") != ""
 	if resp.StatusCode != http.StatusOK {
 		return
 	}
 	f.size = cmp.Or(f.size, resp.Header.Get("Content-Length"))
-	// A plain ETag of 64 digits may be a Xet hash, but one of 40 is git's name for the file.
-	if tag := unquote("ETag"); isObjectName(tag) {
+	// A plain ETag is git's name for the file if it is as long as the commit's. Otherwise it may be a Xet hash.
+	if tag := unquote("ETag"); isObjectName(tag) && len(tag) == len(f.commit) {
 		f.digest = cmp.Or(f.digest, tag)
 	}
 }
@@ -98,7 +103,7 @@ func (f *fileHeaders) entry(path string) (source.Entry, error) {
 		return source.Entry{}, err
 	}
 	listed := treeEntry{Type: "file", Path: path, Size: &size, OID: f.digest}
-	if !isObjectName(f.digest) {
+	if len(f.digest) == sha256Digits && (f.linked || len(f.commit) != sha256Digits) {
 		listed.LFS = &lfsEntry{OID: f.digest}
 	}
 	return listed.entry()

@@ -109,7 +109,8 @@ func describes(h http.Header, key source.Key) bool {
 	}
 	want := key.Digest.String()
 	tag := strings.Trim(strings.TrimPrefix(h.Get("X-Linked-Etag"), "W/"), `"`)
-	return key.Kind != source.SHA256 || !isHex(tag, len(want)) || tag == want
+	isDigest := isObjectName(tag) && len(tag) == sha256Digits
+	return key.Kind != source.SHA256 || !isDigest || tag == want
 }
 
 // linkLife returns how long a link signed at the given time can be used. A wrong

@@ -136,11 +136,14 @@ func (l *fileList) finish(r httpclient.Request) ([]source.Entry, error) {
 // entry names a listed file by the digest of its content. The outer oid of an
 // LFS file is only that of its pointer.
 func (t treeEntry) entry() (source.Entry, error) {
-	kind, digest, digits, size := source.GitBlob, t.OID, objectNameLength, t.Size
+	kind, digest, size := source.GitBlob, t.OID, t.Size
+	if len(digest) == sha256Digits {
+		kind = source.GitBlob256
+	}
 	if t.LFS != nil {
 		// Mirrors also spell the digest as a revision's siblings do, or as a pointer file does.
 		digest = strings.TrimPrefix(cmp.Or(t.LFS.OID, t.LFS.SHA256), "sha256:")
-		kind, digits, size = source.SHA256, 2*len(manifest.Hash{}), cmp.Or(t.LFS.Size, t.Size)
+		kind, size = source.SHA256, cmp.Or(t.LFS.Size, t.Size)
 	}
 	switch {
 	case t.Type != "file":
@@ -149,7 +152,7 @@ func (t treeEntry) entry() (source.Entry, error) {
 		return source.Entry{}, errMasked
 	case digest == "":
 		return source.Entry{}, errors.New("it has no digest in oid or lfs.oid")
-	case !isHex(digest, digits):
+	case !isObjectName(digest), kind == source.SHA256 && len(digest) != sha256Digits:
 		return source.Entry{}, errors.New("its digest is malformed")
 	case size == nil || *size < 0 || *size > source.MaxSize:
 		return source.Entry{}, errors.New("its size is missing or impossible")
@@ -162,11 +165,7 @@ func (t treeEntry) entry() (source.Entry, error) {
 	return file, err
 }
 
-// objectNameLength is the number of digits in a git commit's or blob's name.
-const objectNameLength = 40
+const sha256Digits = 2 * len(manifest.Hash{})
 
-func isObjectName(text string) bool { return isHex(text, objectNameLength) }
-
-func isHex(text string, digits int) bool {
-	return len(text) == digits && strings.Trim(text, "0123456789abcdef") == ""
-}
+// isObjectName reports whether text could be git's name for a commit or a blob.
+func isObjectName(text string) bool { return source.IsCommit(text) }
