@@ -38,6 +38,8 @@ type Error struct {
 	Gated bool `json:"gated,omitempty"`
 	// BadToken is set on a denial of the token itself, whatever it asks for.
 	BadToken bool `json:"bad_token,omitempty"`
+	// OverAllowance is set on a denial of an account that has downloaded all that it may for now.
+	OverAllowance bool `json:"over_allowance,omitempty"`
 	// Local is set when the cause is one machine's own settings, such as its proxy. It says nothing about the origin,
 	// so it ends only that machine's pulls.
 	Local bool `json:"local,omitempty"`

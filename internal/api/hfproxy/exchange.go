@@ -152,7 +152,9 @@ func refuse(why *errcode.Error, anonymous bool) refusal {
 		return refusal{http.StatusNotFound, "RevisionNotFound", why.Message}
 	case errcode.Denied:
 		r.status = http.StatusUnauthorized
-		if why.Gated {
+		if why.OverAllowance {
+			return refusal{http.StatusPaymentRequired, "EgressLimitReached", why.Message}
+		} else if why.Gated {
 			r.status, r.code = http.StatusForbidden, "GatedRepo"
 		} else if anonymous { // The hub's bare 401 means this, and Python infers it only over HTTPS.
 			r.code = "RepoNotFound"

@@ -131,6 +131,10 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 		err = r.notFound(r.Missing)
 	case http.StatusUnauthorized, http.StatusForbidden, http.StatusUnavailableForLegalReasons:
 		err = r.denied(host, status)
+	case http.StatusPaymentRequired:
+		err = r.Fail(errcode.Denied, "%s says that this account has used up its egress allowance (status 402); raise it there, "+
+			"use another token, or wait for it to be renewed", host)
+		err.OverAllowance = true
 	case http.StatusProxyAuthRequired:
 		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
