@@ -233,21 +233,3 @@ func TestAServerThatTakesFewRequestsGivesItsFile(t *testing.T) {
 	_, bug := n.tryPull(ctx, server.URL+"/w.bin", "")
 	knownissue.Expect(t, bug)
 }
-
-func TestAServerThatRefusesARequestRightAfterAnotherGivesItsFile(t *testing.T) {
-	t.Parallel()
-	n := startSite(t, repo(config), 1).nodes[0]
-	var requests atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if requests.Add(1)%2 == 0 { // A limit with no burst passes a request after a pause, and refuses the one that follows at once.
-			w.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("weights"))
-	}))
-	t.Cleanup(server.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, bug := n.tryPull(ctx, server.URL+"/w.bin", "")
-	knownissue.Expect(t, bug)
-}

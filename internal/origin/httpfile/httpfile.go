@@ -65,6 +65,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
+	ctx = withSeries(ctx)
 	r.Token = ""
 	r.Bare = r.Presigned || !c.http.OnHub(r.URL)
 	file, err := c.probe(ctx, r, address)
@@ -120,7 +121,7 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 	resp, stated := c.glance(ctx, r)
 	if resp == nil {
 		var err error
-		if resp, err = c.http.Send(ctx, r); err != nil {
+		if resp, err = c.sendInSeries(ctx, r); err != nil {
 			return source.Entry{}, false, err
 		}
 		httpclient.Discard(resp)
@@ -191,7 +192,7 @@ func (c *Client) glance(ctx context.Context, r httpclient.Request) (_ *http.Resp
 		return nil, -1
 	}
 	httpclient.Discard(resp)
-	if resp.StatusCode >= http.StatusInternalServerError && resp.StatusCode != http.StatusNotImplemented {
+	if isLimit(ctx, resp) || resp.StatusCode >= http.StatusInternalServerError && resp.StatusCode != http.StatusNotImplemented {
 		return nil, -1
 	}
 	if httpclient.IsEncoded(resp.Header) {

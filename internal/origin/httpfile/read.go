@@ -101,17 +101,6 @@ func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method, e
 	return isBusy(resp), r.Refused(resp)
 }
 
-func isBusy(resp *http.Response) bool {
-	return resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}
-
 // confirmed is a body that withholds its last bytes unless confirm passes.
 type confirmed struct {
 	io.ReadCloser
@@ -147,7 +136,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	if err != nil {
 		return nil, err
 	}
-	resp, err := c.http.Send(ctx, r)
+	resp, err := c.sendPatiently(ctx, r) // The server has just answered the lookup.
 	if err != nil {
 		return nil, err
 	}
@@ -303,7 +292,6 @@ func (d *download) describe() (_ http.Header, size int64) {
 
 // head is one request of describe. It waits for a server that is busy.
 func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
-	const patience = 10 * time.Second
 	began := time.Now()
 	for waited := false; ; waited = true {
 		resp, err := d.client.http.Send(d.ctx, r)
@@ -314,7 +302,7 @@ func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
 		}
 		httpclient.Discard(resp)
 		switch {
-		case isBusy(resp) && time.Since(began)+confirmPause >= patience:
+		case isBusy(resp) && time.Since(began)+confirmPause >= busyPatience:
 			return d.glimpse(r)
 		case isBusy(resp):
 			pause(d.ctx, confirmPause)
