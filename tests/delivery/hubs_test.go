@@ -70,3 +70,14 @@ func TestAPullSaysThatTheEgressAllowanceIsUsedUp(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestAPullNeedsNoHomeIfTheCacheIsElsewhere(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	for _, home := range []string{"", "/"} {
+		for _, variable := range []string{"HF_HOME", "HF_HUB_CACHE"} {
+			alice := c.User(aliceUID)
+			alice = alice.With("HOME="+home, variable+"="+alice.Home, "KETTLE_HUB="+c.Hub.URL(cluster.Site))
+			c.Holds(alice.Run(0, "kettle", "pull", public.Name).Stdout, public.Name)
+		}
+	}
+}

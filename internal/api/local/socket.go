@@ -60,7 +60,7 @@ func listen(data string, embedded bool) (*Socket, error) {
 	s := &Socket{path: filepath.Join(data, socketName), lock: flock.New(filepath.Join(data, lockName)), embedded: embedded}
 	s.accounts = newAccounts()
 	if locked, err := s.lock.TryLock(); err != nil {
-		return nil, err
+		return nil, errcode.New(errcode.Disk, "cannot lock %s: %w; it must be writable, and on a filesystem with flock", s.lock.Path(), err)
 	} else if !locked {
 		return nil, ErrBusy
 	}

@@ -6,6 +6,7 @@ package config
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/netip"
 	"os"
@@ -15,9 +16,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Defaults that documentation and packaging refer to.
@@ -251,5 +255,28 @@ func defaultData() (string, error) {
 		return SystemData, nil
 	}
 	cache, err := os.UserCacheDir()
-	return filepath.Join(cache, "kettle"), err
+	usual := filepath.Join(cache, "kettle")
+	if err == nil && isUsable(usual) {
+		return usual, nil
+	}
+	// A container's home is often missing or read-only, and a volume is given for the hub's cache.
+	hubCache, _ := hf.CacheDir()
+	for _, dir := range []string{hf.Home(), hubCache} {
+		if beside := filepath.Join(dir, fmt.Sprint(".kettle-", os.Geteuid())); filepath.IsAbs(dir) && isUsable(beside) && !isOthers(beside) {
+			return beside, nil
+		}
+	}
+	return usual, err
+}
+
+// isUsable reports whether a folder can be written to, or made.
+func isUsable(dir string) bool {
+	err := unix.Access(dir, unix.W_OK)
+	return err == nil || errors.Is(err, fs.ErrNotExist) && isUsable(filepath.Dir(dir))
+}
+
+// isOthers reports whether another user has made a folder, and so could listen there for this one's token.
+func isOthers(dir string) bool {
+	info, err := os.Lstat(dir)
+	return err == nil && !vfs.Ours(info)
 }

@@ -17,18 +17,19 @@ import (
 
 // CacheDir returns the cache folder that the calling user's clients would use.
 func CacheDir() (string, error) {
-	dir := ExpandPath(cmp.Or(os.Getenv("HF_HUB_CACHE"), os.Getenv("HUGGINGFACE_HUB_CACHE"), home()+"/hub"))
+	dir := ExpandPath(cmp.Or(os.Getenv("HF_HUB_CACHE"), os.Getenv("HUGGINGFACE_HUB_CACHE"), Home()+"/hub"))
 	if strings.HasPrefix(dir, "~/") {
 		return "", errcode.New(errcode.Invalid, "cannot find the Hugging Face cache, since this user has no home; set HF_HOME, or use --to")
 	}
 	return filepath.Abs(dir)
 }
 
-func home() string {
+// Home returns the folder in which the calling user's clients keep their cache and token, unless told otherwise.
+func Home() string {
 	return ExpandPath(cmp.Or(os.Getenv("HF_HOME"), cmp.Or(os.Getenv("XDG_CACHE_HOME"), "~/.cache")+"/huggingface"))
 }
 
-func tokenPath() string { return ExpandPath(cmp.Or(os.Getenv("HF_TOKEN_PATH"), home()+"/token")) }
+func tokenPath() string { return ExpandPath(cmp.Or(os.Getenv("HF_TOKEN_PATH"), Home()+"/token")) }
 
 // NoSymlinks reports whether the user's cache is to have no symbolic links, as on a filesystem that has none.
 func NoSymlinks() bool { return isOn("HF_HUB_DISABLE_SYMLINKS") }
