@@ -79,7 +79,7 @@ crosses each site's link to the hub about once.`,
 		newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
-	root.AddCommand(newGuardCommand())
+	root.AddCommand(newGuardCommand(), newEmbeddedCommand())
 	return root
 }
 

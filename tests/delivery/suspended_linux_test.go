@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,21 +11,22 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-// suspendedPull returns a pull that has been suspended with the node inside it.
-func suspendedPull(t *testing.T) (c *cluster.Cluster, me cluster.User, first *exec.Cmd) {
+// suspendedPull returns a pull that runs a node, once the process that victim chooses has been suspended.
+func suspendedPull(t *testing.T, victim func(pull int) int) (c *cluster.Cluster, me cluster.User, first *exec.Cmd) {
 	c = cluster.New(t, 0, public)
 	me = c.Me()
 	me = me.With("KETTLE_DATA="+filepath.Join(me.Home, "data"), "KETTLE_HUB="+c.Hub.URL(cluster.Site))
 	lift := c.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
 	first = me.Command("kettle", "pull", public.Name, "--to", "first")
 	c.Must(first.Start())
+	c.Cleanup(func() { _, _ = first.Process.Kill(), first.Wait() })
 	c.Await("the first pull runs the node", func() bool { return len(c.Hub.Log().Responses) > 0 })
-	c.Must(first.Process.Signal(syscall.SIGSTOP))
+	pid := victim(first.Process.Pid)
+	c.Must(syscall.Kill(pid, syscall.SIGSTOP))
 	c.Await("it is suspended", func() bool {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", first.Process.Pid))
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 		return strings.Contains(string(status), "stopped")
 	})
 	lift()
@@ -34,20 +34,30 @@ func suspendedPull(t *testing.T) (c *cluster.Cluster, me cluster.User, first *ex
 }
 
 func TestASuspendedPullHoldsUpNoOtherWithoutADaemon(t *testing.T) {
-	c, me, first := suspendedPull(t)
-	var bug error
-	if r := me.Start("kettle", "pull", public.Name, "--to", "second", "--timeout", "3s")(); r.Code == 5 {
-		bug = errors.New(r.Stderr)
-	}
-	c.Must(first.Process.Kill())
-	_ = first.Wait()
-	knownissue.Expect(t, bug)
+	c, me, first := suspendedPull(t, func(pull int) int { return pull })
+	me.Run(0, "kettle", "pull", public.Name, "--to", "second", "--timeout", "1m")
+	c.Holds(filepath.Join(me.Home, "second"), public.Name)
+	c.Must(first.Process.Signal(syscall.SIGCONT))
+	c.Must(first.Wait())
+	c.Holds(filepath.Join(me.Home, "first"), public.Name)
 }
 
-func TestAPullNamesTheSuspendedCommandThatHasTheNode(t *testing.T) {
-	c, me, first := suspendedPull(t)
-	finish := startUntilItSays(c, me, fmt.Sprint("process ", first.Process.Pid), "pull", public.Name, "--to", "second")
+// This also shows that the node ends with its command, even while it is suspended.
+func TestAPullNamesTheSuspendedNodeOfAnotherCommand(t *testing.T) {
+	var node int
+	c, me, first := suspendedPull(t, func(pull int) int {
+		stats, _ := filepath.Glob("/proc/[0-9]*/stat")
+		for _, path := range stats {
+			text, _ := os.ReadFile(path)
+			if _, rest, _ := strings.Cut(string(text), ") "); strings.HasPrefix(rest[min(len(rest), 1):], fmt.Sprintf(" %d ", pull)) {
+				_, _ = fmt.Sscan(string(text), &node)
+				return node
+			}
+		}
+		t.Fatal("the pull has no child")
+		return 0
+	})
+	finish := startUntilItSays(c, me, fmt.Sprint("process ", node), "pull", public.Name, "--to", "second")
 	c.Must(first.Process.Kill())
-	_ = first.Wait()
 	finish()
 }

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -99,6 +100,15 @@ func startGuard(command *exec.Cmd, locks []*os.File) (line *os.File, err error) 
 		return nil, err
 	}
 	return line, nil
+}
+
+// Companion returns a command that runs this program again, out of the reach of the terminal's signals. On Linux it is killed
+// when the thread that starts it ends.
+func Companion(args ...string) *exec.Cmd {
+	path, err := ownProgram()
+	attributes := cmp.Or(dieWithParent(), new(syscall.SysProcAttr))
+	attributes.Setsid = true
+	return &exec.Cmd{Path: path, Args: append([]string{os.Args[0]}, args...), SysProcAttr: attributes, Err: err}
 }
 
 func catchRelayed() chan os.Signal {
