@@ -154,7 +154,8 @@ func refuse(why *errcode.Error, anonymous bool) refusal {
 		r.status = http.StatusUnauthorized
 		if why.OverAllowance {
 			return refusal{http.StatusPaymentRequired, "EgressLimitReached", why.Message}
-		} else if why.Gated {
+		}
+		if why.Gated {
 			r.status, r.code = http.StatusForbidden, "GatedRepo"
 		} else if anonymous { // The hub's bare 401 means this, and Python infers it only over HTTPS.
 			r.code = "RepoNotFound"

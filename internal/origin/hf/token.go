@@ -64,7 +64,8 @@ func FindLogin(ctx context.Context) Login {
 
 // storedLogins returns what `hf auth login` has saved. Like the client, it takes a file that it cannot read for an empty one.
 func storedLogins() *ini.File {
-	logins, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true}, filepath.Join(filepath.Dir(tokenPath()), "stored_tokens"))
+	options := ini.LoadOptions{IgnoreInlineComment: true, ChildSectionDelimiter: "\n"} // The profile a.b must not inherit a's token.
+	logins, err := ini.LoadSources(options, filepath.Join(filepath.Dir(tokenPath()), "stored_tokens"))
 	if err != nil {
 		return ini.Empty()
 	}

@@ -58,6 +58,7 @@ func TestNoOtherAccountsTokenIsSent(t *testing.T) {
 	}{
 		{"HF_PROFILE", "work", true, "work", false},
 		{"HF_PROFILE", "typo", true, "", true},
+		{"HF_PROFILE", "work.typo", true, "", true},
 		{"HF_PROFILE", "old", true, "renewed", false},
 		{"HF_PROFILE", "old", false, "old", true},
 		{"HF_OIDC_RESOURCE", "org/model", true, "renewed", false},
