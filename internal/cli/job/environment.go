@@ -13,13 +13,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/api/hfproxy"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // legacyCaches are variables that some libraries prefer to HF_HUB_CACHE. They are replaced only if they are set,
 // because the libraries warn about them.
-var legacyCaches = []string{"HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE", "DIFFUSERS_CACHE"}
+var legacyCaches = []string{
+	"HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE", "PYTORCH_TRANSFORMERS_CACHE", "PYTORCH_PRETRAINED_BERT_CACHE", "DIFFUSERS_CACHE",
+}
 
 // Prepare returns the variables by which a command finds the holds. It adds theirs to names. The caller must call cleanUp
 // after the command.
@@ -83,15 +86,22 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 // name alone asks for the default branch. That is the target that was given without a revision, or else the first.
 func revisions(held pull.Held, all []pull.Held) []string {
 	all = slices.DeleteFunc(slices.Clone(all), func(h pull.Held) bool {
-		return !strings.EqualFold(h.Target.Repo, held.Target.Repo)
+		return !source.SameRepo(h.Target.Repo, held.Target.Repo)
 	})
 	names, defaults := []string{held.Target.Revision}, []string{source.DefaultRevision, "HEAD"}
 	if published := held.Listing.Published; published != nil {
 		names, defaults = append(names, published.Tag), append(defaults, source.LatestTag)
 	}
-	chosen := max(0, slices.IndexFunc(all, func(h pull.Held) bool { return slices.Contains(defaults, h.Target.Revision) }))
+	chosen := max(0, slices.IndexFunc(all, func(h pull.Held) bool {
+		return slices.Contains(defaults, source.ShortRevision(h.Target.Revision))
+	}))
 	if all[chosen].Target == held.Target {
 		names = append(names, defaults...)
+	}
+	// Offline, a client finds a branch or tag only as its ref is spelled. A target that was given by the short name keeps that.
+	short := source.ShortRevision(held.Target.Revision)
+	if !slices.ContainsFunc(all, func(h pull.Held) bool { return h.Target.Revision == short }) {
+		names = append(names, short)
 	}
 	return names
 }
@@ -125,7 +135,7 @@ func addUsersRepos(cache string) {
 	roots := []string{root}
 	held, _ := os.ReadDir(cache)
 	for _, name := range legacyCaches {
-		roots = append(roots, os.Getenv(name))
+		roots = append(roots, hf.ExpandPath(os.Getenv(name)))
 	}
 	for _, root := range roots {
 		entries, _ := os.ReadDir(root)
