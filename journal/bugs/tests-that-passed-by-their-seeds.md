@@ -44,3 +44,7 @@ found it less strict, and later fixes had drawn four timely schedules again, so 
 | Allowed | 17 | 1.27 | 1.62 |
 
 It still catches what it was written for. If accepted probes start afresh, or a seed that has yielded is not patient, all 48 runs fail.
+
+The simulation now charges a message its encoded size, so a field that is not used changes no schedule. Of 240 seeds, 49 were late at 1e4ae05
+and 47 with that change and the rules for mass loss; the median was 1.236 and 1.237. Four seeds in a row pass only 41% of the time at that rate, and they failed again, at 1.31.
+So the test on four seeds and the one on 48 are now one test on 144, which allows 30% to be late where the larger allowed 35%, and a median of 1.26 in place of 1.27.

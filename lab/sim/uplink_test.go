@@ -30,17 +30,13 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 	}
 }
 
+// One schedule in five is late, so a few seeds would pass or fail by luck, and this judges their spread. Over 43 of 144 are late in one
+// draw of 500. The median is 1.237 times the floor, give or take 0.007.
 func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
-	wantNearTheFloor(t, func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) })
-}
-
-// Any change to a message draws the schedules afresh, so this judges their spread. One in five is late, so over 17 of 48 are
-// late in one draw of 200. The median is 1.23 times the floor, give or take 0.012.
-func TestAWeakSeedMakesFewSchedulesLate(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
 	floor := scenario(0).Floor()
 	limit := floor * 13 / 10
-	_ = misses(t, spread{seeds: 48, late: 17, limit: limit, median: floor * 127 / 100, most: limit * 5 / 4}, scenario)
+	_ = misses(t, spread{seeds: 144, late: 43, limit: limit, median: floor * 126 / 100, most: limit * 5 / 4}, scenario)
 }
 
 // One schedule in five is late, so over 11 of 24 are late once in a thousand draws.

@@ -1,0 +1,56 @@
+# Who may use the origin
+
+2027-01-08
+
+## The problem
+
+Only a majority could drop the dead or give newcomers votes. So a site that lost half of its machines waited for ever, even once all had been replaced. With 60 real
+daemons, no pull ended after a loss of 50, 70 or 90% with the coordinator, nor after growing from 3 to 200 and back. The only way out without an operator, a finite `--split-wait`,
+cost 30 copies when a firewall isolated 30 machines. One paused holder, or one port with the wrong MTU, stopped healthy machines for good as well.
+
+No timeout tells death from a cut. If any g machines of N may go on alone, a cut can cost N/g copies. So the design is a choice of g, and of how long to wait.
+
+## What was built
+
+[protocol.md](../docs/reference/protocol.md#who-may-use-the-origin) has the rules. A group that qualifies does what `give-up` does: it drops the missing, and is a site with a majority.
+So nothing after that point is new, and two such sites merge by the code that has always merged coordinators.
+
+| Part | What it gains by itself |
+|---|---|
+| Newcomers count | `mass_loss.py`, 60 daemons, floor 8 s: 70% lost in mid-release, from never to 20.3 s and 1.16 copies; 59 lost, 21.9 s; 90% with resets, 18.1 s. |
+| Most seeds, or a third | 3 → 200 → 3 unmarked, with `--give-up-after 30s`: from never to 27.8 s. |
+| `--spot` | The same with 197 marked: 1.1 s. |
+| Waits run from the last coordinator's last heartbeat | `spot-fleet` from 45.4 s to 44.6 s, against a limit of 45. The rest is the wait for the seventh replacement, at 23.5 s. |
+| A holder that supplies nothing is dead after `--give-up-after` | A paused sole holder: from never to 35 s for the whole case, with a setting of 30 s. |
+| An unproven fetcher gets no more than the slack | The bad port of three took 40 pieces of 160 in five runs of five. Before, the healthy two still lacked 9 MiB of 40 with the slack spent. |
+| Machines that kept nothing are forgotten | An unknown identifier after churn: from 121 s to under 1 s. |
+
+Thirty machines behind a firewall still take no byte, whether it drops or rejects, and for four times `--give-up-after`.
+
+## Choices, and wrong guesses
+
+- **Machines that come back are not newcomers.** Three of five can say goodbye, and restart behind a cut. They are over half of the size, so the plain rule would
+  let them go on after 10 s, and a short cut would cost a copy although no machine was replaced. They wait as long as a majority would: the grace for machines that refuse, and `--dead-after` for silent ones.
+- **A healing cut looks like a qualifying group.** As 30 isolated machines meet, the first ten are a third, and the rest have been missing for long. So the group waits until no old
+  member has returned for a few seconds. New machines do not restart that wait, or a site that is being refilled would never go on. A further hold of 0.6 s after the group had become large enough was tried, and removed: it guarded
+  less than the first rule, and every recovery paid for it.
+- **Seeds are those of the coordinator that had the majority.** If each machine went by its own `--join`, each could be its own only seed.
+- **The hour is each node's own.** Passing the largest size on would keep it alive for ever in a site whose coordinators change. The price: a machine that joined after a group went on never heard the old size.
+- **Spot machines first counted toward the size while they voted.** The simulation found that at once: a spot seed votes for a second at the first boot, and the site was then too large for an hour. The size now has lasting voters only.
+- **Only the last 16 dead were probed**, and after a long split with churn all of them may really be dead. Now 256 take turns.
+- **The allowance first left out lone askers.** The first of three simultaneous pulls is alone for some milliseconds, in which a fast origin can send half of a file. That is the likely cause of one run that still failed. It now applies for a file's first 250 ms.
+- **Row 4 still only waives.** A finite `--split-wait` could use the same code, but each of 600 isolated machines would then speak for a site, and could call the hub down.
+
+The checker in `lab/sim/sides.go` counts each side's machines itself, and fails a lease that comes too early as well as a side that has not gone on.
+
+## Ten thousand members
+
+Votes are running counts, so a join, a report or a departure checks the quorum in constant time. Above 64 members, the rest of a review is made once a tick for all changes together, and the absent are sorted once a tick and not
+for each probe that ends. A spot machine's join changes no vote, so it adds nothing to the list of unconfirmed changes.
+
+The rules need only sums: lasting machines, newcomers, seeds and machines present, whether one was a member, and the largest size. Each machine brings its own `Standing`, and none depends on the roster. So a rack's leader can report
+a `group` for its rack, and the coordinator adds those up. Dropping the missing becomes dropping the racks that are missing. What is still in proportion to the site, and belongs with that work:
+
+1. Every member is sent each change of the line, and rewrites it whole. With leaders, a member needs only its rack, the leaders, and the head of the line.
+2. The unconfirmed changes are sent whole. Promote a tick's newcomers as one change, and send changes by cursor, as the line is.
+3. `quorumHeardLately` and `Coverage.Awaited` count the roster for each plan. Both can be sums of the leaders' reports.
