@@ -7,7 +7,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -53,7 +52,6 @@ type world struct {
 	faults   faults
 	waiting  int // pulls that have begun on a running machine, and not ended
 
-	frame  bytes.Buffer // for encodedSize
 	result Result
 	meter  *meter // nil unless the run is measured
 }
