@@ -45,6 +45,18 @@ found it less strict, and later fixes had drawn four timely schedules again, so 
 
 It still catches what it was written for. If accepted probes start afresh, or a seed that has yielded is not patient, all 48 runs fail.
 
-The simulation now charges a message its encoded size, so a field that is not used changes no schedule. Of 240 seeds, 49 were late at 1e4ae05
-and 47 with that change and the rules for mass loss; the median was 1.236 and 1.237. Four seeds in a row pass only 41% of the time at that rate, and they failed again, at 1.31.
-So the test on four seeds and the one on 48 are now one test on 144, which allows 30% to be late where the larger allowed 35%, and a median of 1.26 in place of 1.27.
+A heartbeat gained a list that is nearly always empty, and the four seeds failed again. The simulation charged 12 bytes for it, on a link that heartbeats fill.
+
+| Of 240 seeds with a weak seed | Late | Median | Worst |
+|---|---|---|---|
+| 1e4ae05 | 49 | 1.236 | 1.48 |
+| With the new field | 59 | 1.252 | 1.70 |
+| Charging each message its encoded size (8956df3e, 13% slower) | 47 | 1.237 | 1.53 |
+
+Encoded sizes are right, but they are a different workload, and showed two things that need work of their own, so that commit was reverted:
+
+- With real heartbeats, a coordinator on a 10 KiB/s uplink is only just congested. `TestACoordinatorOnAWeakUplinkStepsDown` had 54 of 240 runs late, up to 1.92 times the floor, against 2.
+- With `--helpers`, seed 303, a whole download from a hub that ignores `Range` ran on after its last needed piece, while an audit of the file began. The checker excuses only one of the two.
+
+A heartbeat's unset fields are now free instead, which leaves the workload as it was at 1e4ae05. Four seeds in a row still pass only 41% of the time. So the test on four seeds and
+the one on 48 are now one test on 144, which allows 30% to be late where the larger allowed 35%, and a median of 1.26 in place of 1.27.

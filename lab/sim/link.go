@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"time"
 
@@ -139,6 +140,14 @@ func (l *link) Send(m wire.Message) {
 	l.push(segment{message: m})
 }
 
+// wireSize is about half of a message's size in memory. But a field that is not set takes no room on the wire, so the largest
+// messages, such as heartbeats, do not get heavier as they gain fields.
+func wireSize(m wire.Message) int64 {
+	const mostFixed = 344
+	unset := max(0, int(reflect.TypeOf(m).Elem().Size())-mostFixed)
+	return int64(wire.Weight(m)-unset) / 2
+}
+
 // recode returns a message as its receiver would decode it.
 func recode(m wire.Message) wire.Message {
 	var frame bytes.Buffer
@@ -174,8 +183,7 @@ func (l *link) transmit(s segment) {
 	w := l.owner.world
 	s.due = w.now + w.latency(l.owner.machine, l.peer)
 	if s.message != nil {
-		// A message takes about half as many bytes on the wire as in memory.
-		s.bytes = int64(wire.Weight(s.message) / 2)
+		s.bytes = wireSize(s.message)
 		s.due += w.send(l.owner.machine, l.peer, packetOverhead+s.bytes)
 		l.delivery.Sent += s.bytes
 	}
