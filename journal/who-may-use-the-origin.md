@@ -48,7 +48,7 @@ The checker in `lab/sim/sides.go` counts each side's machines itself, and fails 
 Votes are running counts, so a join, a report or a departure checks the quorum in constant time. Above 64 members, the rest of a review is made once a tick for all changes together, and the absent are sorted once a tick and not
 for each probe that ends. A spot machine's join changes no vote, so it adds nothing to the list of unconfirmed changes.
 
-The rules need only sums: lasting machines, newcomers, seeds and machines present, whether one was a member, and the largest size. Each machine brings its own `Standing`, and none depends on the roster. So a rack's leader can report
+The rules need only sums: lasting machines, newcomers, seeds and machines present, whether one was a member, and the largest size. Each machine brings its own `Tenure`, and none depends on the roster. So a rack's leader can report
 a `group` for its rack, and the coordinator adds those up. Dropping the missing becomes dropping the racks that are missing. What is still in proportion to the site, and belongs with that work:
 
 1. Every member is sent each change of the line, and rewrites it whole. With leaders, a member needs only its rack, the leaders, and the head of the line.

@@ -61,8 +61,8 @@ type SiteSize struct {
 	Machines int `cbor:"3,keyasint,omitzero"`
 }
 
-// Standing is what a node knows of its own place in the agreed site.
-type Standing struct {
+// Tenure is what a node knows of its own place in the agreed site.
+type Tenure struct {
 	// Member is set if it was in that site, and has kept its disk since. Seed is set if it was one of SiteSize.Seeds.
 	Member bool `cbor:"1,keyasint,omitzero"`
 	Seed   bool `cbor:"2,keyasint,omitzero"`
@@ -78,8 +78,8 @@ type Join struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
 	// Spot is set if the machine may be taken away at any time.
-	Spot     bool     `cbor:"4,keyasint,omitzero"`
-	Standing Standing `cbor:"12,keyasint,omitzero"`
+	Spot   bool   `cbor:"4,keyasint,omitzero"`
+	Tenure Tenure `cbor:"12,keyasint,omitzero"`
 	// Digest sums up the member's roster.
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat that the member has had.

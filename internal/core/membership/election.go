@@ -39,7 +39,7 @@ type Election struct {
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
 	e.memory.load(now, saved)
-	e.memory.standing.Member = saved.wasMember(cfg.Self)
+	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.memory.moved, e.memory.original = saved.lastMove(cfg.Self), saved.isOriginal()
 	e.seek(now, cfg.Seeds...)
 	return e
@@ -244,7 +244,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Original: e.memory.original, Standing: e.memory.standing,
+		Original: e.memory.original, Tenure: e.memory.tenure,
 	})
 	e.endSearch()
 }

@@ -60,13 +60,13 @@ type Entry struct {
 	Retiring bool
 
 	role     role
-	counted  tally         // its part in the roster's
-	keeps    bool          // as in wire.Report
-	standing wire.Standing // as in wire.Join
-	formerly wire.Addr     // as in wire.Join
-	original bool          // likewise
-	moved    wire.Move     // likewise
-	newcomer bool          // it has its vote from this coordinator
+	counted  tally       // its part in the roster's
+	keeps    bool        // as in wire.Report
+	tenure   wire.Tenure // as in wire.Join
+	formerly wire.Addr   // as in wire.Join
+	original bool        // likewise
+	moved    wire.Move   // likewise
+	newcomer bool        // it has its vote from this coordinator
 
 	presence Presence
 	heard    time.Time

@@ -16,7 +16,7 @@ type Record struct {
 	Edition           wire.Edition
 	// Unconfirmed and Keepers are as in wire.Heartbeat.
 	Unconfirmed, Keepers []wire.Addr
-	// Seed and Largest are as in wire.Standing.
+	// Seed and Largest are as in wire.Tenure.
 	Seed    bool
 	Largest wire.SiteSize
 	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
@@ -87,7 +87,7 @@ type memory struct {
 	moved      wire.Move
 	term       uint64 // the latest that it has heard of
 	edition    wire.Edition
-	standing   wire.Standing
+	tenure     wire.Tenure
 	sizes      sizeWindow
 	saved      summary // of the record on disk, or on its way there
 	writes     writes
@@ -110,13 +110,13 @@ func (m *memory) load(now time.Time, record Record) {
 	m.line.setUnconfirmed(record.Unconfirmed)
 	m.line.setKeeps(true, record.Keepers...)
 	m.edition, m.self = record.Edition, record.Self
-	m.standing = wire.Standing{Seed: record.Seed}
+	m.tenure = wire.Tenure{Seed: record.Seed}
 	m.sizes.note(now, record.Largest) // No clock says how long the node was down, so the hour starts again.
 	m.noteSize(now)
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.standing.Largest, stopped: record.Stopped}
+	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.tenure.Largest, stopped: record.Stopped}
 	m.edition.Away = record.trustedAway()
 	if m.line.size() > 0 {
 		m.trust = remembered
@@ -136,7 +136,7 @@ func (m *memory) hear(now time.Time, heartbeat *wire.Heartbeat) {
 	m.hearEdition(heartbeat)
 	m.noteSize(now)
 	if !heartbeat.Doubtful && m.edition.Number != 0 {
-		m.standing.Member, m.standing.Seed = true, heartbeat.Seed
+		m.tenure.Member, m.tenure.Seed = true, heartbeat.Seed
 	}
 	m.line.remove(heartbeat.Gone...)
 	if len(heartbeat.Unconfirmed) > 0 || heartbeat.Confirmed {
@@ -196,7 +196,7 @@ func (e *Election) summary() summary {
 	latest := e.knownLine()
 	return summary{
 		digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying,
-		seed: e.memory.standing.Seed, largest: e.memory.standing.Largest,
+		seed: e.memory.tenure.Seed, largest: e.memory.tenure.Largest,
 		moving: e.memory.self != e.cfg.Self && e.formerly().IsValid(),
 		guess:  e.roster != nil && latest.size() > 1 && e.roster.aloneAtFirstBoot(),
 	}

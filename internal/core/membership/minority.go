@@ -54,17 +54,17 @@ func (r *Roster) group() (g group) {
 			continue
 		}
 		g.machines++
-		g.agreed = g.agreed || m.standing.Member
+		g.agreed = g.agreed || m.tenure.Member
 		if m.Spot && !spotLasts {
 			continue
 		}
 		g.lasting++
-		if m.standing.Seed {
+		if m.tenure.Seed {
 			g.seeds++
 		}
 		if m.role == voter {
 			g.voters++
-		} else if !m.standing.Member {
+		} else if !m.tenure.Member {
 			g.newcomers++
 		}
 	}

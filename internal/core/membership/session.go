@@ -16,10 +16,10 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.closed(now, link, wire.Garbled)
 		return
 	}
-	if join.Standing.Member {
+	if join.Tenure.Member {
 		r.noteReturn(now, r.members[join.Member])
 	}
-	r.minority.sizes.note(now, join.Standing.Largest)
+	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
 	r.hangUp(m)
 	r.recount(now)
@@ -47,7 +47,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false
-	m.original, m.Spot, m.standing = join.Original, join.Spot, join.Standing
+	m.original, m.Spot, m.tenure = join.Original, join.Spot, join.Tenure
 	r.mayBeRunning(m)
 	if r.movers = without(r.movers, m); m.moved.From.IsValid() {
 		r.movers = append(r.movers, m)
@@ -122,7 +122,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 	}
 	if r.agreed() && r.edition.Number != 0 && m.role != nonVoter {
 		heartbeat.Seed = r.isAgreedSeed(m)
-		m.standing.Member, m.standing.Seed = true, heartbeat.Seed
+		m.tenure.Member, m.tenure.Seed = true, heartbeat.Seed
 	}
 	r.addEdition(heartbeat, m)
 	if r.cfg.Self.IsValid() {

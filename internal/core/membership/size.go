@@ -64,5 +64,5 @@ func (r *Roster) isAgreedSeed(m *Entry) bool {
 // noteSize is called on every tick. A size that is still the agreed one never grows old.
 func (m *memory) noteSize(now time.Time) {
 	m.sizes.note(now, m.edition.Size)
-	m.standing.Largest = m.sizes.largest(now)
+	m.tenure.Largest = m.sizes.largest(now)
 }
