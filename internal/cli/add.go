@@ -31,8 +31,8 @@ func newAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add PATH",
 		Short: "Offer a file or folder that you already have to the swarm",
-		Long: `Hash a file or folder that was got some other way, offer it to the swarm, and
-print its identifier.
+		Long: `Copy a file or folder that was got some other way into the store, offer it to
+the swarm, and print its identifier. This machine keeps it until kettle rm.
 
 Any user in the fleet can then pull it by that identifier, unless you give
 --private or the node knows one of the files from a private repository. Files from
@@ -86,7 +86,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	display := progress.ForPeople(cmd.ErrOrStderr())
 	var id manifest.Hash
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
-		display.Waiting("the node is hashing " + path)
+		display.Waiting("the node is storing and hashing " + path)
 		if id, err = node.Add(ctx, files, folder); err != nil {
 			return err
 		}

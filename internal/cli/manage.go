@@ -44,17 +44,20 @@ func newManageCommands() []*cobra.Command {
 
 FREES is the disk space that their files would give back. A file that was
 delivered by hard link or reflink frees nothing until that copy is deleted too.
-NOTES says who holds a release, and whose copies share its blocks.
+NOTES says why a release is kept, and whose copies share its blocks. All else is
+cache, and may be evicted.
 Only root and the daemon's own user see the names of private releases.`+nameHelp)
 	rm, rmOpts := newManageCommand(inventory.Remove, "NAME...", "Remove releases from this machine's store", `.
 
 Delivered copies stay, and so do files that are held, in use by a pull on this
 machine or part of another release. Unlike eviction, this neither waits for
-neighbours that are reading a file nor spares the site's last copy.`+nameHelp+operatorHelp)
+neighbours that are reading a file nor spares the site's last copy.`+nameHelp+`
+Users other than root and the daemon's own may remove only what they have added.`)
 	pin, _ := newManageCommand(inventory.Pin, "NAME...", "Keep releases from being evicted", `.
 
-A pin holds the commits that NAME means now. It does not follow a branch, and
-it downloads nothing: it fails if files that were pulled have since gone.`+nameHelp+operatorHelp)
+A pin keeps the files that have been pulled of the commits that NAME means now.
+It does not follow a branch, and it downloads nothing: it fails if files that
+were pulled have since gone.`+nameHelp+operatorHelp)
 	unpin, _ := newManageCommand(inventory.Unpin, "NAME...", "Let pinned releases be evicted again", "."+nameHelp+operatorHelp)
 	unhold, _ := newManageCommand(inventory.Unhold, "NAME...", "End holds that kettle path made, before their time", `.
 
@@ -65,7 +68,7 @@ and the daemon's own user end everyone's holds, and other users their own.`+name
 Exit 8 if any had. A pull with --force-download fetches just those pieces.`+nameHelp+operatorHelp)
 	gc, gcOpts := newManageCommand(inventory.Collect, "", "Remove abandoned downloads, and whatever is over the limits", `.
 
-Files that are pinned, held or in use stay.`+operatorHelp)
+Files that are pinned, added, published, held or in use stay.`+operatorHelp)
 
 	gc.Flags().Var((*config.Age)(&gcOpts.request.UnusedFor), "unused-for", "also remove files not pulled for this long, such as 36h or 30d, last copies included")
 	// Both are for looking before you remove; off because they free nothing. Nothing was measured, and they have no journal entry.

@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/cpu"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -107,8 +108,8 @@ func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Li
 	})
 }
 
-func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool) (manifest.Hash, error) {
-	return n.Node.Add(ctx, additions(files), folder)
+func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool, by inventory.Caller) (manifest.Hash, error) {
+	return n.Node.Add(ctx, additions(files), folder, by)
 }
 
 func (n controlled) Publish(ctx context.Context, target source.Target, files []local.Addition, folder bool,

@@ -29,6 +29,9 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 		for _, s := range r.Releases {
 			fmt.Fprintf(&b, "%s@%.12s: %s\n", s.Name, s.Version, cmp.Or(strings.Join(describeHolds(s.Holds), ", "), "not held any more"))
 		}
+		if len(r.Releases) == 0 {
+			b.WriteString("Nothing of that was held.\n")
+		}
 		if r.LostHolds > 0 {
 			fmt.Fprintf(&b, "But the node has lost the records of %d of its held folders, which stay. If one is yours, ask for it again "+
 				"with `kettle path`, and then end it.\n", r.LostHolds)
@@ -38,8 +41,11 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 		for _, s := range r.Releases {
 			fmt.Fprintf(&b, "%s %s@%.12s: %s\n", verb[s.Pinned], s.Name, s.Version, describeCount(s.Sealed))
 			if s.Pinned && s.Sealed.Files < s.Listed.Files {
-				fmt.Fprintf(&b, "    That is %d of %d files; the others were never asked for here.\n", s.Sealed.Files, s.Listed.Files)
+				fmt.Fprintf(&b, "    That is %d of %d files; the others were never asked for here, and need another `kettle pin` if they are.\n", s.Sealed.Files, s.Listed.Files)
 			}
+		}
+		if len(r.Releases) == 0 {
+			b.WriteString("Nothing of that was pinned.\n")
 		}
 	case inventory.Verify:
 		for _, name := range r.Damaged {
@@ -71,8 +77,13 @@ func describeReleases(b *strings.Builder, releases []inventory.Summary) {
 }
 
 func notes(s inventory.Summary) (notes []string) {
-	if s.Pinned {
+	if s.Unpinned > 0 {
+		notes = append(notes, "pinned but for "+count(s.Unpinned, "later file", "later files"))
+	} else if s.Pinned {
 		notes = append(notes, "pinned")
+	}
+	for _, uid := range s.Adders {
+		notes = append(notes, "added by "+vfs.UserName(uid))
 	}
 	if s.Published {
 		notes = append(notes, "published")
@@ -127,7 +138,7 @@ func describeDeliveries(b *strings.Builder, releases []inventory.Summary) {
 			}
 		}
 		if len(places) == 0 {
-			places = []string{"no pull is on record; they may be files that were added, or links made by hand"}
+			places = []string{"no pull is on record; they may be the originals of additions, or links made by hand"}
 		}
 		fmt.Fprintf(b, "%s shares %s with delivered copies:\n", s.Name, progress.Size(s.Delivered))
 		for _, place := range slices.Compact(slices.Sorted(slices.Values(places))) {

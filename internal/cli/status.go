@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -93,6 +94,13 @@ func describeNode(s status.Node) string {
 		row("Saved", "%s of that, by coding and deltas", progress.Size(s.Received.Saved))
 	}
 	row("Sent", "%s of pieces, %s of control", progress.Size(s.Sent), progress.Size(s.Control))
+	var kept []string
+	for _, why := range slices.Sorted(maps.Keys(s.Kept)) {
+		kept = append(kept, progress.Size(s.Kept[why])+" "+why)
+	}
+	if len(kept) > 0 {
+		row("Kept", "%s; `kettle ls` says which", strings.Join(kept, ", "))
+	}
 	underWay := slices.DeleteFunc(slices.Clone(s.Files), func(f status.File) bool { return !f.ID.IsZero() })
 	row("Files", "%d under way", len(underWay))
 	describeFiles(&b, underWay)

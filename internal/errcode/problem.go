@@ -53,9 +53,6 @@ type Error struct {
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.
 	Source [16]byte `cbor:"60,keyasint,omitzero" json:"-"`
-	// Unsupplied is set when room was not made, since it would cost a last copy and the files may never come. It stays in
-	// this process.
-	Unsupplied bool `cbor:"-" json:"-"`
 	// Subject is the name of the repository or URL that the message is about, if it has one. It stays in this process.
 	Subject string `cbor:"-" json:"-"`
 	// Cause is the error that led to this one, if any. It stays in this process.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -28,15 +29,7 @@ const briefDownload = time.Second
 // zero. Asked is the last time at which the URL is known to have led to the file.
 func (h listingsHost) Download(ctx context.Context, target source.Target, token string, size int64,
 ) (record storage.Record, asked time.Time, err error) {
-	files := h.openFiles
-	err = files.collector.WithRoomFor(ctx, size, func() error { return files.store.Spare(size) })
-	mayHave := slices.ContainsFunc(files.store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size })
-	if err == nil && size > 0 && !mayHave { // Otherwise only its content can show whether it adds to the store.
-		err = h.fitQuota(ctx, source.Key{Kind: source.SHA256, Size: size})
-	}
-	if err == nil {
-		record, asked, err = h.receive(ctx, target, token, size)
-	}
+	record, asked, err = h.receive(ctx, target, token, size)
 	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {
 		why.Local = true // It is no answer for the other machines that wait for this lookup.
 		return record, asked, why
@@ -45,17 +38,37 @@ func (h listingsHost) Download(ctx context.Context, target source.Target, token 
 }
 
 func (h listingsHost) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
+	store, collector := h.openFiles.store, h.openFiles.collector
+	need := storage.Footprint(size)
+	if slices.ContainsFunc(store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size }) {
+		need.Quota = 0 // Only its content can show whether it adds to the store.
+	}
+	room, err := collector.Reserve(ctx, storage.Need{Extra: need})
+	if err != nil {
+		return storage.Record{}, time.Time{}, err
+	}
+	defer room.Release()
+	var more *storage.Reservation
+	admit := func(key source.Key) (err error) {
+		if key.Size > need.Quota && !store.Has(key) {
+			more, err = collector.Reserve(ctx, storage.Need{Extra: evict.Room{Quota: key.Size - need.Quota}})
+		}
+		return err
+	}
 	asked := time.Now()
 	body, err := h.origin.Files.Download(ctx, target, token, size)
 	if err != nil {
 		return storage.Record{}, asked, err
 	}
 	defer func() { _ = body.Close() }()
-	record, err := h.openFiles.store.ImportStream(ctx, &watched{
+	record, err := store.ImportStream(ctx, &watched{
 		body: body, sum: sha256.New(), room: max(size, roomStep),
 		grow:  func(size int64) error { return h.roomForMore(ctx, size) },
-		admit: func(key source.Key) error { return h.fitQuota(ctx, key) },
+		admit: admit, reserved: room,
 	})
+	if more != nil {
+		more.Release()
+	}
 	if ended := time.Now(); err == nil && source.Elapsed(asked, ended) > briefDownload && body.Current() {
 		asked = ended // So those who have asked meanwhile share it.
 	}
@@ -71,28 +84,6 @@ func (h listingsHost) roomForMore(ctx context.Context, size int64) error {
 	return h.openFiles.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
 }
 
-// fitQuota makes room within the quota for a file, unless the store has it already. Another pull may take that room first,
-// so it goes on for as long as evictions succeed.
-func (h listingsHost) fitQuota(ctx context.Context, key source.Key) (err error) {
-	const mostTries = 100
-	store := h.openFiles.store
-	for range mostTries {
-		looks := 0
-		err = h.openFiles.collector.WithRoomFor(ctx, key.Size, func() error {
-			looks++
-			over, _, err := store.Shortage(key)
-			if err == nil && over > 0 && !store.Has(key) {
-				return errcode.New(errcode.NoSpace, "the file would take the store %s over its --quota", humanize.IBytes(uint64(over)))
-			}
-			return err
-		})
-		if looks < 2 || !errcode.Is(err, errcode.NoSpace) {
-			break
-		}
-	}
-	return err
-}
-
 // watched is a body that ends cleanly only if admit takes the key of its content. Whenever its size
 // passes room, grow has to allow a further step.
 type watched struct {
@@ -102,11 +93,14 @@ type watched struct {
 	room  int64
 	grow  func(size int64) error
 	admit func(source.Key) error
+	// reserved gets back the room on the disk that has been written to.
+	reserved *storage.Reservation
 }
 
 func (w *watched) Read(p []byte) (int, error) {
 	n, err := w.body.Read(p)
 	_, _ = w.sum.Write(p[:n])
+	w.reserved.Spend(evict.Room{Disk: int64(n)})
 	if w.size += int64(n); errors.Is(err, io.EOF) {
 		if refusal := w.admit(source.Key{Kind: source.SHA256, Digest: manifest.Hash(w.sum.Sum(nil)), Size: w.size}); refusal != nil {
 			return n, refusal

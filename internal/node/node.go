@@ -126,7 +126,6 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	windows   windows
-	overlaps  overlaps
 	listings  *listings.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
@@ -264,14 +263,14 @@ func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 // openCollector makes the collector, and tells the other parts what may not be removed.
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
-	files.Kept = n.names.Keeps
+	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: n.names, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
-	n.wants.onHold = n.collector.Holds().Has
+	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
@@ -284,7 +283,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),

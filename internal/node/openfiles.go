@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -133,13 +134,17 @@ func (s *openFiles) Open(key source.Key, create bool) {
 	sl := &slot{key: key}
 	sl.ctx, sl.cancel = context.WithCancel(s.loop.Context())
 	s.slots[key] = sl
+	s.open(sl, create)
+}
+
+func (s *openFiles) open(sl *slot, create bool) {
 	open := s.store.Reopen
 	if create {
 		open = s.collector.Open
 	}
-	s.turnsOf(key).Take(s.loop.Queue, func() {
+	s.turnsOf(sl.key).Take(s.loop.Queue, func() {
 		var err error
-		sl.file, err = open(sl.ctx, key)
+		sl.file, err = open(sl.ctx, sl.key)
 		s.conclude(sl, func() { s.opened(sl, create, err) })
 	})
 }
@@ -152,6 +157,8 @@ func (s *openFiles) opened(sl *slot, create bool, err error) {
 		// A sync may fail with nobody waiting for it. Only opening the file again ends that error.
 		sl.file.OnFailure(func(err error) { s.conclude(sl, func() { s.broke(sl, err) }) })
 		s.load(sl, false)
+	case errors.Is(err, gc.ErrUnwanted) && s.wants.best(sl.key) != nil: // Another pull has asked for it since.
+		s.open(sl, create)
 	case create:
 		s.refuse(sl, errcode.From(err))
 	default:

@@ -53,6 +53,11 @@ func (n *Node) Root(key source.Key) manifest.Hash {
 // WillCopy is [storage.Store.WillCopy].
 func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }
 
+// ReserveDelivery is [gc.Collector.ReserveDelivery].
+func (n *Node) ReserveDelivery(ctx context.Context, files, copies []source.Entry) error {
+	return n.collector.ReserveDelivery(ctx, files, copies)
+}
+
 // NoteDelivery is [gc.Collector.NoteDelivery].
 func (n *Node) NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry) {
 	n.collector.NoteDelivery(ctx, uid, folder, files)

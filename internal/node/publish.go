@@ -3,16 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -26,7 +22,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -85,184 +80,16 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
-	room := n.names.Reserve(ctx)
-	defer room.End()
-	admitted, err := n.admitRelease(ctx, room, target, files, waiting, confirm)
+	waiting("the node is storing and hashing the files")
+	in, err := n.importFiles(ctx, files, folder, false)
+	defer in.Release()
+	if err == nil {
+		err = confirm()
+	}
 	if err != nil {
 		return names.Outcome{}, err
 	}
-	defer admitted.End()
-	var listing source.Listing
-	var id manifest.Hash
-	for _, f := range files {
-		var record storage.Record
-		var release func()
-		err := f.use(func(f Addition) (err error) {
-			record, release, err = n.storeReserved(ctx, f, func() ([]storage.Record, error) {
-				return n.openFiles.store.CopyFile(ctx, f.File)
-			})
-			return err
-		})
-		if err != nil {
-			return names.Outcome{}, fmt.Errorf("%s: %w", f.Path, err)
-		}
-		defer release()
-		admitted.Stored(record.Key.Size)
-		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
-		id = record.ID
-	}
-	if err := cmp.Or(n.checkOriginals(ctx, files, listing.Files), confirm()); err != nil {
-		return names.Outcome{}, err
-	}
-	if folder {
-		var err error
-		if id, err = listing.ReleaseID(); err != nil {
-			return names.Outcome{}, errcode.New(errcode.Invalid, "%v", err)
-		}
-	}
-	if err := n.checkQuota(listing.Files); err != nil {
-		return names.Outcome{}, err
-	}
-	if err := admitted.makeRoom(ctx, listing.Files); err != nil {
-		return names.Outcome{}, err
-	}
-	return n.names.Publish(ctx, target, id, listing.Files, waiting)
-}
-
-// admitRelease is admitAdditions and checkRoom for a publish. If storing the files would evict others, it first waits until
-// the publish can go through. Meanwhile it takes no quota from other additions.
-func (n *Node) admitRelease(ctx context.Context, room *names.Reservation, target source.Target, files []Addition,
-	waiting func(reason string), confirm func() error,
-) (admission, error) {
-	for {
-		waiting("the node is storing and hashing the files")
-		admitted, err := n.admitAdditions(ctx, files)
-		if err != nil {
-			return admitted, err
-		}
-		var asked []source.Key
-		tagFits := sync.OnceValue(func() error { return n.checkTag(ctx, target, files) })
-		err = n.checkRoom(ctx, admitted, true, func(keys []source.Key) error {
-			if err := tagFits(); err != nil {
-				return err
-			}
-			asked = keys
-			return room.CheckRoom(ctx, keys, waiting)
-		})
-		if err == nil {
-			return admitted, nil
-		}
-		if admitted.End(); !errors.Is(err, names.ErrNoRoomYet) { // The keys have been hashed for that, as for any lack of room.
-			return admitted, err
-		}
-		if err := room.AwaitRoom(ctx, asked, waiting); err != nil {
-			return admitted, err
-		}
-		if err := confirm(); err != nil {
-			return admitted, err
-		}
-	}
-}
-
-// checkTag fails if this node knows a tag to be bound to other files.
-func (n *Node) checkTag(ctx context.Context, target source.Target, files []Addition) error {
-	return n.names.CheckTag(target, func() (sum manifest.Hash, _ error) {
-		keys, err := guessKeys(files)
-		if err == nil {
-			err = hashKeys(ctx, files, keys)
-		}
-		var listing source.Listing
-		for i, key := range keys {
-			listing.Files = append(listing.Files, source.Entry{Path: files[i].Path, Key: key})
-		}
-		return listing.Sum(), err
-	})
-}
-
-// checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
-// through a mapping need not move a file's times.
-func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
-	for i, e := range stored {
-		if err := files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, e) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry) error {
-	now, err := vfs.Describe(file)
-	if err == nil && now.Size == stored.Key.Size {
-		var same bool
-		if same, err = vfs.Compare(ctx, file, n.openFiles.store.PeekChecked(stored.Key), now.Size); same {
-			return nil
-		}
-	}
-	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
-		return vfs.Problem(fmt.Errorf("checking %s: %w", stored.Path, err))
-	}
-	return errChanged(stored.Path)
-}
-
-// checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files
-// are never evicted, so no room could be made.
-func (n *Node) checkQuota(files []source.Entry) error {
-	quota := n.reloaded.Load().Quota
-	if quota == 0 {
-		return nil
-	}
-	kept, _ := n.names.Kept() // A damaged list stops eviction, and need not stop this too.
-	keys := inventory.Keys(kept)
-	before := len(keys)
-	for _, e := range files {
-		keys[e.Key] = true
-	}
-	var total int64
-	for key := range keys {
-		total += key.Size
-	}
-	if len(keys) > before && total > quota {
-		return errcode.New(errcode.NoSpace, "this machine would keep %s of published files, over its --quota of %s; "+
-			"unpublish old tags, or publish from another machine",
-			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(quota)))
-	}
-	return nil
-}
-
-// storeReserved adds a file, making room for it if need be, and keeps it from eviction until release is called.
-func (n *Node) storeReserved(ctx context.Context, f Addition, store func() ([]storage.Record, error),
-) (record storage.Record, release func(), err error) {
-	info, err := f.File.Stat()
-	if err != nil {
-		return record, nil, errcode.New(errcode.Disk, "%v", err)
-	}
-	try := func() error {
-		records, err := store()
-		if err != nil {
-			return err
-		}
-		record = records[0]
-		return n.loop.Call(func() { n.openFiles.imported(records) })
-	}
-	for {
-		// WithRoomFor wakes the patrol, which would evict for the quota before it is known that all the files will do.
-		if err = try(); errcode.Is(err, errcode.NoSpace) {
-			err = n.collector.WithRoomFor(ctx, info.Size(), try)
-		}
-		if err != nil {
-			return record, nil, err
-		}
-		entry := []source.Entry{{Key: record.Key}}
-		release = jobHost{n}.Reserve(entry)
-		// An eviction or `kettle rm` may have taken the file before it was reserved.
-		if err = n.collector.Await(ctx); err == nil && (namesHost{n}).Has(entry) {
-			return record, release, nil
-		}
-		release()
-		if err != nil {
-			return record, nil, err
-		}
-	}
+	return n.names.Publish(ctx, target, in.id, in.listing.Files, waiting)
 }
 
 // Unpublish is [names.Service.Unpublish].
@@ -347,6 +174,11 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
+	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)})
+	if err != nil {
+		return nil, err
+	}
+	defer room.Release()
 	type sealedFile struct {
 		path     string
 		key      source.Key
@@ -355,7 +187,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 	defer n.watchWork(files, moved)()
 	var sealed []sealedFile
 	held := map[string]int64{}
-	err := n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "",
+	err = n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "",
 		func(f status.File) {
 			if f.Held > held[f.Path] {
 				held[f.Path] = f.Held
@@ -461,19 +293,7 @@ func (n namesHost) Capacity() int64 {
 }
 
 // CouldKeep implements names.Host.
-func (n namesHost) CouldKeep(ctx context.Context, keys []source.Key) error {
-	keys = n.openFiles.store.StoredAs(keys)
-	if _, err := n.collector.CheckDiskFor(ctx, keys, true); err != nil {
-		return err
-	}
-	// Files that are stored need no quota, and that of an addition under way may soon be free.
-	if n.collector.HasPromised() || !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
-		return nil
-	}
-	promise, err := n.collector.PromiseQuota(ctx, keys, func() []source.Key { return nil })
-	promise.End()
-	return err
-}
+func (namesHost) CouldKeep(context.Context, []source.Key) error { return nil }
 
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
 // full identifier would be enough to pull the files.

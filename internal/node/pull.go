@@ -61,7 +61,6 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
 	}
-	p.supplied = !n.mayBeLost(target)
 	p.lent = expected > 0
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
@@ -154,8 +153,6 @@ type pull struct {
 	delivered map[string]listings.Delivered // by path
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
-	// supplied is false while the pull may evict no last copy.
-	supplied bool
 	// stuckSince is since when some file has been waiting, or zero.
 	stuckSince time.Time
 }
@@ -170,7 +167,6 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.permit.Question()),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
-		x.unsupplied = !p.supplied && p.node.needsPeers(p.listing, p.queue[0])
 		x.pinned = p.permit.Pinned()
 		if !p.lent { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()
@@ -257,9 +253,7 @@ func (p *pull) tell(f status.File) {
 
 func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
-	if g.problem != nil && g.problem.Unsupplied {
-		return p.regroup(ctx)
-	} else if g.problem != nil {
+	if g.problem != nil {
 		var own *errcode.Error
 		if p.node.loop.Call(func() { own = g.want.route.problem }) == nil {
 			p.permit.NoteRefusal(ctx, own)

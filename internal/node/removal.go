@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
@@ -22,8 +21,6 @@ func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	err := h.node.loop.Call(func() {
 		for i, key := range keys {
 			uses[i].Wanted, uses[i].Traded = h.node.wants.use(key)
-			wants := h.node.wants.byKey[key]
-			uses[i].Unsupplied = len(wants) > 0 && !slices.ContainsFunc(wants, func(x *want) bool { return !x.unsupplied })
 		}
 	})
 	if err != nil {

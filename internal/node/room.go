@@ -29,7 +29,7 @@ func (s *openFiles) seekRoom(key source.Key) {
 	if sl == nil || sl.cache != nil || sl.loaded && sl.file.Held().All() {
 		return
 	}
-	// The search is cancelled if the wants are dropped, so that nothing is evicted in vain.
+	// The search is cancelled if the wants are dropped, so that no room is made for nobody.
 	ctx, cancel := context.WithCancel(sl.ctx)
 	search := &roomSearch{cancel}
 	s.wants.heldBack[key] = search

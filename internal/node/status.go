@@ -43,6 +43,10 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	if err != nil {
 		return status.Node{}, err
 	}
+	s.Kept = map[string]int64{}
+	for why, bytes := range n.collector.KeptBytes() {
+		s.Kept[string(why)] = bytes
+	}
 	if err := n.fault(); err != nil {
 		s.Warnings = append(s.Warnings, err.Error())
 	}

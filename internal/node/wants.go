@@ -28,10 +28,10 @@ type wants struct {
 	byKey map[source.Key][]*want
 	// heldBack are the files whose wants are kept from the core until there is room on the disk.
 	heldBack map[source.Key]*roomSearch
-	// reserved counts, for each file, the prefetch jobs and publications that keep it from being evicted.
+	// reserved counts, for each file, the prefetch jobs that keep it from being evicted.
 	reserved map[source.Key]int
-	// onHold reports whether a user's hold keeps a file on the disk. It must not block.
-	onHold func(source.Key) bool
+	// claimed reports whether a hold or a reservation of room has a file. It must not block.
+	claimed func(source.Key) bool
 	// throttledUntil says, by credential, when the origin's last pause for a token ends.
 	throttledUntil map[uint64]time.Time
 }
@@ -45,8 +45,6 @@ type want struct {
 	release    uint64
 	later      uint64 // as in [wire.Want]
 	private    bool
-	// unsupplied is set if the file may never come, so that no last copy is evicted for it.
-	unsupplied bool
 	// pinned is set if the caller's access rests on a pin, and not on the hub's word.
 	pinned bool
 	// owner is the hub's repository that granted the caller access, if that is a private one.
@@ -103,10 +101,10 @@ func (w *wants) reserve(files []source.Entry, change int) {
 	}
 }
 
-// use is like core.Node.Use, but also counts files that are reserved, held back or on hold as wanted.
+// use is like core.Node.Use, but also counts files that are reserved, held back or claimed as wanted.
 func (w *wants) use(key source.Key) (wanted, traded bool) {
 	wanted, traded = w.loop.core.Use(key)
-	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.onHold(key), traded
+	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.claimed(key), traded
 }
 
 func (w *wants) add(x *want) {
@@ -267,7 +265,7 @@ func (w *wants) Failed(key source.Key, why *errcode.Error) {
 			waited = true
 		}
 	}
-	if waited && !why.Unsupplied {
+	if waited {
 		w.counters.counts.FailedFiles++
 	}
 	if waited || personal(why) { // The core takes it that every want has ended.

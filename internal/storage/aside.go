@@ -24,7 +24,7 @@ import (
 // The bytes stay where they are or, if a thaw has moved the other pieces to a new inode, in the spare.
 
 // irreplaceable reports whether the node has promised to keep a file.
-func (s *Store) irreplaceable(key source.Key) bool { return s.Kept(key) || s.Pinned(key) }
+func (s *Store) irreplaceable(key source.Key) bool { return s.Published(key) || s.Pinned(key) }
 
 // MayBeWhole reports whether a file that is not sealed may have all its bytes nonetheless, so that it is no abandoned download.
 func (s *Store) MayBeWhole(key source.Key) bool {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -18,28 +19,14 @@ import (
 // small files in git itself.
 const maxGitBlob = 64 << 20
 
-// ImportFile adds a local file to the store, and never changes the original. It returns a sealed record for the file's
-// SHA256 key, then for its GitBlob key if it is small, then for each extra key. They all share one inode.
+// Import adds a local file to the store, as the one at an index of [Need.Imports]. It returns a sealed record for the
+// file's SHA256 key, then for its GitBlob key if it is small, then for each extra key. They all share one inode, which is
+// never the original's, and they stay until the reservation is released. Calls may overlap.
 //
-// A key that is open is completed and sealed through its File, so whoever has it
-// open should look at Held and Err afterwards.
-func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Key) ([]Record, error) {
-	records, err := s.importFile(ctx, src, true, extra)
-	if errors.Is(err, errMustCopy) {
-		return s.importFile(ctx, src, false, extra)
-	}
-	return records, err
-}
-
-// errMustCopy reports that an original's own inode was about to become that of a kept or pinned file.
-var errMustCopy = errcode.New(errcode.Disk, "the file needs an inode of its own")
-
-// CopyFile is like ImportFile, but never takes the original's own inode.
-func (s *Store) CopyFile(ctx context.Context, src *os.File) ([]Record, error) {
-	return s.importFile(ctx, src, false, nil)
-}
-
-func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extra []source.Key) ([]Record, error) {
+// A key that is open is completed and sealed through its File, so whoever has it open should look at Held and Err
+// afterwards. It keeps its inode, which may therefore be [Store.Overwritable].
+func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra ...source.Key) ([]Record, error) {
+	s, in := r.store, r.imports[index]
 	before, err := src.Stat()
 	if err != nil {
 		return nil, vfs.Problem(err)
@@ -47,41 +34,82 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 	if !before.Mode().IsRegular() || before.Size() > source.MaxSize {
 		return nil, errcode.New(errcode.Invalid, "%s is not a regular file of at most 4 TiB", src.Name())
 	}
-	if err := checkEnd(src, before.Size()); err != nil {
+	if before.Size() != in.Size {
+		return nil, errUnsteady
+	}
+	if err := checkEnd(src, in.Size); err != nil {
 		return nil, err
 	}
-	temp := s.tempPath()
+	unshared := func(twin source.Key) bool { return !s.Overwritable(twin) }
+	body := &spending{Reader: io.NewSectionReader(src, 0, in.Size), from: r, left: in.cost()}
+	temp, isTwin, err := s.stage(ctx, src, in, body, unshared)
 	defer func() { _ = s.unlink(temp) }()
-	err = s.duplicate(ctx, temp, src, before.Size(), mayLink)
-	var stored string
-	if errcode.Is(err, errcode.NoSpace) {
-		if stored = s.linkStored(ctx, src, before.Size()); stored != "" {
-			_ = s.unlink(temp)
-			temp, err = stored, nil
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
-	records, err := s.ingest(ctx, temp, stored != "", extra, func() bool {
-		after, err := src.Stat()
-		return err == nil && after.Size() == before.Size() && after.ModTime().Equal(before.ModTime())
+	if isTwin {
+		unshared = nil
+	}
+	records, err := s.ingest(ctx, temp, unshared, extra, func(keys []source.Key) error {
+		if after, err := src.Stat(); err != nil || after.Size() != in.Size || !after.ModTime().Equal(before.ModTime()) {
+			return errUnsteady
+		}
+		r.claimImport(keys)
+		return nil
 	})
 	if err == nil {
-		err = s.protectOriginal(records[0].Key, src)
+		r.Spend(body.left)
 	}
 	return records, classify(err)
 }
 
-// linkStored returns a temporary link to a stored file with the bytes of src, which then need no room, or "" if there is none.
-func (s *Store) linkStored(ctx context.Context, src io.ReaderAt, size int64) string {
-	sum := sha256.New()
-	if stream(ctx, sum, src, 0, size) != nil {
-		return ""
+var errUnsteady = errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
+
+// stage gives a temporary name the bytes of src in the cheapest way that works: as a reflink, as a link to a stored twin
+// if no room was reserved for a copy, or by copying body.
+func (s *Store) stage(ctx context.Context, src *os.File, in Import, body io.Reader, usable func(source.Key) bool,
+) (path string, isTwin bool, _ error) {
+	path = s.tempPath()
+	if s.fs.Clone(src, path) == nil {
+		return path, false, nil
 	}
-	key := contentKey(manifest.Hash(sum.Sum(nil)), size)
-	twin, _ := s.linkTwin(ctx, key.Digest, src, size, slices.ContainsFunc(append(s.twins(key.Digest, size), key), s.Pinned))
-	return twin
+	if !in.Copy {
+		if key, err := ContentKey(ctx, src, in.Size); err != nil {
+			return path, false, err
+		} else if twin, _ := s.linkTwin(ctx, key.Digest, src, in.Size, usable); twin != "" {
+			return twin, true, nil
+		}
+		if err := s.Spare(in.Size); err != nil {
+			return path, false, err
+		}
+	}
+	return path, false, s.spool(ctx, path, body)
+}
+
+// spending is the source of a copy. It gives back a reservation's room on the disk as the copy takes that.
+type spending struct {
+	io.Reader
+	from *Reservation
+	left evict.Room
+}
+
+func (s *spending) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	spent := evict.Room{Disk: min(int64(n), s.left.Disk)}
+	s.left = s.left.Minus(spent)
+	s.from.Spend(spent)
+	return n, err
+}
+
+// ContentKey returns the SHA256 key of the first bytes of a file.
+func ContentKey(ctx context.Context, src io.ReaderAt, size int64) (source.Key, error) {
+	sum := sha256.New()
+	if err := stream(ctx, sum, src, 0, size); errors.Is(err, io.EOF) {
+		return source.Key{}, errUnsteady
+	} else if err != nil {
+		return source.Key{}, classify(err)
+	}
+	return contentKey(manifest.Hash(sum.Sum(nil)), size), nil
 }
 
 // checkEnd fails if a file goes on past its size. Some filesystems report too little, and a copy would be cut short.
@@ -96,22 +124,6 @@ func checkEnd(src io.ReaderAt, size int64) error {
 	return nil
 }
 
-// duplicate gives a new path the bytes of src in the cheapest way that works.
-func (s *Store) duplicate(ctx context.Context, path string, src io.ReaderAt, size int64, mayLink bool) error {
-	if s.fs.Share(src, path, mayLink) == nil {
-		return nil
-	}
-	return s.copyBytes(ctx, path, src, size)
-}
-
-func (s *Store) copyBytes(ctx context.Context, path string, src io.ReaderAt, size int64) error {
-	_ = s.unlink(path)
-	if err := s.Spare(size); err != nil {
-		return err
-	}
-	return s.spool(ctx, path, io.NewSectionReader(src, 0, size))
-}
-
 // ImportStream takes in a download of unknown size, and returns the sealed record
 // of its SHA256 key. An error from r is returned as it is, and leaves nothing.
 func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
@@ -120,7 +132,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	if err := s.spool(ctx, temp, r); err != nil {
 		return Record{}, err
 	}
-	records, err := s.ingest(ctx, temp, false, nil, func() bool { return true })
+	records, err := s.ingest(ctx, temp, func(source.Key) bool { return true }, nil, func([]source.Key) error { return nil })
 	if err != nil {
 		return Record{}, classify(err)
 	}
@@ -168,9 +180,11 @@ func (in staged) record(key source.Key) Record {
 	return record
 }
 
-// ingest hashes the data at path and seals it under all its keys, provided that
-// steady reports that its source has not changed meanwhile. IsTwin says that linkTwin has made the path.
-func (s *Store) ingest(ctx context.Context, path string, isTwin bool, extra []source.Key, steady func() bool) ([]Record, error) {
+// ingest hashes the data at path and seals it under all its keys, provided that accept takes those. The inode of a
+// usable twin takes its place. Usable is nil if linkTwin has made the path.
+func (s *Store) ingest(ctx context.Context, path string, usable func(source.Key) bool, extra []source.Key,
+	accept func([]source.Key) error,
+) ([]Record, error) {
 	data, err := s.fs.Open(path, vfs.Read)
 	if err != nil {
 		return nil, err
@@ -189,19 +203,17 @@ func (s *Store) ingest(ctx context.Context, path string, isTwin bool, extra []so
 	if err != nil {
 		return nil, err
 	}
-	if !steady() {
-		return nil, errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
+	if err := accept(keys); err != nil {
+		return nil, err
 	}
 	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
 	twin, mark := path, in.header.closed
-	if !isTwin {
-		twin, mark = s.linkTwin(ctx, sum, data, info.Size, slices.ContainsFunc(keys, s.Pinned))
+	if usable != nil {
+		twin, mark = s.linkTwin(ctx, sum, data, info.Size, usable)
 	}
 	if twin != "" {
 		defer func() { _ = s.unlink(twin) }()
 		in.path, in.header.closed = twin, mark
-	} else if info.Links > 1 && slices.ContainsFunc(keys, s.irreplaceable) {
-		return nil, errMustCopy
 	} else if err := data.Sync(); err != nil {
 		return nil, err
 	}
@@ -237,20 +249,6 @@ func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 		}
 	}
 	return ordered
-}
-
-// CheckKeys fails as ImportFile would, if a file does not match its extra keys.
-func CheckKeys(ctx context.Context, data *os.File, extra []source.Key) error {
-	info, err := data.Stat()
-	if err != nil || len(extra) == 0 {
-		return vfs.Problem(err)
-	}
-	sum, size := sha256.New(), info.Size()
-	if err := stream(ctx, sum, data, 0, size); err != nil {
-		return classify(err)
-	}
-	_, err = importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: manifest.Hash(sum.Sum(nil)), Size: size}, extra)
-	return classify(err)
 }
 
 // importKeys returns every key for the data that own, its SHA256 key, names.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Invariant: a kept file, which is one that no origin could replace, has an inode that is linked nowhere outside the
+// Invariant: a published file that this machine keeps has an inode that is linked nowhere outside the
 // store. Otherwise root, saving over a delivery, would destroy it. File.Isolate establishes this, and Store.Share and
 // Store.linkTwin preserve it.
 
@@ -112,8 +113,11 @@ func (f *File) reclaim() (bool, error) {
 
 // copyTo makes a reflink of the data, or else a copy.
 func (f *File) copyTo(ctx context.Context, path string) error {
-	if f.store.fs.Share(f.data, path, false) == nil {
+	if f.store.fs.Clone(f.data, path) == nil {
 		return nil
 	}
-	return f.store.copyBytes(ctx, path, watched{f, f.data}, f.key.Size)
+	if err := f.store.Spare(f.key.Size); err != nil {
+		return err
+	}
+	return f.store.spool(ctx, path, io.NewSectionReader(watched{f, f.data}, 0, f.key.Size))
 }

@@ -10,8 +10,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Invariant: the inode of a pinned file is linked outside the store only for read-only mounts.
+// Invariant: the inode of a pinned or added file is linked outside the store only for read-only mounts.
 // File.Unshare establishes this, and Store.Share and Store.linkTwin preserve it.
+
+// exclusive reports whether the invariant covers a key. An import is covered from before its addition has been recorded.
+func (s *Store) exclusive(key source.Key) bool {
+	s.mu.Lock()
+	imported := s.claims[key].imports > 0
+	s.mu.Unlock()
+	return imported || s.Pinned(key)
+}
 
 // Overwritable reports whether somebody may be able to write to a key's sealed data from outside the store: through
 // an added original, a delivery, a hold, or a descriptor that has outlived its link.

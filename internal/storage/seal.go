@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -105,7 +106,9 @@ func (f *File) seal(ctx context.Context) error {
 		if err := f.leaveReadOnly(); err != nil {
 			return err
 		}
-		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, f.store.Pinned(f.key)); twin != "" {
+		s := f.store
+		usable := func(twin source.Key) bool { return !s.exclusive(f.key) || s.exclusive(twin) && !s.Overwritable(twin) }
+		if twin, _ = s.linkTwin(ctx, sum, f.data, f.key.Size, usable); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
 	}

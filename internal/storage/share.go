@@ -16,7 +16,7 @@ import (
 // Links share both content and permissions, and root can write through anybody's, as from a container. So all the links
 // to an inode outside the store must belong to one audience, which is either public or private:
 //
-//   - read-only mounts, which bind root too. Only they may share a pinned file;
+//   - read-only mounts, which bind root too. Only they may share a pinned or added file;
 //   - a single delivery, which any users who cannot write to it may have in common, as in a team's folder;
 //   - a single hold, or a single delivery to a user who can write to it.
 //
@@ -24,17 +24,17 @@ import (
 // deleted, the next delivery chooses again. An audience is chosen only for an inode that nothing has touched since it
 // was verified. So for as long as a recipient's link exists, nobody outside that audience can have written to it.
 //
-// An outside link without a matching record may be an added original, or a link that root has made. No further
+// An outside link without a matching record may be one that root has made. No further
 // links are made to such an inode. So a record that is lost or damaged costs a copy, and is never unsafe.
 
 // ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.
-var ErrShared = errors.New("the node's copy is linked to an added file, a hold or another delivery, and saving over one would change the other")
+var ErrShared = errors.New("the node's copy is linked to a hold or another delivery, and saving over one would change the other")
 
 // ErrTaken is ErrShared if the only outside link is an earlier one of the same audience, which must stay the only one.
 var ErrTaken = errors.New("an earlier delivery or hold shares the node's copy, and saving over one would change the other")
 
-// ErrPinned reports that a file may not be linked, because it is pinned.
-var ErrPinned = errors.New("it is pinned, and saving over a link would destroy the node's copy")
+// ErrPinned reports that a file may not be linked, because it is pinned or was added.
+var ErrPinned = errors.New("it is pinned or was added, and saving over a link would destroy the node's copy")
 
 // Recipient is the user to whom a file is delivered.
 type Recipient struct {
@@ -86,12 +86,12 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	if after, err := vfs.Describe(data); err != nil || after.Links != info.Links || len(names) == 0 {
 		return ErrChanged
 	}
-	if slices.ContainsFunc(names, s.Kept) {
+	if slices.ContainsFunc(names, s.Published) {
 		return ErrKept
 	}
 	record := to.record(info)
 	switch {
-	case !to.ReadOnlyMount && slices.ContainsFunc(names, s.Pinned):
+	case !to.ReadOnlyMount && slices.ContainsFunc(names, s.exclusive):
 		err = ErrPinned
 	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || vfs.HasWriter(data)):
 		err = ErrShared // by a link that has been deleted
@@ -122,7 +122,7 @@ func (s *Store) WillCopy(key source.Key) bool {
 	if err == nil {
 		names = s.namesOf(key, info)
 	}
-	return info.Links > len(names) || slices.ContainsFunc(names, s.Kept) || slices.ContainsFunc(names, s.Pinned)
+	return info.Links > len(names) || slices.ContainsFunc(names, s.Published) || slices.ContainsFunc(names, s.exclusive)
 }
 
 // namesOf returns the keys whose sealed data is the given inode, which is that of key.
@@ -198,16 +198,4 @@ func (s *Store) forgetAudience(names []source.Key) error {
 		return nil
 	}
 	return s.fs.SyncDir(s.content)
-}
-
-// protectOriginal stops further deliveries from linking to an added file. That is needed only if the file is itself an
-// earlier delivery, since any other original has no audience record.
-func (s *Store) protectOriginal(key source.Key, original *os.File) error {
-	s.sharing.Lock()
-	defer s.sharing.Unlock()
-	info, err := vfs.Describe(original)
-	if err != nil {
-		return err
-	}
-	return s.forgetAudience(s.namesOf(key, info))
 }

@@ -1,13 +1,12 @@
 package storage
 
 import (
+	"cmp"
 	"io"
-	"maps"
+	"math"
 
-	"github.com/dustin/go-humanize"
-
+	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -19,8 +18,7 @@ func (s *Store) Quota() int64 {
 	return s.quota
 }
 
-// SetQuota makes Open refuse a new file that would take the full sizes of all
-// files beyond quota. Zero means no limit. Whoever imports must check it.
+// SetQuota makes the store refuse new files that would take the full sizes of all beyond quota. Zero means no limit.
 func (s *Store) SetQuota(quota int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -34,42 +32,6 @@ func (s *Store) SetMargin(bytes int64) {
 	s.margin = bytes
 }
 
-// AddMargin raises the margin by so many bytes, until undo is called.
-func (s *Store) AddMargin(bytes int64) (undo func()) {
-	add := func(bytes int64) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.cushion += bytes
-	}
-	add(bytes)
-	return func() { add(-bytes) }
-}
-
-// headroom returns what downloads must leave free above the margin, given what each has yet to write. It is for their
-// ledgers and last blocks, and a release's listing. Those would otherwise take the disk below the margin, and a file that
-// had just arrived would be evicted. The caller holds mu.
-func (s *Store) headroom(unwritten map[source.Key]int64) (room int64) {
-	const (
-		fixed   = 256 << 10
-		perFile = 12 << 10
-	)
-	var files int
-	var repair bool
-	for key, bytes := range unwritten {
-		if bytes > 0 {
-			files, repair = files+1, s.needsCopy[key]
-			room += perFile + bytes/manifest.MinPieceLength*entrySize
-		}
-	}
-	if s.margin > 0 && files > 0 {
-		return room + fixed
-	}
-	if files == 1 && repair { // It has its ledger.
-		return 0
-	}
-	return room
-}
-
 // Size returns the number of files and the sum of their full sizes. Twins count
 // once. It does no I/O.
 func (s *Store) Size() (files int, bytes int64) {
@@ -81,38 +43,12 @@ func (s *Store) Size() (files int, bytes int64) {
 func (s *Store) size() (files int, bytes int64) {
 	files = s.records.files
 	bytes = s.records.bytes
-	for key := range s.reserved {
+	for key := range s.unwritten {
 		if !s.records.has(key) {
 			files, bytes = files+1, bytes+key.Size
 		}
 	}
 	return files, bytes
-}
-
-// overQuota returns by how much new files would pass the quota. The caller holds mu.
-func (s *Store) overQuota(keys ...source.Key) int64 {
-	if s.quota == 0 {
-		return 0
-	}
-	_, bytes := s.size()
-	counted := map[source.Key]bool{}
-	for _, key := range keys {
-		if _, open := s.reserved[key]; !s.records.has(key) && !open && !counted[key] {
-			bytes += key.Size
-			counted[key] = true
-		}
-	}
-	return bytes - s.quota
-}
-
-// checkQuota fails if a new file would exceed the quota. A file that is partly stored may always be finished. The
-// caller holds mu.
-func (s *Store) checkQuota(key source.Key) error {
-	if s.records.has(key) || !key.Valid() || s.overQuota(key) <= 0 {
-		return nil
-	}
-	return errcode.New(errcode.NoSpace, "%s more would pass the --quota of %s",
-		humanize.IBytes(uint64(key.Size)), humanize.IBytes(uint64(s.quota)))
 }
 
 // Admit sets room aside for the pieces that an open file lacks, as Open does, or
@@ -144,44 +80,27 @@ func (s *Store) Room(key source.Key, bytes int64) error {
 	return nil
 }
 
-// Spare fails with NoSpace unless so many bytes fit beside the margin, and beside what open files have yet to write.
-func (s *Store) Spare(bytes int64) error { return classify(s.admit(source.Key{}, bytes)) }
-
 // Free returns the disk's free space, less what open files have yet to write.
 func (s *Store) Free() (int64, error) {
 	free, err := s.fs.Free(s.content)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, bytes := range s.reserved {
+	for _, bytes := range s.unwritten {
 		free -= bytes
 	}
 	return free, vfs.Problem(err)
 }
 
-// Shortage returns by how much the quota and the disk are too small to hold the
-// given files whole, beside the rest and the margin. Where there is room the number is not positive.
-func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
-	unwritten := map[source.Key]int64{}
-	for _, key := range keys {
-		_, info, _ := s.statData(key)
-		unwritten[key] = max(key.Size-info.Allocated, 0)
-	}
-	free, err := s.fs.Free(s.content)
+// Capacity returns the room that the store could take in all, if nothing else on its disk changed.
+func (s *Store) Capacity() (evict.Room, error) {
+	free, err := s.freeRoom()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.Copy(unwritten, s.reserved)
-	for _, key := range keys {
-		if s.needsCopy[key] {
-			unwritten[key] = key.Size
-		}
+	files, bytes := s.size()
+	for _, unwritten := range s.unwritten {
+		free.Disk -= unwritten
 	}
-	for _, bytes := range unwritten {
-		space += bytes
-	}
-	if len(keys) > 0 {
-		space += s.headroom(unwritten)
-	}
-	return s.overQuota(keys...), space + s.margin + s.cushion - free, vfs.Problem(err)
+	return evict.Room{Quota: cmp.Or(s.quota, math.MaxInt64), Disk: bytes + free.Disk - s.margin, Inodes: free.Inodes + int64(files)*fileInodes}, err
 }
 
 // Frees returns the disk space that removing each stored file would give back.
@@ -228,12 +147,12 @@ func (s *Store) HasReflinks() bool {
 		return false
 	}
 	defer file.Close()
-	return s.CanShare(file, false)
+	return s.CanClone(file)
 }
 
-// CanShare reports whether the store can take in a file by reflink or, if mayLink is set, by hard link. It tries.
-func (s *Store) CanShare(file io.ReaderAt, mayLink bool) bool {
+// CanClone reports whether the store can take in a file by reflink. It tries.
+func (s *Store) CanClone(file io.ReaderAt) bool {
 	clone := s.tempPath()
 	defer func() { _ = s.unlink(clone) }()
-	return s.fs.Share(file, clone, mayLink) == nil
+	return s.fs.Clone(file, clone) == nil
 }

@@ -21,9 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
-	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -81,9 +79,11 @@ type Store struct {
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin func(key, twin source.Key) error
-	// Kept reports whether a SHA-256 key is kept; see kept.go. Set it before any file is opened. It must not block.
-	Kept func(source.Key) bool
-	// Pinned reports whether a key is pinned, or may be. Set it before any file is opened. It must not call the store.
+	// Published reports whether a SHA-256 key is part of a published release that this machine keeps; see kept.go. Set it
+	// before any file is opened. It must not block.
+	Published func(source.Key) bool
+	// Pinned reports whether a key is pinned or was added, or may be so. Set it before any file is opened. It must not
+	// call the store.
 	Pinned func(source.Key) bool
 
 	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
@@ -92,14 +92,16 @@ type Store struct {
 	closed  bool
 	quota   int64
 	margin  int64 // the disk space that new data must leave free
-	cushion int64 // what AddMargin has added to that
 	records records
 	open    map[source.Key]*File
 	// busy has the keys whose files are being opened, closed, imported or
 	// removed. The channel is closed when that ends.
 	busy map[source.Key]chan struct{}
-	// reserved has the bytes that each open file has yet to write.
-	reserved map[source.Key]int64
+	// unwritten has the bytes that each open file has yet to write.
+	unwritten map[source.Key]int64
+	// reserved is the room of all reservations. Claims has their files, with the part of that room which is for each.
+	reserved evict.Room
+	claims   map[source.Key]fileClaim
 	// needsCopy has the damaged files that found no room for the copy that their repair takes.
 	needsCopy map[source.Key]bool
 	// watches has a flag for each call of Watch that is under way.
@@ -111,13 +113,14 @@ type Store struct {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
 		fs:        fs,
-		Kept:      func(source.Key) bool { return false },
+		Published: func(source.Key) bool { return false },
 		Pinned:    func(source.Key) bool { return false },
 		needsCopy: map[source.Key]bool{},
 		records:   newRecords(),
 		open:      map[source.Key]*File{},
 		busy:      map[source.Key]chan struct{}{},
-		reserved:  map[source.Key]int64{},
+		unwritten: map[source.Key]int64{},
+		claims:    map[source.Key]fileClaim{},
 	}
 	if err := s.mount(dir); err != nil {
 		if s.lock != nil {
@@ -153,6 +156,13 @@ func (s *Store) Inventory() []Record {
 	return slices.SortedFunc(s.records.all(), func(a, b Record) int { return a.Key.Compare(b.Key) })
 }
 
+// Keys returns the keys of all stored files. It does no I/O.
+func (s *Store) Keys() []source.Key {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.records.byKey))
+}
+
 // Touch records that a file was used now, without reading its data. An unknown key is no error.
 func (s *Store) Touch(ctx context.Context, key source.Key) error {
 	f, err := s.acquire(ctx, key)
@@ -180,7 +190,7 @@ func (s *Store) Touch(ctx context.Context, key source.Key) error {
 	return vfs.Problem(errors.Join(err, file.Close()))
 }
 
-// Remove deletes a file that is not open. Delivered copies are not affected.
+// Remove deletes a file that is neither open nor reserved. Delivered copies are not affected.
 func (s *Store) Remove(key source.Key) error {
 	f, err := s.acquire(context.Background(), key)
 	if err != nil {
@@ -190,6 +200,9 @@ func (s *Store) Remove(key source.Key) error {
 		return ErrOpen
 	}
 	defer s.release(key, nil)
+	if s.Reserved(key) {
+		return ErrOpen
+	}
 	if err := s.erase(key); err != nil {
 		return vfs.Problem(err)
 	}
@@ -264,59 +277,15 @@ func (s *Store) release(key source.Key, f *File) {
 	if f != nil {
 		s.open[key] = f
 	} else {
-		delete(s.reserved, key)
+		delete(s.unwritten, key)
 	}
 }
 
-// admit fails unless need more bytes fit beside the margin and what other open files have yet
-// to write. It sets them aside for key, unless that is the zero Key.
-func (s *Store) admit(key source.Key, need int64) error {
-	if need <= 0 {
-		return nil
-	}
-	free, err := s.fs.Free(s.content)
-	if err != nil {
-		return err
-	}
+// setUnwritten records how many bytes an open file has yet to write.
+func (s *Store) setUnwritten(key source.Key, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.checkQuota(key); err != nil {
-		return err
-	}
-	for other, bytes := range s.reserved {
-		if other != key {
-			free -= bytes
-		}
-	}
-	var headroom int64
-	if key.Valid() {
-		unwritten := maps.Clone(s.reserved)
-		unwritten[key] = need
-		headroom = s.headroom(unwritten) + s.cushion
-	}
-	margin := s.margin + headroom
-	if need > free || s.margin == 0 && need+headroom > free {
-		return errcode.New(errcode.NoSpace,
-			"%s more is needed in %s, which has %s free after downloads under way; free some space, or use a larger disk for --data",
-			humanize.IBytes(uint64(need+headroom)), s.content, humanize.IBytes(uint64(max(free, 0))))
-	}
-	if free-need < margin {
-		return errcode.New(errcode.NoSpace,
-			"%s more would leave less than the --keep-free of %s in %s, which has %s free after downloads under way; "+
-				"free some space, or lower that setting",
-			humanize.IBytes(uint64(need)), humanize.IBytes(uint64(s.margin)), s.content, humanize.IBytes(uint64(free)))
-	}
-	if key.Valid() {
-		s.reserved[key] = need
-	}
-	return nil
-}
-
-// reserve records how many bytes an open file has yet to write.
-func (s *Store) reserve(key source.Key, bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.reserved[key] = bytes
+	s.unwritten[key] = bytes
 }
 
 func (s *Store) setNeedsCopy(key source.Key, needs bool) {
@@ -333,6 +302,7 @@ func (s *Store) remember(r Record) {
 	defer s.mu.Unlock()
 	if r.Sealed {
 		delete(s.needsCopy, r.Key)
+		s.redeem(r.Key)
 	}
 	s.records.put(r)
 }

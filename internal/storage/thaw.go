@@ -70,11 +70,11 @@ func (f *File) thaw(ctx context.Context) error {
 		return f.fail(err)
 	} else if err != nil {
 		_ = s.unlink(part)
-		s.reserve(f.key, 0)
+		s.setUnwritten(f.key, 0)
 		return err
 	}
 	wasFrozen := f.frozen
-	s.reserve(f.key, f.key.Size-t.bytes)
+	s.setUnwritten(f.key, f.key.Size-t.bytes)
 	s.setNeedsCopy(f.key, false)
 	f.swap(fresh)
 	f.spoilt, f.named = false, false

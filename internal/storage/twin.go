@@ -18,15 +18,16 @@ func (s *Store) twins(sum manifest.Hash, size int64) []source.Key {
 	return s.records.twins(contentKey(sum, size))
 }
 
-// StoredAs returns some SHA-256 keys, with a twin in the place of each whose content the store has only under another key.
-func (s *Store) StoredAs(keys []source.Key) []source.Key {
-	keys = slices.Clone(keys)
-	for i, key := range keys {
-		if twins := s.twins(key.Digest, key.Size); len(twins) > 0 && !s.Has(key) {
-			keys[i] = twins[0]
-		}
+// Twins returns the keys that were sealed with the content of a SHA-256 key.
+func (s *Store) Twins(key source.Key) []source.Key { return s.twins(key.Digest, key.Size) }
+
+// StoredAs returns a key under which the content of a SHA-256 key is sealed, if there is one. It prefers the key itself.
+func (s *Store) StoredAs(key source.Key) (_ source.Key, stored bool) {
+	twins := s.twins(key.Digest, key.Size)
+	if len(twins) == 0 || slices.Contains(twins, key) {
+		return key, len(twins) > 0
 	}
-	return keys
+	return twins[0], true
 }
 
 // announceTwins calls OnTwin for each of a key's twins.
@@ -69,13 +70,13 @@ func (s *Store) borrow(key source.Key) bool {
 
 // linkTwin looks for a sealed file with exactly the bytes of data. It returns a temporary link to that file and its
 // mark from before the comparison, or "" if there is none. Reusing the older inode saves space, since its deliveries
-// keep it on the disk anyway. Pinned says that the data is for a pinned key.
-func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64, pinned bool) (string, mark) {
+// keep it on the disk anyway. Only the twins that usable accepts are tried.
+func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64, usable func(source.Key) bool) (string, mark) {
 	twins := s.twins(sum, size)
-	if own := contentKey(sum, size); s.Kept(own) { // The other twins may still have the inode of a delivery.
+	if own := contentKey(sum, size); s.Published(own) { // The other twins may still have the inode of a delivery.
 		twins = []source.Key{own}
-	} else if pinned {
-		twins = slices.DeleteFunc(twins, func(twin source.Key) bool { return !s.Pinned(twin) || s.Overwritable(twin) })
+	} else {
+		twins = slices.DeleteFunc(twins, func(twin source.Key) bool { return !usable(twin) })
 	}
 	for _, twin := range twins {
 		temp := s.tempPath()
@@ -97,7 +98,11 @@ func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size i
 		return false
 	}
 	defer other.Close()
-	return syncFile(other) == nil && stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) == nil
+	if syncFile(other) != nil {
+		return false
+	}
+	other.Evict() // Its copy is about to be dropped, so what counts is what the disk has.
+	return stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) == nil
 }
 
 // writeLedger writes and syncs the whole ledger of a key that is not open.

@@ -164,7 +164,7 @@ func (w *Writer) Commit() (Claim, error) {
 	f.hold(w.piece, found) // A cache frees a piece that is neither owned nor held, so this comes first.
 	_ = w.finish(ErrHeld)
 	if f.store != nil { // A cache has none.
-		f.store.reserve(f.key, f.layout.Size-f.table.bytes)
+		f.store.setUnwritten(f.key, f.layout.Size-f.table.bytes)
 	}
 	signal(f.dirty)
 	return found.Claim, nil

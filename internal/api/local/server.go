@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -26,8 +27,8 @@ type Node interface {
 		update func(status.File), sealed func(s Sealed, path string) error) error
 	// Share calls link if a sealed file may be delivered to a recipient by hard link, and fails otherwise.
 	Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error
-	// Add offers a file, or a folder's files, to the swarm, and returns the identifier.
-	Add(ctx context.Context, files []Addition, folder bool) (manifest.Hash, error)
+	// Add keeps a file, or a folder's files, for a user, offers them to the swarm, and returns the identifier.
+	Add(ctx context.Context, files []Addition, folder bool, by inventory.Caller) (manifest.Hash, error)
 	// Status describes the node.
 	Status(ctx context.Context) (status.Node, error)
 }

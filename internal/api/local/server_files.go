@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -21,9 +22,8 @@ const MaxAdditions = 1 << 15
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
 	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
-	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
-	MakeRoomForCopies(ctx context.Context, target source.Target, l source.Listing, files, copies []source.Entry, token string,
-		update func(status.File)) error
+	// ReserveDelivery makes room for some files until ctx ends, and for copies of some of them on the node's own disk.
+	ReserveDelivery(ctx context.Context, files, copies []source.Entry) error
 	// Root returns the root of a file that is stored and sealed, or zero.
 	Root(key source.Key) manifest.Hash
 	// WillCopy reports whether a delivery of a file would get no hard link just now.
@@ -92,7 +92,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		if !records {
 			return nil
 		}
-		return recorder.MakeRoomForCopies(ctx, target, listing, want, copies, token, update)
+		return recorder.ReserveDelivery(ctx, want, copies)
 	}
 	if r.Hold != nil {
 		return x.hold(ctx, listing, want, *r.Hold, makeRoom, fetch)
@@ -194,8 +194,12 @@ func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links 
 }
 
 func (x *exchange) add(ctx context.Context, r addRequest) error {
+	uid, err := x.user()
+	if err != nil {
+		return err
+	}
 	return x.withAdditions(ctx, r, func(files []Addition) error {
-		id, err := x.node.Add(ctx, files, r.Folder)
+		id, err := x.node.Add(ctx, files, r.Folder, inventory.Caller{UID: uid, Operator: x.fromOperator()})
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,10 @@
 // Package evict decides which files to remove from a disk that is short of room.
 //
-// The least recently used files go first ([Order], [Choose]). But one holder of each file in the site is its keeper,
-// and removes it only after everything else. Who is the keeper depends only on which nodes hold the file ([Rank]). So
-// all the nodes of a site can evict at the same time, without locks or saved state, and the site still keeps one copy
-// of everything that it has room for.
+// Every stored file is either kept or cache. Kept files are never chosen. Cache can be fetched again, and the least
+// recently used goes first ([Order], [Choose]). But one holder of each file in the site has its last copy, and removes
+// that only after everything else. Which holder that is depends only on which nodes hold the file ([Rank]). So all the
+// nodes of a site can evict at the same time, without locks or saved state, and the site still has one copy of
+// everything that it has room for.
 //
 // The package does no I/O and reads no clock.
 package evict
@@ -19,17 +20,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Room is an amount of space, counted in the two ways that it can run out.
+// Room is an amount of space, counted in the three ways that it can run out.
 type Room struct {
 	// Quota counts files at their full size.
 	Quota int64
 	// Disk counts only what the filesystem gets back, which is nothing for a file
 	// that shares its blocks with a delivered copy.
-	Disk int64
+	Disk   int64
+	Inodes int64
 }
 
-// Any reports whether either amount is positive.
-func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 }
+// Any reports whether some amount is positive.
+func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 || r.Inodes > 0 }
+
+// Plus returns the sum of two amounts.
+func (r Room) Plus(o Room) Room { return Room{r.Quota + o.Quota, r.Disk + o.Disk, r.Inodes + o.Inodes} }
+
+// Minus returns the difference of two amounts.
+func (r Room) Minus(o Room) Room {
+	return Room{r.Quota - o.Quota, r.Disk - o.Disk, r.Inodes - o.Inodes}
+}
 
 // File is a stored file.
 type File struct {
@@ -40,23 +50,21 @@ type File struct {
 	Used time.Time
 	// Frees is the disk space that removing the file gives back.
 	Frees int64
-	// Pinned files and files in use are never chosen.
-	Pinned, InUse bool
-	// Published says that the file is Pinned because it is part of a published release. It is used only in messages.
-	Published bool
-	// Kept is set if this node is the file's keeper.
-	Kept bool
+	// Files that are kept or in use are never chosen.
+	Kept, InUse bool
+	// LastCopy is set if the coordinator has asked this node to remove the file last.
+	LastCopy bool
 }
 
 // Order returns the files that would help to meet need, the first to go first.
 // Twins are next to each other.
 func Order(files []File, need Room) []File {
-	order := slices.DeleteFunc(unite(files), func(f File) bool { return f.Pinned || f.InUse || !f.helps(need) })
+	order := slices.DeleteFunc(unite(files), func(f File) bool { return f.Kept || f.InUse || !f.helps(need) })
 	slices.SortFunc(order, func(a, b File) int {
 		switch {
-		case a.Kept == b.Kept:
+		case a.LastCopy == b.LastCopy:
 			return cmp.Or(a.Used.Compare(b.Used), bytes.Compare(a.ID[:], b.ID[:]), a.Key.Compare(b.Key))
-		case a.Kept:
+		case a.LastCopy:
 			return 1
 		default:
 			return -1
@@ -81,10 +89,9 @@ func unite(files []File) []File {
 }
 
 func (f File) protectedBy(twin File) File {
-	f.Pinned = f.Pinned || twin.Pinned
 	f.InUse = f.InUse || twin.InUse
 	f.Kept = f.Kept || twin.Kept
-	f.Published = f.Published || twin.Published
+	f.LastCopy = f.LastCopy || twin.LastCopy
 	if twin.Used.After(f.Used) {
 		f.Used = twin.Used
 	}
@@ -107,22 +114,30 @@ func Choose(files []File, need Room) (chosen []File, lacking Room) {
 		switch {
 		case len(chosen) > 0 && !f.ID.IsZero() && f.ID == chosen[len(chosen)-1].ID:
 			chosen = append(chosen, f)
-			need.Disk -= f.Frees
+			need = need.Minus(Room{Disk: f.Frees, Inodes: f.gives().Inodes})
 		case f.helps(need):
 			chosen = append(chosen, f)
-			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees}
+			need = need.Minus(f.gives())
 		}
 	}
 	return chosen, need
 }
 
-func (f File) helps(need Room) bool {
-	return (need.Quota > 0 && f.Key.Size > 0) || (need.Disk > 0 && f.Frees > 0)
+// gives returns the room that removing a file makes. Its ledger has an inode, and so has data that is not shared.
+func (f File) gives() Room {
+	if f.Frees == 0 {
+		return Room{Quota: f.Key.Size, Inodes: 1}
+	}
+	return Room{Quota: f.Key.Size, Disk: f.Frees, Inodes: 2}
 }
 
-// Rank orders the holders of a file, each given as a hash of its address. The holder with the lowest rank is the
-// keeper. The order differs from file to file, because nodes that pulled the same releases evict the same files, and a
-// single keeper would have no room for them all.
+func (f File) helps(need Room) bool {
+	return (need.Quota > 0 && f.Key.Size > 0) || (need.Disk > 0 && f.Frees > 0) || need.Inodes > 0
+}
+
+// Rank orders the holders of a file, each given as a hash of its address. The holder with the lowest rank has
+// the last copy. The order differs from file to file, because nodes that pulled the same releases evict the same files, and a
+// single holder would have no room for them all.
 func Rank(holder uint64, key source.Key) uint64 {
 	// This is SplitMix64's finaliser. It is one to one, so holders never tie.
 	x := holder ^ binary.BigEndian.Uint64(key.Digest[:])

@@ -32,10 +32,7 @@ type gate struct {
 	catalog *catalog.Catalog
 	// pins returns the pinned releases. It is set last, since the garbage collector keeps them.
 	pins func() ([]inventory.Release, error)
-	// evicting counts the pulls that may be about to evict the files which are atStake; see supply.go. That is set last too.
-	evicting atomic.Int32
-	atStake  func(source.Key) bool
-	log      *slog.Logger
+	log  *slog.Logger
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent
@@ -245,7 +242,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	}
 	if (!q.Target.ID.IsZero() || q.Refusal != 0) && memory.Listing != nil {
 		memory.Lacks = wire.LacksOf(memory.Listing.Files, func(e source.Entry) bool {
-			return g.lacks(e) || g.store.Vanished(e.Key) || g.evicting.Load() > 0 && g.atStake(e.Key)
+			return g.lacks(e) || g.store.Vanished(e.Key)
 		})
 	}
 	if q.Target.Origin() != source.NoOrigin && q.Refusal == 0 {

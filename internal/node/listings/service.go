@@ -64,7 +64,6 @@ type Names interface {
 // Pins are the releases that an operator has pinned on this node.
 type Pins interface {
 	Pins() ([]inventory.Release, error)
-	AtStake(source.Key) bool
 }
 
 // Host is the rest of the daemon.
@@ -118,7 +117,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 func (s *Service) Connect(c Core, names Names, pins Pins) {
 	s.core, s.resolver.core = c, c
 	s.names, s.saves.titles = names, names.Titles
-	s.gate.pins, s.gate.atStake = pins.Pins, pins.AtStake
+	s.gate.pins = pins.Pins
 }
 
 // Lookups is the part of core.Host that is about listings.
@@ -145,12 +144,6 @@ func (s *Service) Ledger() *access.Ledger { return s.gate.ledger }
 func (s *Service) Importing(ctx context.Context, owner access.Owner) context.Context {
 	return s.gate.importing(ctx, owner)
 }
-
-// Lacks reports whether a file is not whole on this node.
-func (s *Service) Lacks(e source.Entry) bool { return s.gate.lacks(e) }
-
-// NoteEvicting counts the pulls that may be about to evict last copies, which are then offered to nobody.
-func (s *Service) NoteEvicting(delta int32) { s.gate.evicting.Add(delta) }
 
 // Memory returns what this node would tell a coordinator that asked it a question.
 func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -43,21 +42,4 @@ func awaitKnown(ctx context.Context, waiting func(string), lookUp func(context.C
 		err = errcode.New(errcode.Unavailable, "%s", said)
 	}
 	return listing, err
-}
-
-// WholeInFleet returns the roots of those of an identifier's files that some machine has whole just now.
-func (s *Service) WholeInFleet(ctx context.Context, target source.Target, token string, waiting func(reason string)) map[manifest.Hash]bool {
-	for since := time.Now(); ; {
-		answer, err := s.awaitAnswer(ctx, s.question(target, token), token, waiting)
-		if err != nil || answer.Listing == nil {
-			return nil
-		} else if lead(answer, since) > 0 {
-			continue
-		}
-		whole := map[manifest.Hash]bool{}
-		for _, e := range answer.Lacks.Rest(answer.Listing.Files) {
-			whole[e.Root] = true
-		}
-		return whole
-	}
 }

@@ -129,17 +129,6 @@ func (l *Ledger) Owners(key source.Key) []Owner {
 	return l.owners[key]
 }
 
-// PrivateSizes returns the sizes of the files that have owners.
-func (l *Ledger) PrivateSizes() map[int64]bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	sizes := map[int64]bool{}
-	for key := range l.owners {
-		sizes[key.Size] = true
-	}
-	return sizes
-}
-
 // PrivateElsewhere reports whether anyone but the given owner is known to keep a file private.
 func (l *Ledger) PrivateElsewhere(key source.Key, owner Owner) bool {
 	return slices.ContainsFunc(l.Owners(key), func(other Owner) bool { return other != owner })

@@ -33,6 +33,7 @@ type step struct {
 // steps run in this order.
 var steps = []step{
 	{"its additions", 2, markAdditions},
+	{"its pins and additions", 3, keepPinsAndAdditions},
 }
 
 // Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not
@@ -46,7 +47,7 @@ func Run(f Folder) error {
 		if from >= s.before {
 			continue
 		}
-		if err := s.run(f); err != nil {
+		if err := runWithRoom(f, s); err != nil {
 			return fmt.Errorf("cannot convert %s from format %d, at %s; nothing is lost, so mend the cause and start again: %w",
 				f.Data, from, s.what, vfs.Problem(err))
 		}

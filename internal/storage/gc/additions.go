@@ -2,134 +2,179 @@ package gc
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
 
-// The store takes imports whatever the quota, since it learns their keys only by reading them. So those who import ask here:
-// before, whether eviction could make the room, and afterwards, to have it made.
+// An addition is kept until `kettle rm`, and any user may make one. So that they cannot take the machine from its operator,
+// the additions of all other users together may fill at most half of the store.
 
-// Promise is quota that is set aside for files that are about to be imported. Only one goroutine may use it.
-type Promise struct {
-	g      *Collector
-	bytes  int64
-	spared func() []source.Key
-	evicts bool
+// listRoom is the room that an addition's own records take, besides what each of its files adds to them.
+var listRoom = evict.Room{Disk: 24 << 10, Inodes: 4}
+
+// imports has the additions and publishes that are under way, and whether each counts towards the users' half.
+type imports struct {
+	mu     sync.Mutex
+	byUser map[*storage.Need]bool
 }
 
-// Stored gives back the room of a file that now counts by itself.
-func (p *Promise) Stored(size int64) {
-	size = min(size, p.bytes)
-	p.bytes -= size
-	p.g.promised.Add(-size)
+// ReserveImports is Reserve for an addition or a publish. ByUser counts it towards the users' half. The caller must
+// call release, once the files have been kept or given up.
+func (g *Collector) ReserveImports(ctx context.Context, need storage.Need, byUser bool) (_ *storage.Reservation, release func(), _ error) {
+	need.Extra = listRoom
+	leave := func() {
+		g.imports.mu.Lock()
+		defer g.imports.mu.Unlock()
+		delete(g.imports.byUser, &need)
+	}
+	if err := g.enter(&need, byUser); err != nil {
+		return nil, nil, err
+	}
+	r, err := g.Reserve(ctx, need)
+	if err != nil {
+		leave()
+		return nil, nil, err
+	}
+	return r, func() { r.Release(); leave() }, nil
 }
 
-// Evicts reports whether the files will need an eviction to fit in the quota.
-func (p *Promise) Evicts() bool { return p.evicts }
-
-// End gives back the rest.
-func (p *Promise) End() { p.Stored(p.bytes) }
-
-// PromiseQuota fails unless eviction could bring the store within its quota, while it has the given files and those of other
-// promises, and keeps those that spared returns. It evicts nothing. The caller must end the promise.
-func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key, spared func() []source.Key) (*Promise, error) {
-	p := &Promise{g: g, spared: spared}
-	return p, g.fitQuota(ctx, keys, p)
-}
-
-// HasPromised reports whether any quota is set aside.
-func (g *Collector) HasPromised() bool { return g.promised.Load() > 0 }
-
-// MeetQuota brings the store within its quota, and spares the given files. If it cannot, it evicts nothing.
-func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
-	return g.fitQuota(ctx, keys, nil)
-}
-
-// CheckDiskFor fails unless eviction could make the room on the disk to copy some files in. Kept says that each
-// needs an inode of its own. It evicts nothing, and reports whether that will be needed.
-func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key, kept bool) (evicts bool, _ error) {
-	const ledgers = 2 * blockSize
-	var bytes int64
-	for key := range setOf(keys) {
-		if !g.cfg.Store.Has(key) || kept && g.cfg.Store.Exposed(key) {
-			bytes += blocksOf([]source.Key{key}) + ledgers
+// ImportsLike reports whether an import under way has the size of one of some others.
+func (g *Collector) ImportsLike(others []storage.Import) bool {
+	sizes := map[int64]bool{}
+	for _, in := range others {
+		sizes[in.Size] = true
+	}
+	g.imports.mu.Lock()
+	defer g.imports.mu.Unlock()
+	for need := range g.imports.byUser {
+		if slices.ContainsFunc(need.Imports, func(in storage.Import) bool { return sizes[in.Size] }) {
+			return true
 		}
 	}
-	if short, err := g.shortage(); err != nil || bytes == 0 || short.Disk+bytes <= 0 {
-		return false, err
-	}
-	return true, g.onDuty(ctx, func() error {
-		if err := g.tidy(ctx); err != nil {
-			return err
-		}
-		files, traded, err := g.survey()
-		if err != nil {
-			return err
-		}
-		short, err := g.shortage()
-		if err != nil {
-			return err
-		}
-		refusal := errcode.New(errcode.NoSpace, "the disk that holds %s must take %s more, beside any --keep-free",
-			g.cfg.Data, humanize.IBytes(uint64(bytes)))
-		if soon, err := g.checkRoom(files, traded, peak{keys, evict.Room{Disk: short.Disk + bytes}}, refusal); !soon {
-			return err
-		}
-		return nil
-	})
+	return false
 }
 
-// fitQuota evicts, unless it is given a promise to make.
-func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Promise) error {
-	if g.quota.Load() == 0 {
+// enter counts a need as under way, unless it would take the users past their half.
+func (g *Collector) enter(need *storage.Need, byUser bool) error {
+	g.imports.mu.Lock()
+	defer g.imports.mu.Unlock()
+	if !byUser {
+		g.imports.byUser[need] = false
 		return nil
 	}
-	return g.onDuty(ctx, func() (err error) {
-		defer func() {
-			if err != nil && promise != nil { // The next on duty must not count it.
-				promise.End()
+	entries, err := g.kept.Entries()
+	if err != nil {
+		return err
+	}
+	all, err := g.cfg.Store.Capacity()
+	if err != nil {
+		return err
+	}
+	half := evict.Room{Quota: all.Quota / 2, Disk: max(all.Disk, 0) / 2, Inodes: all.Inodes / 2}
+	before := roomOfUsers(entries, g.imports.byUser)
+	g.imports.byUser[need] = true
+	after := roomOfUsers(entries, g.imports.byUser)
+	over := after.Minus(half)
+	if !over.Any() {
+		return nil
+	}
+	delete(g.imports.byUser, need)
+	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+	limit, used, wanted := size(half.Disk), size(before.Disk), size(after.Disk)
+	if over.Quota > 0 {
+		limit, used, wanted = size(half.Quota), size(before.Quota), size(after.Quota)
+	} else if over.Disk <= 0 {
+		limit, used, wanted = fmt.Sprint(half.Inodes, " inodes"), fmt.Sprint(before.Inodes), fmt.Sprint(after.Inodes)
+	}
+	return errcode.New(errcode.NoSpace, "the additions of users other than the operator may fill half of the store, which is %s; "+
+		"they take %s, and would take %s with this one; `kettle rm` an earlier one, or ask the operator to add this", limit, used, wanted)
+}
+
+// roomOfUsers returns the room of users' additions, made or under way. Content that several have counts once, but each
+// has its own list of it.
+func roomOfUsers(entries []kept.Entry, underWay map[*storage.Need]bool) (room evict.Room) {
+	counted := map[source.Key]bool{}
+	count := func(keys []source.Key) {
+		room = room.Plus(listRoom)
+		for _, key := range keys {
+			if counted[key] {
+				room.Disk += storage.Footprint(0).Disk
+			} else {
+				room = room.Plus(storage.Footprint(key.Size))
 			}
-		}()
-		if err := g.tidy(ctx); err != nil {
-			return err
+			counted[key] = true
 		}
-		short, err := g.shortage(keys...)
-		need := evict.Room{Quota: short.Quota}
-		if promise != nil {
-			for key := range setOf(keys) {
-				if !g.cfg.Store.Has(key) {
-					promise.bytes += key.Size
+	}
+	for _, e := range entries {
+		if e.ByUser {
+			count(e.Files)
+		}
+	}
+	for need, byUser := range underWay {
+		if !byUser {
+			continue
+		}
+		count(need.Files)
+		for _, in := range need.Imports {
+			if !in.Stored {
+				room = room.Plus(storage.Footprint(in.Size))
+			}
+		}
+	}
+	return room
+}
+
+// KeepAddition keeps some files that have just been imported, until `kettle rm`. Unless it is nil, offer is called first
+// to put their listing in the catalog. Without it they are private.
+func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, by inventory.Caller, offer func() error) error {
+	id, err := l.ReleaseID()
+	if err != nil {
+		return errcode.New(errcode.Invalid, "%v", err)
+	}
+	e := kept.Entry{
+		Reason: inventory.Added, UID: by.UID, ByUser: !by.Operator, Release: inventory.NewRelease(l, nil, id), Files: source.Keys(l.Files),
+	}
+	return g.onDuty(ctx, func() error { // No `kettle rm` may forget the listing between the two steps.
+		return g.saveOnDuty(ctx, e.Files, func() error {
+			if offer != nil {
+				if err := offer(); err != nil {
+					return err
 				}
 			}
-			need.Quota += g.promised.Add(promise.bytes) - promise.bytes
-		}
-		if err != nil || !need.Any() {
-			return err
-		}
-		files, traded, err := g.survey()
-		if err != nil {
-			return err
-		}
-		if promise != nil { // A file that the survey found unused has been noted by now.
-			keys = slices.Concat(keys, promise.spared())
-		}
-		refusal := errcode.New(errcode.NoSpace, "these files would pass the --quota of %s", humanize.IBytes(uint64(g.quota.Load())))
-		if soon, err := g.checkRoom(files, traded, peak{keys, need}, refusal); err != nil && !soon {
-			return err
-		} else if promise != nil {
-			promise.evicts = true
-			return nil
-		}
-		chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need) // The patrol takes what peers are still reading.
-		if err != nil && !errors.Is(err, errNoCoordinator) {
-			return err
-		}
-		return g.evict(ctx, chosen, need)
+			var public bool
+			if e.Listings, public = g.listingsOf(e.Release); offer != nil && len(e.Listings) == 0 {
+				return errcode.New(errcode.Disk, "cannot read the list of files again; check the health of the disk that holds %s", g.cfg.Data)
+			}
+			e.Release.Private = !public
+			return g.kept.Put(e)
+		})
 	})
 }
+
+// saveOnDuty is WithRoomFor for a caller that is on duty, and saves the records that keep some files.
+func (g *Collector) saveOnDuty(ctx context.Context, files []source.Key, save func() error) error {
+	const perFile = 2 << 10
+	stored := slices.DeleteFunc(slices.Clone(files), func(key source.Key) bool { return !g.cfg.Store.Has(key) })
+	need := storage.Need{Files: stored, Extra: listRoom.Plus(evict.Room{Disk: int64(len(files)) * perFile})}
+	var refusal error
+	return retryWithRoom(func() error {
+		refusal = save()
+		return refusal
+	}, func() error {
+		_, err := g.makeRoom(ctx, func() (storage.Need, []source.Key, error) { return need, nil, nil }, refusal)
+		return err
+	})
+}
+
+// Additions returns the releases that were added on this machine. It does not wait for other work.
+func (g *Collector) Additions() ([]inventory.Release, error) { return g.keptFor(inventory.Added) }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
@@ -64,10 +63,10 @@ func (g *Collector) NoteDelivery(ctx context.Context, uid int, folder string, fi
 }
 
 // current returns the notes about files that still share their blocks or are in use, and deletes the others.
-func (n *deliveryNotes) current(files []evict.File) (deliveries []inventory.Delivery) {
+func (n *deliveryNotes) current(files []inventory.File) (deliveries []inventory.Delivery) {
 	linked := map[source.Key]bool{}
 	for _, f := range files {
-		linked[f.Key] = f.InUse || inventory.SharesBlocks(f)
+		linked[f.Key] = f.InUse || inventory.SharesBlocks(f.File)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

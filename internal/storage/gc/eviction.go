@@ -7,53 +7,9 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
-
-// survey describes every stored file. Traded are those that only the swarm is using.
-func (g *Collector) survey() (files []evict.File, traded map[source.Key]bool, err error) {
-	pins, err := g.Pins()
-	if err != nil {
-		return nil, nil, err
-	}
-	return g.surveyWith(pins)
-}
-
-func (g *Collector) surveyWith(pins []inventory.Release) (files []evict.File, traded map[source.Key]bool, err error) {
-	kept, err := g.published()
-	if err != nil {
-		return nil, nil, err
-	}
-	published := inventory.Keys(kept)
-	g.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
-	pinned, frees := inventory.Keys(pins), g.cfg.Store.Frees()
-	records := g.cfg.Store.Inventory()
-	publishedContent := map[manifest.Hash]bool{} // A small file is also stored under its name in git.
-	for _, r := range records {
-		publishedContent[r.ID] = publishedContent[r.ID] || published[r.Key] && r.Sealed
-	}
-	var keys []source.Key
-	for _, r := range records {
-		keys = append(keys, r.Key)
-		published[r.Key] = published[r.Key] || publishedContent[r.ID]
-		files = append(files, evict.File{
-			Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key],
-			Pinned: pinned[r.Key] || published[r.Key], Published: published[r.Key],
-		})
-	}
-	uses, err := g.host.Uses(keys)
-	if err != nil {
-		return nil, nil, err
-	}
-	traded = map[source.Key]bool{}
-	for i, use := range uses {
-		files[i].InUse, traded[keys[i]] = use.Wanted || use.Traded, !use.Wanted
-	}
-	return files, traded, nil
-}
 
 var errNoCoordinator = errcode.New(errcode.Unavailable, "no coordinator says which files are the site's last copies; try again")
 
@@ -63,10 +19,10 @@ func (g *Collector) choose(ctx context.Context, files []evict.File, need evict.R
 	order := evict.Order(files, need)
 	for asked := 0; asked < len(order) && err == nil; {
 		batch := order[asked:min(asked+wire.MaxSurplus, len(order))]
-		err = g.markKept(ctx, batch)
+		err = g.markLastCopies(ctx, batch)
 		asked += len(batch)
 		chosen, lacking := evict.Choose(order[:asked], need)
-		if !lacking.Any() && !slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept }) {
+		if !lacking.Any() && !slices.ContainsFunc(chosen, func(f evict.File) bool { return f.LastCopy }) {
 			return chosen, err
 		}
 	}
@@ -74,7 +30,7 @@ func (g *Collector) choose(ctx context.Context, files []evict.File, need evict.R
 	return chosen, err
 }
 
-func (g *Collector) markKept(ctx context.Context, files []evict.File) error {
+func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) error {
 	g.asked++
 	surplus := &wire.Surplus{ID: g.asked}
 	for _, f := range files {
@@ -93,7 +49,7 @@ func (g *Collector) markKept(ctx context.Context, files []evict.File) error {
 					continue
 				}
 				for i, f := range files {
-					files[i].Kept = slices.Contains(keep.Keys, f.Key)
+					files[i].LastCopy = slices.Contains(keep.Keys, f.Key)
 				}
 				return nil
 			}
@@ -102,9 +58,9 @@ func (g *Collector) markKept(ctx context.Context, files []evict.File) error {
 	return errNoCoordinator
 }
 
-// Kept delivers the coordinator's answer, and never blocks. If the channel is full, it holds only late answers, which
+// Answered delivers the coordinator's answer, and never blocks. If the channel is full, it holds only late answers, which
 // the next question discards.
-func (g *Collector) Kept(keep *wire.Keep) { offer(g.keeps, keep) }
+func (g *Collector) Answered(keep *wire.Keep) { offer(g.keeps, keep) }
 
 func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room) error {
 	before, _ := g.cfg.Store.Free()
@@ -118,7 +74,7 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 		}
 		if removed {
 			freed, gone = freed+f.Frees, append(gone, f)
-			g.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
+			g.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.LastCopy)
 		}
 	}
 	if need.Disk > 0 {
@@ -137,7 +93,7 @@ func (g *Collector) removeFile(ctx context.Context, key source.Key, force bool) 
 
 func (g *Collector) count(evicted []evict.File) {
 	for _, f := range evict.Distinct(evicted) {
-		if g.evicted.Add(f.Key.Size); f.Kept {
+		if g.evicted.Add(f.Key.Size); f.LastCopy {
 			g.evictedLastCopy.Add(f.Key.Size)
 		}
 	}

@@ -17,7 +17,7 @@ type Host interface {
 	// Companions returns a key, and those that its pull asked for at the same time, or
 	// nothing if no pull wants it any more. Later are those that the pull has yet to ask for, in order.
 	Companions(key source.Key) (now, later []source.Key, _ error)
-	// Ask sends the coordinator a question, whose answer goes to Collector.Kept.
+	// Ask sends the coordinator a question, whose answer goes to Collector.Answered.
 	Ask(surplus *wire.Surplus)
 	// AwaitListings returns once the catalog has every listing pulled so far.
 	AwaitListings() error
@@ -46,8 +46,6 @@ const (
 type Use struct {
 	// Wanted is set if a caller on this machine needs the file, and Traded if a neighbour does.
 	Wanted, Traded bool
-	// Unsupplied is set if it is wanted, and may never come.
-	Unsupplied bool
 }
 
 // Publications is what a node knows of published releases.
@@ -68,10 +66,10 @@ func (g *Collector) published() ([]inventory.Release, error) {
 // releasesOf returns the release that a remembered listing is of, once for each name that it is published under.
 func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
 	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
-	r.Parts = item.Parts()
+	r.Parts, r.Asked = item.Parts(), source.Keys(item.Copy().Chosen())
 	if g.cfg.Published != nil && item.Origin() == source.NoOrigin {
 		for _, title := range g.cfg.Published.Titles(item.Sum()) {
-			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Parts: r.Parts})
+			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Parts: r.Parts, Asked: r.Asked})
 		}
 	}
 	if len(releases) == 0 || item.Added() { // An addition outlasts the tags that have its files.

@@ -4,110 +4,179 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// A pull works on a window of files at a time, and room is made for one window at a time. Invariant: nothing is evicted
-// for a window unless there can be room for all the later ones too.
+// This file makes room. Whoever is about to write asks the store to set room aside. If it cannot, cache is evicted and
+// the store is asked again. If all the cache would not be enough, none goes, and the error says what takes the room.
 
-// peak is some files that a pull will have in the store at once, and the room that the store lacks for them.
-type peak struct {
-	keys []source.Key
-	need evict.Room
+const (
+	// roomPatience is how long a request waits for neighbours to finish with the files that it has to evict.
+	roomPatience = 30 * time.Second
+	roomPause    = 100 * time.Millisecond
+	// roomTries bounds the evictions for one request, whose room others may take.
+	roomTries = 10
+)
+
+// ErrUnwanted reports that no room was made for a file, because its pull had ended.
+var ErrUnwanted = errcode.New(errcode.NoSpace, "no pull wants the file any more")
+
+// Reserve is [storage.Store.Reserve], but evicts cache if it needs the room.
+func (g *Collector) Reserve(ctx context.Context, need storage.Need) (r *storage.Reservation, _ error) {
+	err := g.withRoom(ctx, func() (err error) {
+		r, err = g.cfg.Store.Reserve(need)
+		return err
+	}, func() (storage.Need, []source.Key, error) { return need, nil, nil })
+	return r, err
 }
 
-// peaks returns the moments at which a pull will need most of the quota, and most of the disk. A file that has been
-// delivered can make room for a later one, unless it is held, reserved or pinned. One that has been delivered to the
-// store's own disk gives back only its share of the quota.
-func (g *Collector) peaks(window, later []source.Key) ([]peak, error) {
-	if len(later) == 0 {
-		return nil, nil
+// Open is [storage.Store.Open], but evicts cache if it needs the room. It makes that for all the files that the same
+// pull has under way.
+func (g *Collector) Open(ctx context.Context, key source.Key) (file *storage.File, _ error) {
+	err := g.withRoom(ctx, func() (err error) {
+		file, err = g.cfg.Store.Open(ctx, key)
+		return err
+	}, g.needOfPull(key))
+	return file, err
+}
+
+// Admit makes room as Open does, for a file that is open already.
+func (g *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
+	return g.withRoom(ctx, file.Admit, g.needOfPull(key))
+}
+
+// WithRoomFor calls write, which takes some bytes on the store's disk, and again after making room if it found none.
+func (g *Collector) WithRoomFor(ctx context.Context, bytes int64, write func() error) error {
+	return retryWithRoom(write, func() error {
+		r, err := g.Reserve(ctx, storage.Need{Extra: roomForWrite(bytes)})
+		if err == nil {
+			r.Release()
+		}
+		return err
+	})
+}
+
+func retryWithRoom(write, makeRoom func() error) error {
+	err := write()
+	for tries := 0; errcode.Is(err, errcode.NoSpace) && tries < roomTries; tries++ {
+		if err := makeRoom(); err != nil {
+			return err
+		}
+		err = write()
 	}
-	all := slices.Concat(window, later)
-	uses, err := g.host.Uses(all)
+	return err
+}
+
+// roomForWrite is the room for a file that the quota does not count.
+func roomForWrite(bytes int64) evict.Room {
+	room := storage.Footprint(bytes)
+	room.Quota = 0
+	return room
+}
+
+// demand returns what needs room now, and the files that will need it next.
+type demand func() (now storage.Need, next []source.Key, _ error)
+
+func (g *Collector) needOfPull(key source.Key) demand {
+	return func() (storage.Need, []source.Key, error) {
+		now, later, err := g.host.Companions(key)
+		if err == nil && len(now) == 0 {
+			err = ErrUnwanted
+		}
+		return storage.Need{Files: now}, later[:min(len(later), len(now))], err
+	}
+}
+
+// withRoom calls take, which sets room aside, and again after making the room if there was none.
+func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand) error {
+	defer offer(g.nudge, struct{}{})
+	if err := take(); !errcode.Is(err, errcode.NoSpace) {
+		return err
+	}
+	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
+		var again bool
+		err := g.onDuty(ctx, func() (err error) {
+			// The files of a pull are refused together, and the first to get here makes room for them all.
+			if err = take(); !errcode.Is(err, errcode.NoSpace) {
+				return err
+			}
+			if again, err = g.makeRoom(ctx, wanted, err); err == nil {
+				err = take()
+				tries++
+				again = errcode.Is(err, errcode.NoSpace) && tries < roomTries
+			}
+			return err
+		})
+		if !again || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// makeRoom evicts enough for a demand. If it cannot, it evicts nothing and returns refusal with the reason added. It
+// then sets soon if there will be room once peers have finished reading some files. The caller is on duty.
+func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error) (soon bool, _ error) {
+	need, next, err := wanted()
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	// The files of the window are wanted in any case, and are taken to stay if all the later ones do.
-	allStay := !slices.ContainsFunc(uses[len(window):], func(u Use) bool { return !u.Wanted })
-	stays := func(i int) bool {
-		return uses[i].Wanted && (allStay || i >= len(window)) || g.Pinned(all[i]) || g.cfg.Store.Kept(all[i])
+	g.holds.List() // Holds that have ended may have copies of their own.
+	if err := g.host.CloseAbandoned(ctx); err != nil {
+		return false, err
 	}
-	forQuota := fullest(all, len(window), stays)
-	forDisk := fullest(all, len(window), func(i int) bool { return g.deliveries.underWay(all[i]) || stays(i) })
-	quota, err := g.after(window, forQuota)
+	short, err := g.cfg.Store.Shortage(need)
+	if err != nil || !short.Any() {
+		return false, err
+	}
+	files, err := g.survey()
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	disk, err := g.after(window, forDisk)
-	quota.need.Disk, disk.need.Quota = 0, 0
-	return []peak{quota, disk}, err
+	files = sparing(files, need.Files)
+	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
+		_, stillLacking := evict.Choose(forEviction(withoutPeers(files)), short)
+		return !stillLacking.Any(), g.noRoom(refusal, files, lacking)
+	}
+	// Each eviction looks at every stored file, so this one makes room for the next files too if it can.
+	if more, err := g.cfg.Store.Shortage(storage.Need{Files: slices.Concat(need.Files, next)}); err == nil && len(next) > 0 {
+		if _, lacking := evict.Choose(forEviction(sparing(files, next)), more); !lacking.Any() {
+			files, short = sparing(files, next), more
+		}
+	}
+	chosen, err := g.choose(ctx, forEviction(files), short)
+	if err != nil && !errors.Is(err, errNoCoordinator) {
+		return false, err
+	}
+	return false, g.evict(ctx, chosen, short)
 }
 
-// after returns the peak at which some files are stored, and the rest of the present window has come and gone.
-func (g *Collector) after(window, stored []source.Key) (peak, error) {
-	keys := slices.Concat(window, stored)
-	need, err := g.shortage(keys...)
-	staying := setOf(stored)
-	for key := range setOf(window) {
-		if !staying[key] {
-			need.Quota -= key.Size
-			need.Disk -= key.Size + blockSize // for its ledger
-		}
-	}
-	return peak{keys, need}, err
-}
-
-// fullest returns the files that are stored when most are: a window of some length, and those before it that stay.
-func fullest(keys []source.Key, length int, stays func(i int) bool) (stored []source.Key) {
-	staying := make([]bool, len(keys))
-	var bytes, most int64
-	var last int
-	for i, key := range keys {
-		staying[i] = stays(i)
-		if bytes += key.Size; i >= length && !staying[i-length] {
-			bytes -= keys[i-length].Size
-		}
-		if bytes >= most {
-			most, last = bytes, i
-		}
-	}
-	for i, key := range keys[:last+1] {
-		if staying[i] || i > last-length {
-			stored = append(stored, key)
-		}
-	}
-	return stored
-}
-
-// checkRoom fails unless eviction could make the room for a peak. It sets soon if it could once peers have finished
-// reading some files.
-func (g *Collector) checkRoom(files []evict.File, traded map[source.Key]bool, p peak, refusal error) (soon bool, _ error) {
-	own := setOf(p.keys)
-	files = sparing(files, own)
-	_, lacking := evict.Choose(files, p.need)
-	if !lacking.Any() {
-		return false, nil
-	}
-	why := g.noRoom(refusal, files, lacking)
+// sparing returns a copy of files in which some count as wanted on this machine.
+func sparing(files []inventory.File, keys []source.Key) []inventory.File {
+	files, spared := slices.Clone(files), setOf(keys)
 	for i, f := range files {
-		files[i].InUse = f.InUse && (own[f.Key] || !traded[f.Key])
+		if spared[f.Key] {
+			files[i].InUse, files[i].Traded = true, false
+		}
 	}
-	_, lacking = evict.Choose(files, p.need)
-	return !lacking.Any(), why
+	return files
 }
 
-// sparing returns a copy of files in which some count as in use.
-func sparing(files []evict.File, keys map[source.Key]bool) []evict.File {
+// withoutPeers returns a copy of files as they will be once neighbours have finished reading.
+func withoutPeers(files []inventory.File) []inventory.File {
 	files = slices.Clone(files)
 	for i, f := range files {
-		files[i].InUse = f.InUse || keys[f.Key]
+		files[i].InUse = f.InUse && !f.Traded
 	}
 	return files
 }
@@ -120,78 +189,74 @@ func setOf(keys []source.Key) map[source.Key]bool {
 	return set
 }
 
+// noRoom adds to a refusal what takes the room that eviction could not free.
+func (g *Collector) noRoom(refusal error, files []inventory.File, lacking evict.Room) error {
+	space := g.divide(files)
+	if lacking.Disk <= 0 { // The quota does not mind users' copies.
+		space.Delivered = 0
+	}
+	text := fmt.Sprintf("eviction would leave it %d inodes short", lacking.Inodes)
+	if bytes := max(lacking.Quota, lacking.Disk); bytes > 0 {
+		text = "eviction would leave it " + humanize.IBytes(uint64(bytes)) + " short"
+	}
+	if obstacles := space.Obstacles(vfs.UserName); obstacles != "" {
+		text += ", with " + obstacles
+	}
+	return errcode.New(errcode.NoSpace, "%v; %s (see `kettle ls`)", refusal, text)
+}
+
 const (
-	// minCopies is the size below which a pull's copies are left to take their chance.
+	// minCopies is the size below which a delivery's copies are left to take their chance.
 	minCopies = 1 << 20
 	// maxWindow is how many files a pull works on at once.
 	maxWindow = 384
 	blockSize = 4 << 10
 )
 
-// MakeRoomForCopies prepares for a pull or a hold that keeps some files on the store's disk, and also makes copies of
-// some of them there. A copy takes no notice of the room that was made for a window, so this evicts for all at once. If
-// that is too much, it lets the copied files pass through the store until ctx ends, or else fails. A pull of small files
-// that are all stored takes its chance. Supplied is false if some of the files may never come.
-func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry, supplied bool) error {
+// ReserveDelivery makes room for a pull or a hold of some files, which also makes copies of some of them on the store's
+// disk. The room for the files stays reserved until ctx ends. That for the copies is only made, since the store does not
+// see them being written.
+//
+// A pull that makes no copies needs no call: its files get their room as it comes to them, and those that have been
+// delivered can be evicted for the rest.
+func (g *Collector) ReserveDelivery(ctx context.Context, files, copies []source.Entry) error {
 	keys, copied := source.Keys(files), source.Keys(copies)
-	bytes := blocksOf(copied)
-	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size > minCopies })
-	if bytes < minCopies || !anyLarge && !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
+	held := len(keys) > 0 && !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.holds.Has(key) })
+	need := storage.Need{Files: keys, Extra: g.roomForCopies(keys, copied)}
+	if !held && !need.Extra.Any() {
 		return nil
 	}
-	if need, err := g.shortage(keys...); err != nil || need.Disk+bytes <= 0 || g.cfg.Store.HasReflinks() {
+	r, err := g.Reserve(ctx, need)
+	if err == nil {
+		r.Spend(need.Extra)
+	} else if errcode.Is(err, errcode.NoSpace) && !held && len(copied) > maxWindow {
+		// The files must pass through the store, which always leaves room for the copies of those under way.
+		slices.SortFunc(copied, func(a, b source.Key) int { return cmp.Compare(b.Size, a.Size) })
+		r, err = g.Reserve(ctx, storage.Need{Extra: evict.Room{Disk: max(0, blocksOf(copied[:maxWindow])-g.keepFree.Load())}})
+	}
+	if err != nil && need.Extra.Any() {
+		return fmt.Errorf("making room for these files and %s of copies: %w", humanize.IBytes(uint64(need.Extra.Disk)), err)
+	} else if err != nil {
 		return err
 	}
-	refusal := errcode.New(errcode.NoSpace, "the disk that holds %s must take these files beside any --keep-free, "+
-		"and %s more for copies of them", g.cfg.Data, humanize.IBytes(uint64(bytes)))
-	return g.onDuty(ctx, func() error {
-		if err := g.tidy(ctx); err != nil {
-			return err
-		}
-		err := g.evictForCopies(ctx, keys, bytes, true, supplied, refusal)
-		if !errcode.Is(err, errcode.NoSpace) || errors.Is(err, errUnsupplied) || len(copied) <= maxWindow || g.holds.Has(copied[0]) {
-			return err
-		}
-		// The store then needs one window of the copied files, and must leave room for the copies of another.
-		slices.SortFunc(copied, func(a, b source.Key) int { return cmp.Compare(b.Size, a.Size) })
-		passing := setOf(copied[maxWindow:])
-		cushion := max(0, blocksOf(copied[:maxWindow])-g.keepFree.Load())
-		keys = slices.DeleteFunc(keys, func(key source.Key) bool { return passing[key] && !g.Pinned(key) })
-		if err = g.evictForCopies(ctx, keys, bytes+cushion, false, supplied, refusal); err == nil {
-			context.AfterFunc(ctx, g.cfg.Store.AddMargin(cushion))
-		}
-		return err
-	})
+	context.AfterFunc(ctx, r.Release)
+	return nil
 }
 
-// evictForCopies fails unless eviction can make room for some files and so many more bytes. It evicts only if now is set.
-func (g *Collector) evictForCopies(ctx context.Context, keys []source.Key, bytes int64, now, supplied bool, refusal error) error {
-	files, traded, err := g.survey()
-	if err != nil {
-		return err
+// roomForCopies returns the room that must be made for copies of some of a delivery's files. Small copies of files that
+// are all stored get none, so that a full disk refuses them only if they really do not fit.
+func (g *Collector) roomForCopies(files, copied []source.Key) evict.Room {
+	room := evict.Room{Disk: blocksOf(copied), Inodes: int64(len(copied))}
+	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size > minCopies })
+	anyNew := slices.ContainsFunc(files, func(key source.Key) bool { return !g.cfg.Store.Has(key) })
+	if room.Disk < minCopies || !anyLarge && !anyNew {
+		return evict.Room{}
 	}
-	need, err := g.shortage(keys...)
-	if err != nil {
-		return err
+	short, err := g.cfg.Store.Shortage(storage.Need{Files: files, Extra: room})
+	if err == nil && (max(short.Disk, short.Inodes) <= 0 || g.cfg.Store.HasReflinks()) {
+		return evict.Room{}
 	}
-	need = evict.Room{Disk: need.Disk + bytes}
-	peaks, err := g.peaks(keys[:1], keys[1:]) // for the quota
-	for _, p := range append(peaks, peak{keys, need}) {
-		if soon, why := g.checkRoom(files, traded, p, refusal); !soon {
-			err = cmp.Or(err, why)
-		}
-	}
-	if err != nil || !now {
-		return err
-	}
-	chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need)
-	if err != nil && !errors.Is(err, errNoCoordinator) {
-		return err
-	}
-	if !supplied && mayBeLast(chosen, err) {
-		return g.holdBack(chosen)
-	}
-	return g.evict(ctx, chosen, need)
+	return room
 }
 
 func blocksOf(keys []source.Key) (bytes int64) {

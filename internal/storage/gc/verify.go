@@ -13,14 +13,16 @@ import (
 // unless the node has promised to keep it.
 func (c *chore) verify(ctx context.Context) error {
 	needed := map[source.Key]bool{}
-	for _, p := range c.pinned {
-		maps.Copy(needed, c.needs(p, false)) // A download that began later is no part of the pin.
+	for _, e := range c.entries {
+		for _, key := range e.Files {
+			needed[key] = needed[key] || key.Size > 0 && !e.Lost() // An empty file need not be stored.
+		}
 	}
 	maps.Copy(needed, inventory.Keys(slices.DeleteFunc(slices.Clone(c.chosen), func(r inventory.Release) bool { return !r.Promised })))
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {
 		f, stored := c.snapshot.Files[key]
 		whole := f.Sealed || stored && c.cfg.Store.MayBeWhole(key)
-		if !whole && !f.Published && !needed[key] {
+		if !whole && f.KeptFor != inventory.Published && !needed[key] {
 			continue
 		}
 		health, err := c.host.Verify(ctx, key)
@@ -39,7 +41,7 @@ func (c *chore) verify(ctx context.Context) error {
 			c.noteDamage(key)
 		}
 		if stored {
-			c.done(f.File)
+			c.done(f)
 		}
 	}
 	return nil

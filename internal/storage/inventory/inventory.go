@@ -5,6 +5,7 @@
 package inventory
 
 import (
+	"slices"
 	"time"
 )
 
@@ -60,9 +61,21 @@ const (
 	InUse     Reason = "in use"
 	Pinned    Reason = "pinned"
 	Published Reason = "published"
+	Added     Reason = "added"
 	OnHold    Reason = "held"
 	Shared    Reason = "part of another release"
 )
+
+// KeptReasons are the reasons for which a file is kept. A file that has several counts under the first.
+var KeptReasons = []Reason{Published, Pinned, Added, OnHold}
+
+// FirstReason returns the one of two reasons to keep a file under which it counts. Either may be empty.
+func FirstReason(a, b Reason) Reason {
+	if a == "" || b != "" && slices.Index(KeptReasons, b) < slices.Index(KeptReasons, a) {
+		return b
+	}
+	return a
+}
 
 // Caller is the user who asks for an action.
 type Caller struct {
@@ -105,6 +118,10 @@ type Summary struct {
 	Frees  int64     `json:"frees"`
 	Used   time.Time `json:"used,omitzero"`
 	Pinned bool      `json:"pinned,omitempty"`
+	// Unpinned counts the files of a pinned release that came later than its pin, and are cache.
+	Unpinned int `json:"unpinned,omitempty"`
+	// Adders are the users who have added the release on this node, which keeps it for them.
+	Adders []int `json:"adders,omitempty"`
 	// Published is set if this node is one of the keepers of a published release.
 	Published bool   `json:"published,omitempty"`
 	InUse     bool   `json:"in_use,omitempty"`

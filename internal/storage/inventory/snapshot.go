@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
@@ -17,6 +18,9 @@ const (
 	privateName  = "(private)"
 )
 
+// LostPins is the name of the pin that stands for pins and additions whose records were damaged.
+const LostPins = "lost-pins"
+
 // Release is a named set of files.
 type Release struct {
 	Title
@@ -25,14 +29,30 @@ type Release struct {
 	Paths map[source.Key]string `json:"paths"`
 	// Twins are further keys under which its files are stored, and that no release lists.
 	Twins []source.Key `json:"twins,omitempty"`
-	// Pinned releases are saved whole, so that a pin outlives a lost listing.
-	Pinned bool `json:"pinned,omitempty"`
-	// Published is as in Summary.
-	Published bool `json:"-"`
+	// Pinned, Published and Adders are as in Summary.
+	Pinned    bool  `json:"-"`
+	Published bool  `json:"-"`
+	Adders    []int `json:"-"`
 	// Promised is set once the node's copy of a published release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
 	// Parts are the identifiers of the choices of its files that were pulled alone.
 	Parts []manifest.Hash `json:"-"`
+	// Asked are the files that have been asked for on this node, if that is known.
+	Asked []source.Key `json:"-"`
+
+	// complete is set if all its wanted files are here. Remnant is described at [Snapshot.FindRemnants].
+	complete, remnant bool
+}
+
+// Kept reports whether a release is kept for as long as nobody says otherwise. A hold ends by itself.
+func (r Release) Kept() bool { return r.Pinned || r.Published || len(r.Adders) > 0 }
+
+// Wanted returns the files that were asked for, or else all.
+func (r Release) Wanted() []source.Key {
+	if len(r.Asked) > 0 {
+		return r.Asked
+	}
+	return slices.Collect(maps.Keys(r.Paths))
 }
 
 // NewRelease names a listing, given its identifier or zero.
@@ -60,6 +80,10 @@ func (r Release) Same(other Release) bool { return r.Name == other.Name && r.Ver
 type File struct {
 	evict.File
 	Sealed bool
+	// KeptFor says why the file is kept. It is empty for cache.
+	KeptFor Reason
+	// Traded is set if only neighbours have it in use.
+	Traded bool
 }
 
 // Snapshot is a node's files and releases at one moment.
@@ -72,6 +96,17 @@ type Snapshot struct {
 	Caller Caller
 	// Meanings has what else some names may mean, as a pull would read them.
 	Meanings map[string]Meaning
+
+	// ofComplete has the files that some complete release lists.
+	ofComplete map[source.Key]bool
+}
+
+// SetFiles replaces the files.
+func (s *Snapshot) SetFiles(files []File) {
+	s.Files = make(map[source.Key]File, len(files))
+	for _, f := range files {
+		s.Files[f.Key] = f
+	}
 }
 
 // Meaning is what a name stands for, if it is the hub's URL of something, or a word that only the table of tags can resolve.
@@ -91,7 +126,8 @@ func (s *Snapshot) Add(r Release) {
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
-	known.Parts = append(known.Parts, r.Parts...)
+	known.Parts, known.Asked = append(known.Parts, r.Parts...), append(known.Asked, r.Asked...)
+	known.Adders = append(known.Adders, r.Adders...)
 	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.
 		other := r.ID
 		if len(r.Paths) > len(known.Paths) {
@@ -122,8 +158,56 @@ func (s *Snapshot) FindTwins() {
 	}
 }
 
-// Has reports whether any of a release's files is stored.
+// FindRemnants marks the releases that count as gone, although some of their files are stored: most of what was asked for
+// is missing, and the rest belongs to complete releases too. The steps of a training run share their configuration, for
+// one, so each evicted step would otherwise seem to be here for as long as any later one is.
+func (s *Snapshot) FindRemnants() {
+	var complete []Release
+	for i, r := range s.Releases {
+		missing := func(key source.Key) bool { return key.Size > 0 && !s.Files[key].Sealed }
+		if s.Releases[i].complete = !slices.ContainsFunc(r.Wanted(), missing); s.Releases[i].complete && r.Name != LostPins {
+			complete = append(complete, r)
+		}
+	}
+	s.ofComplete = Keys(complete)
+	for i, r := range s.Releases {
+		s.Releases[i].remnant = !r.complete && !r.Kept() && len(s.HeldOf([]Release{r})) == 0 && s.isMostlyGone(r)
+	}
+}
+
+// isMostlyGone reports whether less than half of a release is stored, and no file for its sake alone.
+func (s *Snapshot) isMostlyGone(r Release) bool {
+	var stored, missing int64
+	for key := range r.Paths {
+		if _, has := s.Files[key]; has && !s.ofComplete[key] {
+			return false
+		}
+	}
+	for _, key := range r.Wanted() {
+		if _, has := s.Files[key]; has {
+			stored += key.Size
+		} else {
+			missing += key.Size
+		}
+	}
+	return stored < missing
+}
+
+// HeldOf returns what is held of some releases.
+func (s *Snapshot) HeldOf(releases []Release) (held []Release) {
+	for _, h := range s.Holds {
+		if slices.ContainsFunc(releases, h.Release.Same) {
+			held = append(held, h.Release)
+		}
+	}
+	return held
+}
+
+// Has reports whether any of a release's files is stored, unless it is a remnant.
 func (s *Snapshot) Has(r Release) bool {
+	if r.remnant {
+		return false
+	}
 	for key := range r.Paths {
 		if _, ok := s.Files[key]; ok {
 			return true
@@ -139,19 +223,20 @@ func (s *Snapshot) Has(r Release) bool {
 //	HASH            the start of a version or an identifier, or failing that of a part or a file
 //
 // No names choose everything, files that no release lists included. Unless
-// private is set, private releases that the caller does not hold have no name and show only as one sum.
+// private is set, private releases that the caller has neither held nor added have no name and show only as one sum.
 func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 	hidden := Release{Title: Title{Name: privateName, Private: true}, Paths: map[source.Key]string{}}
 	var visible []Release
 	for _, r := range s.Releases {
 		switch {
-		case r.Private && !private && !s.heldByCaller(r):
+		case r.remnant:
+		case r.Private && !private && !s.heldByCaller(r) && !s.addedByCaller(r):
 			for key := range r.Paths {
 				if _, stored := s.Files[key]; stored {
 					hidden.Paths[key] = ""
 				}
 			}
-		case r.Pinned || r.Published || s.Has(r):
+		case r.Kept() || s.Has(r):
 			visible = append(visible, r)
 		}
 	}
@@ -177,6 +262,20 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 	return selected, nil
 }
 
+// SelectAdditions is Select among the caller's own additions.
+func (s *Snapshot) SelectAdditions(names []string) ([]Release, error) {
+	own := *s
+	own.Releases = slices.DeleteFunc(slices.Clone(s.Releases), func(r Release) bool { return !s.addedByCaller(r) })
+	chosen, err := own.Select(names, false)
+	if errcode.Is(err, errcode.FileNotFound) {
+		err = errcode.New(errcode.Denied, "you may remove only what you have added on this machine, which `kettle ls` marks; "+
+			"for anything else, try sudo")
+	}
+	return chosen, err
+}
+
+func (s *Snapshot) addedByCaller(r Release) bool { return slices.Contains(r.Adders, s.Caller.UID) }
+
 func (s *Snapshot) unlisted() Release {
 	r, listed := Release{Title: Title{Name: unlistedName}, Paths: map[source.Key]string{}}, Keys(s.Releases)
 	for key := range s.Files {
@@ -189,7 +288,7 @@ func (s *Snapshot) unlisted() Release {
 
 // Others returns the keys that releases besides the chosen ones list.
 func (s *Snapshot) Others(chosen []Release) map[source.Key]bool {
-	return Keys(slices.DeleteFunc(slices.Clone(s.Releases), func(r Release) bool { return slices.ContainsFunc(chosen, r.Same) }))
+	return Keys(slices.DeleteFunc(slices.Clone(s.Releases), func(r Release) bool { return r.remnant || slices.ContainsFunc(chosen, r.Same) }))
 }
 
 // Keys returns the keys that any of the releases lists.
@@ -210,7 +309,7 @@ func Keys(releases []Release) map[source.Key]bool {
 func (s *Snapshot) Summarise(releases []Release) []Summary {
 	summaries := make([]Summary, len(releases))
 	for i, r := range releases {
-		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published}
+		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published, Adders: r.Adders}
 		for key := range r.Paths {
 			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
 			if f, ok := s.Files[key]; ok {
@@ -238,5 +337,8 @@ func (s *Summary) add(f File) {
 	if f.Used.After(s.Used) {
 		s.Used = f.Used
 	}
-	s.Frees, s.InUse = s.Frees+f.Frees, s.InUse || f.InUse
+	if s.Pinned && f.KeptFor != Pinned && f.KeptFor != Published {
+		s.Unpinned++
+	}
+	s.Frees += f.Frees
 }

@@ -42,37 +42,35 @@ type Delivery struct {
 type Space struct {
 	Pinned    int64 `json:"pinned"`
 	Published int64 `json:"published"`
+	Added     int64 `json:"added"`
 	Held      int64 `json:"held"`
 	InUse     int64 `json:"in_use"`
 	// Delivered files can be evicted, but that frees nothing while users have links to them.
 	Delivered int64 `json:"delivered"`
 	Evictable int64 `json:"evictable"`
-	// Holders and Recipients are the users behind Held and Delivered.
+	// Reserved is for files that are about to be stored.
+	Reserved int64 `json:"reserved,omitempty"`
+	// Adders, Holders and Recipients are the users behind Added, Held and Delivered.
+	Adders     []int `json:"adders,omitempty"`
 	Holders    []int `json:"holders,omitempty"`
 	Recipients []int `json:"recipients,omitempty"`
 }
 
-// DivideSpace sorts files into a Space.
-func DivideSpace(files []evict.File, holds []Held, deliveries []Delivery) (s Space) {
-	held := map[source.Key]bool{}
+// DivideSpace sorts files into a Space. It leaves Reserved and Adders to the caller.
+func DivideSpace(files []File, holds []Held, deliveries []Delivery) (s Space) {
 	for _, h := range holds {
 		s.Holders = append(s.Holders, h.UID)
-		for key := range h.Release.Paths {
-			held[key] = true
-		}
 	}
-	// Distinct keeps the first of each set of twins, and that must be one that is held if any is.
-	files = slices.Concat(slices.DeleteFunc(slices.Clone(files), func(f evict.File) bool { return !held[f.Key] }),
-		slices.DeleteFunc(slices.Clone(files), func(f evict.File) bool { return held[f.Key] }))
+	plain, reasons := make([]evict.File, len(files)), map[source.Key]Reason{}
+	for i, f := range files {
+		plain[i], reasons[f.Key] = f.File, f.KeptFor
+	}
+	kept := map[Reason]*int64{Published: &s.Published, Pinned: &s.Pinned, Added: &s.Added, OnHold: &s.Held}
 	delivered := map[source.Key]bool{}
-	for _, f := range evict.Distinct(files) {
-		switch size := f.Key.Size; {
-		case f.Published:
-			s.Published += size
-		case f.Pinned:
-			s.Pinned += size
-		case held[f.Key]:
-			s.Held += size
+	for _, f := range evict.Distinct(plain) {
+		switch size, total := f.Key.Size, kept[reasons[f.Key]]; {
+		case total != nil:
+			*total += size
 		case f.InUse:
 			s.InUse += size
 		case SharesBlocks(f):
@@ -110,8 +108,10 @@ func (s Space) Obstacles(name func(uid int) string) string {
 	}
 	add(s.Pinned, "pinned", "", nil)
 	add(s.Published, "of published releases", "", nil)
+	add(s.Added, "added", "by", s.Adders)
 	add(s.Held, "held", "by", s.Holders)
 	add(s.InUse, "in use", "", nil)
+	add(s.Reserved, "reserved for files under way", "", nil)
 	add(s.Delivered, "shared with delivered copies", "of", s.Recipients)
 	return strings.Join(parts, ", ")
 }
@@ -128,7 +128,7 @@ func nameSome(uids []int, name func(uid int) string) string {
 	return strings.Join(names, " and ")
 }
 
-// describeUse adds to a summary who holds a release, and who has deliveries that share its blocks.
+// describeUse adds to a summary who holds a release, whether it is in use, and who has deliveries that share its blocks.
 func (s *Snapshot) describeUse(r Release, summary *Summary) {
 	held := map[source.Key]bool{}
 	for _, h := range s.Holds {
@@ -144,9 +144,14 @@ func (s *Snapshot) describeUse(r Release, summary *Summary) {
 		_, listed := r.Paths[key]
 		return listed && SharesBlocks(s.Files[key].File)
 	}
+	summary.InUse = len(summary.Holds) > 0
 	for key := range r.Paths {
 		if shared(key) && !held[key] {
 			summary.Delivered += key.Size
+		}
+		// The use of a file that another release's hold, or a complete release, explains says nothing about this one.
+		if s.Files[key].InUse && !held[key] && (r.complete || !s.ofComplete[key]) {
+			summary.InUse = true
 		}
 	}
 	for _, d := range s.Deliveries {

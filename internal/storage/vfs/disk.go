@@ -41,13 +41,14 @@ type FS interface {
 	Rename(from, to string) error
 	Remove(name string) error
 	SyncDir(dir string) error
-	// Share creates a file with the content of src without copying it, or fails.
-	// With mayLink the new file may be src's own inode. Otherwise it is durable.
-	Share(src io.ReaderAt, to string, mayLink bool) error
+	// Clone durably creates a read-only reflink of src, or fails.
+	Clone(src io.ReaderAt, to string) error
 	// Cloned reports whether a file shares its blocks with another, by reflink.
 	Cloned(name string) bool
 	// Free returns how many more bytes fit under dir.
 	Free(dir string) (int64, error)
+	// FreeInodes returns how many more files can be made under dir.
+	FreeInodes(dir string) (int64, error)
 	// Lock takes an exclusive lock that ends with the process, or fails with
 	// ErrLocked.
 	Lock(name string) (io.Closer, error)
@@ -87,6 +88,7 @@ const SectorSize = 512
 
 // Info describes a file.
 type Info struct {
+	Device    uint64
 	Inode     uint64
 	Size      int64
 	Allocated int64 // bytes of disk in use; holes take none
@@ -104,10 +106,10 @@ func Problem(err error) error {
 	}
 	switch {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		return errcode.New(errcode.NoSpace, "%v; free some space on that disk and try again", err)
+		return errcode.New(errcode.NoSpace, "%w; free some space on that disk and try again", err)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
-		return errcode.New(errcode.Disk, "%v; choose a directory that this user can write to", err)
+		return errcode.New(errcode.Disk, "%w; choose a directory that this user can write to", err)
 	default:
-		return errcode.New(errcode.Disk, "%v; check the path and the health of its disk", err)
+		return errcode.New(errcode.Disk, "%w; check the path and the health of its disk", err)
 	}
 }

@@ -68,10 +68,8 @@ func (OS) SyncDir(dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// Share implements FS by a reflink, or else by a hard link to a file that is
-// read-only and our own. Any other file could be rewritten by accident. A setuid
-// or setgid file is not linked either, since the link would outlive its removal.
-func (OS) Share(from io.ReaderAt, to string, mayLink bool) error {
+// Clone implements FS.
+func (OS) Clone(from io.ReaderAt, to string) error {
 	if own, ok := from.(osFile); ok {
 		from = own.File
 	}
@@ -86,20 +84,10 @@ func (OS) Share(from io.ReaderAt, to string, mayLink bool) error {
 	if err = Reflink(dst, src); err == nil {
 		err = errors.Join(osFile{File: dst}.Freeze(), dst.Sync())
 	}
-	if errors.Join(err, dst.Close()) == nil {
-		return nil
+	if err = errors.Join(err, dst.Close()); err != nil {
+		_ = os.Remove(to)
 	}
-	if err := os.Remove(to); err != nil {
-		return err
-	}
-	info, err := src.Stat()
-	if err != nil {
-		return err
-	}
-	if !mayLink || info.Mode()&^0o555 != 0 || !isOurs(info) {
-		return errors.ErrUnsupported
-	}
-	return LinkOpen(src, nil, to)
+	return err
 }
 
 // Free implements FS.
@@ -112,6 +100,18 @@ func (OS) Free(dir string) (int64, error) {
 		return unlimited, nil
 	}
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // its type varies by system
+}
+
+// FreeInodes implements FS.
+func (OS) FreeInodes(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	if stat.Files == 0 { // It makes them as it needs them, as Btrfs does.
+		return unlimited, nil
+	}
+	return int64(min(stat.Ffree, unlimited)), nil
 }
 
 // unlimited is more space than any disk has, and far from overflowing.
@@ -184,6 +184,7 @@ func describe(info fs.FileInfo, err error) (Info, error) {
 	}
 	stat := info.Sys().(*syscall.Stat_t)
 	return Info{
+		Device:    uint64(stat.Dev), //nolint:unconvert // its type varies by system
 		Inode:     stat.Ino,
 		Size:      info.Size(),
 		Allocated: stat.Blocks * 512,

@@ -39,6 +39,8 @@ type Node struct {
 	// Diagnosis says, in a sentence, why pulls are no faster than they are.
 	Diagnosis string `json:"diagnosis,omitempty"`
 	Counts    Counts `json:"counts"`
+	// Kept has the bytes that are never evicted, by the reason: published, pinned, added or held.
+	Kept map[string]int64 `json:"kept,omitempty"`
 	// Holdups are the machines of the site that others are waiting for.
 	Holdups []Holdup `json:"holdups,omitempty"`
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -125,7 +126,7 @@ func (*Node) Share(_ source.Key, _ *os.File, _ storage.Version, _ storage.Recipi
 }
 
 // Add implements control.Node. It returns the SHA-256 of all paths and contents.
-func (*Node) Add(_ context.Context, files []local.Addition, _ bool) (manifest.Hash, error) {
+func (*Node) Add(_ context.Context, files []local.Addition, _ bool, _ inventory.Caller) (manifest.Hash, error) {
 	h := sha256.New()
 	for _, f := range files {
 		h.Write([]byte(f.Path))

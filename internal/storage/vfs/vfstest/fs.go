@@ -267,8 +267,11 @@ func (m *FS) SyncDir(dir string) error {
 	})
 }
 
-// Share implements vfs.FS. A real file is always on another filesystem.
-func (*FS) Share(io.ReaderAt, string, bool) error { return syscall.EXDEV }
+// Clone implements vfs.FS. A real file is always on another filesystem.
+func (*FS) Clone(io.ReaderAt, string) error { return syscall.EXDEV }
+
+// FreeInodes implements vfs.FS. They never run out.
+func (*FS) FreeInodes(string) (int64, error) { return math.MaxInt32, nil }
 
 // Free implements vfs.FS.
 func (m *FS) Free(string) (int64, error) {

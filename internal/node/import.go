@@ -1,0 +1,201 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file takes a user's files into the store, for `kettle add` and `kettle publish`. There are three steps: room is
+// reserved for all of them, each is stored, and each is compared with its original. Within a step, no file depends on another.
+
+// twinPatience is how long an import that does not fit waits for another, which may be of the same files.
+const twinPatience = 10 * time.Minute
+
+// imported is some files that have been stored. They have inodes of their own, and stay until Release is called.
+type imported struct {
+	id      manifest.Hash
+	listing source.Listing
+	ids     map[string]manifest.Hash // by path
+	Release func()
+}
+
+// importFiles stores a file, or the files of a folder. It fails if one has changed meanwhile, since the identifier would
+// then name a mix of two states. ByUser counts them towards the users' half of the store. The caller must release the
+// result, which after an error has the files that were stored before it.
+func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool) (in imported, err error) {
+	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
+	plan, err := n.planImports(files)
+	if err != nil {
+		return in, err
+	}
+	room, release, err := plan.reserve(ctx, byUser)
+	if err != nil {
+		return in, err
+	}
+	in.Release = release
+	for i, f := range files {
+		record, err := n.importFile(ctx, room, i, f)
+		if known := plan.keys[i]; err == nil && known.Valid() && known != record.Key {
+			return in, errChanged(f.Path)
+		} else if err != nil {
+			return in, fmt.Errorf("%s: %w", f.Path, err)
+		}
+		in.listing.Files = append(in.listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
+		in.id, in.ids[f.Path] = record.ID, record.ID
+	}
+	if folder {
+		if in.id, err = in.listing.ReleaseID(); err != nil {
+			return in, errcode.New(errcode.Invalid, "%v", err)
+		}
+	}
+	return in, n.checkOriginals(ctx, files, in.listing.Files)
+}
+
+// importPlan is what is known of some files before they are stored.
+type importPlan struct {
+	node  *Node
+	files []Addition
+	// first takes each file to be new. Keys are set for those that have had to be hashed.
+	first []storage.Import
+	keys  []source.Key
+}
+
+// planImports looks at each file's size, and asks once for each filesystem whether the store can reflink from it.
+func (n *Node) planImports(files []Addition) (*importPlan, error) {
+	p := &importPlan{node: n, files: files, first: make([]storage.Import, len(files)), keys: make([]source.Key, len(files))}
+	clones := map[uint64]bool{} // by device
+	for i, f := range files {
+		err := f.use(func(f Addition) error {
+			info, err := vfs.Describe(f.File)
+			if _, asked := clones[info.Device]; err == nil && !asked {
+				clones[info.Device] = n.openFiles.store.CanClone(f.File)
+			}
+			p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device]}
+			return vfs.Problem(err)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", f.Path, err)
+		}
+	}
+	return p, nil
+}
+
+// reserve sets room aside for the files. Those that are stored already need none, but only a hash can tell, so that is
+// tried only if they do not fit otherwise.
+func (p *importPlan) reserve(ctx context.Context, byUser bool) (_ *storage.Reservation, release func(), _ error) {
+	collector := p.node.collector
+	need, deadline := storage.Need{Imports: p.first}, time.Now().Add(twinPatience)
+	for {
+		room, release, refusal := collector.ReserveImports(ctx, need, byUser)
+		if !errcode.Is(refusal, errcode.NoSpace) {
+			return room, release, refusal
+		}
+		twinUnderWay := collector.ImportsLike(need.Imports)
+		less, err := p.withoutStored(ctx)
+		unchanged := slices.Equal(less.Imports, need.Imports)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case unchanged && (!twinUnderWay || time.Now().After(deadline)):
+			return nil, nil, refusal
+		case unchanged:
+			if err := loop.Sleep(ctx, progressPause); err != nil {
+				return nil, nil, err
+			}
+		}
+		need = less
+	}
+}
+
+// withoutStored returns what the files need, given what the store has. It hashes those that have the size of a stored file.
+func (p *importPlan) withoutStored(ctx context.Context) (storage.Need, error) {
+	store := p.node.openFiles.store
+	sizes := map[int64]bool{}
+	for _, key := range store.Keys() {
+		sizes[key.Size] = true
+	}
+	need := storage.Need{Imports: slices.Clone(p.first)}
+	for i, in := range p.first {
+		if sizes[in.Size] && !p.keys[i].Valid() {
+			err := p.files[i].use(func(f Addition) (err error) {
+				p.keys[i], err = storage.ContentKey(ctx, f.File, in.Size)
+				return err
+			})
+			if err != nil {
+				return need, fmt.Errorf("%s: %w", p.files[i].Path, err)
+			}
+		}
+		if key, stored := store.StoredAs(p.keys[i]); stored {
+			need.Files = append(need.Files, key)
+			need.Imports[i].Stored, need.Imports[i].Copy = true, in.Copy && store.Overwritable(key)
+		}
+	}
+	return need, nil
+}
+
+// importFile stores the file at an index of a reservation's imports.
+func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index int, f Addition) (storage.Record, error) {
+	var records []storage.Record
+	err := f.use(func(f Addition) error {
+		keys, err := n.keysAt(ctx, f)
+		if err != nil {
+			return err
+		}
+		if f.Private {
+			ctx = n.listings.Importing(ctx, access.Added)
+		}
+		return n.collector.WithRoomFor(ctx, room.ImportSize(index), func() (err error) { // Another program may have taken it.
+			records, err = room.Import(ctx, index, f.File, keys...)
+			return err
+		})
+	})
+	if err == nil {
+		err = n.loop.Call(func() { n.openFiles.imported(records) })
+	}
+	if err != nil {
+		return storage.Record{}, err
+	}
+	return records[0], n.collector.Unshare(ctx, records[0].Key)
+}
+
+// checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
+// through a mapping need not move a file's times.
+func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
+	for i, e := range stored {
+		if err := files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, e) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry) error {
+	now, err := vfs.Describe(file)
+	if err == nil && now.Size == stored.Key.Size {
+		var same bool
+		if same, err = vfs.Compare(ctx, file, n.openFiles.store.PeekChecked(stored.Key), now.Size); same {
+			return nil
+		}
+	}
+	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
+		return vfs.Problem(fmt.Errorf("checking %s: %w", stored.Path, err))
+	}
+	return errChanged(stored.Path)
+}
+
+func errChanged(path string) error {
+	return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", path)
+}

@@ -1,0 +1,110 @@
+package convert
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/kept"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// A store is usually full, and only a node that runs can evict. So a step that finds no room gets some here, or the
+// folder would open in no release at all.
+
+// runWithRoom runs a step, and again after evicting some cache for as long as it finds no room.
+func runWithRoom(f Folder, s step) error {
+	for {
+		err := s.run(f)
+		if !errcode.Is(vfs.Problem(err), errcode.NoSpace) {
+			return err
+		}
+		if evicted, failure := evictSome(f); !evicted {
+			return errors.Join(err, failure)
+		}
+	}
+}
+
+// evictSome removes a few of the least recently used files that an origin has listed, and that nothing keeps.
+func evictSome(f Folder) (evicted bool, _ error) {
+	cache, err := surelyCache(f)
+	if err != nil {
+		return false, err
+	}
+	var files []evict.File
+	frees := f.Store.Frees()
+	for _, r := range f.Store.Inventory() {
+		files = append(files, evict.File{Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key], Kept: !cache[r.Key]})
+	}
+	need := evict.Room{Disk: 1 << 20}
+	if inodes, err := f.FS.FreeInodes(f.Data); err == nil {
+		need.Inodes = 16 - inodes
+	}
+	chosen, _ := evict.Choose(files, need)
+	for _, file := range chosen {
+		if err := f.Store.Remove(file.Key); err != nil {
+			return false, err
+		}
+		f.Log.Info("evicted a file, to convert the data folder", "key", file.Key)
+	}
+	return len(chosen) > 0, nil
+}
+
+// surelyCache holds whichever steps have run, since it reads both the earlier records and today's.
+func surelyCache(f Folder) (map[source.Key]bool, error) {
+	items, err := readCatalog(f)
+	if err != nil {
+		return nil, err
+	}
+	cache, spared := map[source.Key]bool{}, []source.Key(nil)
+	for _, item := range items {
+		for _, key := range source.Keys(item.Files) {
+			if cache[key] = true; item.Origin() == source.NoOrigin {
+				spared = append(spared, key)
+			}
+		}
+	}
+	earlier, err := earlierEntries(f, items)
+	if err != nil {
+		return nil, err
+	}
+	today, err := kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}}).Entries()
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range append(earlier, today...) {
+		spared = append(spared, e.Files...)
+	}
+	mentioned, err := keysIn(f.Data, "names/kept/*", "holds/*/.record")
+	for _, key := range append(spared, mentioned...) {
+		delete(cache, key)
+	}
+	return cache, err
+}
+
+var keyPattern = regexp.MustCompile(`[a-z0-9]+-[0-9a-f]{40,64}-[0-9]+`)
+
+// keysIn returns the keys that some files mention, whatever their format.
+func keysIn(dir string, patterns ...string) (keys []source.Key, _ error) {
+	for _, pattern := range patterns {
+		paths, _ := fs.Glob(os.DirFS(dir), pattern)
+		for _, path := range paths {
+			text, err := os.ReadFile(filepath.Join(dir, path))
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			for _, word := range keyPattern.FindAll(text, -1) {
+				if key, err := source.ParseKey(string(word)); err == nil {
+					keys = append(keys, key)
+				}
+			}
+		}
+	}
+	return keys, nil
+}
