@@ -2,22 +2,43 @@ package node_test
 
 import (
 	"bytes"
-	"errors"
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// Add adds files as the operator.
+func (n *testNode) Add(ctx context.Context, files []node.Addition, folder bool) (manifest.Hash, error) {
+	return n.Node.Add(ctx, files, folder, inventory.Caller{Operator: true})
+}
+
+// addAs adds one file that repeats its name.
+func (n *testNode) addAs(caller inventory.Caller, name string, size int) (manifest.Hash, error) {
+	file := n.write(name, bytes.Repeat([]byte(name), size/len(name)))
+	return n.Node.Add(context.Background(), []node.Addition{{Path: name, File: file}}, false, caller)
+}
+
+func (n *testNode) remove(caller inventory.Caller, id manifest.Hash) error {
+	_, err := n.Manage(context.Background(), inventory.Request{Action: inventory.Remove, Names: []string{id.String()}}, caller)
+	return err
+}
+
+var (
+	operator = inventory.Caller{Operator: true}
+	ana      = inventory.Caller{UID: 1001}
+	ben      = inventory.Caller{UID: 1002}
 )
 
 func TestAddFailsIfItCannotSaveItsListOfFiles(t *testing.T) {
@@ -49,113 +70,119 @@ func TestAddRefusesAFolderThatChangesMeanwhile(t *testing.T) {
 	}
 }
 
-func TestAdditionsThatOverlapMustFitInTheQuotaTogether(t *testing.T) {
+func TestAdditionsUnderWayAreNotGivenTheSameRoom(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
-	first, second := n.write("first", bytes.Repeat([]byte("1"), 60)), n.write("second", bytes.Repeat([]byte("2"), 60))
-	// The first addition runs from start to end while the second is opening its file.
-	addFirst := sync.OnceFunc(func() {
-		if _, err := n.Add(t.Context(), []node.Addition{{Path: "first", File: first}}, false); err != nil {
-			t.Error(err)
-		}
-	})
+	first, opened := n.write("first", make([]byte, 60)), 0
 	open := func() (*os.File, error) {
-		addFirst()
-		return os.Open(second.Name())
+		if opened++; opened == 2 { // It has its room by now, and has stored nothing.
+			if _, err := n.addAs(operator, "2", 50); !errcode.Is(err, errcode.NoSpace) || !strings.Contains(err.Error(), "60 B reserved") {
+				t.Errorf("the second addition ended with %v", err)
+			}
+		}
+		return os.Open(first.Name())
 	}
-	add := func() error {
-		_, err := n.Add(t.Context(), []node.Addition{{Path: "second", Open: open}}, false)
-		return err
-	}
-	if err := add(); !errcode.Is(err, errcode.NoSpace) {
-		t.Errorf("the addition that overlapped ended with %v", err)
-	}
-	if err := add(); err != nil {
-		t.Errorf("a later one ended with %v", err)
-	}
+	must(n.Add(t.Context(), []node.Addition{{Path: "first", Open: open}}, false))
 }
 
 func TestAnAdditionEvictsBeforeItPassesTheQuota(t *testing.T) {
 	t.Parallel()
-	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
-	var bug error
+	n := startSite(t, repo(hub.File{Path: "old", Size: 90}), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	n.pull(model, 1)
+	n.stop() // That closes its file.
+	n.start()
 	addition := func(name string, size int) node.Addition {
 		path := n.write(name, bytes.Repeat([]byte(name), size)).Name()
 		return node.Addition{Path: name, Open: func() (*os.File, error) {
 			if stored := must(n.Usage()).Bytes; stored > 100 {
-				bug = fmt.Errorf("the store has %d bytes", stored)
+				t.Errorf("the store has %d bytes", stored)
 			}
 			return os.Open(path)
 		}}
 	}
-	must(n.Add(t.Context(), []node.Addition{addition("o", 90)}, false))
 	must(n.Add(t.Context(), []node.Addition{addition("a", 40), addition("b", 40)}, true))
-	knownissue.Expect(t, bug)
 }
 
-func TestAFileThatIsStillBeingWrittenEvictsNothing(t *testing.T) {
+func TestAnAdditionThatFailsIsNotKept(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
-	must(n.Add(t.Context(), []node.Addition{{Path: "old", File: n.write("old", make([]byte, 90))}}, false))
-	log, written := n.write("log", make([]byte, 40)).Name(), time.Now().Add(time.Hour)
+	log, writes := n.write("log", make([]byte, 90)).Name(), 0
 	open := func() (*os.File, error) {
-		written = written.Add(time.Second)
-		return must(os.Open(log)), errors.Join(os.WriteFile(log, fmt.Appendf(nil, "%40d", written.Unix()), 0), os.Chtimes(log, written, written))
+		writes++
+		return must(os.Open(log)), os.WriteFile(log, fmt.Appendf(nil, "%90d", writes), 0)
 	}
-	_, err := n.Add(t.Context(), []node.Addition{{Path: "log", Open: open}}, false)
-	if stored := must(n.Usage()).Bytes; !errcode.Is(err, errcode.Changed) || stored != 90 {
-		t.Errorf("it ended with %v, and the store has %d bytes", err, stored)
+	if _, err := n.Add(t.Context(), []node.Addition{{Path: "log", Open: open}}, false); !errcode.Is(err, errcode.Changed) {
+		t.Errorf("it ended with %v", err)
 	}
+	must(n.addAs(operator, "a", 100))
 }
 
-func TestTwoAdditionsOfOneFileAtOnceEvictNothing(t *testing.T) {
-	t.Parallel()
-	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
-	must(n.Add(t.Context(), []node.Addition{{Path: "old", File: n.write("old", make([]byte, 50))}}, false))
-	same, opened := n.write("same", make([]byte, 40)), 0
-	open := func() (*os.File, error) {
-		if opened++; opened == 2 { // This addition has been promised its room by now.
-			must(n.Add(t.Context(), []node.Addition{{Path: "same", File: same}}, false))
-		}
-		return os.Open(same.Name())
-	}
-	must(n.Add(t.Context(), []node.Addition{{Path: "same", Open: open}}, false))
-	if stored := must(n.Usage()).Bytes; stored != 90 {
-		t.Errorf("the store has %d bytes", stored)
-	}
-}
-
-func TestAnAdditionOfAFileThatIsStoredUnderAnotherKeyEvictsNothing(t *testing.T) {
+func TestFilesThatAreStoredAlreadyNeedNoMoreRoom(t *testing.T) {
 	t.Parallel()
 	const size = 100
-	n := startSite(t, repo(hub.File{Path: "plain", Size: size, Plain: true}), 1, func(cfg *node.Config) { cfg.Quota = 2 * size }).nodes[0]
-	must(n.Add(t.Context(), []node.Addition{{Path: "sole", File: n.write("sole", make([]byte, size/2))}}, false))
+	n := startSite(t, repo(hub.File{Path: "plain", Size: size, Plain: true}), 1, func(cfg *node.Config) { cfg.Quota = size }).nodes[0]
 	n.pull(model, 1)
+	must(n.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, operator))
 	stored := must(filepath.Glob(filepath.Join(n.cfg.Data, "store", "content", "*-100.sealed")))
-	must(n.Add(t.Context(), []node.Addition{{Path: "same", File: n.write("same", must(os.ReadFile(stored[0])))}}, false))
-	if stored := must(n.Usage()).Bytes; stored != size+size/2 {
-		t.Errorf("the store has %d bytes", stored)
+	for range 2 { // At first they are under another key.
+		must(n.Add(t.Context(), []node.Addition{{Path: "same", File: n.write("same", must(os.ReadFile(stored[0])))}}, false))
+	}
+	if _, err := n.addAs(operator, "other", size); !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("another file of that size ended with %v", err)
 	}
 }
 
-// The disk is rolled back to a snapshot from the middle of an addition, which has its file and not yet its list.
-func TestAnAdditionOutlivesARollbackToItsMiddle(t *testing.T) {
+func TestAnAdditionIsKeptUntilAllWhoAddedItHaveRemovedIt(t *testing.T) {
 	t.Parallel()
-	n := startSite(t, repo(config), 1).nodes[0]
-	files := func() []node.Addition { return []node.Addition{{Path: "a", File: n.write("a", []byte("a"))}} }
-	id := must(n.Add(t.Context(), files(), true))
-	lookUp := func() error {
-		_, _, err := n.Resolve(t.Context(), must(source.ParseTarget(id.String())), "", func(string) {})
-		return err
+	n := startSite(t, repo(hub.File{Path: "large", Size: 70}), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	id := must(n.addAs(ana, "a", 40))
+	if err := n.remove(ben, id); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("another user's rm ended with %v", err)
 	}
-	n.stop()
-	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "catalog", "unnamed")); err != nil {
+	must(n.addAs(ben, "a", 40))
+	for _, user := range []inventory.Caller{ana, ben} {
+		n.stop()
+		n.start()
+		if _, err := n.tryPull(t.Context(), model, ""); !errcode.Is(err, errcode.NoSpace) || !strings.Contains(err.Error(), "40 B added by") {
+			t.Errorf("a pull that needs its room ended with %v", err)
+		}
+		if kept := n.status().Kept; kept["added"] != 40 {
+			t.Errorf("the status says that %v is kept", kept)
+		}
+		n.pull(id.String(), 1)
+		eventually(t, "the user has removed it", func() bool { return n.remove(user, id) == nil })
+	}
+	n.pull(model, 1)
+}
+
+func TestUsersMayFillHalfOfTheStoreTogether(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	hers := must(n.addAs(ana, "a", 30))
+	must(n.addAs(ben, "b", 20))
+	refused := func() bool {
+		_, err := n.addAs(ben, "c", 1)
+		return errcode.Is(err, errcode.NoSpace) && strings.Contains(err.Error(), "half of the store")
+	}
+	if !refused() {
+		t.Error("the users have passed their half")
+	}
+	must(n.addAs(ben, "a", 30)) // It counts once.
+	must(n.addAs(operator, "d", 49))
+	if err := n.remove(operator, hers); err != nil || refused() {
+		t.Errorf("the operator's rm ended with %v, and made no room", err)
+	}
+}
+
+func TestAnAdditionOutlivesTheCatalog(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(config), 2)
+	id := must(s.nodes[0].addAs(ana, "a", 40))
+	s.nodes[0].stop()
+	if err := os.RemoveAll(filepath.Join(s.nodes[0].cfg.Data, "catalog")); err != nil {
 		t.Fatal(err)
 	}
-	n.start()
-	knownissue.Expect(t, lookUp())
-	must(n.Add(t.Context(), files(), true))
-	if err := lookUp(); err != nil {
-		t.Errorf("after it was added again: %v", err)
-	}
+	s.nodes[0].start()
+	s.awaitMembers(2)
+	s.nodes[1].pull(id.String(), 1)
 }

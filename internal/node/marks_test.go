@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +129,7 @@ func TestAnEarlierBuildsUndeliveredFilesStayPublic(t *testing.T) {
 	n.StallCatalog()()
 	n.stop()
 	store := must(storage.Open(vfs.OS{}, filepath.Join(n.cfg.Data, "store")))
-	must(store.ImportFile(t.Context(), n.write("w", data)))
+	must(store.ImportStream(t.Context(), bytes.NewReader(data)))
 	if err := errors.Join(store.Close(), os.RemoveAll(filepath.Join(n.cfg.Data, "marks"))); err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,9 @@ func TestAWriteToAStoredOriginalIsNoticedAndANewLinkIsNot(t *testing.T) {
 	defer func() { succeed(unix.Munmap(mapping)) }()
 	copy(mapping, "old") // Later writes to a page that is dirty move no time.
 
-	records, err := store.CopyFile(t.Context(), file)
+	room, err := store.Reserve(storage.Need{Imports: []storage.Import{{Size: 3, Copy: true}}})
+	succeed(err)
+	records, err := room.Import(t.Context(), 0, file)
 	succeed(err)
 	unchanged := func() error {
 		n := &Node{openFiles: &openFiles{store: store}}

@@ -119,7 +119,7 @@ func TestNoFailedReadOrOpenLosesAPiece(t *testing.T) {
 				for after, struck := 0, true; struck; after++ {
 					disk := newAiling()
 					store := openStore(t, disk, dataDir)
-					store.Kept = func(source.Key) bool { return kind == "kept" }
+					store.Published = func(source.Key) bool { return kind == "kept" }
 					store.Pinned = func(source.Key) bool { return strings.HasPrefix(kind, "pinned") }
 					f := openFile(t, store, key)
 					small.finish(t, f)
@@ -170,7 +170,7 @@ func TestAFileThatStaysUnreadableCanBeFetchedAgain(t *testing.T) {
 func TestAWrongPieceDoesNotReplaceOneThatCouldNotBeRead(t *testing.T) {
 	fake := vfstest.New()
 	store := openStore(t, fake, dataDir)
-	store.Kept = func(source.Key) bool { return true }
+	store.Published = func(source.Key) bool { return true }
 	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
 	check(t, err)
 	failReads(fake, sealedSuffix)
@@ -290,8 +290,8 @@ func TestADamagedFileOnAFullDiskServesItsGoodPiecesUntilThereIsRoom(t *testing.T
 	if s.expect(t, f, 0, 2, 3); f.Admit() == nil || !f.Shut() {
 		t.Fatal("it would be repaired through the user's link")
 	}
-	if _, space, _ := store.Shortage(s.key); space != s.key.Size {
-		t.Errorf("an eviction would free %d bytes, and the repair needs %d", space, s.key.Size)
+	if short, _ := store.Shortage(Need{Files: []source.Key{s.key}}); short.Disk != s.key.Size {
+		t.Errorf("an eviction would free %d bytes, and the repair needs %d", short.Disk, s.key.Size)
 	}
 	check(t, fake.Remove("/var/delivery")) // Now it needs no room.
 	check(t, f.Admit())

@@ -168,7 +168,7 @@ var stories = map[string]func(*life){
 		l.seal()
 	},
 	"repair of a kept file": func(l *life) {
-		l.store.Kept = func(source.Key) bool { return true }
+		l.store.Published = func(source.Key) bool { return true }
 		l.download(small.key)
 		l.drop(1)
 		l.write(1)

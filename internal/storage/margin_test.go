@@ -3,6 +3,7 @@ package storage
 import (
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
@@ -14,18 +15,18 @@ func TestAFileThatIsAdmittedLeavesTheMarginFreeWithItsLedger(t *testing.T) {
 		store := openStore(t, fake, dataDir)
 		store.SetMargin(margin)
 		fake.SetFree(margin + small.key.Size + spare)
-		_, short, _ := store.Shortage(small.key)
+		short, _ := store.Shortage(Need{Files: []source.Key{small.key}})
 		f, err := store.Open(t.Context(), small.key)
-		if (err == nil) != (short <= 0) {
-			t.Errorf("with %d bytes to spare the shortage is %d, and the open ends with %v", spare, short, err)
+		if (err == nil) != !short.Any() {
+			t.Errorf("with %d bytes to spare the shortage is %v, and the open ends with %v", spare, short, err)
 		}
 		if err != nil {
 			continue
 		}
 		admitted++
 		small.finish(t, f)
-		if _, short, _ := store.Shortage(); short > 0 {
-			t.Errorf("with %d bytes to spare, the new file calls for an eviction of %d", spare, short)
+		if short, _ := store.Excess(); short.Any() {
+			t.Errorf("with %d bytes to spare, the new file calls for an eviction of %v", spare, short)
 		}
 	}
 	if admitted == 0 {

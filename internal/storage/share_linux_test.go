@@ -29,7 +29,7 @@ func share(t *testing.T, s *Store, key source.Key, to Recipient, path string) er
 func TestKeysWithOneInodeHaveOneAudience(t *testing.T) {
 	dir := t.TempDir()
 	store := openStore(t, vfs.OS{}, dir)
-	_, err := store.ImportFile(t.Context(), userFile(t, dir, small.data, 0o600))
+	_, err := importFile(t, store, userFile(t, dir, small.data, 0o600))
 	check(t, err)
 	owner := Recipient{UID: os.Geteuid()}
 	check(t, share(t, store, small.key, owner, filepath.Join(dir, "own")))

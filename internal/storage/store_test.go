@@ -176,6 +176,16 @@ func userFile(t *testing.T, dir string, data []byte, mode os.FileMode) *os.File 
 	return file
 }
 
+// importFile imports one file, under a reservation that ends at once.
+func importFile(t *testing.T, s *Store, src *os.File, extra ...source.Key) ([]Record, error) {
+	info, err := src.Stat()
+	check(t, err)
+	r, err := s.Reserve(Need{Imports: []Import{{Size: info.Size(), Copy: true}}})
+	check(t, err)
+	defer r.Release()
+	return r.Import(t.Context(), 0, src, extra...)
+}
+
 func TestImportFile(t *testing.T) {
 	fs := vfs.OS{}
 	for _, s := range []sample{small, newSample(0)} {
@@ -183,7 +193,7 @@ func TestImportFile(t *testing.T) {
 			dir := t.TempDir()
 			store, src := openStore(t, fs, dir), userFile(t, dir, s.data, mode)
 			before, _ := src.Stat()
-			records, err := store.ImportFile(t.Context(), src, s.urlKey(), s.key)
+			records, err := importFile(t, store, src, s.urlKey(), s.key)
 			if check(t, err); len(records) != 3 {
 				t.Fatalf("records: %+v", records)
 			}
@@ -191,8 +201,8 @@ func TestImportFile(t *testing.T) {
 				t.Error("the user's file was changed")
 			}
 			stored := inode(t, fs, store.path(s.key, sealedSuffix))
-			if mode == 0o600 && stored == inode(t, fs, src.Name()) {
-				t.Error("a writable file was linked")
+			if stored == inode(t, fs, src.Name()) {
+				t.Error("the original was linked")
 			}
 			for i, key := range []source.Key{s.key, s.gitKey(), s.urlKey()} {
 				f := openFile(t, store, key)
@@ -210,7 +220,7 @@ func TestImportCompletesAnOpenFile(t *testing.T) {
 	f := openFile(t, store, small.key)
 	check(t, put(f, 1, nil, flipped(small.piece(1))))
 	for range 2 {
-		_, err := store.ImportFile(t.Context(), userFile(t, dir, small.data, 0o600))
+		_, err := importFile(t, store, userFile(t, dir, small.data, 0o600))
 		check(t, err)
 		small.expect(t, f, 0, 1)
 		small.finish(t, f)
@@ -237,7 +247,7 @@ func TestAFailedImportLeavesNothing(t *testing.T) {
 	cut := io.MultiReader(bytes.NewReader(small.data), iotest.ErrReader(io.ErrUnexpectedEOF))
 	_, err := store.ImportStream(t.Context(), cut)
 	wantError(t, err, io.ErrUnexpectedEOF)
-	_, err = store.ImportFile(t.Context(), userFile(t, dir, flipped(small.data), 0o600), small.key)
+	_, err = importFile(t, store, userFile(t, dir, flipped(small.data), 0o600), small.key)
 	wantProblem(t, err, errcode.Corrupt)
 	wantEmpty(t, store)
 }

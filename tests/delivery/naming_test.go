@@ -1,15 +1,12 @@
 package delivery
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const weightsSize = 2<<20 + 7
@@ -36,32 +33,4 @@ func TestAFileOfARepositoryCanBePinnedByItsIdentifier(t *testing.T) {
 	m.contains(root.Run(2, "kettle", "rm", twoFiles.Name).Stderr, "is pinned")
 	root.Run(0, "kettle", "unpin", id)
 	root.Run(0, "kettle", "rm", twoFiles.Name)
-}
-
-func TestVerifyMissesNoFileThatJoinedAPinLater(t *testing.T) {
-	m := newMachine(t, daemonUID, twoFiles)
-	root := m.user(0)
-	root.Run(0, "kettle", "pull", twoFiles.Name, "--include", "config.json", "--to", "part")
-	root.Run(0, "kettle", "pin", twoFiles.Name)
-	root.Run(0, "kettle", "pull", twoFiles.Name, "--copy", "--to", "whole")
-	m.node.Stop()
-	removed := 0
-	m.Must(filepath.WalkDir(m.node.Data, func(path string, d fs.DirEntry, err error) error {
-		if info, _ := os.Lstat(path); err == nil && info.Size() == weightsSize {
-			removed++
-			return os.Remove(path)
-		}
-		return err
-	}))
-	if removed == 0 {
-		t.Fatal("the weights were not stored")
-	}
-	m.node.Boot()
-	var bug error
-	if r := root.Start("kettle", "verify")(); r.Code == 0 {
-		bug = errors.New(r.Stdout)
-	} else if r.Code != 8 {
-		t.Errorf("got %+v", r)
-	}
-	knownissue.Expect(t, bug)
 }

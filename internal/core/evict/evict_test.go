@@ -19,20 +19,21 @@ func file(age int, size int64) evict.File {
 }
 
 func TestChoose(t *testing.T) {
-	newest, old, linked, kept, pinned, inUse := file(1, 10), file(2, 10), file(3, 10), file(4, 10), file(5, 10), file(6, 10)
-	linked.Frees, kept.Kept, pinned.Pinned, inUse.InUse = 0, true, true, true
-	files := []evict.File{newest, old, linked, kept, pinned, inUse}
+	newest, old, linked, last, kept, inUse := file(1, 10), file(2, 10), file(3, 10), file(4, 10), file(5, 10), file(6, 10)
+	linked.Frees, last.LastCopy, kept.Kept, inUse.InUse = 0, true, true, true
+	files := []evict.File{newest, old, linked, last, kept, inUse}
 	for name, c := range map[string]struct {
 		need  evict.Room
 		want  []evict.File
 		short bool
 	}{
-		"no need":                          {},
-		"the quota counts a linked file":   {need: evict.Room{Quota: 11}, want: []evict.File{linked, old}},
-		"the disk gains nothing by one":    {need: evict.Room{Disk: 11}, want: []evict.File{old, newest}},
-		"a kept file goes last":            {need: evict.Room{Quota: 31}, want: []evict.File{linked, old, newest, kept}},
-		"pinned and used files never go":   {need: evict.Room{Disk: 31}, want: []evict.File{old, newest, kept}, short: true},
-		"both shortages are met in one go": {need: evict.Room{Quota: 1, Disk: 1}, want: []evict.File{linked, old}},
+		"no need":                           {},
+		"the quota counts a linked file":    {need: evict.Room{Quota: 11}, want: []evict.File{linked, old}},
+		"the disk gains nothing by one":     {need: evict.Room{Disk: 11}, want: []evict.File{old, newest}},
+		"a last copy goes last":             {need: evict.Room{Quota: 31}, want: []evict.File{linked, old, newest, last}},
+		"kept and used files never go":      {need: evict.Room{Disk: 31}, want: []evict.File{old, newest, last}, short: true},
+		"a linked file gives back an inode": {need: evict.Room{Inodes: 3}, want: []evict.File{linked, old}},
+		"both shortages are met in one go":  {need: evict.Room{Quota: 1, Disk: 1}, want: []evict.File{linked, old}},
 	} {
 		if got, lacking := evict.Choose(files, c.need); !slices.Equal(got, c.want) || lacking.Any() != c.short {
 			t.Errorf("%s: chose %v, lacking %v", name, got, lacking)
@@ -46,13 +47,13 @@ func TestChooseTakesNoMoreThanItMust(t *testing.T) {
 		for age := range rapid.IntRange(0, 20).Draw(t, "files") {
 			f := file(age, rapid.Int64Range(0, 9).Draw(t, "size"))
 			f.Frees = rapid.Int64Range(0, f.Key.Size).Draw(t, "frees")
-			f.Pinned, f.InUse, f.Kept = rapid.Bool().Draw(t, "pinned"), rapid.Bool().Draw(t, "in use"), rapid.Bool().Draw(t, "kept")
+			f.Kept, f.InUse, f.LastCopy = rapid.Bool().Draw(t, "pinned"), rapid.Bool().Draw(t, "in use"), rapid.Bool().Draw(t, "kept")
 			files = append(files, f)
 		}
 		need := evict.Room{Quota: rapid.Int64Range(-9, 20).Draw(t, "quota"), Disk: rapid.Int64Range(-9, 20).Draw(t, "disk")}
 		chosen, lacking := evict.Choose(files, need)
 		for _, f := range chosen {
-			if f.Pinned || f.InUse || !need.Any() {
+			if f.Kept || f.InUse || !need.Any() {
 				t.Fatalf("chose %+v while lacking %+v", f, need)
 			}
 			need.Quota, need.Disk = need.Quota-f.Key.Size, need.Disk-f.Frees
@@ -62,7 +63,7 @@ func TestChooseTakesNoMoreThanItMust(t *testing.T) {
 		}
 		for _, f := range files {
 			helps := (lacking.Quota > 0 && f.Key.Size > 0) || (lacking.Disk > 0 && f.Frees > 0)
-			if helps && !f.Pinned && !f.InUse && !slices.Contains(chosen, f) {
+			if helps && !f.Kept && !f.InUse && !slices.Contains(chosen, f) {
 				t.Fatalf("left %+v while lacking %+v", f, lacking)
 			}
 		}
@@ -85,7 +86,7 @@ func TestTwinsStayOrGoTogether(t *testing.T) {
 	if got := keys(11); len(got) != 3 {
 		t.Errorf("chose %v, though one twin alone makes no room", got)
 	}
-	young.Pinned = true
+	young.Kept = true
 	if got := keys(11); !slices.Equal(got, []source.Key{other.Key}) {
 		t.Errorf("chose %v, though the twin of a pinned file makes no room", got)
 	}

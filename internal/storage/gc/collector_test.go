@@ -60,7 +60,7 @@ func TestAPullThatHasFailedAlreadyEvictsNothing(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
 		m.store("a", "b")
 		_, err := m.Open(t.Context(), m.key("x"))
-		wantProblem(t, err, errcode.NoSpace, "--quota")
+		wantProblem(t, err, errcode.NoSpace, "no pull wants")
 		m.wantFiles("a", "b")
 	})
 }
@@ -72,7 +72,7 @@ func TestAnOpenFileGetsRoomToo(t *testing.T) {
 		m.disk.SetFree(0)
 		key := m.key("x")
 		file := must(m.cfg.Store.Reopen(t.Context(), key))
-		wantProblem(t, m.Admit(t.Context(), key, file), errcode.NoSpace, "more is needed") // Its pull has failed.
+		wantProblem(t, m.Admit(t.Context(), key, file), errcode.NoSpace, "no pull wants") // Its pull has failed.
 		m.wantFiles("old", "x", "young")
 
 		m.pulling = []source.Key{key}
@@ -84,7 +84,7 @@ func TestAnOpenFileGetsRoomToo(t *testing.T) {
 	})
 }
 
-func TestAFileUnderTwoKeysIsNotEvictedInVain(t *testing.T) {
+func TestAFileUnderTwoKeysCountsOnceTowardsTheRoom(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
 		m.add("a")
 		m.store("b")
@@ -132,8 +132,8 @@ func TestAFileThatIsWantedAtTheLastMomentStays(t *testing.T) {
 func TestTheLastCopyGoesLast(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
 		m.store("kept", "young")
-		m.keeps, m.unheard = []string{"kept"}, 3                       // The coordinator is changing.
-		m.Kept(&wire.Keep{ID: 99, Keys: []source.Key{m.key("young")}}) // It answers another question.
+		m.keeps, m.unheard = []string{"kept"}, 3                           // The coordinator is changing.
+		m.Answered(&wire.Keep{ID: 99, Keys: []source.Key{m.key("young")}}) // It answers another question.
 		check(m.pull("x"))
 		m.wantFiles("kept")
 

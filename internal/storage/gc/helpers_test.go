@@ -83,13 +83,15 @@ func (m *machine) store(names ...string) {
 	}
 }
 
-// add is store for `kettle add`, which keeps a small file under two keys.
+// add is store for an import, which stores a small file under two keys. Nothing keeps it.
 func (m *machine) add(name string) {
 	path := filepath.Join(m.t.TempDir(), name)
 	check(os.WriteFile(path, content(name), 0o600))
 	file := must(os.Open(path))
 	defer file.Close()
-	for _, r := range must(m.cfg.Store.ImportFile(m.t.Context(), file)) {
+	room := must(m.cfg.Store.Reserve(storage.Need{Imports: []storage.Import{{Size: unit, Copy: true}}}))
+	defer room.Release()
+	for _, r := range must(room.Import(m.t.Context(), 0, file)) {
 		m.names[r.Key] = name
 	}
 	time.Sleep(time.Hour)
@@ -177,7 +179,8 @@ func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, key := range keys {
-		uses = append(uses, m.uses[m.names[key]])
+		use := m.uses[m.names[key]]
+		uses = append(uses, gc.Use{Wanted: use.Wanted || m.cfg.Store.Reserved(key), Traded: use.Traded})
 	}
 	return uses, nil
 }
@@ -185,7 +188,7 @@ func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
 func (m *machine) Ask(surplus *wire.Surplus) {
 	if m.unheard--; m.unheard < 0 {
 		kept := slices.DeleteFunc(slices.Clone(surplus.Keys), func(key source.Key) bool { return !slices.Contains(m.keeps, m.names[key]) })
-		m.Kept(&wire.Keep{ID: surplus.ID, Keys: kept})
+		m.Answered(&wire.Keep{ID: surplus.ID, Keys: kept})
 	}
 }
 

@@ -2,7 +2,6 @@ package gc_test
 
 import (
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,7 +9,10 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
@@ -105,38 +107,77 @@ func TestAPinOutlivesARestartAndItsListing(t *testing.T) {
 	})
 }
 
-func TestDamagedPinsStopAllRemoval(t *testing.T) {
-	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
-		m.store("a", "b")
-		m.list("org/model", "a")
-		check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), []byte(`[{"name":`), 0o600))
-		m.patrol(time.Minute)
-		wantProblem(t, m.pull("x"), errcode.Disk, "pin again")
-		for _, action := range []inventory.Action{inventory.Remove, inventory.Collect} {
-			_, err := m.Manage(t.Context(), inventory.Request{Action: action, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
-			wantProblem(t, err, errcode.Disk, "pin again")
-		}
-		m.run(inventory.Pin, "org/model") // That repairs the record, and must not expose b, which may have been pinned too.
-		m.patrol(time.Minute)
-		wantProblem(t, m.pull("x"), errcode.NoSpace, "2.0 MiB pinned")
-		m.wantFiles("a", "b")
-	})
-}
-
 func TestADigitThatChangesInThePinsStopsAllRemoval(t *testing.T) {
 	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
 		m.store("a", "b")
 		m.list("org/model", "a")
 		m.run(inventory.Pin, "org/model")
-		for _, path := range must(filepath.Glob(filepath.Join(m.cfg.Data, "pins*"))) {
+		for _, path := range m.keptRecords() {
 			garbled := strings.ReplaceAll(string(must(os.ReadFile(path))), m.key("a").String(), m.key("b").String())
 			check(os.WriteFile(path, []byte(garbled), 0o600))
 		}
 		m.restart()
 		request := inventory.Request{Action: inventory.Collect, UnusedFor: time.Second}
-		_, err := m.Manage(t.Context(), request, inventory.Caller{Operator: true})
-		wantProblem(t, err, errcode.Disk, "pin again")
+		must(m.Manage(t.Context(), request, inventory.Caller{Operator: true}))
 		m.wantFiles("a", "b")
+	})
+}
+
+// hold holds all the files of a release for an hour.
+func (m *machine) hold(repo string) {
+	listing, _ := m.cfg.Catalog.Search(source.Target{Repo: repo, Revision: "main"}, func(catalog.Item) bool { return true })
+	draft := must(m.Holds().Begin(m.t.Context(), 0, listing, listing.Files, hold.Terms{For: time.Hour}))
+	m.t.Cleanup(draft.Close)
+	for _, e := range listing.Files {
+		m.use(e.Path, gc.Use{Wanted: true})
+	}
+}
+
+func TestAHeldReleaseKeepsItsNameThoughAnotherHasAllItsFiles(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/held", "a")
+		m.list("org/twin", "a")
+		m.hold("org/held")
+		if report := m.run(inventory.Remove, "org/held"); report.Spared[inventory.OnHold].Files != 1 {
+			t.Errorf("the report is %+v", report)
+		}
+		if report := m.run(inventory.Remove, "org/twin"); report.Spared[inventory.Shared].Files != 1 {
+			t.Errorf("the report is %+v", report)
+		}
+		m.wantListings("org/held")
+	})
+}
+
+func TestASharedFileLendsNothingToReleasesThatHaveBeenEvicted(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("config", "new", "half")
+		m.list("org/gone", "config", "evicted", "evicted too")
+		m.list("org/half", "config", "half", "evicted")
+		m.list("org/new", "config", "new")
+		m.hold("org/new")
+		names := func(r inventory.Report, of func(inventory.Summary) bool) (names []string) {
+			for _, s := range r.Releases {
+				if of(s) {
+					names = append(names, s.Name)
+				}
+			}
+			return slices.Sorted(slices.Values(names))
+		}
+		all := func(inventory.Summary) bool { return true }
+		m.run(inventory.Pin, "org/new")
+		for what, c := range map[string]struct{ got, want []string }{
+			"listed":   {names(m.run(inventory.List), all), []string{"org/half", "org/new"}},
+			"in use":   {names(m.run(inventory.List), func(s inventory.Summary) bool { return s.InUse }), []string{"org/new"}},
+			"unheld":   {names(m.run(inventory.Unhold, "org/half", "org/new"), all), []string{"org/new"}},
+			"unpinned": {names(m.run(inventory.Unpin, "org/half", "org/new"), all), []string{"org/new"}},
+		} {
+			if !slices.Equal(c.got, c.want) {
+				t.Errorf("%q are %s; want %q", c.got, what, c.want)
+			}
+		}
+		m.run(inventory.Collect)
+		m.wantListings("org/half", "org/new")
 	})
 }
 

@@ -1,9 +1,9 @@
 package gc_test
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
 
 var mainBranch = source.Target{Repo: "org/model", Revision: "main"}
@@ -83,19 +83,47 @@ func TestAPinKeepsItsListing(t *testing.T) {
 	}
 }
 
-func TestOneDamagedCopyOfThePinsDoesNoHarm(t *testing.T) {
+func (m *machine) keptRecords() []string {
+	paths := must(filepath.Glob(filepath.Join(m.cfg.Data, kept.Folder, "*")))
+	if len(paths) == 0 {
+		m.t.Fatal("nothing is recorded as kept")
+	}
+	return paths
+}
+
+func TestOneDamagedCopyOfAPinDoesNoHarm(t *testing.T) {
 	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
 		m.store("a")
 		m.list("org/model", "a")
 		m.run(inventory.Pin, "org/model")
-		for _, name := range []string{"pins", "pins.copy", "pins"} { // Each is mended before the other goes.
-			check(os.WriteFile(filepath.Join(m.cfg.Data, name), []byte("decay"), 0o600))
+		copies := m.keptRecords()
+		for _, path := range slices.Concat(copies, copies) { // Each is mended before the other goes.
+			check(os.WriteFile(path, []byte("decay"), 0o600))
 			m.restart()
-			wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
-			m.patrol(time.Second)
+			if pins := must(m.Pins()); len(pins) != 1 || pins[0].Name != "org/model" {
+				t.Fatalf("the pins are %v", pins)
+			}
 		}
-		check(os.Remove(filepath.Join(m.cfg.Data, "pins")))
+		check(os.RemoveAll(filepath.Dir(copies[0]))) // A node that runs writes them again.
+		m.patrol(time.Second)
 		m.restart()
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
+	})
+}
+
+func TestNothingIsRemovedWhileAPinCannotBeRead(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/model", "a")
+		m.run(inventory.Pin, "org/model")
+		unreadable := filepath.Join(m.cfg.Data, kept.Folder, "pinned-0")
+		check(os.Mkdir(unreadable, 0o700))
+		m.restart()
+		wantProblem(t, m.pull("x"), errcode.Disk, "cannot be read")
+		if len(m.Warnings()) != 1 {
+			t.Errorf("the warnings are %q", m.Warnings())
+		}
+		check(os.Remove(unreadable))
 		wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
 	})
 }
@@ -103,9 +131,13 @@ func TestOneDamagedCopyOfThePinsDoesNoHarm(t *testing.T) {
 func TestLostPinsKeepEverythingUntilTheOperatorIsDone(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 3 * unit}, func(t *testing.T, m *machine) {
 		m.store("a", "b", "c")
-		m.list("org/a", "a")
-		m.list("org/b", "b")
-		check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), []byte("decay"), 0o600))
+		for _, name := range []string{"a", "b", "c"} {
+			m.list("org/"+name, name)
+			m.run(inventory.Pin, "org/"+name)
+		}
+		for _, path := range m.keptRecords() {
+			check(os.WriteFile(path, []byte("decay"), 0o600))
+		}
 		m.restart()
 		for _, name := range []string{"org/a", "org/b"} {
 			if warnings := m.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "kettle unpin lost-pins") {
@@ -113,41 +145,19 @@ func TestLostPinsKeepEverythingUntilTheOperatorIsDone(t *testing.T) {
 			}
 			m.run(inventory.Pin, name)
 			m.restart()
+			m.patrol(time.Minute)
 			wantProblem(t, m.pull("x"), errcode.NoSpace, "3.0 MiB pinned")
 		}
+		m.run(inventory.Remove, "org/c")
+		m.wantFiles("a", "b", "c")
 		m.run(inventory.Unpin, "lost-pins")
+		m.restart()
 		check(m.pull("x"))
 		m.wantFiles("a", "b")
 		if warnings := m.Warnings(); warnings != nil {
 			t.Errorf("the warnings are still %q", warnings)
 		}
 	})
-}
-
-func TestThePinsOfOlderBuildsAreReadAndGetTheirListings(t *testing.T) {
-	for name, encode := range map[string]func(any) []byte{
-		"with a checksum": vfs.EncodeLine,
-		"without":         func(v any) []byte { return must(json.Marshal(v)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
-				m.store("a")
-				m.list("org/model", "a")
-				listing, _ := m.cfg.Catalog.Recall(mainBranch, catalog.Credential{})
-				old := inventory.NewRelease(listing, nil, manifest.Hash{})
-				old.Pinned = true
-				check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), encode([]inventory.Release{old}), 0o600))
-				m.restart()
-				m.patrol(time.Second)
-				m.loseCatalog()
-				m.reopen("")
-				wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
-				if !m.recalls(mainBranch) {
-					t.Error("the pin has no listing")
-				}
-			})
-		})
-	}
 }
 
 func TestAPinFailsForWhatTheNodeLacks(t *testing.T) {
