@@ -14,11 +14,12 @@ import (
 // File.Unshare establishes this, and Store.Share and Store.linkTwin preserve it.
 
 // exclusive reports whether the invariant covers a key. An import is covered from before its addition has been recorded.
-func (s *Store) exclusive(key source.Key) bool {
-	s.mu.Lock()
-	imported := s.claims[key].imports > 0
-	s.mu.Unlock()
-	return imported || s.Pinned(key)
+func (s *Store) exclusive(key source.Key) bool { return s.beingImported(key) || s.Pinned(key) }
+
+// mayTakeInodeOf reports whether a file that is being sealed may become a link to a twin. An import unshares its files itself.
+func (f *File) mayTakeInodeOf(twin source.Key) bool {
+	s := f.store
+	return !s.exclusive(f.key) || s.beingImported(twin) || s.Pinned(twin) && !s.Overwritable(twin)
 }
 
 // Overwritable reports whether somebody may be able to write to a key's sealed data from outside the store: through

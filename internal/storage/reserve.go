@@ -161,6 +161,12 @@ func (s *Store) Reserved(key source.Key) bool {
 	return claimed
 }
 
+func (s *Store) beingImported(key source.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claims[key].imports > 0
+}
+
 // ReservedRoom returns the room that reservations have yet to use.
 func (s *Store) ReservedRoom() evict.Room {
 	s.mu.Lock()

@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -77,7 +78,7 @@ func startFullHub(c *cluster.Cluster) *fullHub {
 	}
 	server := httptest.NewServer(mux)
 	c.Cleanup(server.Close)
-	h.url = server.URL
+	h.url = strings.Replace(server.URL, "127.0.0.1", "localhost", 1) // Python tells a hub from its CDN by the host.
 	return h
 }
 
@@ -101,7 +102,7 @@ func (h *fullHub) routes() map[string]func(*http.Request) any {
 		"GET /api/organizations/org/overview": func(*http.Request) any { return object{"name": "org"} },
 		"GET /api/models/org/model/refs":      refs(model.Name),
 		"GET /api/kernels/org/kernel/refs":    refs("kernels/org/kernel"),
-		"GET /api/models/org/model/commits/main": func(*http.Request) any {
+		"GET /api/models/org/model/commits/{revision}": func(*http.Request) any {
 			return []object{{"id": head(model.Name), "title": "t", "message": "", "authors": []any{}, "date": "2025-01-02T03:04:05.000Z"}}
 		},
 		"GET /api/models": func(*http.Request) any { return []object{{"id": model.Name}} },

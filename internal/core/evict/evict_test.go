@@ -47,22 +47,23 @@ func TestChooseTakesNoMoreThanItMust(t *testing.T) {
 		for age := range rapid.IntRange(0, 20).Draw(t, "files") {
 			f := file(age, rapid.Int64Range(0, 9).Draw(t, "size"))
 			f.Frees = rapid.Int64Range(0, f.Key.Size).Draw(t, "frees")
-			f.Kept, f.InUse, f.LastCopy = rapid.Bool().Draw(t, "pinned"), rapid.Bool().Draw(t, "in use"), rapid.Bool().Draw(t, "kept")
+			f.Kept, f.InUse, f.LastCopy = rapid.Bool().Draw(t, "kept"), rapid.Bool().Draw(t, "in use"), rapid.Bool().Draw(t, "last")
 			files = append(files, f)
 		}
 		need := evict.Room{Quota: rapid.Int64Range(-9, 20).Draw(t, "quota"), Disk: rapid.Int64Range(-9, 20).Draw(t, "disk")}
+		need.Inodes = rapid.Int64Range(-9, 9).Draw(t, "inodes")
 		chosen, lacking := evict.Choose(files, need)
 		for _, f := range chosen {
 			if f.Kept || f.InUse || !need.Any() {
 				t.Fatalf("chose %+v while lacking %+v", f, need)
 			}
-			need.Quota, need.Disk = need.Quota-f.Key.Size, need.Disk-f.Frees
+			need = need.Minus(evict.Room{Quota: f.Key.Size, Disk: f.Frees, Inodes: 1 + min(f.Frees, 1)})
 		}
 		if need != lacking {
 			t.Fatalf("lacking %+v, want %+v", lacking, need)
 		}
 		for _, f := range files {
-			helps := (lacking.Quota > 0 && f.Key.Size > 0) || (lacking.Disk > 0 && f.Frees > 0)
+			helps := (lacking.Quota > 0 && f.Key.Size > 0) || (lacking.Disk > 0 && f.Frees > 0) || lacking.Inodes > 0
 			if helps && !f.Kept && !f.InUse && !slices.Contains(chosen, f) {
 				t.Fatalf("left %+v while lacking %+v", f, lacking)
 			}

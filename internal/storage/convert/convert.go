@@ -34,6 +34,7 @@ type step struct {
 var steps = []step{
 	{"its additions", 2, markAdditions},
 	{"its pins and additions", 3, keepPinsAndAdditions},
+	{"what its endpoint has sent", 3, removeServed},
 }
 
 // Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not

@@ -102,7 +102,11 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 		c.snapshot.Add(r)
 	}
 	for _, e := range c.entries {
-		c.snapshot.Add(releaseOf(e))
+		r := releaseOf(e)
+		for _, listing := range e.Listings {
+			r.Asked = append(r.Asked, source.Keys(listing.Chosen())...)
+		}
+		c.snapshot.Add(r)
 	}
 	for _, h := range c.snapshot.Holds {
 		c.snapshot.Add(h.Release)

@@ -30,7 +30,7 @@ func (g *Collector) keptFor(reason inventory.Reason) (releases []inventory.Relea
 // releaseOf returns an entry's release, marked as kept.
 func releaseOf(e kept.Entry) inventory.Release {
 	r := e.Release
-	r.Asked, r.Pinned = e.Files, e.Reason == inventory.Pinned
+	r.Pinned = e.Reason == inventory.Pinned
 	if e.Reason == inventory.Added {
 		r.Adders = []int{e.UID}
 	}
