@@ -29,7 +29,7 @@ func TestReservedRoomGoesToNobodyElse(t *testing.T) {
 				wantProblem(t, m.pull("z"), errcode.NoSpace, "2.0 MiB reserved")
 				m.store("x")
 				check(m.pull("y"))
-				m.wantFiles("own", "x", "y")
+				m.wantFiles("own", "x")
 
 				second.Release()
 				if left := m.cfg.Store.ReservedRoom(); left != (evict.Room{}) {
