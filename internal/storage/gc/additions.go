@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -137,6 +138,8 @@ func roomOfUsers(entries []kept.Entry, underWay map[*storage.Need]bool) (room ev
 // KeepAddition keeps some files that have just been imported, until `kettle rm`. Unless it is nil, offer is called first
 // to put their listing in the catalog. Without it they are private.
 func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, by inventory.Caller, offer func() error) error {
+	// The title is to be that of the catalog's listing, which is in order.
+	l.Files = slices.SortedFunc(slices.Values(l.Files), func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	id, err := l.ReleaseID()
 	if err != nil {
 		return errcode.New(errcode.Invalid, "%v", err)
