@@ -15,7 +15,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
@@ -28,6 +31,22 @@ func (n *testNode) Add(ctx context.Context, files []node.Addition, folder bool) 
 func (n *testNode) addAs(caller inventory.Caller, name string, size int) (manifest.Hash, error) {
 	file := n.write(name, bytes.Repeat([]byte(name), size/len(name)))
 	return n.Node.Add(context.Background(), []node.Addition{{Path: name, File: file}}, false, caller)
+}
+
+// wantAdded pulls what addAs has added.
+func (n *testNode) wantAdded(id manifest.Hash, name string, size int) {
+	ctx, target := n.site.t.Context(), source.Target{ID: id}
+	listing, _, err := n.Resolve(ctx, target, "", func(string) {})
+	var got []byte
+	if err == nil {
+		err = n.Fetch(ctx, target, listing, listing.Files, "", func(status.File) {}, func(_ source.Entry, _ storage.Record, path string) (err error) {
+			got, err = os.ReadFile(path)
+			return err
+		})
+	}
+	if err != nil || string(got) != strings.Repeat(name, size) {
+		n.site.t.Errorf("the pull of the addition gave %q and %v", got, err)
+	}
 }
 
 func (n *testNode) remove(caller inventory.Caller, id manifest.Hash) error {
@@ -149,7 +168,7 @@ func TestAnAdditionIsKeptUntilAllWhoAddedItHaveRemovedIt(t *testing.T) {
 		if kept := n.status().Kept; kept["added"] != 40 {
 			t.Errorf("the status says that %v is kept", kept)
 		}
-		n.pull(id.String(), 1)
+		n.wantAdded(id, "a", 40)
 		eventually(t, "the user has removed it", func() bool { return n.remove(user, id) == nil })
 	}
 	n.pull(model, 1)
@@ -184,5 +203,5 @@ func TestAnAdditionOutlivesTheCatalog(t *testing.T) {
 	}
 	s.nodes[0].start()
 	s.awaitMembers(2)
-	s.nodes[1].pull(id.String(), 1)
+	s.nodes[1].wantAdded(id, "a", 40)
 }
