@@ -255,7 +255,7 @@ func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 func importKeys(ctx context.Context, data io.ReaderAt, own source.Key, extra []source.Key) ([]source.Key, error) {
 	keys := []source.Key{own}
 	if own.Size <= maxGitBlob {
-		key, err := gitKey(ctx, data, own.Size)
+		key, err := gitKey(ctx, source.GitBlob, data, own.Size)
 		if err != nil {
 			return nil, err
 		}

@@ -34,6 +34,7 @@ type step struct {
 var steps = []step{
 	{"its additions", 2, markAdditions},
 	{"its pins and additions", 3, keepPinsAndAdditions},
+	{"its holds", 3, convertHolds},
 	{"what its endpoint has sent", 3, removeServed},
 }
 
