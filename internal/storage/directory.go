@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -88,7 +89,7 @@ func (s *Store) takeInventory() error {
 	// A killed process may have renamed a sealed file without syncing the directory. Sync it now, or a power cut could
 	// undo the rename after a twin has been linked to that data.
 	if len(names) > 0 {
-		if err := s.fs.SyncDir(s.content); err != nil {
+		if err := s.fs.SyncDir(s.content); err != nil && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -27,6 +28,9 @@ var conversionNotes = [Format]string{1: "upgrading", 2: "upgrading-2"}
 // until the folder has been converted. A format file that is beyond reading is taken for the last format's.
 func (s *Store) checkFormat(dir string) error {
 	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
+	if errors.Is(err, syscall.EROFS) { // It can still serve, unless it has to be converted.
+		marker, err = s.fs.Open(filepath.Join(dir, "format"), vfs.Read)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,10 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestSmallFilesThatFitOnlyOnceOnTheStoresDiskEvictNothing(t *testing.T) {
@@ -52,16 +49,24 @@ func TestAKilledDaemonStartsOnADiskWithoutFreeInodes(t *testing.T) {
 }
 
 func TestADaemonStartsOnADiskThatHasTurnedReadOnly(t *testing.T) {
-	m, disk := newTightMachine(t)
+	m, disk := newTightMachine(t, public)
+	peer := m.Me().Serve()
+	m.Settle()
+	root := m.user(0)
+	root.Run(0, "sh", "-c", "head -c 2M /dev/urandom >own")
+	id := root.Run(0, "kettle", "add", "own").Stdout
+	root.Run(0, "kettle", "pull", public.Name, "--to", "first")
 	m.node.Stop()
 	m.Must(unix.Mount("", disk, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
-	socket, err := local.Listen(m.node.Data) // It is a daemon's first step.
-	if err == nil {
-		m.Must(socket.Close())
-	} else if !errors.Is(err, unix.EROFS) {
-		t.Fatal(err)
+	if os.Mkdir(filepath.Join(disk, "probe"), 0o700) == nil {
+		t.Fatal("the disk is not read-only")
 	}
-	knownissue.Expect(t, err)
+	m.node.Log = filepath.Join(root.Home, "log")
+	m.node.Boot()
+	m.Holds(m.user(aliceUID).Run(0, "kettle", "pull", public.Name).Stdout, public.Name)
+	root.Run(0, "kettle", "pull", "--data", peer.Data, id, "--to", "rescued")
+	root.Run(0, "cmp", "own", "rescued/own")
+	root.Run(7, "kettle", "rm", id)
 }
 
 func TestAPullIsNotRefusedRoomThatIsThere(t *testing.T) {

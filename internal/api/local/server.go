@@ -51,6 +51,8 @@ func (s *Socket) Serve(ctx context.Context, node Node) error {
 	for {
 		c, err := s.listener.AcceptUnix()
 		switch {
+		case err == nil && s.operatorOnly && !(&conn{UnixConn: c}).fromOperator():
+			_ = c.Close()
 		case err == nil:
 			x := &exchange{
 				conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded,

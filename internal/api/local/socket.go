@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,8 @@ type Socket struct {
 	lock     *flock.Flock
 	embedded bool
 	accounts *accounts
+	// operatorOnly stands in for the permissions of the data folder, where the socket is not in that.
+	operatorOnly bool
 	// Origins, if set before Serve, is as in [Client].
 	Origins string
 }
@@ -72,6 +75,9 @@ func listen(data string, embedded bool) (*Socket, error) {
 	spare := ballast(filepath.Join(data, ballastName))
 	for errors.Is(err, unix.ENOSPC) && spare.shed() {
 		err = s.bind(socketMode)
+	}
+	if errors.Is(err, unix.EROFS) && !embedded && runtime.GOOS == "linux" {
+		err = s.bindAbstract(data)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create %s: %w", s.path, err), s.Close())
@@ -130,6 +136,9 @@ func dial(ctx context.Context, data string) (*conn, error) {
 	case errors.Is(err, fs.ErrPermission):
 		return nil, errcode.New(errcode.Disk, "no permission to use %s; its folder must be open to this user, or choose another with --data", path)
 	case err != nil:
+		if c := dialAbstract(data); c != nil {
+			return c, nil
+		}
 		return nil, fmt.Errorf("%w at %s", ErrUnreachable, path)
 	}
 	return c, nil

@@ -129,6 +129,9 @@ func Capacity(dir string) int64 {
 // Lock implements FS.
 func (OS) Lock(name string) (io.Closer, error) {
 	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if errors.Is(err, syscall.EROFS) { // Only a file server needs a locked file to be open for writing.
+		f, err = os.Open(name)
+	}
 	if err != nil {
 		return nil, err
 	}
