@@ -87,10 +87,8 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	var id manifest.Hash
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
 		display.Waiting("the node is storing and hashing " + path)
-		if id, err = node.Add(ctx, files, folder); err != nil {
-			return err
-		}
-		return checkUnchanged(ctx, path, entries)
+		id, err = node.Add(ctx, files, folder, func() error { return checkUnchanged(ctx, path, entries) })
+		return err
 	})
 	if lacking := display.Close(); err != nil {
 		return explainEnd(ctx, err, opts.timeout, lacking)

@@ -44,7 +44,7 @@ func (f Addition) use(read func(open Addition) error) (err error) {
 }
 
 // Add stores a file, or the files of a folder, keeps them until `kettle rm`, and offers them to the swarm. It returns the
-// identifier.
+// identifier. The caller's Confirm is called once the files are stored, and nothing is kept if that fails.
 func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by inventory.Caller) (manifest.Hash, error) {
 	had := map[manifest.Hash]bool{} // by root
 	for _, r := range n.openFiles.store.SealedFiles(0) {
@@ -56,6 +56,9 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 		if had[e.Root] = had[e.Root] && !n.listings.CameByAdd(e.Key); !had[e.Root] {
 			n.listings.NoteAdded(e.Key)
 		}
+	}
+	if err == nil && by.Confirm != nil {
+		err = by.Confirm()
 	}
 	if err != nil {
 		return manifest.Hash{}, err

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -132,6 +133,10 @@ func TestAnAdditionThatFailsIsNotKept(t *testing.T) {
 	}
 	if _, err := n.Add(t.Context(), []node.Addition{{Path: "log", Open: open}}, false); !errcode.Is(err, errcode.Changed) {
 		t.Errorf("it ended with %v", err)
+	}
+	interrupted := inventory.Caller{Operator: true, Confirm: func() error { return context.Canceled }}
+	if _, err := n.addAs(interrupted, "i", 90); !errors.Is(err, context.Canceled) {
+		t.Errorf("one that was not confirmed ended with %v", err)
 	}
 	must(n.addAs(operator, "a", 100))
 }

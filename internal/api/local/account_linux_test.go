@@ -90,8 +90,8 @@ func TestAUserHasAShareOfTheDescriptors(t *testing.T) {
 	self := must(os.Open("account_linux_test.go"))
 	defer self.Close()
 	files := []local.Addition{{Path: "a", File: self}, {Path: "b", File: self}, {Path: "c", File: self}}
-	must(client.Add(t.Context(), files[:2], true))
-	if _, err := client.Add(t.Context(), files, true); err == nil || !strings.Contains(err.Error(), "too many files") {
+	must(client.Add(t.Context(), files[:2], true, nil))
+	if _, err := client.Add(t.Context(), files, true, nil); err == nil || !strings.Contains(err.Error(), "too many files") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -58,8 +58,9 @@ func (c Client) Status(ctx context.Context) (status.Node, error) {
 }
 
 // Add offers files to the swarm, and returns their identifier.
-func (c Client) Add(ctx context.Context, files []Addition, folder bool) (manifest.Hash, error) {
-	r, err := c.await(ctx, request{Add: &addRequest{Files: len(files), Folder: folder}}, files, func(string) {}, nil)
+// They are not kept if confirm, which is called once the node has stored them, fails.
+func (c Client) Add(ctx context.Context, files []Addition, folder bool, confirm func() error) (manifest.Hash, error) {
+	r, err := c.await(ctx, request{Add: &addRequest{Files: len(files), Folder: folder}}, files, func(string) {}, confirm)
 	if err == nil && r.ID.IsZero() {
 		err = errUnexpected
 	}

@@ -116,7 +116,7 @@ func TestAddNeedsProofOfReadAccess(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer f.Close()
-		id, err := client.Add(t.Context(), []local.Addition{{Path: name, File: f}}, false)
+		id, err := client.Add(t.Context(), []local.Addition{{Path: name, File: f}}, false, nil)
 		if err == nil && id != sha256.Sum256([]byte(name+"content")) {
 			t.Error("the node read something else")
 		}

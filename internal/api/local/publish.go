@@ -178,15 +178,7 @@ func (x *exchange) changeName(ctx context.Context, node Namer, r request, waitin
 		return node.Unpublish(ctx, target, waiting)
 	}
 	err = x.withAdditions(ctx, r.Publish.addRequest, func(files []Addition) (err error) {
-		outcome, err = node.Publish(ctx, target, files, r.Publish.Folder, waiting, func() error {
-			x.tell(reply{Stored: true})
-			answer, err := x.next(ctx)
-			closeIfAny(answer.file)
-			if err == nil && !answer.Keep {
-				err = errUnexpected
-			}
-			return err
-		})
+		outcome, err = node.Publish(ctx, target, files, r.Publish.Folder, waiting, func() error { return x.confirmStored(ctx) })
 		return err
 	})
 	return outcome, err

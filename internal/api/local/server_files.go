@@ -198,13 +198,25 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 	if err != nil {
 		return err
 	}
+	by := inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: func() error { return x.confirmStored(ctx) }}
 	return x.withAdditions(ctx, r, func(files []Addition) error {
-		id, err := x.node.Add(ctx, files, r.Folder, inventory.Caller{UID: uid, Operator: x.fromOperator()})
+		id, err := x.node.Add(ctx, files, r.Folder, by)
 		if err != nil {
 			return err
 		}
 		return x.send(reply{ID: id}, nil)
 	})
+}
+
+// confirmStored asks the caller whether the files that have been stored are to be kept.
+func (x *exchange) confirmStored(ctx context.Context) error {
+	x.tell(reply{Stored: true})
+	answer, err := x.next(ctx)
+	closeIfAny(answer.file)
+	if err == nil && !answer.Keep {
+		err = errUnexpected
+	}
+	return err
 }
 
 // withAdditions receives the files that a request has announced, and calls use while they can be read.

@@ -81,8 +81,8 @@ func (c *chore) pin(ctx context.Context) (lacks error) {
 // newPin returns the pin of a release as it is now. Of one that was pulled only in part, on purpose, it has the files that
 // were asked for, and those that the store has anything of.
 func (c *chore) newPin(r inventory.Release) kept.Entry {
-	p := kept.Entry{Reason: inventory.Pinned, Release: r}
-	p.Release.Revisions, p.Release.Twins = nil, nil
+	p := kept.Entry{Reason: inventory.Pinned, Release: inventory.Release{Title: r.Title, ID: r.ID, Paths: r.Paths}}
+	p.Release.Revisions = nil
 	p.Listings, _ = c.listingsOf(r)
 	for _, old := range c.entriesOf(r) {
 		if old.Reason == inventory.Pinned {
@@ -126,7 +126,8 @@ func (c *chore) unpin() error {
 
 // lacking names what a pin needs and the node does not have.
 func (c *chore) lacking(p kept.Entry) string {
-	if len(p.Listings) == 0 && !p.Release.Published && len(p.Release.Adders) == 0 {
+	listedElsewhere := func(r inventory.Release) bool { return r.Same(p.Release) && (r.Published || len(r.Adders) > 0) }
+	if len(p.Listings) == 0 && !slices.ContainsFunc(c.chosen, listedElsewhere) {
 		return "the list of files"
 	}
 	var missing []string
