@@ -59,8 +59,8 @@ func (n *Node) ReserveDelivery(ctx context.Context, files, copies []source.Entry
 }
 
 // NoteDelivery is [gc.Collector.NoteDelivery].
-func (n *Node) NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry) {
-	n.collector.NoteDelivery(ctx, uid, folder, files)
+func (n *Node) NoteDelivery(uid int, folder string, files []source.Entry) {
+	n.collector.NoteDelivery(uid, folder, files)
 }
 
 // Hub returns the URL of the hub that the node uses.

@@ -21,7 +21,7 @@ const MaxAdditions = 1 << 15
 // Recorder is a Node that keeps notes on what its callers have pulled.
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
-	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
+	NoteDelivery(uid int, folder string, files []source.Entry)
 	// ReserveDelivery makes room for some files until ctx ends, and for copies of some of them on the node's own disk.
 	ReserveDelivery(ctx context.Context, files, copies []source.Entry) error
 	// Root returns the root of a file that is stored and sealed, or zero.
@@ -107,7 +107,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return nil
 	}
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
-		recorder.NoteDelivery(ctx, uid, r.Folder, slices.Concat(have, want))
+		recorder.NoteDelivery(uid, r.Folder, slices.Concat(have, want))
 	}
 	var links *handoff
 	if !r.NoLinks {

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
@@ -76,7 +75,7 @@ type Collector struct {
 func New(cfg Config, host Host) *Collector {
 	g := &Collector{
 		cfg: cfg, host: host, imports: imports{byUser: map[*storage.Need]bool{}},
-		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries"), running: map[source.Key]int{}},
+		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 		keptChanged: make(chan struct{}, 1),
 	}

@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -21,36 +20,11 @@ const maxFolders = 8
 type deliveryNotes struct {
 	mu  sync.Mutex
 	dir string
-	// running counts, for each file, the pulls under way that deliver it so.
-	running map[source.Key]int
 }
 
-// begin counts a delivery as under way until ctx ends.
-func (n *deliveryNotes) begin(ctx context.Context, files []source.Entry) {
-	count := func(change int) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		for _, e := range files {
-			if n.running[e.Key] += change; n.running[e.Key] == 0 {
-				delete(n.running, e.Key)
-			}
-		}
-	}
-	count(1)
-	context.AfterFunc(ctx, func() { count(-1) })
-}
-
-func (n *deliveryNotes) underWay(key source.Key) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.running[key] > 0
-}
-
-// NoteDelivery records that a user is pulling files into a folder, in a way that may share the store's blocks. The
-// context ends with the pull.
-func (g *Collector) NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry) {
+// NoteDelivery records that a user is pulling files into a folder, in a way that may share the store's blocks.
+func (g *Collector) NoteDelivery(uid int, folder string, files []source.Entry) {
 	notes := &g.deliveries
-	notes.begin(ctx, files)
 	notes.mu.Lock()
 	defer notes.mu.Unlock()
 	path := filepath.Join(notes.dir, fmt.Sprintf("%d-%.24s", uid, source.Listing{Files: files}.Sum()))
