@@ -33,3 +33,16 @@ func TestAFileThatIsAdmittedLeavesTheMarginFreeWithItsLedger(t *testing.T) {
 		t.Error("the file was never admitted")
 	}
 }
+
+func TestAnUnfinishedFileAddsNothingToTheCapacity(t *testing.T) {
+	const disk = 8 << 20
+	fake := vfstest.New()
+	store := openStore(t, fake, dataDir)
+	fake.SetFree(disk)
+	f := openFile(t, store, small.key)
+	check(t, put(f, 0, nil, small.piece(0)))
+	check(t, f.Close())
+	if capacity, err := store.Capacity(); err != nil || capacity.Disk > disk {
+		t.Errorf("a disk of %d bytes gives a capacity of %d, and %v", disk, capacity.Disk, err)
+	}
+}

@@ -94,13 +94,18 @@ func (s *Store) Free() (int64, error) {
 // Capacity returns the room that the store could take in all, if nothing else on its disk changed.
 func (s *Store) Capacity() (evict.Room, error) {
 	free, err := s.freeRoom()
+	disk := cmp.Or(vfs.Capacity(s.content), math.MaxInt64) // Files that share blocks, or have just gone, count twice below.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	files, bytes := s.size()
-	for _, unwritten := range s.unwritten {
-		free.Disk -= unwritten
+	bytes := s.records.bytes
+	for key, r := range s.records.byKey {
+		if r.sum.IsZero() { // It has not all its blocks.
+			bytes -= key.Size
+		}
 	}
-	return evict.Room{Quota: cmp.Or(s.quota, math.MaxInt64), Disk: bytes + free.Disk - s.margin, Inodes: free.Inodes + int64(files)*fileInodes}, err
+	return evict.Room{
+		Quota: cmp.Or(s.quota, math.MaxInt64), Disk: min(bytes+free.Disk, disk) - s.margin, Inodes: free.Inodes + int64(s.records.files)*fileInodes,
+	}, err
 }
 
 // Frees returns the disk space that removing each stored file would give back.
