@@ -26,7 +26,7 @@ What each part costs and gains, on ext4 without reflinks, with the machine busy:
 | `add` copies a read-only original, and no longer links it: 1 GiB, three runs | 1.39 to 1.45 s, no blocks | 2.03 to 2.66 s, 1 GiB. A write to the original no longer reaches it. |
 | Room is reserved before an import | The store passed its quota by the addition's size | It stays within it |
 | Inodes are counted: eight releases of 20 files on a disk of 380 inodes | Exit 6 | All are pulled |
-| No forecast of a pull's later files | A pull of over 384 files that could not fit evicted nothing | It may evict cache, and then exits 6. A hold reserves all its files, and so still evicts nothing. |
+| No forecast of a pull's later files | A pull of over 384 files that could not fit evicted nothing | One to another disk may evict cache before it comes to a file that cannot fit. All others reserve their files first. |
 
 An addition of 20,000 tiny files took 83 s under a limit of 1,024 descriptors, and its `rm` 28 s. Both go one file at a time, with
 several syncs for each. Its record takes 16 MB in its two copies.

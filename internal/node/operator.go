@@ -8,6 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -54,8 +55,8 @@ func (n *Node) Root(key source.Key) manifest.Hash {
 func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }
 
 // ReserveDelivery is [gc.Collector.ReserveDelivery].
-func (n *Node) ReserveDelivery(ctx context.Context, files, copies []source.Entry) error {
-	return n.collector.ReserveDelivery(ctx, files, copies)
+func (n *Node) ReserveDelivery(ctx context.Context, files, placed, copies []source.Entry) error {
+	return n.collector.ReserveDelivery(ctx, files, placed, copies)
 }
 
 // NoteDelivery is [gc.Collector.NoteDelivery].
@@ -100,6 +101,18 @@ type jobHost struct{ *Node }
 func (n jobHost) Reserve(files []source.Entry) (release func()) {
 	n.loop.Post(func() { n.wants.reserve(files, 1) })
 	return func() { n.loop.Post(func() { n.wants.reserve(files, -1) }) }
+}
+
+// Fetch implements jobs.Host. A prefetch keeps all its files together, so one that cannot fit evicts nothing.
+func (n jobHost) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
+	update func(status.File), sealed func(source.Entry, storage.Record, string) error,
+) error {
+	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(entries)})
+	if err != nil {
+		return err
+	}
+	defer room.Release()
+	return n.Node.Fetch(ctx, target, listing, entries, token, update, sealed)
 }
 
 // Has implements jobs.Host.

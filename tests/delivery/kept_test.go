@@ -95,7 +95,7 @@ func TestAPinEvictsForItsOwnRecord(t *testing.T) {
 	root.Run(0, "kettle", "pin", "org/new")
 }
 
-func TestAHoldOfManyFilesThatCannotFitEvictsNothing(t *testing.T) {
+func TestAHoldOrAPrefetchOfManyFilesThatCannotFitEvictsNothing(t *testing.T) {
 	many := hub.Repo{Name: "org/many"}
 	for i := range 500 {
 		many.Files = append(many.Files, hub.File{Path: fmt.Sprint(i), Size: 10 << 10})
@@ -105,6 +105,9 @@ func TestAHoldOfManyFilesThatCannotFitEvictsNothing(t *testing.T) {
 	me = me.With("KETTLE_DATA=" + me.Serve("--quota", "4500KiB").Data)
 	me.Run(0, "kettle", "pull", "org/old", "--to", "old")
 	me.Run(6, "kettle", "path", many.Name)
+	if r := me.Start("kettle", "prefetch", many.Name, "--all")(); r.Code == 0 || !strings.Contains(r.Stdout+r.Stderr, "--quota") {
+		t.Errorf("the prefetch ends with %+v", r)
+	}
 	me.Run(0, "kettle", "pin", "org/old") // That fails unless it is whole.
 }
 

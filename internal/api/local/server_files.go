@@ -22,8 +22,9 @@ const MaxAdditions = 1 << 15
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
 	NoteDelivery(uid int, folder string, files []source.Entry)
-	// ReserveDelivery makes room for some files until ctx ends, and for copies of some of them on the node's own disk.
-	ReserveDelivery(ctx context.Context, files, copies []source.Entry) error
+	// ReserveDelivery makes room for some files until ctx ends. Placed are those that go to the node's own disk, and
+	// copies those of them that will not be links.
+	ReserveDelivery(ctx context.Context, files, placed, copies []source.Entry) error
 	// Root returns the root of a file that is stored and sealed, or zero.
 	Root(key source.Key) manifest.Hash
 	// WillCopy reports whether a delivery of a file would get no hard link just now.
@@ -88,11 +89,15 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return x.node.Fetch(ctx, target, listing, want, token, update, sealed)
 	}
 	recorder, records := x.node.(Recorder)
+	placed, err := chosen(r.Copies, listing)
+	if err != nil {
+		return err
+	}
 	makeRoom := func(copies []source.Entry) error {
 		if !records {
 			return nil
 		}
-		return recorder.ReserveDelivery(ctx, want, copies)
+		return recorder.ReserveDelivery(ctx, want, placed, copies)
 	}
 	if r.Hold != nil {
 		return x.hold(ctx, listing, want, *r.Hold, makeRoom, fetch)
@@ -114,9 +119,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		links = newHandoff(x.data, r.Folder)
 		defer links.close()
 	}
-	if copies, err := x.unlinked(listing, r.Copies, links); err != nil {
-		return err
-	} else if err := makeRoom(copies); err != nil {
+	if err := makeRoom(x.unlinked(placed, links)); err != nil {
 		return err
 	}
 	var sent atomic.Int64
@@ -136,13 +139,12 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	})
 }
 
-// unlinked returns those files at some indexes of a listing that will not be links.
-func (x *exchange) unlinked(l source.Listing, indexes []int, links *handoff) ([]source.Entry, error) {
-	files, err := chosen(indexes, l)
+// unlinked returns those of some files that will not be links.
+func (x *exchange) unlinked(files []source.Entry, links *handoff) []source.Entry {
 	recorder, records := x.node.(Recorder)
-	return slices.DeleteFunc(files, func(e source.Entry) bool {
+	return slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool {
 		return records && links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
-	}), err
+	})
 }
 
 // withRoots adds to a listing the roots of the stored files whose keys do not fix their content. A copy that the caller has

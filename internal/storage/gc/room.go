@@ -213,29 +213,30 @@ const (
 	blockSize = 4 << 10
 )
 
-// ReserveDelivery makes room for a pull or a hold of some files, which also makes copies of some of them on the store's
-// disk. The room for the files stays reserved until ctx ends. That for the copies is only made, since the store does not
-// see them being written.
+// ReserveDelivery makes room for a pull or a hold of some files. Placed are those that it puts on the store's own disk,
+// and copies those of them that will not be links. The room for the files stays reserved until ctx ends. That for the
+// copies is only made, since the store does not see them being written.
 //
-// A pull that makes no copies needs no call: its files get their room as it comes to them, and those that have been
+// A pull to another disk reserves nothing here. Its files get their room as it comes to them, and those that have been
 // delivered can be evicted for the rest.
-func (g *Collector) ReserveDelivery(ctx context.Context, files, copies []source.Entry) error {
+func (g *Collector) ReserveDelivery(ctx context.Context, files, placed, copies []source.Entry) error {
 	keys, copied := source.Keys(files), source.Keys(copies)
-	held := len(keys) > 0 && !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.holds.Has(key) })
-	need := storage.Need{Files: keys, Extra: g.roomForCopies(keys, copied)}
-	if !held && !need.Extra.Any() {
+	held := !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.holds.Has(key) })
+	if !held && len(placed) == 0 {
 		return nil
 	}
-	r, err := g.Reserve(ctx, need)
+	forCopies := g.roomForCopies(keys, copied)
+	r, err := g.Reserve(ctx, storage.Need{Files: keys, Extra: forCopies})
 	if err == nil {
-		r.Spend(need.Extra)
-	} else if errcode.Is(err, errcode.NoSpace) && !held && len(copied) > maxWindow {
-		// The files must pass through the store, which always leaves room for the copies of those under way.
-		slices.SortFunc(copied, func(a, b source.Key) int { return cmp.Compare(b.Size, a.Size) })
-		r, err = g.Reserve(ctx, storage.Need{Extra: evict.Room{Disk: max(0, blocksOf(copied[:maxWindow])-g.keepFree.Load())}})
+		r.Spend(forCopies)
+	} else if errcode.Is(err, errcode.NoSpace) && !held && len(keys) > maxWindow {
+		if forCopies.Disk == 0 {
+			copied = nil
+		}
+		r, err = g.reservePassage(ctx, source.Keys(placed), copied)
 	}
-	if err != nil && need.Extra.Any() {
-		return fmt.Errorf("making room for these files and %s of copies: %w", humanize.IBytes(uint64(need.Extra.Disk)), err)
+	if err != nil && forCopies.Disk > 0 {
+		return fmt.Errorf("making room for these files and %s of copies: %w", humanize.IBytes(uint64(forCopies.Disk)), err)
 	} else if err != nil {
 		return err
 	}
@@ -243,18 +244,38 @@ func (g *Collector) ReserveDelivery(ctx context.Context, files, copies []source.
 	return nil
 }
 
+// reservePassage is for a pull whose files can only pass through the store. It makes room on the disk for what they will
+// leave there, and for one window of those that are copied. It reserves the room for that window's copies.
+func (g *Collector) reservePassage(ctx context.Context, placed, copied []source.Key) (*storage.Reservation, error) {
+	slices.SortFunc(copied, func(a, b source.Key) int { return cmp.Compare(b.Size, a.Size) })
+	window := blocksOf(copied[:min(len(copied), maxWindow)])
+	cushion := evict.Room{Disk: max(0, window-g.keepFree.Load())}
+	all, isCopied := storage.Need{Extra: cushion.Plus(evict.Room{Disk: window})}, setOf(copied)
+	for key := range setOf(placed) {
+		if g.cfg.Store.Has(key) && !isCopied[key] {
+			all.Files = append(all.Files, key)
+		} else {
+			all.Extra = all.Extra.Plus(evict.Room{Disk: blocksOf([]source.Key{key}), Inodes: 1})
+		}
+	}
+	r, err := g.Reserve(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	r.Release()
+	return g.Reserve(ctx, storage.Need{Extra: cushion})
+}
+
 // roomForCopies returns the room that must be made for copies of some of a delivery's files. Small copies of files that
-// are all stored get none, so that a full disk refuses them only if they really do not fit.
+// are all stored get no blocks, so that a full disk refuses them only if they really do not fit.
 func (g *Collector) roomForCopies(files, copied []source.Key) evict.Room {
 	room := evict.Room{Disk: blocksOf(copied), Inodes: int64(len(copied))}
 	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size > minCopies })
 	anyNew := slices.ContainsFunc(files, func(key source.Key) bool { return !g.cfg.Store.Has(key) })
 	if room.Disk < minCopies || !anyLarge && !anyNew {
-		return evict.Room{}
-	}
-	short, err := g.cfg.Store.Shortage(storage.Need{Files: files, Extra: room})
-	if err == nil && (max(short.Disk, short.Inodes) <= 0 || g.cfg.Store.HasReflinks()) {
-		return evict.Room{}
+		room.Disk = 0
+	} else if short, _ := g.cfg.Store.Shortage(storage.Need{Files: files, Extra: room}); short.Disk > 0 && g.cfg.Store.HasReflinks() {
+		room.Disk = 0
 	}
 	return room
 }

@@ -1,7 +1,9 @@
 package gc_test
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -46,7 +48,12 @@ func TestRoomIsMadeForCopiesAtOnceOrNotAtAll(t *testing.T) {
 		m.store("a", "b", "c")
 		m.disk.SetFree(unit / 2)
 		a, x, y := source.Entry{Key: m.key("a")}, source.Entry{Key: m.key("x")}, source.Entry{Key: m.key("y")}
-		copyAll := func(files ...source.Entry) error { return m.ReserveDelivery(t.Context(), files, files) }
+		copyAll := func(files ...source.Entry) error {
+			ctx, end := context.WithCancel(t.Context())
+			defer synctest.Wait()
+			defer end()
+			return m.ReserveDelivery(ctx, files, files, files)
+		}
 		wantProblem(t, copyAll(x, y), errcode.NoSpace, "of copies")
 		check(copyAll(a))
 		m.wantFiles("a", "b", "c")
@@ -65,16 +72,33 @@ func TestTheFilesUnderWayDoNotStandInTheWayOfLaterOnes(t *testing.T) {
 	})
 }
 
+func manyFiles(count int) []source.Entry {
+	files := make([]source.Entry, count)
+	for i := range files {
+		files[i].Key = source.Key{Kind: source.SHA256, Digest: [32]byte{byte(i), byte(i >> 8), 1}, Size: unit}
+	}
+	return files
+}
+
+func TestManyLinkedFilesMustFitOnTheDiskButNotInTheQuota(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 400 * unit}, func(t *testing.T, m *machine) {
+		m.store("old")
+		files := manyFiles(1000)
+		m.disk.SetFree(900 * unit)
+		wantProblem(t, m.ReserveDelivery(t.Context(), files, files, nil), errcode.NoSpace, "short")
+		m.disk.SetFree(1100 * unit)
+		check(m.ReserveDelivery(t.Context(), files, files, nil))
+		m.wantFiles("old")
+	})
+}
+
 func TestManyCopiedFilesPassThroughTheStoreOnTheirOwnDisk(t *testing.T) {
 	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
-		files := make([]source.Entry, 2000)
-		for i := range files {
-			files[i].Key = source.Key{Kind: source.SHA256, Digest: [32]byte{byte(i), byte(i >> 8), 1}, Size: unit}
-		}
-		m.disk.SetFree(300 * unit)
-		wantProblem(t, m.ReserveDelivery(t.Context(), files, files), errcode.NoSpace, "of copies")
+		files := manyFiles(2000)
+		m.disk.SetFree(2500 * unit)
+		wantProblem(t, m.ReserveDelivery(t.Context(), files, files, files), errcode.NoSpace, "of copies")
 		m.disk.SetFree(3000 * unit)
-		check(m.ReserveDelivery(t.Context(), files, files))
+		check(m.ReserveDelivery(t.Context(), files, files, files))
 		m.disk.SetFree(300 * unit)
 		wantProblem(t, m.pull("x"), errcode.NoSpace, "short") // What is left is for the copies under way.
 	})
