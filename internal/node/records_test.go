@@ -171,6 +171,11 @@ func TestAListingThatCannotBeReadIsNoAnswer(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1).nodes[0]
 	id := must(n.Add(t.Context(), []node.Addition{{Path: "w", File: n.write("w", []byte("weights"))}}, true))
+	n.stop()
+	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "kept")); err != nil { // Only the catalog lists it now, as if it had been pulled.
+		t.Fatal(err)
+	}
+	n.start()
 	eventually(t, "an unknown identifier gets a final answer", func() bool {
 		_, err := n.tryPull(t.Context(), strings.Repeat("a", 64), "")
 		return errcode.Is(err, errcode.FileNotFound)

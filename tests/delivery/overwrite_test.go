@@ -114,7 +114,7 @@ func TestAPinThatFindsNoRoomForItsCopyFailsAndIsWarnedOf(t *testing.T) {
 	m.node.Restart("--keep-free", "1000TiB")
 	m.Must(os.Link(stored[0], filepath.Join(root.Home, shard)))
 	m.contains(root.Run(6, "kettle", "pin", public.Name).Stderr, "saving over", shard)
-	warns := func() bool { return strings.Contains(m.node.Status(), "would destroy a pinned one") }
+	warns := func() bool { return strings.Contains(m.node.Status(), "would destroy a kept one") }
 	m.Await("status warns", warns)
 	root.Run(0, "kettle", "unpin", public.Name)
 	m.Await("the warning ends", func() bool { return !warns() })

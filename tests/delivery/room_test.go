@@ -205,8 +205,9 @@ func TestADiskThatIsOutOfInodesEvicts(t *testing.T) {
 	for _, repo := range repos {
 		m.Holds(m.user(0).Run(0, "kettle", "pull", repo.Name).Stdout, repo.Name)
 	}
-	m.user(0).Run(0, "sh", "-c", "mkdir small; for i in $(seq 20); do echo $i >small/$i; done")
-	m.user(0).Run(0, "kettle", "add", "small")
+	adder := m.user(0)
+	adder.Run(0, "sh", "-c", "mkdir small; for i in $(seq 20); do echo $i >small/$i; done")
+	adder.Run(0, "kettle", "add", "small")
 }
 
 func TestAFileThatFitsWithoutItsLedgerMakesRoom(t *testing.T) {
