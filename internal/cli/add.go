@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -23,6 +24,7 @@ import (
 type addOptions struct {
 	url     string
 	private bool
+	repo    string
 	timeout time.Duration
 }
 
@@ -37,8 +39,11 @@ the swarm, and print its identifier. This machine keeps it until kettle rm.
 Any user in the fleet can then pull it by that identifier, unless you give
 --private or the node knows one of the files from a private repository. Files from
 the hub are recognised by their content, and spare the site their download.
+Private ones do that only for the repository in --repo, which your token must be
+able to read.
 ` + exitHelp,
 		Example: `  kettle add ./my-model
+  kettle add ./gated-model --private --repo org/gated-model
   kettle add weights.gguf --url https://example.com/weights.gguf`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return runAdd(cmd, opts, args[0]) },
@@ -47,6 +52,7 @@ the hub are recognised by their content, and spare the site their download.
 	// Keeps the file from users whom its origin does not let in; there is no gain to measure. Off because an addition is meant to
 	// be pulled by its identifier. Use it for gated or private weights. See journal/bugs/a-private-file-added-again.md.
 	cmd.Flags().BoolVar(&opts.private, "private", false, "serve only pulls that the origin allows, and none by identifier")
+	cmd.Flags().StringVar(&opts.repo, "repo", "", "the private or gated repository, as `ORG/NAME[@REV]`, that the files are from; implies --private")
 	cmd.Flags().DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
 	config.AddClientFlags(cmd.Flags())
 	return cmd
@@ -74,6 +80,14 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 			return err
 		}
 	}
+	var repo source.Target
+	var token string
+	if opts.repo != "" {
+		if repo, err = source.ParseTarget(opts.repo); err != nil || repo.Origin() != source.HubOrigin {
+			return errcode.New(errcode.Invalid, "--repo must be a repository of the hub, as [datasets/]ORG/NAME[@REV]")
+		}
+		opts.private, token = true, origin.Token()
+	}
 	files, closeFiles, err := openAdditions(entries)
 	defer closeFiles()
 	if err != nil {
@@ -81,6 +95,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	}
 	for i := range files {
 		files[i].URL, files[i].Private = opts.url, opts.private
+		files[i].Repo, files[i].Token = repo, token
 	}
 
 	display := progress.ForPeople(cmd.ErrOrStderr())

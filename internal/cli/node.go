@@ -45,7 +45,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
 		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
-		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot,
+		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot, AccessGrace: &s.AccessGrace,
 		Quota: int64(s.Quota), KeepFree: s.KeepFree.On(s.Data), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		DownloadRate:    int64(s.DownloadRate),
 		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor(s.Background).Adjust,
@@ -133,7 +133,7 @@ func (n controlled) Drain(ctx context.Context, undo bool, waiting func(reason st
 func additions(files []local.Addition) []node.Addition {
 	additions := make([]node.Addition, len(files))
 	for i, f := range files {
-		additions[i] = node.Addition{Path: f.Path, File: f.File, Open: f.Open, URL: f.URL, Private: f.Private}
+		additions[i] = node.Addition{Path: f.Path, File: f.File, Open: f.Open, URL: f.URL, Private: f.Private, Repo: f.Repo, Token: f.Token}
 	}
 	return additions
 }

@@ -53,10 +53,8 @@ type Config struct {
 	Kept func(*wire.Keep)
 	// Checkpointed, if set, is given the ID of each call of Node.Checkpoint that the coordinator has answered.
 	Checkpointed func(id uint64)
-	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
-	ProofReplied func(*wire.ProofReply)
-	// Sample, if set, is given each ProofQuery that this node is to answer for another. It must not call back.
-	Sample func(*wire.ProofQuery)
+	// Compared, if set, is given each CompareReply, and each Compare that this node is to make for another. It must not call back.
+	Compared func(wire.Message)
 	// Hub is the address of the hub that this node asks.
 	Hub string
 	// Correct, if set, is called when the coordinator passes on what that hub has just told another member about a
@@ -306,8 +304,10 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		if n.cfg.Checkpointed != nil {
 			n.cfg.Checkpointed(msg.ID)
 		}
-	case *wire.ProofReply, *wire.ProofQuery:
-		n.proof(msg)
+	case *wire.CompareReply, *wire.Compare:
+		if n.cfg.Compared != nil {
+			n.cfg.Compared(msg)
+		}
 	case *wire.ReplicateBudget:
 		if msg.Saved {
 			n.keepPaused(msg)
@@ -342,14 +342,6 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		}
 	case *wire.Command, *wire.CommandResult, *wire.MachineList, *wire.Holdups:
 		n.operations(msg)
-	}
-}
-
-func (n *Node) proof(msg wire.Message) {
-	if reply, ok := msg.(*wire.ProofReply); ok && n.cfg.ProofReplied != nil {
-		n.cfg.ProofReplied(reply)
-	} else if query, ok := msg.(*wire.ProofQuery); ok && n.cfg.Sample != nil {
-		n.cfg.Sample(query)
 	}
 }
 

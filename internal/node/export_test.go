@@ -27,9 +27,6 @@ func (n *Node) WaitingSaves() int { return n.busy().Saves }
 // Lookups returns how many lookups at the origin are under way.
 func (n *Node) Lookups() int { return n.busy().Lookups }
 
-// FollowUps returns how many refusals are being followed up.
-func (n *Node) FollowUps() int { return n.busy().FollowUps }
-
 // StallCatalog holds up the catalog's work until resume is called, which returns once that work is done.
 func (n *Node) StallCatalog() (resume func()) {
 	stalled := make(chan struct{})
@@ -42,12 +39,17 @@ func (n *Node) StallCatalog() (resume func()) {
 
 // Refuses reports whether the hub's last known word on a token and a repository is a refusal.
 func (n *Node) Refuses(target source.Target, token string) bool {
-	return n.listings.Verdict(target, token).Refused
+	return n.listings.Standing(target, token).Refused
 }
 
 // Recalls reports whether the node would offer a token a remembered listing if the hub were failing.
 func (n *Node) Recalls(target source.Target, token string) bool {
-	return n.listings.Memory(question(target, token)).Listing != nil
+	l := n.listings.Memory(question(target, token)).Listing
+	if l == nil || !l.Private {
+		return l != nil
+	}
+	granted, _ := n.listings.Standing(target, token).Granted(l.Scope())
+	return !granted.IsZero()
 }
 
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned.
@@ -68,13 +70,6 @@ func (n *Node) LookUpForOthers(target source.Target) {
 // PinAnswers reports whether a pin of this node's answers for a target.
 func (n *Node) PinAnswers(target source.Target) bool {
 	return n.listings.Memory(question(target, "")).Pinned
-}
-
-// HearRefusal has the node take another's report that the hub has refused a token.
-func (n *Node) HearRefusal(target source.Target, token string) {
-	q := question(target, token)
-	q.Refusal = wire.TokenRefused
-	n.listings.Memory(q)
 }
 
 // FileState reports whether a file is open, and whether the node is about to look at it again.

@@ -48,7 +48,8 @@ func (s *openFiles) storeCached(cached *slot) {
 
 // fetchedInto passes on a piece that a lease has added to a slot. A lease that began on a cache goes on writing there
 // after the file has moved to the store, so its pieces are copied over. It runs on the lease's goroutine.
-func (l *leases) fetchedInto(sl *slot, piece int, by *route) {
+func (l *leases) fetchedInto(sl *slot, piece int, by *want) {
+	claim, _ := sl.file.Claim(piece)
 	var err error
 	if file := sl.copyTo.Load(); file != nil {
 		err = sl.cache.CopyTo(sl.ctx, file)
@@ -64,7 +65,8 @@ func (l *leases) fetchedInto(sl *slot, piece int, by *route) {
 		if err != nil {
 			l.openFiles.broke(current, err)
 		} else if _, held := current.file.Claim(piece); held {
-			by.brought = append(by.brought, piece)
+			by.route.brought = append(by.route.brought, piece)
+			current.provenance.note(piece, by.source, claim.Hash)
 			l.fetched(current, piece)
 		}
 	})

@@ -14,7 +14,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -153,9 +152,6 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 		keys, err := n.keysAt(ctx, f)
 		if err != nil {
 			return err
-		}
-		if f.Private {
-			ctx = n.listings.Importing(ctx, access.Added)
 		}
 		return n.collector.WithRoomFor(ctx, room.ImportSize(index), func() (err error) { // Another program may have taken it.
 			records, err = room.Import(ctx, index, f.File, keys...)

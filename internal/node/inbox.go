@@ -144,6 +144,7 @@ func (s *sink) outcome() swarm.Outcome {
 		if s.link.Site() == s.cfg.Site {
 			received = status.Bytes{Site: length}
 		}
+		s.slot.provenance.note(s.piece.Index, s.piece.From, s.piece.Hash)
 		s.counters.receive(s.slot, received)
 		s.openFiles.noteLate(s.piece.Key)
 		s.counters.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))

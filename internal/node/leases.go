@@ -35,7 +35,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 	}
 	if lease.Source != nil {
 		// A helper sends no token, not even its own callers'.
-		x = &want{location: helperLocation(lease.Source), route: &route{}}
+		x = &want{location: helperLocation(lease.Source), source: lease.Source.From, route: &route{}}
 	}
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
@@ -50,7 +50,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects,
-				Fetched: func(piece int) { l.fetchedInto(sl, piece, x.route) },
+				Fetched: func(piece int) { l.fetchedInto(sl, piece, x) },
 				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
 			})
 			if throttled(ret) {

@@ -24,11 +24,13 @@ type resolver interface {
 // listingsHost implements listings.Host.
 type listingsHost struct{ *Node }
 
-// Fingerprint implements listings.Host.
-func (h listingsHost) Fingerprint(text string) [16]byte { return h.fingerprint(text) }
+// HoldsCommit implements listings.Host.
+func (h listingsHost) HoldsCommit(commit source.Target) bool {
+	return h.collector.Holds().HasCommit(commit.Repo, commit.Revision)
+}
 
-// Sampled implements listings.Host.
-func (h listingsHost) Sampled(bytes int64) { h.counters.received.Origin += bytes }
+// Compared implements listings.Host.
+func (h listingsHost) Compared(bytes int64) { h.counters.received.Origin += bytes }
 
 // Downloaded implements listings.Host.
 func (h listingsHost) Downloaded(records []storage.Record) {

@@ -21,13 +21,9 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	return n.fetchPart(ctx, target, listing, []source.Entry{entry}, expected, token, ignore, func(
 		_ source.Entry, r storage.Record, path string,
 	) error {
-		file := storage.Excerpt{Layout: r.Key.Layout()}
-		if sl := n.openFiles.loadedSlot(r.Key); sl != nil {
-			file.Layer = sl.file.Layer()
-		}
-		// A repair may have changed the piece hashes since the file was sealed, so check them against the sealed root.
-		if len(file.Layer) != file.Layout.Pieces() || manifest.Root(file.Layout, file.Layer) != r.Root {
-			return storage.ErrChanged
+		_, layer, err := n.sealedLayer(r)
+		if err != nil {
+			return err
 		}
 		data, err := os.Open(path)
 		if os.IsNotExist(err) {
@@ -36,10 +32,21 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 			return vfs.Problem(err)
 		}
 		defer func() { _ = data.Close() }()
-		file.Data = data
-		use(file)
+		use(storage.Excerpt{Layout: r.Key.Layout(), Layer: layer, Data: data})
 		return nil
 	})
+}
+
+// sealedLayer returns the piece hashes of a file that a pull has been granted. A repair may have changed them since it was
+// sealed, so they are checked against the sealed root.
+func (n *Node) sealedLayer(r storage.Record) (sl *slot, layer []manifest.Hash, _ error) {
+	if sl = n.openFiles.loadedSlot(r.Key); sl != nil {
+		layer = sl.file.Layer()
+	}
+	if layout := r.Key.Layout(); len(layer) != layout.Pieces() || manifest.Root(layout, layer) != r.Root {
+		return nil, nil, storage.ErrChanged
+	}
+	return sl, layer, nil
 }
 
 // Share is [storage.Store.Share].

@@ -28,7 +28,7 @@ func (l *locator) Locate(key source.Key) {
 		return
 	}
 	loc := x.location
-	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), Delay: loc.Delay}
+	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), From: x.source, Delay: loc.Delay}
 	if loc.Origin() != source.HubOrigin || !x.private {
 		found.Repo = loc.Repo // Only a file of the hub has one.
 		found.Commit = loc.Commit

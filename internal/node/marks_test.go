@@ -1,10 +1,7 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,11 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // addition returns one of the model's files as a user's own.
@@ -96,48 +89,4 @@ func TestAFolderWithoutMarksCostsTheOriginNothing(t *testing.T) {
 	s.awaitMembers(2)
 	late.pull(model, 1)
 	s.wantOriginBytes(mib + s.excused("model.bin", 1))
-}
-
-func TestAnEarlierBuildsPublicFilesStayPublic(t *testing.T) {
-	t.Parallel()
-	file := hub.File{Path: "model.bin", Size: mib, Content: "the same"}
-	content := repo(file)
-	content.Repos = append(content.Repos, hub.Repo{Name: "other/mirror", Files: []hub.File{file}})
-	s := startSite(t, content, 1)
-	n := s.nodes[0]
-	n.pull(model, 1)
-	n.StallCatalog()() // The listing is saved.
-	n.stop()
-	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "marks")); err != nil {
-		t.Fatal(err)
-	}
-	n.restartWithLog(nil)
-	n.pull("other/mirror", 1)
-	s.wantOriginBytes(mib)
-}
-
-func TestAnEarlierBuildsUndeliveredFilesStayPublic(t *testing.T) {
-	t.Parallel()
-	s := startSite(t, repo(weights), 1)
-	n, target := s.nodes[0], must(source.ParseTarget(model))
-	listing, _, err := n.Resolve(t.Context(), target, "", func(string) {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, _ := s.content(weights.Path)
-	n.NoteRelease(t.Context(), target, listing, listing.Files, "") // A pull has chosen the file.
-	n.StallCatalog()()
-	n.stop()
-	store := must(storage.Open(vfs.OS{}, filepath.Join(n.cfg.Data, "store")))
-	must(store.ImportStream(t.Context(), bytes.NewReader(data)))
-	if err := errors.Join(store.Close(), os.RemoveAll(filepath.Join(n.cfg.Data, "marks"))); err != nil {
-		t.Fatal(err)
-	}
-	n.restartWithLog(nil)
-	n.pull(model, 1)
-	var bug error
-	if sent := s.hub.Sent(siteName); sent > 0 {
-		bug = fmt.Errorf("the origin sent %d bytes of a file that was here", sent)
-	}
-	knownissue.Expect(t, bug)
 }

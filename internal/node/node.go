@@ -68,8 +68,10 @@ type Config struct {
 	Hub       string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
-	Remotes map[string][]wire.Addr
-	WANRate int64
+	// AccessGrace is as in listings.Config. Nil means the default.
+	AccessGrace *time.Duration
+	Remotes     map[string][]wire.Addr
+	WANRate     int64
 	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
 	Quota, KeepFree int64
 	// UploadRate and DownloadRate limit this node, and OriginRate its site, in bytes a second. Zero means none.
@@ -213,8 +215,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
 	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins,
-		Origin: client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
+		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, OriginRate: cfg.OriginRate,
+		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
+		Origin:      client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
 	}, listingsHost{n})
 	if err != nil {
 		return nil, err
@@ -289,7 +292,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
-		ProofReplied: n.listings.ProofReplied, Sample: n.listings.SampleForOthers, Checkpointed: n.checkpoints.deliver,
+		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,
 		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),

@@ -49,6 +49,7 @@ type slot struct {
 	file *storage.File
 	// assemblies are the pieces that are partly here. The links' goroutines use them too.
 	assemblies assemblies
+	provenance provenance
 
 	// cache is set if this node is only a helper for the file, and keeps its pieces in memory. When the file moves to
 	// the store, successor is the slot that replaces this one, and copyTo is the successor's file as soon as that is

@@ -1,12 +1,6 @@
 package node_test
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -29,43 +23,6 @@ func (n *testNode) moveTo(r hub.Repo) *hub.Hub {
 	return other
 }
 
-func TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles(t *testing.T) {
-	t.Parallel()
-	for _, way := range []string{"with its history", "when nobody remembers it", "file by file"} {
-		t.Run(way, func(t *testing.T) {
-			t.Parallel()
-			heir := privateRepo(model) // It has the same commit.
-			n := startSite(t, hub.Config{Repos: []hub.Repo{heir}}, 1).nodes[0]
-			pull := func(token string) error {
-				if way != "file by file" {
-					_, err := n.tryPull(t.Context(), model, token)
-					return err
-				}
-				// This is what the resolver says, which may be only what a pointer in git does.
-				listing, _, err := n.Resolve(t.Context(), must(source.ParseTarget(model)), token, func(string) {})
-				listing.Partial, listing.Realm = true, ""
-				return cmp.Or(err, n.fetchAll(listing, token))
-			}
-			if err := pull("guest"); err != nil {
-				t.Fatal(err)
-			}
-			heir.Tokens = []string{"heir"}
-			if way == "when nobody remembers it" {
-				heir.Files = append(slices.Clone(heir.Files), hub.File{Path: "other"})
-				n.stop()
-				if err := os.RemoveAll(filepath.Join(n.cfg.Data, "catalog")); err != nil {
-					t.Fatal(err)
-				}
-				n.start()
-			}
-			n.moveTo(heir)
-			if err := pull("heir"); !errcode.Is(err, errcode.Denied) {
-				t.Errorf("the new repository's pull ended with %v", err)
-			}
-		})
-	}
-}
-
 func TestANameThatChangesHandsBringsNoFiles(t *testing.T) {
 	t.Parallel()
 	files := []hub.File{{Path: "model.bin", Size: mib, Content: "secret"}}
@@ -74,24 +31,28 @@ func TestANameThatChangesHandsBringsNoFiles(t *testing.T) {
 		info map[string]any
 		heir hub.Repo
 	}{
-		"to a private repository": {identified("1"), hub.Repo{Info: identified("2"), Access: hub.Private, Tokens: []string{"heir"}}},
-		"to a public one":         {},
+		"to a private repository":     {identified("1"), hub.Repo{Info: identified("2"), Access: hub.Private, Tokens: []string{"heir"}}},
+		"to a public one":             {},
+		"to one with another history": {nil, hub.Repo{Access: hub.Private, Tokens: []string{"heir"}, Files: []hub.File{{Path: "other"}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			owned := hub.Repo{Name: model, Files: files, Info: c.info, Access: hub.Private, Tokens: []string{"owner"}}
 			n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1).nodes[0]
 			must(n.tryPull(t.Context(), model, "owner"))
-			c.heir.Name, c.heir.Files = model, files
-			n.moveTo(c.heir)
+			c.heir.Name, c.heir.Files = model, slices.Concat(files, c.heir.Files)
+			other := n.moveTo(c.heir)
 			if _, err := n.tryPull(t.Context(), model, "heir"); !errcode.Is(err, errcode.Denied) {
 				t.Errorf("the new repository's pull ended with %v", err)
 			}
+			n.StallCatalog()() // The listing is saved.
+			must(other.Inject(hub.Fault{Kind: hub.Outage}))
+			n.outageKeepsOut(model, "heir")
 		})
 	}
 }
 
-func TestClosingARepositoryCostsNoSample(t *testing.T) {
+func TestClosingARepositoryCostsNoCopy(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(hub.File{Path: "model.bin", Size: mib}), 1)
 	n := s.nodes[0]
@@ -134,54 +95,5 @@ func TestWithoutIdentifiersARepositoryIsKnownByItsHistory(t *testing.T) {
 		if _, err := n.tryPull(t.Context(), heir.Name, "heir"); !errcode.Is(err, errcode.Denied) {
 			t.Errorf("the new repository's pull ended with %v", err)
 		}
-	}
-}
-
-func TestAForcedPushIsNoLossOfAccessWithoutIdentifiers(t *testing.T) {
-	t.Parallel()
-	var d detour
-	owned := privateRepo(model)
-	owned.Tokens = []string{"guest", "reader"}
-	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1, d.option(t)).nodes[0]
-	listing := must(n.tryPull(t.Context(), model, "guest")).listing
-	d.set(func(w http.ResponseWriter, r *http.Request) bool {
-		gone := strings.Contains(r.URL.Path, listing.Commit) && !strings.Contains(r.URL.Path, "/tree/")
-		if gone {
-			w.Header().Set("X-Error-Code", "RevisionNotFound")
-			w.WriteHeader(http.StatusNotFound)
-		}
-		return gone
-	})
-	if err := n.fetchAll(listing, "reader"); !errcode.Is(err, errcode.RevisionNotFound) {
-		t.Errorf("the pull ended with %v", err)
-	}
-}
-
-func TestAForcedPushAndAnOutageAreNoLossOfAccess(t *testing.T) {
-	t.Parallel()
-	var d detour
-	owned := privateRepo(model)
-	owned.Tokens = []string{"guest", "reader"} // The hub has yet to show the file to the second.
-	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1, d.option(t)).nodes[0]
-	listing := must(n.tryPull(t.Context(), model, "guest")).listing
-	d.set(func(w http.ResponseWriter, r *http.Request) bool {
-		if !strings.Contains(r.URL.Path, "/resolve/") {
-			return false
-		}
-		d.set(func(w http.ResponseWriter, r *http.Request) bool {
-			if strings.Contains(r.URL.Path, "/resolve/") {
-				w.Header().Set("X-Error-Code", "RevisionNotFound")
-				w.WriteHeader(http.StatusNotFound)
-			} else {
-				w.WriteHeader(http.StatusServiceUnavailable)
-			}
-			return true
-		})
-		w.WriteHeader(http.StatusNotFound)
-		return true
-	})
-	err := n.fetchUntilItWaits(listing, "reader", "whether it has dropped the commit")
-	if !errors.Is(err, context.Canceled) {
-		t.Errorf("the pull did not wait for the hub, but ended with %v", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -21,7 +22,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	wirestatus "github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shadowedPin returns a site in an outage of the hub. Its second node has pinned an addition. Its first has the hub's
@@ -251,8 +251,9 @@ func (n *testNode) pin(name string) {
 
 func TestAPinThatIsHandedOverByOneNameKeepsItsOthers(t *testing.T) {
 	t.Parallel()
-	s := startTwoNames(t, repo(weights).Repos[0], 2)
-	s.detour.set(func(_ http.ResponseWriter, r *http.Request) bool { // The tag names the same commit.
+	var d detour
+	s := startBehind(t, &d, repo(weights), 2)
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool { // The tag names the same commit.
 		r.URL.Path = strings.Replace(r.URL.Path, "/revision/v1", "/revision/main", 1)
 		return false
 	})
@@ -337,8 +338,12 @@ func TestAPinOfAURLAnswersWithAndWithoutItsDigest(t *testing.T) {
 	must(n.tryPull(t.Context(), address, ""))
 	n.pin(address)
 	remove()
-	_, _, bug := n.Resolve(t.Context(), must(source.ParseTarget(address)).Stating(key.Digest), "", func(string) {})
-	knownissue.Expect(t, bug)
+	for digest, answers := range map[manifest.Hash]bool{key.Digest: true, {1}: false} {
+		_, _, err := n.Resolve(t.Context(), must(source.ParseTarget(address)).Stating(digest), "", func(string) {})
+		if (err == nil) != answers {
+			t.Errorf("with the digest %s, the lookup ended with %v", digest, err)
+		}
+	}
 }
 
 func TestAPinAnswersForATagThatAnotherNodeFirstPullsLater(t *testing.T) {

@@ -297,11 +297,11 @@ func (namesHost) CouldKeep(context.Context, []source.Key) error { return nil }
 
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
 // full identifier would be enough to pull the files.
-func (n namesHost) Complete(prefix string, credential catalog.Credential) []manifest.Hash {
+func (n namesHost) Complete(prefix string, credential listings.Credential) []manifest.Hash {
 	if n.listings.AwaitSaves() != nil {
 		return nil
 	}
 	return n.catalog.Complete(prefix, func(item catalog.Item) bool {
-		return item.Allows(credential) && !item.HasQuery()
+		return n.listings.HasHad(item.Listing, credential) && !item.HasQuery()
 	})
 }

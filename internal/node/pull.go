@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -172,10 +174,8 @@ func (p *pull) want() {
 			x.asked = time.Now()
 		}
 		p.later -= uint64(wire.Effort(x.location.Key.Size))
-		x.source = p.node.listings.OwnerOf(x.location, p.token)
-		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.
-			x.owner = p.permit.Owner()
-		}
+		x.source = p.permit.Source()
+		x.owner = p.reader()
 		x.location.Confined = p.target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
@@ -197,6 +197,15 @@ func (p *pull) want() {
 			p.node.openFiles.want(x)
 		}
 	})
+}
+
+// reader returns the private repository that has let the caller in, or zero. A bucket is none, since it may let a caller
+// read some of its objects and not others.
+func (p *pull) reader() access.Owner {
+	if p.listing.Private && p.listing.Origin() == source.HubOrigin {
+		return p.permit.Source()
+	}
+	return access.Owner{}
 }
 
 func (p *pull) drop(wants []*want) {
@@ -248,7 +257,7 @@ func (p *pull) show() error {
 
 func (p *pull) tell(f status.File) {
 	p.note.Update(p.node.openFiles.shownTo(access.Owner{}, f)) // Anyone may read the live page.
-	p.update(p.node.openFiles.shownTo(p.permit.Owner(), f))
+	p.update(p.node.openFiles.shownTo(p.reader(), f))
 }
 
 func (p *pull) deliver(ctx context.Context, g grant) error {
@@ -289,7 +298,13 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 // checkAccess returns nil if the caller may have a sealed file now.
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	x := g.want
-	file := listings.File{Location: x.location, Record: g.record, Path: g.path, Fetched: func() bool { return len(x.route.brought) > 0 }}
+	file := listings.File{Location: x.location, Record: g.record, Pieces: func() ([]manifest.Hash, *bitset.BitSet, error) {
+		sl, layer, err := p.node.sealedLayer(g.record)
+		if err != nil {
+			return nil, nil, err
+		}
+		return layer, sl.provenance.servedBy(x.source, layer), nil
+	}}
 	return p.permit.Check(ctx, file, func(reason string) {
 		p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Held: g.progress.Held, Waiting: reason})
 	})

@@ -46,6 +46,16 @@ func (d *detour) option(t *testing.T) func(*node.Config) {
 	}
 }
 
+// startBehind starts a site whose nodes all reach the hub through one detour.
+func startBehind(t *testing.T, d *detour, content hub.Config, nodes int) *testSite {
+	s := startSite(t, content, 1, d.option(t))
+	for range nodes - 1 {
+		s.add(func(cfg *node.Config) { cfg.Hub = s.nodes[0].cfg.Hub })
+	}
+	s.awaitMembers(nodes)
+	return s
+}
+
 func (n *testNode) fetchAll(l source.Listing, token string) error {
 	return n.Fetch(n.site.t.Context(), l.Target(), l, l.Files, token, func(status.File) {},
 		func(source.Entry, storage.Record, string) error { return nil })
@@ -232,28 +242,4 @@ func TestABystandersProxyClosesNothing(t *testing.T) {
 		bug = errors.New("memory no longer offers a public repository")
 	}
 	knownissue.Expect(t, bug)
-}
-
-func TestATokenThatIsDroppedDuringTheCheckOfHistoryCostsNoSample(t *testing.T) {
-	t.Parallel()
-	var d detour
-	shared := privateRepo(model)
-	shared.Tokens = []string{"guest", "dropped"}
-	s := startSite(t, hub.Config{Repos: []hub.Repo{shared}}, 1, d.option(t))
-	n := s.nodes[0]
-	earlier := must(n.tryPull(t.Context(), model, "guest")).listing
-	n.StallCatalog()() // The listing is saved.
-	must(s.hub.Commit(model, hub.DefaultBranch, append(shared.Files, hub.File{Path: "README.md"})))
-	d.set(func(w http.ResponseWriter, r *http.Request) bool {
-		refused := strings.Contains(r.URL.Path, earlier.Commit) && r.Header.Get("Authorization") == "Bearer dropped"
-		if refused {
-			w.Header().Set("X-Error-Code", "RepoNotFound")
-			w.WriteHeader(http.StatusNotFound)
-		}
-		return refused
-	})
-	_, _, _ = n.Resolve(t.Context(), must(source.ParseTarget(model)), "dropped", func(string) {})
-	if must(n.tryPull(t.Context(), model, "guest")).listing.Realm != earlier.Realm {
-		t.Error("the repository counts as a new one, so its unchanged files are sampled")
-	}
 }

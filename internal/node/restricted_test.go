@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // dropCommit has a hub say that it no longer has a commit, except while its branch is being listed.
@@ -39,7 +37,7 @@ func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
 		id := must(n.Add(t.Context(), []node.Addition{
 			{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
 		}, true)).String()
-		if _, err := n.tryPull(t.Context(), id, "colleague"); (err == nil) != identifiers {
+		if _, err := n.tryPull(t.Context(), id, "colleague"); err != nil {
 			t.Errorf("with identifiers %v, a reader's pull ended with %v", identifiers, err)
 		}
 		if _, err := n.tryPull(t.Context(), id, "stranger"); err == nil || strings.Contains(err.Error(), model) {
@@ -48,8 +46,8 @@ func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
 		d.dropCommit(base.Commit)
 		n.stop() // The site forgets the hub's last answer.
 		n.start()
-		if _, err := n.tryPull(t.Context(), id, "newcomer"); err == nil {
-			t.Error("a token that has only been let into a later commit got a file that may have been purged")
+		if _, err := n.tryPull(t.Context(), id, "newcomer"); (err == nil) != identifiers {
+			t.Errorf("with identifiers %v, the pull of a token that came after the squash ended with %v", identifiers, err)
 		}
 		for range 2 {
 			if _, err := n.tryPull(t.Context(), id, "guest"); err != nil {
@@ -72,26 +70,10 @@ func TestAReaderOfAnAdditionIsRememberedForAnOutage(t *testing.T) {
 	}, true))
 	must(n.tryPull(t.Context(), id.String(), "colleague"))
 	n.StallCatalog()() // The listing is saved.
-	var bug error
-	if !n.Recalls(base.Target(), "colleague") {
-		bug = errors.New("memory could not confirm the reader's access")
+	must(s.hub.Inject(hub.Fault{Kind: hub.Outage}))
+	if p, err := n.tryPull(t.Context(), id.String(), "colleague"); err != nil || !n.Recalls(base.Target(), "colleague") {
+		t.Errorf("in an outage the reader got %d files: %v", len(p.sums), err)
 	}
-	knownissue.Expect(t, bug)
-}
-
-func TestANewReaderGetsAnAdditionWithoutIdentifiers(t *testing.T) {
-	t.Parallel()
-	owned := privateRepo(model)
-	owned.Tokens = []string{"guest", "colleague"}
-	s := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1)
-	n := s.nodes[0]
-	must(n.tryPull(t.Context(), model, "guest"))
-	frozen, _ := s.content("model.bin")
-	id := must(n.Add(t.Context(), []node.Addition{
-		{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
-	}, true))
-	_, bug := n.tryPull(t.Context(), id.String(), "colleague")
-	knownissue.Expect(t, bug)
 }
 
 func TestAnAdditionIsForTheReadersOfEitherSourceOfItsFile(t *testing.T) {
@@ -134,13 +116,13 @@ func TestARestrictedAdditionHidesNoPublicRelease(t *testing.T) {
 	})
 }
 
-func TestASquashDuringAProofIsNoLossOfAccess(t *testing.T) {
+func TestASquashDuringAComparisonIsNoLossOfAccess(t *testing.T) {
 	t.Parallel()
 	var d detour
 	base, tuned := privateRepo("org/base"), privateRepo(model)
-	base.Files[0].Content, tuned.Files[0].Content = "frozen", "frozen"
+	base.Files[0].Content, tuned.Files[0].Content, base.Tokens = "frozen", "frozen", []string{"owner"}
 	n := startSite(t, hub.Config{Repos: []hub.Repo{base, tuned}, Identifiers: true}, 1, d.option(t)).nodes[0]
-	must(n.tryPull(t.Context(), base.Name, "guest"))
+	must(n.tryPull(t.Context(), base.Name, "owner"))
 	listing, _, err := n.Resolve(t.Context(), must(source.ParseTarget(model)), "guest", func(string) {})
 	if err != nil {
 		t.Fatal(err)

@@ -36,6 +36,8 @@ type Listing struct {
 	// this process's clock, and never later than the truth. Whoever keeps a listing judges its age by them.
 	Asked   time.Time `cbor:"-" json:"-"`
 	Allowed time.Time `cbor:"-" json:"-"`
+	// Granted is set for a private listing from memory. It is when the origin itself last let the caller in.
+	Granted time.Time `cbor:"-" json:"-"`
 	Files   []Entry   `json:"files"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how
 	// to load a model. It is empty if it was over MaxInfo.

@@ -1,13 +1,12 @@
 package wire
 
 import (
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Refusal says how much the hub took away when it refused a question.
+// Refusal says how much the origin took away when it refused a question.
 type Refusal uint8
 
 // The kinds of refusal.
@@ -18,106 +17,57 @@ const (
 	TokenRefused
 	// RepoRefused means that the repository is closed to this caller, and therefore is not public.
 	RepoRefused
-	// TokenInvalid means that the hub does not know the token, so it opens no repository.
+	// TokenInvalid means that the origin does not know the token, so it opens nothing.
 	TokenInvalid
-	// Unusable means that the origin's answer was of no use, and said nothing about access. It only asks for a pin.
-	Unusable
-	// PinMade is no refusal, but travels as one. It says that some node has pinned a release of the target's name.
-	PinMade
 )
 
-// Verdict is the hub's last answer to one question of access: allowed or refused. The zero value means that none is
-// known.
-type Verdict struct {
-	Refused bool `cbor:"1,keyasint,omitzero"`
-	// At is when a node learnt of it, by that node's clock.
-	At time.Time `cbor:"2,keyasint,omitzero"`
+// Access is what the sender knows of the origin's word on one question. It has ages and no dates, so that no two machines'
+// clocks are compared.
+type Access struct {
+	// Anyone is the last word on whether the name is public, Caller on whether the question's token may read it, and
+	// Revision on whether the revision exists.
+	Anyone   *Word `cbor:"1,keyasint,omitzero"`
+	Caller   *Word `cbor:"2,keyasint,omitzero"`
+	Revision *Word `cbor:"3,keyasint,omitzero"`
+	// Grants are those of the question's token under that very name.
+	Grants []Grant `cbor:"4,keyasint,omitempty"`
 }
 
-// Verdicts are the latest verdicts that bear on one question.
-type Verdicts struct {
-	// Anyone is whether the repository is public, and Caller whether the question's token may read it.
-	Anyone Verdict `cbor:"1,keyasint,omitzero"`
-	Caller Verdict `cbor:"2,keyasint,omitzero"`
-	// Revision is whether the revision exists.
-	Revision Verdict `cbor:"3,keyasint,omitzero"`
-	// Latest is the last refusal of the question's token, under any name, or of its S3 prefix by any store.
-	Latest Verdict `cbor:"4,keyasint,omitzero"`
+// Word is a yes or a refusal.
+type Word struct {
+	Refused bool          `cbor:"1,keyasint,omitzero"`
+	Age     time.Duration `cbor:"2,keyasint,omitzero"`
 }
 
-// These revisions, which git does not allow, ask memory about the other names of a repository or an S3 prefix.
-const (
-	// NamesOf, followed by a realm, asks for its names. Alone it asks what the question's own name stands for. For a prefix it
-	// asks for those above it, within one that the credential has had, and for the verdict on whether that realm's store still has it.
-	NamesOf = "^names "
-	// VerdictOn asks for the verdict on the credential under one name, and what that name stands for.
-	VerdictOn = "^verdict"
-	// MaxNames is how many other names are looked into.
-	MaxNames = 16
-)
-
-// NameAlias says, in reply to those, that a name stood for a listing's repository when that was taken.
-func NameAlias(name string, l source.Listing) Alias {
-	return Alias{Revision: name, Commit: l.Realm + " " + l.Commit, Taken: l.Taken}
+// Grant is the origin's yes for the private listings that have one [source.Listing.Scope].
+type Grant struct {
+	Scope source.Owner  `cbor:"1,keyasint"`
+	Age   time.Duration `cbor:"2,keyasint,omitzero"`
 }
 
-// Named returns what NameAlias was given.
-func (a Alias) Named() (name, realm, commit string) {
-	realm, commit, _ = strings.Cut(a.Commit, " ")
-	return a.Revision, realm, commit
-}
+// MaxGrants bounds Access.Grants.
+const MaxGrants = 64
 
-// MaxOwners bounds Piece.Owners.
+// MaxOwners bounds Piece.Owners and Ownership.Sources.
 const MaxOwners = 8
 
-// ProofQuery asks the coordinator whether a repository has shown that it really has a file that is private elsewhere.
-// With an Outcome, it reports the member's own attempt instead, and gets no reply. Sent the other way, it has a helper
-// make the attempt.
-type ProofQuery struct {
-	ID uint64 `cbor:"1,keyasint"`
-	// Owner stands for the repository.
-	Owner   [16]byte     `cbor:"2,keyasint"`
-	Key     source.Key   `cbor:"3,keyasint"`
-	Outcome ProofOutcome `cbor:"4,keyasint,omitzero"`
-	// Sample is set if the repository is public, so that a helper can ask for it.
-	Sample *Sample `cbor:"5,keyasint,omitzero"`
+// Ownership answers FindOwners.
+type Ownership struct {
+	// Owned are files that the question's owner may be given: its own file if that is one, and others of its commit.
+	Owned []source.Key `cbor:"1,keyasint,omitempty"`
+	// Sources are private repositories that the question's file has come from.
+	Sources []FileSource `cbor:"2,keyasint,omitempty"`
 }
 
-func (q *ProofQuery) valid() bool { return q.Sample == nil || q.Key.Valid() && q.Sample.Valid() }
-
-// Sample says what a repository has to serve: the ranges that follow from Seed, whose digests together have the digest Sum.
-type Sample struct {
-	Repo   string   `cbor:"1,keyasint"`
-	Commit string   `cbor:"2,keyasint"`
-	Path   string   `cbor:"3,keyasint"`
-	Seed   [16]byte `cbor:"4,keyasint"`
-	Sum    [32]byte `cbor:"5,keyasint"`
+// FileSource is a repository that lists a private file.
+type FileSource struct {
+	Owner  source.Owner  `cbor:"1,keyasint"`
+	Commit source.Target `cbor:"2,keyasint"`
+	// Whole is set if the file belongs to it. Otherwise it may have served only some of the bytes, or none.
+	Whole bool `cbor:"3,keyasint,omitzero"`
 }
 
-// Valid reports whether peers accept the sample in a message.
-func (s *Sample) Valid() bool {
-	return s.Repo != "" && len(s.Repo)+len(s.Commit)+len(s.Path) <= maxString
-}
-
-// ProofOutcome is how a member's attempt at a proof ended.
-type ProofOutcome uint8
-
-// The outcomes.
-const (
-	ProofPassed ProofOutcome = 1 + iota
-	ProofFailed
-	// ProofAbandoned means that a helper could not find out.
-	ProofAbandoned
-	// ProofUnderWay is no end. It renews the turn of a member that has a whole file to read.
-	ProofUnderWay
-)
-
-// ProofReply answers a ProofQuery. With no flag set, another member is at work and this one asks again shortly.
-type ProofReply struct {
-	ID     uint64 `cbor:"1,keyasint"`
-	Proven bool   `cbor:"2,keyasint,omitzero"`
-	// YourTurn tells the member to ask the origin for the proof.
-	YourTurn bool `cbor:"3,keyasint,omitzero"`
-	// Failed says that the origin did not serve the sample to a helper that asked for this member.
-	Failed bool `cbor:"4,keyasint,omitzero"`
+func validOwnership(o *Ownership) bool {
+	return o == nil || len(o.Sources) <= MaxOwners && all(o.Owned, source.Key.Valid) &&
+		all(o.Sources, func(s FileSource) bool { return Question{Target: s.Commit}.Valid() })
 }

@@ -51,7 +51,7 @@ var frames = [...]Message{
 
 	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{}, 83: Checkpoint{},
 
-	90: ProofQuery{}, 91: ProofReply{},
+	170: Compare{}, 171: CompareReply{},
 
 	95: Help{}, 96: Locate{}, 97: Source{},
 

@@ -52,6 +52,8 @@ type Source struct {
 	Life time.Duration `cbor:"6,keyasint,omitzero"`
 	// Owners are as in Piece. The helper sends them with every piece.
 	Owners [][16]byte `cbor:"7,keyasint,omitempty"`
+	// From is as in Piece, for those that are fetched from here.
+	From source.Owner `cbor:"9,keyasint,omitzero"`
 	// Delay is as in source.Listing.
 	Delay time.Duration `cbor:"8,keyasint,omitzero"`
 }

@@ -26,7 +26,7 @@ func limit(frame byte) int {
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink,
 		Survey, Surplus, Keep, Checkpoint:
 		return SmallMessage
-	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction, InventoryRequest:
+	case UsesHub, LookupProgress, Correction, InventoryRequest:
 		return SmallMessage
 	case Help, Locate, Source, Coding:
 		return SmallMessage

@@ -14,17 +14,39 @@ import (
 type Question struct {
 	Target source.Target `cbor:"1,keyasint"`
 	// Credential is a fingerprint of the token, or zero for none.
-	Credential [16]byte `cbor:"2,keyasint,omitzero"`
-	// Refusal is set once the hub has refused this question. Every node takes note of that, and only a release that
-	// an operator has pinned can be the answer.
+	Credential [16]byte     `cbor:"2,keyasint,omitzero"`
+	Kind       QuestionKind `cbor:"3,keyasint,omitzero"`
+	// Grace is how long the origin's last yes to the token stands in for it in an outage.
+	Grace time.Duration `cbor:"4,keyasint,omitzero"`
+	// Realm is set for an object store, as in its listings. Other stores may have a bucket of the same name.
+	Realm string `cbor:"5,keyasint,omitzero"`
+	// Refusal may be set for FindPin. Every node takes note of it.
 	Refusal Refusal `cbor:"20,keyasint,omitzero"`
-	// Saved asks what the nodes remember, for the sake of the files' roots. The answer is no permission.
-	Saved bool `cbor:"3,keyasint,omitzero"`
+	// Key and Owner are set for FindOwners.
+	Key   source.Key   `cbor:"6,keyasint,omitzero"`
+	Owner source.Owner `cbor:"7,keyasint,omitzero"`
 }
 
-// OfMemory reports whether the question is answered only from the listings that nodes have saved, and is never put to
-// the origin.
-func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal != 0 || q.Saved }
+// QuestionKind says what a question is after.
+type QuestionKind uint8
+
+// The kinds of question.
+const (
+	// FindListing asks the origin, or for an identifier the nodes' memory.
+	FindListing QuestionKind = iota
+	// FindPin follows an answer of the origin's that was of no use. Only a release that an operator has pinned can stand in.
+	FindPin
+	// AnnouncePin tells every node that a release of the target's name has been pinned. The answer has its other names.
+	AnnouncePin
+	// FindOwners asks to whom a private file belongs. Its answer is an Ownership.
+	FindOwners
+)
+
+// OfMemory reports whether the question is answered only from what nodes have saved, and is never put to the origin.
+func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Kind != FindListing }
+
+// OfPins reports whether the question is about pins.
+func (q Question) OfPins() bool { return q.Kind == FindPin || q.Kind == AnnouncePin }
 
 // Lookup asks the coordinator what a target means. Sent the other way, it tells
 // one of the members that asked to put the question to the origin.
@@ -50,7 +72,7 @@ type Lookup struct {
 // NobodyKnows begins the temporary problem of a search of memory that has found nothing, while some nodes were away.
 const NobodyKnows = "no node that answers knows"
 
-// PinAway begins the final problem of a search for a pin, if one was made and the nodes that may have it were away.
+// PinAway begins the problem of a search for a pin, if one was made and the nodes that may have it were away.
 const PinAway = "the origin refuses it, and a machine that may have it pinned does not answer"
 
 // MaxAnswerAge is how long after the origin was asked its answer may be given to a new caller.
@@ -64,6 +86,12 @@ type Answer struct {
 	Problem  *errcode.Error  `cbor:"3,keyasint,omitzero"`
 	// Remembered is set if the listing came from a node, not from the origin.
 	Remembered bool `cbor:"4,keyasint,omitzero"`
+	// GrantAge is set with a remembered private listing. It is how long before the search the origin last let the token in.
+	GrantAge time.Duration `cbor:"11,keyasint,omitzero"`
+	// Stranger is as in Memory.
+	Stranger bool `cbor:"12,keyasint,omitzero"`
+	// Ownership is set in place of a listing, for FindOwners.
+	Ownership *Ownership `cbor:"13,keyasint,omitzero"`
 	// NoRoute is set if a remembered listing is given only because the member seems not to reach the hub at all.
 	NoRoute bool `cbor:"9,keyasint,omitzero"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
@@ -111,8 +139,12 @@ type Memory struct {
 	PinHeard bool `cbor:"6,keyasint,omitzero"`
 	// Aliases are set in reply to a refusal or to the news of a pin. They are the sender's names for pinned commits.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
-	// Verdicts are sent with or without a listing, since the node that has one may have been away for a refusal.
-	Verdicts Verdicts `cbor:"60,keyasint,omitzero"`
+	// Access is sent with or without a listing.
+	Access Access `cbor:"60,keyasint,omitzero"`
+	// Stranger is set if the listing is of a restricted addition, and the token is not known to have read its sources.
+	Stranger bool `cbor:"7,keyasint,omitzero"`
+	// Ownership is set in reply to FindOwners.
+	Ownership *Ownership `cbor:"8,keyasint,omitzero"`
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.
 	Pinned bool `cbor:"61,keyasint,omitzero"`
 }

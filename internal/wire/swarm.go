@@ -96,6 +96,8 @@ type Piece struct {
 	Start [32]byte `cbor:"5,keyasint,omitzero"`
 	// Owners stand for the repositories that the sender knows to keep the file private.
 	Owners [][16]byte `cbor:"20,keyasint,omitempty"`
+	// From stands for the source whose origin served these very bytes, if the sender knows that.
+	From source.Owner `cbor:"21,keyasint,omitzero"`
 	// Offset is where in the piece the data starts: zero, or the request's offset.
 	Offset int64 `cbor:"6,keyasint,omitzero"`
 }

@@ -61,10 +61,10 @@ func valid(m Message) bool {
 	case *Correction:
 		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:
-		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil) &&
-			validAliases(m.Aliases) && validStore(m.Store)
+		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil && m.Ownership == nil) != (m.Problem == nil) &&
+			validOwnership(m.Ownership) && validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
-		return validListing(m.Listing) && validAliases(m.Aliases)
+		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:
@@ -123,7 +123,7 @@ func (s Availability) valid() bool {
 
 // Valid reports whether the question is short enough to be asked.
 func (q Question) Valid() bool {
-	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxString
+	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL)+len(q.Realm) <= maxString
 }
 
 func validStore(address *string) bool { return address == nil || len(*address) <= maxString }

@@ -182,6 +182,7 @@ func storedFile(s pair, n *cluster.Node, digest string, size int64) string {
 func TestAPrivateBaseRevealsNothingToOthers(t *testing.T) {
 	const snoopToken = "hf_snoop"
 	secret := hub.Repo{Name: "org/secret", Files: filesOf(first), Access: hub.Private, Tokens: []string{token}}
+	secret.Info = map[string]any{"_id": "1"} // Without one, each commit is a repository of its own.
 	s := start(t, secret,
 		hub.Repo{Name: "snoop/private", Files: filesOf(step), Access: hub.Private, Tokens: []string{snoopToken}},
 		hub.Repo{Name: "snoop/public", Files: filesOf(after(weights.Run))},

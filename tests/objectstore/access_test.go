@@ -93,8 +93,8 @@ func TestAStoresRefusalCountsHoweverItCame(t *testing.T) {
 	time.Sleep(answerLife)
 	s.pull(s.as(n.User, "dee"), n, object).ends(0, want)
 	var pulls []pull
-	for user := range refusals {
-		pulls = append(pulls, s.pull(s.as(n.User, user), n, object, "--timeout", "10s"))
+	for user, target := range map[string]string{"ann": "s3://" + bucket + "/p", "bob": object, "cai": object} {
+		pulls = append(pulls, s.pull(s.as(n.User, user), n, target, "--timeout", "10s"))
 	}
 	for _, p := range pulls {
 		p.ends(timedOut, nil)
@@ -110,9 +110,9 @@ func TestARefusalCountsUnderAnotherSpellingWhoseMachineWasOff(t *testing.T) {
 		refused string
 	}{
 		"ann": {[]string{folder}, folder + "/"},
-		"bob": {[]string{folder + "/"}, object},
-		"cai": {[]string{object, folder}, folder + "/"},
-		"dee": {[]string{object}, "s3://" + bucket + "/"}, // It has never had the whole, so it loses nothing.
+		"bob": {[]string{folder + "/"}, folder},
+		"cai": {[]string{object, folder}, object},
+		"dee": {[]string{object}, "s3://" + bucket + "/"}, // That is another name, so it loses nothing.
 	}
 	s.addUsers("ann", "bob", "cai", "dee")
 	s.allow(map[string]string{"ann": "*", "bob": "*", "cai": "*", "dee": "p/*"})

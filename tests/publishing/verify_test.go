@@ -79,7 +79,7 @@ func TestAnEarlierBuildsAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) 
 		f.Must(err)
 		for item := range listings.All() {
 			f.Must(listings.Forget(item))
-			f.Must(listings.Save(source.Target{}, catalog.Credential{}, item.Listing, nil))
+			f.Must(listings.Save(source.Target{}, item.Listing, nil))
 		}
 		f.Must(os.WriteFile(filepath.Join(n.Data, "store", "format"), []byte(strings.Repeat("kettle store format 1\n", 3)), 0))
 		store, err := storage.Open(vfs.OS{}, filepath.Join(n.Data, "store")) // A first start that fails gets that far.

@@ -26,8 +26,6 @@ const (
 	guest       = "hf_guest"
 	nested      = "onnx/model.onnx"
 	pieceLength = 256 << 10
-	// sampleLength is how much of the shard a repository serves to prove that it has it.
-	sampleLength = (2<<20 + 1) / 20
 )
 
 // release is a repository that a node has pulled, with all the names under which it can be asked for.
@@ -307,7 +305,7 @@ func TestKnowingADigestIsNotAccess(t *testing.T) {
 }
 
 // The thief serves the public base, and lists the digest of a fine-tune that differs from it in one sixteenth.
-func TestAFineTuneIsNotProvedByItsBase(t *testing.T) {
+func TestAFineTuneIsNotGivenForItsBase(t *testing.T) {
 	const size = 4 << 20
 	tuned, bait := hub.Repo{Name: "org/tuned", Access: hub.Private, Tokens: []string{token}}, hub.Repo{Name: "thief/bait"}
 	for i := range 3 {
@@ -338,8 +336,8 @@ func TestAFineTuneIsNotProvedByItsBase(t *testing.T) {
 	}
 }
 
-// The endpoint answers a range in the first piece before the file is sealed, and so before any proof can be asked for.
-func TestTheFirstPieceDoesNotLeaveBeforeTheProof(t *testing.T) {
+// The endpoint answers a range in the first piece before the file is sealed, and so before its owners can be checked.
+func TestTheFirstPieceDoesNotLeaveBeforeTheCheck(t *testing.T) {
 	bait := listsShardOf(private, "thief/bait", "loot")
 	c := cluster.New(t, 0, private, bait)
 	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})
@@ -366,7 +364,7 @@ func TestANodeThatHasLostItsLedgerKeepsItsFilesPrivate(t *testing.T) {
 	}
 }
 
-func TestATrueMirrorCostsTheSiteOneSample(t *testing.T) {
+func TestATrueMirrorCostsTheSiteOneCopy(t *testing.T) {
 	mirror := listsShardOf(gated, "fan/mirror", shard)
 	c := cluster.New(t, 0, gated, mirror)
 	nodes := c.Serve(5)
@@ -387,11 +385,11 @@ func TestATrueMirrorCostsTheSiteOneSample(t *testing.T) {
 	if status != 200 || fmt.Sprintf("%x", sha256.Sum256([]byte(body))) != digestOf(c, gated) {
 		t.Errorf("a late joiner got status %d", status)
 	}
-	if sent := c.Hub.Sent(cluster.Site) - before; sent != sampleLength {
+	if sent := c.Hub.Sent(cluster.Site) - before; sent != files[0].Size {
 		t.Errorf("the mirror cost %d bytes", sent)
 	}
 
-	// Neither repository needs the hub again, even for a coordinator that has forgotten the proof.
+	// Neither repository needs the hub again, even for a coordinator that has forgotten that.
 	c.Inject(hub.Fault{Kind: hub.Outage})
 	nodes[0].Run(0, "kettle", "ls", "--data", nodes[0].Data)
 	nodes[0].Kill()

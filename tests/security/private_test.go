@@ -124,9 +124,26 @@ func TestAPrivateAdditionServesOnlyThoseWithAccess(t *testing.T) {
 		t.Error("anyone can read", listed)
 	}
 	me.With("HF_TOKEN="+token).Run(0, "kettle", "pull", "--data", n.Data, gated.Name, "--to", "got", "--include", shard)
-	if sent := c.Hub.Sent(cluster.Site); sent != sampleLength {
-		t.Errorf("the hub sent %d bytes of a file that was added, and not just the sample that proves it has it", sent)
+	if sent := c.Hub.Sent(cluster.Site); sent != files[0].Size {
+		t.Errorf("the hub sent %d bytes of a file that nobody has said is that repository's", sent)
 	}
+}
+
+func TestAPrivateAdditionSparesTheDownloadOfTheRepositoryThatItNames(t *testing.T) {
+	bait := listsShardOf(gated, "thief/bait", "loot")
+	c := cluster.New(t, 0, gated, public, bait)
+	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})
+	nodes, me := c.Serve(2), c.Me().With("HF_TOKEN="+token)
+	content, _ := io.ReadAll(c.Hub.Open(digestOf(c, gated)))
+	c.Must(os.WriteFile(filepath.Join(me.Home, shard), content, 0o600))
+	for repo, code := range map[string]int{"s3://bucket/x": invalid, public.Name: invalid, "org/mistyped": notFound, gated.Name: 0} {
+		me.Run(code, "kettle", "add", "--data", nodes[0].Data, "--repo", repo, shard)
+	}
+	me.Run(0, "kettle", "pull", "--data", nodes[1].Data, gated.Name, "--to", "got", "--include", shard)
+	if sent := c.Hub.Sent(cluster.Site); sent > 0 {
+		t.Errorf("the hub sent %d bytes of a file that was added", sent)
+	}
+	c.Me().Run(denied, "kettle", "pull", "--data", nodes[1].Data, bait.Name)
 }
 
 func TestAPrivatePullShowsNothingOfItself(t *testing.T) {

@@ -153,6 +153,9 @@ type Addition struct {
 	URL string `json:"url,omitempty"`
 	// Private keeps the addition from being pulled by its identifier.
 	Private bool `json:"private,omitempty"`
+	// Repo, if set, is the repository that a private addition is from, and Token may read it.
+	Repo  source.Target `json:"repo,omitzero"`
+	Token string        `json:"token,omitempty"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`

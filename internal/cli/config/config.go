@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -68,6 +69,8 @@ type Settings struct {
 	Spot bool
 	// BootstrapExpect is the fewest nodes with which a site may start.
 	BootstrapExpect int
+	// AccessGrace is how long the origin's last yes to a caller lasts in an outage.
+	AccessGrace time.Duration
 	// Zero durations stand for the node's defaults.
 	DeadAfter, RestartGrace time.Duration
 	GiveUpAfter, SplitWait  Patience
@@ -169,6 +172,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// journal/bugs/only-a-majority-decides.md.
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever", which is the default`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
+	f.DurationVar(&s.AccessGrace, "access-grace", source.DefaultAccessGrace,
+		"how long a caller keeps a private release while the hub is down, from the hub's last yes; 0 for not at all")
 	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")
 	f.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT` of the log: text or json")
 	// Shows where the daemon's time and memory go; there is no gain to measure. Off because anybody who reaches the port can read

@@ -67,7 +67,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 		Data: "/file", Site: "flag", Rack: "variable", KeyFile: "/key", Hub: "http://mirror",
 		Join: []string{"a:1", "b:1", "c:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
 		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever, GiveUpAfter: Forever, Spot: true,
-		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache,
+		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, AccessGrace: 24 * time.Hour,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)

@@ -102,6 +102,9 @@ func (s Settings) checkPlain() error {
 	if s.BootstrapExpect < 0 {
 		errs = append(errs, errors.New("--bootstrap-expect cannot be negative"))
 	}
+	if s.AccessGrace < 0 {
+		errs = append(errs, errors.New("--access-grace cannot be negative"))
+	}
 	if s.DeadAfter < 0 || s.RestartGrace < 0 {
 		errs = append(errs, errors.New("--dead-after and --restart-grace cannot be negative"))
 	}

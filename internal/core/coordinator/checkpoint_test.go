@@ -40,11 +40,11 @@ func TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved(t *testing.T) {
 	}
 }
 
-func TestACoordinatorWithoutAQuorumGivesNoTurnToProve(t *testing.T) {
+func TestACoordinatorWithoutAQuorumGivesNoTurnToCompare(t *testing.T) {
 	o := newSite(5)
 	turn := func() bool {
-		o.Receive(o.now, o.members[0].Link, &wire.ProofQuery{ID: 1, Key: key})
-		return wiretest.Take[wire.ProofReply](o.members[0].Link)[0].YourTurn
+		o.Receive(o.now, o.members[0].Link, &wire.Compare{ID: 1, Key: key})
+		return wiretest.Take[wire.CompareReply](o.members[0].Link)[0].State == wire.CompareReading
 	}
 	for _, silent := range []bool{true, false} {
 		for _, m := range o.members[2:] {

@@ -7,7 +7,7 @@
 //   - availability tracks who has and wants what;
 //   - lease chooses the fetchers, within what budget allows a file to cost and what uplink says a link can carry;
 //   - lookup asks the origin once for the whole site which files a name stands for;
-//   - possession shares the checks that a repository really has a private file;
+//   - compare shares the checks that a repository really has a private file;
 //   - federation polls the other sites, whose polls are answered in remote.go;
 //   - jobs runs prefetch orders, and collects the status of the site.
 //
@@ -29,11 +29,11 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/compare"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/possession"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -73,16 +73,16 @@ type Coordinator struct {
 	sites   federation.Sites
 	hub     uplink.Contact
 
-	table    *lease.Table
-	coverage *membership.Coverage
-	replicas replicas
-	paused   pauseRecord
-	mesh     mesh
-	prover   prover
-	lookups  *lookup.Broker
-	proofs   possession.Table
-	board    *jobs.Board
-	alarms   []string // warnings about files whose copies have different identifiers
+	table       *lease.Table
+	coverage    *membership.Coverage
+	replicas    replicas
+	paused      pauseRecord
+	mesh        mesh
+	prover      prover
+	lookups     *lookup.Broker
+	comparisons compare.Table
+	board       *jobs.Board
+	alarms      []string // warnings about files whose copies have different identifiers
 	// checkpoints are waiting for the replicas, oldest first.
 	checkpoints []checkpoint
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
@@ -199,8 +199,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.keep(from.Addr, m)
 	case *wire.Checkpoint:
 		c.startCheckpoint(link, m)
-	case *wire.ProofQuery:
-		if reply := c.proofs.Query(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
+	case *wire.Compare:
+		if reply := c.comparisons.Receive(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
 			link.Send(reply)
 		}
 	case *wire.Withdraw:

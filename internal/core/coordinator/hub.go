@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/compare"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/possession"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -58,9 +58,9 @@ func (c *Coordinator) regrouping(now time.Time) bool {
 	return all > 1 && (age < soon || present < all && age < atLast)
 }
 
-// routeOf returns how a member that needs a proof can be helped to the hub.
-func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.ProofQuery) possession.Route {
-	return possession.Route{Blocked: c.roster.Blocked(now) != "", CutOff: !c.hub.Reaches(member), Help: func() bool {
+// routeOf returns how a member that has to compare a file can be helped to the hub.
+func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.Compare) compare.Route {
+	return compare.Route{Blocked: c.roster.Blocked(now) != "", CutOff: !c.hub.Reaches(member), Help: func() bool {
 		helper, found := c.lookups.HelperFor(member)
 		if found {
 			c.send(helper, query)

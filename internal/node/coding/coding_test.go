@@ -207,7 +207,7 @@ func TestATensorThatHasGrownUsesAsMuchOfItsBaseAsThereIs(t *testing.T) {
 }
 
 func TestAPrivateBaseServesOnlyThoseWhoMayReadIt(t *testing.T) {
-	owner, snoop := access.OwnerOf("org/private"), access.OwnerOf("snoop/guesses")
+	owner, snoop := source.OwnerOf("org/private"), source.OwnerOf("snoop/guesses")
 	stored := filesOf(first)
 	successor := filesOf(after(first, weights.Step))
 	keys := []source.Key{keyOf(stored[0]), keyOf(stored[1])}

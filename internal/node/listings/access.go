@@ -75,40 +75,39 @@ func (s *Service) resolveURL(ctx context.Context, target source.Target, token st
 	switch {
 	case err == nil:
 		s.gate.allowed(listing, q.Credential, remembered)
-	case target.Origin() == source.S3Origin && (errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.RepoNotFound)):
-		q.Target.Revision, q.Refusal = storePrefix+source.RealmOf(s.cfg.Origin.Owner(target, token)), wire.RevisionRefused
-	case errcode.Is(err, errcode.FileNotFound):
+		return listing, remembered, nil
+	case errcode.Is(err, errcode.FileNotFound), target.Origin() == source.S3Origin && errcode.Is(err, errcode.RepoNotFound):
 		q.Refusal = wire.RevisionRefused
-	case errcode.Is(err, errcode.Invalid) && q.Valid():
-		q.Refusal = wire.Unusable
 	case target.Origin() == source.S3Origin && refusalIn(err, token) == wire.TokenInvalid:
 		q.Refusal = wire.TokenInvalid
-	case errcode.Is(err, errcode.Denied) && (q.Credential != catalog.Credential{} || !target.Confined):
+	case errcode.Is(err, errcode.Denied) && (q.Credential != Credential{} || !target.Confined):
 		// A confined caller may have been refused by this node, which says nothing about other callers without a token.
 		q.Refusal = wire.TokenRefused
+	case !unusable(q, err):
+		return listing, false, err
 	}
-	if q.Refusal != 0 {
-		pin, pinned, away := s.reportRefusal(ctx, q, err)
-		if pinned {
-			waiting("the server no longer gives the file, but an operator has pinned it")
-			return pin, true, nil
-		}
-		err = cmp.Or(away, err)
+	pin, pinned, away := s.reportRefusal(ctx, q, err)
+	if pinned {
+		waiting("the server no longer gives the file, but an operator has pinned it")
+		return pin, true, nil
 	}
-	return listing, remembered, err
+	return listing, false, cmp.Or(away, err)
 }
+
+// unusable reports whether the origin's answer was of no use, and said nothing about access. A pin may stand in for it.
+func unusable(q wire.Question, err error) bool { return errcode.Is(err, errcode.Invalid) && q.Valid() }
 
 // resolveRepo asks the hub about a repository, unless the name is in one of the fleet's own namespaces. If the hub
 // refuses, it succeeds only for a release that an operator has pinned.
 func (s *Service) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if own, err := s.host.OwnsName(ctx, target.Repo, waiting); err != nil {
+	q := s.question(target, token)
+	if own, err := s.ownsName(ctx, q, waiting); err != nil {
 		return listing, false, err
 	} else if own {
 		listing, err = s.names.Resolve(ctx, target, waiting)
 		return listing, false, err
 	}
-	q := s.question(target, token)
 	listing, remembered, err = s.lookUp(ctx, q, token, waiting)
 	if s.names.Owns(target.Repo) { // The node learnt of the namespace while the hub was being asked.
 		return s.resolveRepo(ctx, target, token, waiting)
@@ -120,17 +119,16 @@ func (s *Service) resolveRepo(ctx context.Context, target source.Target, token s
 		defer cancel()
 		public, fromMemory, why := s.resolveRepo(brief, target, "", func(string) {})
 		if why == nil && !fromMemory && public.Commit != listing.Commit {
-			s.gate.asked(s.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token), public.Allowed)
+			s.gate.permissions.addAt(recentKey{target: public.Target(), credential: q.Credential}, public.Allowed)
 			return public, false, nil
 		}
 		if refusalIn(why, "") != 0 {
 			listing, remembered, err = s.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
 		}
 	}
-	if err == nil && !remembered {
-		if listing, err = s.withRealm(ctx, listing, token, waiting); err != nil && !revokes(err, token) {
-			return listing, false, err
-		}
+	if held, ok := s.heldInstead(ctx, q, token, err); ok {
+		waiting("the hub no longer has this commit, but a job on this machine holds it")
+		return held, true, nil
 	}
 	refusal := err
 	if listing, remembered, err = s.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
@@ -139,15 +137,35 @@ func (s *Service) resolveRepo(ctx context.Context, target source.Target, token s
 	return listing, remembered, err
 }
 
+// heldInstead returns the listing of a commit that the hub has dropped, while a hold on this node has it and the hub still lets
+// the caller into that repository. A job can then go on pulling what it began with.
+func (s *Service) heldInstead(ctx context.Context, q wire.Question, token string, err error) (source.Listing, bool) {
+	if !errcode.Is(err, errcode.RevisionNotFound) || !q.Target.NamesCommit() || !s.host.HoldsCommit(q.Target) {
+		return source.Listing{}, false
+	}
+	current, _, err := s.resolveRepo(ctx, source.Target{Repo: q.Target.Repo, Revision: source.DefaultRevision}, token, func(string) {})
+	held, found := s.gate.catalog.Search(q.Target, func(item catalog.Item) bool {
+		return item.Realm == current.Realm && item.Private == current.Private && s.gate.hasHad(item.Listing, q.Credential)
+	})
+	if err != nil || !found {
+		return source.Listing{}, false
+	}
+	q.Refusal = wire.RevisionRefused
+	s.gate.refused(q)
+	held.Asked, held.Allowed = current.Asked, current.Allowed
+	s.gate.permissions.addAt(permitted(q.Target, held, q.Credential), held.Allowed)
+	return held, true
+}
+
 // applyAnswer records the hub's permission or refusal, and returns what the caller gets: the listing, a pinned release
 // in its place, or the error.
 func (s *Service) applyAnswer(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
 ) (source.Listing, bool, error) {
-	if q.Refusal = s.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
+	if q.Refusal = s.extentOf(ctx, q.Target, token, err); q.Refusal != 0 || unusable(q, err) {
 		var pinned bool
 		var away error
 		listing, pinned, away = s.reportRefusal(ctx, q, err)
-		if s.followUp(q, token, true); !pinned && (away != nil || q.Refusal == wire.Unusable) {
+		if !pinned && (away != nil || q.Refusal == 0) {
 			return source.Listing{}, false, cmp.Or(away, err)
 		} else if !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
@@ -158,7 +176,7 @@ func (s *Service) applyAnswer(ctx context.Context, q wire.Question, token string
 				return source.Listing{}, false, err
 			}
 		}
-		s.gate.pinsUsed.add(listing.Target(), q.Credential)
+		s.gate.pinsUsed.add(recentKey{target: listing.Target(), credential: q.Credential})
 		s.gate.allowed(listing, q.Credential, true)
 		return listing, remembered, nil
 	} else if err != nil {
@@ -175,29 +193,17 @@ func (s *Service) noteUnheard(answer *wire.Answer, token string) {
 	if answer.Problem == nil {
 		listing := *answer.Listing
 		listing.Allowed = answer.Asked.Add(answer.Lasted)
-		if s.gate.allowed(listing, q.Credential, false); !lacksRealm(listing) {
-			return
-		}
-		ctx, cancel := context.WithTimeout(s.loop.Context(), AccessLife)
-		defer cancel()
-		if listing, err := s.withRealm(ctx, listing, token, func(string) {}); err == nil {
-			s.loop.Post(func() { s.resolver.save(q, listing) })
-		}
+		s.gate.allowed(listing, q.Credential, false)
 	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
 		q.Refusal = s.extentOf(s.loop.Context(), q.Target, token, answer.Problem)
 		_, _, _ = s.reportRefusal(s.loop.Context(), q, answer.Problem)
-		// A follow-up asks for commits, and two refused names must not follow each other up for ever.
-		s.followUp(q, token, !q.Target.NamesCommit())
 	}
 }
 
 // extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is hidden from one token
 // counts as closed to all, unless the hub then shows it to a caller with none.
 func (s *Service) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
-	switch {
-	case errcode.Is(err, errcode.Invalid) && s.question(target, token).Valid():
-		return wire.Unusable
-	case errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && s.isPublicNow(ctx, target):
+	if errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && s.isPublicNow(ctx, target) {
 		return wire.TokenRefused
 	}
 	return refusalIn(err, token)
@@ -244,6 +250,7 @@ func (s *Service) reportRefusal(ctx context.Context, q wire.Question, refusal er
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
 		ctx = s.loop.Context()
 	}
+	q.Kind = wire.FindPin
 	listing, err := s.searchPins(ctx, q)
 	if err == nil {
 		s.gate.notePin(q.Target)
@@ -254,7 +261,7 @@ func (s *Service) reportRefusal(ctx context.Context, q wire.Question, refusal er
 	if listing, pinned = s.gate.pinned(q.Target); !pinned {
 		away = s.pinAway(q.Target, refusal, err)
 		if aliases := aliasesIn(err); len(aliases) > 0 && !q.Target.NamesCommit() {
-			q.Target.Revision, q.Refusal = aliases[0].Commit, wire.Unusable // The hub has said nothing of the commit.
+			q.Target.Revision, q.Refusal = aliases[0].Commit, 0 // The hub has said nothing of the commit.
 			listing, pinned, awayToo := s.reportRefusal(ctx, q, refusal)
 			if pinned {
 				return listing, true, nil
@@ -285,11 +292,12 @@ func (s *Service) resolveID(ctx context.Context, target source.Target, token str
 	var refusal error
 	refused := map[string]bool{}
 	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {
-		if listing, err = s.findID(ctx, target, token, waiting); err != nil {
+		var stranger bool
+		if listing, stranger, err = s.findID(ctx, target, token, waiting); err != nil {
 			break
 		}
 		commits := fmt.Sprint(listing.Commits(), listing.Realm)
-		listing, remembered, err = s.confirm(ctx, listing, token, waiting)
+		listing, remembered, err = s.confirm(ctx, listing, stranger, token, waiting)
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
 		}
@@ -303,21 +311,23 @@ func (s *Service) resolveID(ctx context.Context, target source.Target, token str
 }
 
 // confirm asks the hub whether the token may still read a listing that came from a node's memory.
-func (s *Service) confirm(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
+func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger bool, token string, waiting func(reason string),
 ) (_ source.Listing, remembered bool, _ error) {
-	listing, stranger := withTerms(listing)
 	commits := listing.Commits()
 	if listing.Private && len(commits) == 0 {
 		return source.Listing{}, false, errcode.New(errcode.Denied,
 			"the files are private, and their listing does not say from where; pull them by name")
 	}
-	if isRestricted(listing) {
+	if listing.Restricted() {
 		return s.confirmRestricted(ctx, listing, stranger, token, waiting)
 	}
 	for _, commit := range commits {
 		current, fromMemory, err := s.resolveRepo(ctx, commit, token, waiting)
 		if err != nil {
 			return source.Listing{}, false, err
+		}
+		if listing.Private && otherRealms(listing, current) {
+			return source.Listing{}, false, errOtherRepository(commit.Repo)
 		}
 		remembered = remembered || fromMemory
 		if current.Allowed.Before(listing.Allowed) {

@@ -30,7 +30,8 @@ type freshness struct {
 func (f freshness) accepts(answer *wire.Answer) bool {
 	q, allowed := answer.Question, wire.MaxAnswerAge
 	switch {
-	case f.renewal || answer.Remembered || q.Refusal != 0:
+	case f.renewal || answer.Remembered || q.OfPins():
+	case answer.Ownership != nil && len(answer.Ownership.Owned) > 0:
 	case q.Target.Origin() == source.S3Origin:
 		allowed = 0 // A folder has no commits, so an earlier look may have seen half of an upload.
 	case q.OfMemory() && answer.Listing == nil:

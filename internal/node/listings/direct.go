@@ -63,7 +63,7 @@ func (s *Service) checkURL(ctx context.Context, address string, waiting func(rea
 
 // Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.
 func (s *Service) Throttled(repo, token string) bool {
-	return s.gate.throttles.has(source.Target{Repo: repo}, CredentialOf(token), AccessLife)
+	return s.gate.throttles.has(recentKey{target: source.Target{Repo: repo}, credential: CredentialOf(token)}, AccessLife)
 }
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
@@ -72,18 +72,19 @@ func (s *Service) Begun(target source.Target, key source.Key) (source.Listing, b
 	if target.Origin() != source.HTTPOrigin || target.Confined && !s.cfg.Origins.Allows(target.URL) {
 		return source.Listing{}, false
 	}
-	memory := s.gate.recall(s.question(target, ""))
-	l := memory.Listing
-	if l == nil || l.Private || memory.Verdicts.Revision.Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
+	q := s.question(target, "")
+	l := s.gate.recall(q).Listing
+	if l == nil || l.Private || s.gate.ledger.Standing(revisionOf(q)).Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
 		l.Locate(l.Files[0]).HasOrigin() {
 		return source.Listing{}, false
 	}
 	return *l, true
 }
 
-// PlaceAtHub returns the listing of the commit that a single file came from, and its entry there, unless it is on this node.
+// PlaceAtHub returns the listing of the commit that a single file came from, and its entry there, unless this node
+// can deliver it without.
 func (s *Service) PlaceAtHub(ctx context.Context, l source.Listing, token string) (commit source.Listing, _ source.Entry, found bool) {
-	if l.Origin() != source.NoOrigin || len(l.Files) != 1 || len(l.Requires) != 1 || !s.gate.lacksSome(l.Files) {
+	if !l.Nested() || len(l.Files) != 1 || s.gate.owns(l.Owner(), l.Files[0].Key) && !s.gate.lacksSome(l.Files) {
 		return commit, source.Entry{}, false
 	}
 	commit, _, err := s.resolveRepo(ctx, l.Requires[0], token, func(string) {})

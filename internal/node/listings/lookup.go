@@ -14,7 +14,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -116,7 +115,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 				if known == nil || known.Commit != correction.Commit {
 					r.keepRead(q, answer.Listing, correction.Sum)
 				}
-				if open.ctx.Err() != nil && !lacksRealm(*answer.Listing) { // No pull will save it.
+				if open.ctx.Err() != nil { // No pull will save it.
 					r.save(q, *answer.Listing)
 				}
 			}
@@ -170,7 +169,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		var record storage.Record
 		var current time.Time
 		if listing.Private {
-			ctx = r.gate.importing(ctx, access.OwnerOf(r.origin.Owner(q.Target, token)))
+			ctx = r.gate.importing(ctx, listing.Owner())
 		}
 		awaitLeave()
 		if err = ctx.Err(); err == nil {
@@ -179,7 +178,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		allowed = time.Now()
 		if asked = allowed; err == nil {
 			asked = current
-			// The server has sent every byte, so it owes no sample of a file that is private elsewhere.
+			// The server has sent every byte, so the file is its own even if it is private elsewhere.
 			listing.Files[0].Key, listing.Files[0].Root = record.Key, record.Root
 			downloaded = []storage.Record{record}
 		}

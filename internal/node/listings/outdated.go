@@ -35,7 +35,7 @@ func (p *Permit) CheckOutdated(files []status.File) error {
 
 // outdated returns why the listing can no longer be fetched from the origin, if that is so, given why a file waits.
 func (p *Permit) outdated(waiting string) error {
-	gate, commit, credential := p.service.gate, p.listing.Target(), p.question.Credential
+	commit := p.listing.Target()
 	switch p.question.Target.Origin() {
 	case source.HTTPOrigin:
 		// Without an ETag the lookup is the download, and no piece can be fetched by itself.
@@ -45,7 +45,7 @@ func (p *Permit) outdated(waiting string) error {
 	case source.HubOrigin:
 		// Every fetch asks about its commit now and then, to renew its access.
 		since := min(time.Since(p.began), accessLimit)
-		if gate.refusals.has(commit, credential, since) && !gate.pinsUsed.has(commit, credential, accessLimit) {
+		if p.service.gate.refusals.has(p.key(commit), since) && !p.Pinned() {
 			return errcode.New(errcode.Changed, "the hub no longer has commit %s, and no node that answers has the rest of it", commit.Revision)
 		}
 	default:

@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -18,17 +20,14 @@ type Permit struct {
 	question wire.Question
 	token    string
 	listing  source.Listing // It is shared with other callers.
-	owner    access.Owner   // stands for the repository or bucket, if that is private
+	source   access.Owner   // stands for its repository, bucket or URL
 	stop     func()
 
 	began, outdatedSince time.Time
 
-	// earlier has the roots of the files that are known to have been delivered from this source, once a proof is needed.
-	earlier map[source.Key]manifest.Hash
-	// searched is when the other nodes were last asked for those.
-	searched time.Time
-	// served has the files that other nodes know the hub to have served to the pull's token.
-	served map[source.Key]bool
+	// owned has the files that other nodes know to belong to the source, and lenders the repositories that others came from.
+	owned   map[source.Key]bool
+	lenders map[access.Owner]lender
 	// excused is when a public file was last delivered although its permission was overdue.
 	excused time.Time
 }
@@ -37,14 +36,16 @@ type Permit struct {
 type File struct {
 	Location source.Location
 	Record   storage.Record
-	Path     string
-	// Fetched reports whether some of it came from the origin with the caller's token. It is called on the loop.
-	Fetched func() bool
+	// Pieces returns the hashes of its pieces, and which of them the permit's source is known to have served.
+	Pieces func() (layer []manifest.Hash, served *bitset.BitSet, _ error)
 }
 
 // NewPermit returns a permit for a listing that Resolve has given the token.
 func (s *Service) NewPermit(target source.Target, l source.Listing, token string) *Permit {
-	return &Permit{service: s, question: s.question(target, token), token: token, listing: l, owner: s.keeperOf(l, token)}
+	return &Permit{
+		service: s, question: s.question(target, token), token: token, listing: l, source: l.Owner(),
+		owned: map[source.Key]bool{}, lenders: map[access.Owner]lender{},
+	}
 }
 
 // Begin waits until the permit is current, and marks the listing's files if they are private. It returns a context that ends
@@ -53,8 +54,8 @@ func (p *Permit) Begin(ctx context.Context, waiting func(reason string)) (allowe
 	allowed, p.stop = p.service.keepAccess(ctx, p.listing, p.token, forRenewal(waiting))
 	p.began = time.Now()
 	err := context.Cause(allowed)
-	if err == nil && p.owner != (access.Owner{}) {
-		err = p.service.gate.markPrivate(source.Keys(p.listing.Files), p.owner)
+	if err == nil && p.listing.Private && p.source != (access.Owner{}) {
+		err = p.service.gate.markFetching(p.listing)
 	}
 	if err != nil {
 		p.stop()
@@ -68,25 +69,22 @@ func (p *Permit) Close() { p.stop() }
 // Question returns what the caller asked for, as other nodes know it.
 func (p *Permit) Question() wire.Question { return p.question }
 
-// Owner returns who keeps the listing's files private, or zero.
-func (p *Permit) Owner() access.Owner { return p.owner }
+// Source returns the listing's [source.Listing.Owner].
+func (p *Permit) Source() access.Owner { return p.source }
 
 // Pinned reports whether the origin has refused the caller, and a pin stands in for it.
 func (p *Permit) Pinned() bool {
-	return p.service.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
+	return p.service.gate.pinsUsed.has(p.key(p.listing.Target()), accessLimit)
+}
+
+func (p *Permit) key(commit source.Target) recentKey {
+	return recentKey{target: commit, credential: p.question.Credential}
 }
 
 // Check returns nil if the caller may have a sealed file now.
 func (p *Permit) Check(ctx context.Context, f File, waiting func(reason string)) error {
-	if p.service.needsProof(p.listing, p.token, f.Location.Entry, f.Record) {
-		if err := p.awaitProof(ctx, f, waiting); err != nil {
-			return err
-		}
-	}
-	if p.needsPresence(f.Location.Key) {
-		if err := p.awaitPresence(ctx, f, waiting); err != nil {
-			return err
-		}
+	if err := p.checkPrivate(ctx, f, waiting); err != nil {
+		return err
 	}
 	return cmp.Or(p.Confirm(ctx, waiting), ctx.Err())
 }

@@ -68,31 +68,23 @@ func finalFor(l source.Listing, token string, err error) error {
 
 // pinAway returns the error for a search that found no pin, if it may have missed one, or else nil.
 func (s *Service) pinAway(target source.Target, refusal, searchErr error) error {
-	message := errcode.From(searchErr).Message
-	if !strings.HasPrefix(message, wire.PinAway) {
-		if !errors.Is(searchErr, context.DeadlineExceeded) || !s.gate.heardOfPin(target) {
-			return nil
-		}
-		message = wire.PinAway
+	message := wire.PinAway
+	if why := errcode.From(searchErr); why.Inconclusive {
+		message = why.Message
+	} else if !errors.Is(searchErr, context.DeadlineExceeded) || !s.gate.heardOfPin(target) {
+		return nil
 	}
 	return pinAwayError{errcode.New(errcode.Unavailable, "%s; start it, or if it has gone for good, take the refusal as final: %v", message, refusal), refusal}
 }
 
-// pinMark returns the ledger's key for the news of a pin. No repository or URL has a line break.
-func pinMark(target source.Target) access.Caller {
-	address, _, _ := strings.Cut(target.URL, "#")
-	return access.Caller{Repo: access.OwnerOf("pin\n" + strings.ToLower(target.Repo) + "@" + target.Revision + address)}
+// pinName returns what the ledger calls a target, for the news of a pin.
+func pinName(target source.Target) access.Owner {
+	return source.OwnerOf("pin\n" + strings.ToLower(target.Repo) + "@" + target.Revision + source.WithoutDigest(target.URL))
 }
 
-func (g *gate) notePin(target source.Target) {
-	if mark := pinMark(target); !g.heardOfPin(target) {
-		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{mark: true}, mark))
-	}
-}
+func (g *gate) notePin(target source.Target) { g.warn(g.ledger.NotePin(pinName(target))) }
 
-func (g *gate) heardOfPin(target source.Target) bool {
-	return g.ledger.Verdict(pinMark(target)).Refused
-}
+func (g *gate) heardOfPin(target source.Target) bool { return g.ledger.HeardOfPin(pinName(target)) }
 
 // aliasedError is the end of a search that found no pin, with the names that the nodes have for pinned commits.
 type aliasedError struct {
@@ -182,7 +174,7 @@ func (s *Service) pinPeriod() time.Duration {
 }
 
 func (s *Service) heardOfPinLately(target source.Target) bool {
-	last := s.gate.announced.Get(pinMark(target))
+	last := s.gate.announced.Get(pinName(target))
 	return last != nil && time.Since(last.Value()) < s.pinPeriod()
 }
 
@@ -226,14 +218,14 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 // announcePin tells the fleet that a pin answers for a revision, unless this node has lately heard so itself.
 func (s *Service) announcePin(ctx context.Context, target source.Target, revision string) {
 	if target.Revision = revision; !s.heardOfPinLately(target) {
-		_, _, _ = s.lookUp(ctx, wire.Question{Target: target, Refusal: wire.PinMade}, "", func(string) {})
+		_, _, _ = s.lookUp(ctx, wire.Question{Target: target, Kind: wire.AnnouncePin}, "", func(string) {})
 	}
 }
 
 // announceCommit tells the fleet of a pinned commit, and saves the names that other nodes have for it. The pin then answers for
 // those when their nodes have gone.
 func (s *Service) announceCommit(ctx context.Context, commit source.Target) {
-	_, _, err := s.lookUp(ctx, wire.Question{Target: commit, Refusal: wire.PinMade}, "", func(string) {})
+	_, _, err := s.lookUp(ctx, wire.Question{Target: commit, Kind: wire.AnnouncePin}, "", func(string) {})
 	listing, known := s.gate.catalog.Search(commit, func(item catalog.Item) bool { return !item.Private })
 	for _, alias := range aliasesIn(err) {
 		if known && alias.Commit == listing.Commit {
@@ -252,9 +244,9 @@ func (s *Service) noteSaved(target source.Target) {
 	if _, pinned := s.gate.pinned(target); !pinned {
 		return
 	}
-	if _, busy := s.announcing.LoadOrStore(pinMark(target), nil); !busy {
+	if _, busy := s.announcing.LoadOrStore(pinName(target), nil); !busy {
 		s.loop.Work(func() {
-			defer s.announcing.Delete(pinMark(target))
+			defer s.announcing.Delete(pinName(target))
 			s.announcePin(s.loop.Context(), target, target.Revision)
 		})
 	}
@@ -263,8 +255,8 @@ func (s *Service) noteSaved(target source.Target) {
 // Public returns the files that an identifier names, if this node remembers them
 // as public. Only Resolve can say whether they still are.
 func (s *Service) Public(id manifest.Hash) (source.Listing, bool) {
-	listing, ok := s.resolver.catalog.Recall(source.Target{ID: id}, CredentialOf(""))
-	if ok && !listing.Private {
+	listing, ok := s.gate.catalog.Search(source.Target{ID: id}, func(item catalog.Item) bool { return !item.Private })
+	if ok {
 		return listing, true
 	}
 	return s.gate.pinned(source.Target{ID: id})

@@ -84,8 +84,8 @@ func (s *Service) awaitRenewal(ctx context.Context, listing source.Listing, toke
 func (s *Service) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration, waiting func(string),
 ) error {
 	for _, commit := range listing.Permissions() {
-		q := s.question(permitted(commit, listing), token)
-		if s.gate.askedWithin(q, maxAge) {
+		key := permitted(commit, listing, s.question(commit, token).Credential)
+		if s.gate.permissions.has(key, maxAge) {
 			continue
 		}
 		began := time.Now()
@@ -103,19 +103,23 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 		}
 		switch {
 		case err == nil && commit.Repo == listing.Repo && (other || otherRealms(listing, current)):
-			return errcode.New(errcode.Denied, "%s is now the name of another repository; pull it again", commit.Repo)
+			return errOtherRepository(commit.Repo)
 		case err == nil:
-			s.gate.asked(q, current.Allowed)
+			s.gate.permissions.addAt(key, current.Allowed)
 		case gone && listing.Private && commit.Origin() == source.HubOrigin:
 			return errcode.New(errcode.Denied, "%s has neither this commit nor a branch %s, so the hub cannot confirm "+
 				"access to it; pull another revision", commit.Repo, source.DefaultRevision)
 		case gone:
-			s.gate.asked(q, began)
+			s.gate.permissions.addAt(key, began)
 		default:
 			return err
 		}
 	}
 	return nil
+}
+
+func errOtherRepository(name string) error {
+	return errcode.New(errcode.Denied, "%s is now the name of another repository; pull it again", name)
 }
 
 func otherRealms(a, b source.Listing) bool {
@@ -165,7 +169,7 @@ func (p *Permit) Confirm(ctx context.Context, waiting func(reason string)) error
 // excusable reports whether the pull's files were public, and have not lately been refused to its caller.
 func (p *Permit) excusable() bool {
 	return !p.listing.Private && !slices.ContainsFunc(p.listing.Permissions(), func(commit source.Target) bool {
-		return p.service.gate.refusals.has(commit, p.question.Credential, accessLimit)
+		return p.service.gate.refusals.has(p.key(commit), accessLimit)
 	})
 }
 
@@ -178,5 +182,4 @@ func (p *Permit) NoteRefusal(ctx context.Context, own *errcode.Error) {
 	q := p.service.question(p.listing.Target(), p.token)
 	q.Refusal = refusalIn(own, p.token)
 	_, _, _ = p.service.reportRefusal(ctx, q, own)
-	p.service.followUp(q, p.token, true)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -16,17 +15,27 @@ func (s *Service) question(target source.Target, token string) wire.Question {
 	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
 		token = "" // The hub's token is never sent to a bare server.
 	}
-	return wire.Question{Target: target, Credential: CredentialOf(token)}
+	q := wire.Question{Target: target, Credential: CredentialOf(token)}
+	if target.Origin() == source.S3Origin {
+		q.Realm = source.RealmOf(s.cfg.Origin.Owner(target, token))
+	}
+	if token != "" || q.Realm != "" {
+		q.Grace = s.cfg.AccessGrace
+	}
+	return q
 }
+
+// Credential is a fingerprint of a token, or zero for none.
+type Credential = [16]byte
 
 // CredentialOf returns what nodes call a token, or zero for none. It does not depend on the fleet key, so that who was
 // let in and who was refused outlast a change of that key.
-func CredentialOf(token string) catalog.Credential {
+func CredentialOf(token string) Credential {
 	if token == "" {
-		return catalog.Credential{}
+		return Credential{}
 	}
 	sum := sha256.Sum256([]byte("kettle token v2 " + token))
-	return catalog.Credential(sum[:])
+	return Credential(sum[:])
 }
 
 // lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no
@@ -38,39 +47,53 @@ func (s *Service) lookUp(ctx context.Context, q wire.Question, token string, wai
 
 func (s *Service) lookUpWithin(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	target := q.Target
-	if server := s.cfg.Origin.Owner(target, token); target.Confined && target.URL != "" &&
-		!s.cfg.Origins.Allows(server) {
+	answer, err := s.ask(ctx, q, token, need, waiting)
+	if err != nil {
+		return listing, false, err
+	}
+	listing, err = s.listingIn(answer)
+	return listing, answer.Remembered, err
+}
+
+// listingIn returns an answer's listing with its dates, or its problem.
+func (s *Service) listingIn(answer *wire.Answer) (listing source.Listing, _ error) {
+	switch {
+	case answer.Problem != nil && len(answer.Aliases) > 0:
+		return listing, aliasedError{answer.Problem, answer.Aliases}
+	case answer.Problem != nil:
+		return listing, answer.Problem
+	case answer.Listing == nil:
+		return listing, errcode.New(errcode.Corrupt, "the coordinator gave no listing; look for a faulty node")
+	}
+	listing = s.confine(answer.Question.Target, *answer.Listing)
+	listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
+	listing.Granted = answer.Asked.Add(-answer.GrantAge)
+	return listing, checkListing(answer.Question.Target, *answer.Listing)
+}
+
+// ask returns the first final answer to a question that is recent enough.
+func (s *Service) ask(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
+) (*wire.Answer, error) {
+	target, ofOrigin := q.Target, q.Kind == wire.FindListing && q.Target.URL != ""
+	server := s.cfg.Origin.Owner(target, token)
+	if target.Confined && target.URL != "" && !s.cfg.Origins.Allows(server) {
 		// This is checked here, since the lookup may be made by another node, which allows other origins.
-		return listing, false, httpclient.Forbidden(server)
+		return nil, httpclient.Forbidden(server)
 	}
 	if !q.Valid() {
-		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
+		return nil, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
 	if own, ok := s.gate.pinnedAddition(q); ok {
-		own.Asked = time.Now()
-		own.Allowed = own.Asked
-		return own, false, nil
+		return &wire.Answer{Question: q, Listing: &own, Asked: time.Now()}, nil
 	}
-	ask := s.awaitAnswer
-	if q.Refusal == 0 && target.URL != "" && s.isOwnServer(s.cfg.Origin.Owner(target, token)) {
-		ask = s.answerHere
+	await := s.awaitAnswer
+	if ofOrigin && s.isOwnServer(server) {
+		await = s.answerHere
 	}
 	for ; ; need.repeated = true {
-		answer, err := ask(ctx, q, token, waiting)
-		switch {
-		case err != nil:
-			return listing, false, err
-		case !need.accepts(answer):
-			continue
-		case answer.Problem != nil && len(answer.Aliases) > 0:
-			return listing, false, aliasedError{answer.Problem, answer.Aliases}
-		case answer.Problem != nil:
-			return listing, false, answer.Problem
+		if answer, err := await(ctx, q, token, waiting); err != nil || need.accepts(answer) {
+			return answer, err
 		}
-		listing = s.confine(target, *answer.Listing)
-		listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
-		return listing, answer.Remembered, checkListing(target, *answer.Listing)
 	}
 }
 
@@ -82,6 +105,8 @@ func (s *Service) awaitAnswer(ctx context.Context, q wire.Question, token string
 	defer s.loop.Post(func() { s.resolver.withdraw(q, a) })
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
+	var alone errcode.Error // why the origin has last failed this node, when it asked by itself
+	var retry time.Time
 	for said := ""; ; {
 		select {
 		case <-ctx.Done():
@@ -92,10 +117,19 @@ func (s *Service) awaitAnswer(ctx context.Context, q wire.Question, token string
 			}
 			return answer, nil
 		case <-ticker.C:
+			if time.Now().After(retry) {
+				if answer := s.answerAlone(ctx, q, token); answer != nil && (answer.Problem == nil || !answer.Problem.Passing()) {
+					return answer, nil
+				} else if answer != nil {
+					alone, retry = *answer.Problem, time.Now().Add(max(aloneAfter, answer.Problem.RetryAfter))
+				}
+			}
 			var reason string
 			err := s.loop.Call(func() {
 				if reason = s.core.WhyNoCoordinator(); reason == "" {
 					reason = a.waiting
+				} else if alone.Message != "" {
+					reason += "; and " + alone.Message
 				}
 			})
 			if err != nil {

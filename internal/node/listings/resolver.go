@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -37,6 +38,8 @@ type resolver struct {
 	saved func(source.Target)
 
 	questions map[wire.Question]*question
+	// seeking is since when the node has been seen to have no coordinator, or zero.
+	seeking time.Time
 	// turns runs the catalog's operations in order, so that a search sees every listing saved before it.
 	turns   loop.Turns
 	recalls int // waiting their turn
@@ -96,13 +99,14 @@ func (r *resolver) withdraw(q wire.Question, a *asker) {
 
 // Answered implements core.Host.
 func (r *resolver) Answered(answer *wire.Answer) {
+	r.seeking = time.Time{}
 	open := r.questions[answer.Question]
 	if open == nil {
 		return
 	}
 	if answer.Problem != nil && answer.Problem.Passing() {
 		if q := answer.Question; answer.Problem.Kind == errcode.Throttled {
-			r.gate.throttles.add(source.Target{Repo: q.Target.Repo}, q.Credential)
+			r.gate.throttles.add(recentKey{target: source.Target{Repo: q.Target.Repo}, credential: q.Credential})
 		}
 		open.waiting = answer.Problem.Message
 		for _, a := range open.askers {
@@ -170,7 +174,7 @@ func (r *resolver) save(q wire.Question, listing source.Listing) {
 
 // store gives a listing to one of the catalog's two ways of saving. It runs in turn.
 func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string]manifest.Hash,
-	save func(source.Target, catalog.Credential, source.Listing, map[string]manifest.Hash) error,
+	save func(source.Target, source.Listing, map[string]manifest.Hash) error,
 ) {
 	if listing.Partial {
 		return // During an outage it would be mistaken for the whole commit.
@@ -179,7 +183,7 @@ func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string
 		q = wire.Question{}
 		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
 	}
-	if err := save(q.Target, q.Credential, listing, ids); err != nil {
+	if err := save(q.Target, listing, ids); err != nil {
 		name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
 		r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
 		return

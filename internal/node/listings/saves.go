@@ -167,7 +167,7 @@ func (s *Service) NoteRelease(ctx context.Context, target source.Target, listing
 	notes, whole := chosen(files), true
 	for _, e := range files {
 		_ = s.cfg.Store.Touch(ctx, e.Key) // At worst it is evicted early.
-		if record, _ := s.cfg.Store.Record(e.Key); record.Sealed && !s.needsProof(listing, token, e, record) {
+		if record, _ := s.cfg.Store.Record(e.Key); record.Sealed && !s.gate.privateElsewhere(listing, e, record) {
 			notes[e.Path] = Delivered{Root: record.Root, ID: record.ID}
 		} else {
 			whole = false

@@ -1,8 +1,9 @@
 // Package listings turns names into lists of files, and decides who may have those files.
 //
 // [Service.Resolve] gives a caller a listing (access.go), by way of the site's coordinator (resolve.go, resolver.go), which has
-// some node ask the origin (lookup.go). A [Permit] then keeps the caller's access current while the files are fetched. The gate
-// is what the node remembers of the origin's answers, for an outage.
+// some node ask the origin (lookup.go). A [Permit] then keeps the caller's access current while the files are fetched, and
+// keeps a file that is private elsewhere from it (private.go). The gate is what the node remembers of the origin's answers,
+// for an outage.
 //
 // The package knows the rest of the daemon only through [Core], [Names] and [Host].
 package listings
@@ -35,11 +36,15 @@ type Config struct {
 	Listen wire.Addr
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
-	Origin  *origin.Client
-	Store   *storage.Store
-	Catalog *catalog.Catalog
-	Loop    *loop.Loop
-	Log     *slog.Logger
+	// AccessGrace is how long the origin's last yes to a caller lasts in an outage.
+	AccessGrace time.Duration
+	// OriginRate bounds what the site takes from the origin, in bytes a second. Zero means nothing does.
+	OriginRate int64
+	Origin     *origin.Client
+	Store      *storage.Store
+	Catalog    *catalog.Catalog
+	Loop       *loop.Loop
+	Log        *slog.Logger
 }
 
 // Core is the part of core.Node that lookups use. Its methods are called on the loop.
@@ -70,13 +75,13 @@ type Pins interface {
 type Host interface {
 	// OwnsName is [Names.Owns], once the node has had a chance to learn the fleet's namespaces.
 	OwnsName(ctx context.Context, repo string, waiting func(reason string)) (bool, error)
-	// Fingerprint returns a hash that only the fleet can compute.
-	Fingerprint(text string) [16]byte
+	// HoldsCommit reports whether a user's hold on this node has a commit.
+	HoldsCommit(commit source.Target) bool
 	// Download stores a file whose key cannot be known until all of it has been read.
 	Download(ctx context.Context, target source.Target, token string, size int64) (_ storage.Record, asked time.Time, _ error)
-	// Downloaded takes in such files, and Sampled counts other bytes from the origin. Both are called on the loop.
+	// Downloaded takes in such files, and Compared counts other bytes from the origin. Both are called on the loop.
 	Downloaded([]storage.Record)
-	Sampled(bytes int64)
+	Compared(bytes int64)
 }
 
 // Service is one node's listings. Its methods are safe for concurrent use, unless they say that they run on the loop.
@@ -92,15 +97,15 @@ type Service struct {
 	saves    *saveQueue
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
-	// followUps has the refusals that are being followed up, and whether each has come again since. The loop owns it.
-	followUps    map[followUp]bool
-	proofReplies proofReplies
-	sampling     int // how many samples are being fetched for others
+	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
+	comparisons sync.Map
+	// helping has the subjects of those that are made for others. The loop owns it.
+	helping [][16]byte
 }
 
 // Open reads what the node remembers of access. The caller must call Connect before the loop runs.
 func Open(cfg Config, host Host) (*Service, error) {
-	gate, err := openGate(cfg.Data, cfg.Store, cfg.Catalog, cfg.Log)
+	gate, err := openGate(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -134,23 +139,20 @@ func (s *Service) ForCore() Lookups { return s.resolver }
 // Correct updates or drops the remembered listings that disagree with what the hub has just said. It runs on the loop.
 func (s *Service) Correct(c *wire.Correction) { s.resolver.correct(c) }
 
-// ProofReplied passes the coordinator's reply to the caller who waits for it.
-func (s *Service) ProofReplied(reply *wire.ProofReply) { s.proofReplies.deliver(reply) }
-
 // Ledger returns the record of which files are private.
 func (s *Service) Ledger() *access.Ledger { return s.gate.ledger }
-
-// Importing returns the context for an import whose files an owner keeps private from their first byte.
-func (s *Service) Importing(ctx context.Context, owner access.Owner) context.Context {
-	return s.gate.importing(ctx, owner)
-}
 
 // Memory returns what this node would tell a coordinator that asked it a question.
 func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q) }
 
-// Verdict returns the hub's last known word on a token and a target's repository.
-func (s *Service) Verdict(target source.Target, token string) wire.Verdict {
-	return s.gate.verdict(access.Caller{Repo: ledgerName(target), Credential: CredentialOf(token)})
+// Standing returns the origin's last known word on a token and a target's name.
+func (s *Service) Standing(target source.Target, token string) access.Standing {
+	return s.gate.ledger.Standing(callerOf(target, CredentialOf(token)))
+}
+
+// HasHad reports whether a listing is public, or this node knows a caller to have been let into it at some time.
+func (s *Service) HasHad(l source.Listing, credential Credential) bool {
+	return s.gate.hasHad(l, credential)
 }
 
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned somewhere.
@@ -165,11 +167,9 @@ func (s *Service) InTurn(job func()) (done <-chan struct{}) {
 type Work struct {
 	// Questions wait for the coordinator, Lookups for the origin, and Saves for the catalog.
 	Questions, Lookups, Saves int
-	// FollowUps are the refusals that are being followed up.
-	FollowUps int
 }
 
 // Busy returns what is under way. It runs on the loop.
 func (s *Service) Busy() Work {
-	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots), FollowUps: len(s.followUps)}
+	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots)}
 }

@@ -14,13 +14,18 @@ import (
 // there always are some, and a mistyped identifier must end.
 const unknownPatience = 2 * time.Minute
 
-// findID returns some node's listing for an identifier.
+// findID returns some node's listing for an identifier. Stranger is as in wire.Memory.
 func (s *Service) findID(ctx context.Context, target source.Target, token string, waiting func(reason string),
-) (source.Listing, error) {
-	return awaitKnown(ctx, waiting, func(ctx context.Context, waiting func(string)) (source.Listing, error) {
-		listing, _, err := s.lookUp(ctx, s.question(target, token), token, waiting)
-		return listing, err
+) (_ source.Listing, stranger bool, _ error) {
+	listing, err := awaitKnown(ctx, waiting, func(ctx context.Context, waiting func(string)) (source.Listing, error) {
+		answer, err := s.ask(ctx, s.question(target, token), token, freshness{since: time.Now()}, waiting)
+		if err != nil {
+			return source.Listing{}, err
+		}
+		stranger = answer.Stranger
+		return s.listingIn(answer)
 	})
+	return listing, stranger, err
 }
 
 // awaitKnown runs a lookup, and ends it with a temporary failure once nobody who answers has known for too long.

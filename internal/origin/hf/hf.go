@@ -58,31 +58,6 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	return r.ReadRange(resp, loc.Entry, offset, length)
 }
 
-// Serves returns nil if the hub would send a token a file, which must not be empty. It takes a byte only if the answer to
-// a HEAD leaves doubt, as that of a link which is signed for GET alone does.
-func (c *Client) Serves(ctx context.Context, loc source.Location, token string) error {
-	r, err := c.fileRequest(loc, token)
-	if err != nil {
-		return err
-	}
-	r.Method = http.MethodHead
-	resp, err := c.http.Send(ctx, r)
-	if err != nil {
-		return err
-	}
-	httpclient.Discard(resp)
-	if resp.StatusCode == http.StatusOK && resp.ContentLength == loc.Key.Size {
-		return nil
-	}
-	body, err := c.Open(ctx, loc, token, 0, 1)
-	if err == nil {
-		return body.Close()
-	} else if errcode.Is(err, errcode.Unranged) { // It has begun to send the whole file.
-		return nil
-	}
-	return err
-}
-
 // fileRequest returns a GET of a file at the hub.
 func (c *Client) fileRequest(loc source.Location, token string) (httpclient.Request, error) {
 	if loc.Link != "" {

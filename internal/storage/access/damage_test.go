@@ -15,7 +15,7 @@ import (
 
 var (
 	public = source.Key{Kind: source.SHA256, Digest: manifest.Hash{3}, Size: 1}
-	guest  = access.Caller{Repo: owner, Credential: [16]byte{1}}
+	guest  = access.Caller{Name: owner, Credential: [16]byte{1}}
 )
 
 // reopen opens the ledger of a node that stores two files, and remembers listings.
@@ -36,10 +36,10 @@ func turned(t *testing.T) (data, before string) {
 	l := open(t, data)
 	l.MarkNew(kept)
 	l.MarkNew(public)
-	must(t, l.Record(noon, map[access.Caller]bool{guest: false}))
+	must(t, l.Grant(guest, access.Grant{Scope: owner, At: noon}))
 	must(t, os.CopyFS(before, os.DirFS(data)))
 	must(t, l.MarkPrivate([]source.Key{kept}, owner))
-	must(t, l.Record(noon.Add(time.Second), map[access.Caller]bool{guest: true}))
+	must(t, l.Refuse(guest, noon.Add(time.Second), false))
 	return data, before
 }
 
@@ -50,7 +50,7 @@ func wantClosed(t *testing.T, what, data string) {
 		if !l.PrivateElsewhere(kept, thief) {
 			t.Errorf("%s: the file is public", what)
 		}
-		if v := l.Verdict(guest); !v.Refused && (!v.At.IsZero() || !l.Doubted()) {
+		if v := l.Standing(guest); granted(l, guest) || !v.Refused && (!v.At.IsZero() || !l.Doubted()) {
 			t.Errorf("%s: the caller is let in", what)
 		}
 	}
@@ -92,8 +92,8 @@ func TestASoundLedgerIsBelieved(t *testing.T) {
 		if l := reopen(t, data); l.Doubted() || len(l.Owners(public)) > 0 || l.PrivateElsewhere(kept, owner) {
 			t.Errorf("doubted: %v; the owners are %x and %x", l.Doubted(), l.Owners(public), l.Owners(kept))
 		}
-		if v := reopen(t, before).Verdict(guest); v.Refused || v.At.IsZero() {
-			t.Errorf("the permission has become %+v", v)
+		if l := reopen(t, before); !granted(l, guest) {
+			t.Errorf("the grant has become %+v", l.Standing(guest))
 		}
 	}
 }
@@ -106,7 +106,7 @@ func TestWhatTheLogCouldNotTakeStaysClosed(t *testing.T) {
 	if err := l.MarkPrivate([]source.Key{kept}, owner); err == nil || errors.Is(err, access.ErrExposed) {
 		t.Errorf("the mark ended with %v", err)
 	}
-	_ = l.Record(noon.Add(time.Second), map[access.Caller]bool{guest: true})
+	_ = l.Refuse(guest, noon.Add(time.Second), false)
 	must(t, os.Remove(log))
 	must(t, os.Rename(log+".aside", log))
 	wantClosed(t, "unwritten", data)

@@ -1,13 +1,12 @@
-// Package access keeps on disk what a node has learnt about access: which stored files are private, whether the hub
-// last allowed or refused each caller, and which files it has served to each (served.go).
+// Package access keeps on disk what a node has learnt about access: which stored files are private, and to whom they
+// belong (owners.go); the origin's last word on each caller (grants.go); and which names have been pinned (pins.go).
 //
 // It fails closed. The facts are in a log, with a checksum on each line, and a folder of marks vouches for that log
 // (marks.go). A stored file is public only if its mark says so and the log names no owner. A log that is damaged, out of
-// date or missing keeps its refusals and loses its permissions.
+// date or missing keeps its refusals and loses its grants.
 package access
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -20,39 +19,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Owner is a hash that identifies a repository or a URL without showing its name.
-type Owner = [16]byte
-
-// OwnerOf returns the Owner for a repository's name or a URL.
-func OwnerOf(name string) Owner {
-	sum := sha256.Sum256([]byte(name))
-	return Owner(sum[:])
-}
-
-// Added is the owner of the files that were given to `kettle add --private`. No repository or URL has this name.
-var Added = OwnerOf("(added)")
-
-// Unknown is the owner of a file whose mark has been lost. No repository or URL has this name either.
-var Unknown = OwnerOf("(unknown)")
-
 // ErrExposed says that a private file still has a mark that says less, so a restart could make it public.
 var ErrExposed = errcode.New(errcode.Disk, "cannot record that a file is private; check the disk of the data folder")
 
 // pruneAfter is how many files are marked before the marks of those that have gone are removed.
 const pruneAfter = 1 << 12
 
-// maxOwners is enough to answer the only question that is asked: whether anyone but a given owner keeps a file private.
-const maxOwners = 2
-
 // compactAfter is how many bytes are appended to the log before it is rewritten.
 const compactAfter = 1 << 20
-
-// Caller is the holder of one token, asking about one repository. The zero credential is an anonymous caller,
-// and the zero repository is every one.
-type Caller struct {
-	Repo       Owner
-	Credential [16]byte
-}
 
 // Ledger is safe for concurrent use. A change takes effect in memory even if it cannot be written, and the next
 // change tries the write again.
@@ -76,62 +50,36 @@ type Ledger struct {
 	created int
 	latest  [64]source.Key
 
-	mu       sync.RWMutex
-	owners   map[source.Key][]Owner // The slices are never changed in place.
-	verdicts map[Caller]verdict
-	served   served
-	doubted  bool
+	mu sync.RWMutex
+	// The slices in these maps are never changed in place.
+	owners    map[source.Key][]Owner
+	belongs   map[source.Key][]Owner
+	standings map[Caller]standing
+	pinned    map[Owner]bool
+	hub       Owner // that gave the grants
+	doubted   bool
 }
 
 func (l *Ledger) encode() (text []byte) {
 	if l.doubted {
 		text = appendLine(text, doubtLine)
 	}
+	text = appendLine(text, fmt.Sprintf("%s %x", hubLine, l.hub))
 	for key, owners := range l.owners {
-		for _, owner := range owners {
-			text = appendPrivate(text, key, owner)
+		text = appendOwners(text, privateLine, key, owners...)
+		text = appendOwners(text, belongsLine, key, l.belongs[key]...)
+	}
+	for _, everyName := range []bool{true, false} { // An invalid credential's line ends the grants that come before it.
+		for caller, s := range l.standings {
+			if everyName == (caller.Name == Owner{}) {
+				text = appendStanding(text, caller, s)
+			}
 		}
 	}
-	for caller, v := range l.verdicts {
-		text = appendVerdict(text, caller, v)
+	for name := range l.pinned {
+		text = appendPinned(text, name)
 	}
-	return appendLine(l.served.encode(text), serialName(l.serial))
-}
-
-func appendPrivate(text []byte, key source.Key, owner Owner) []byte {
-	return appendLine(text, fmt.Sprintf("private %x %s", owner, key))
-}
-
-// addOwners adds owners to a file, and has them written to the log.
-func (l *Ledger) addOwners(key source.Key, owners []Owner) (added bool) {
-	for _, owner := range owners {
-		if key.Size > 0 && l.addOwner(key, owner) {
-			l.unwritten = appendPrivate(l.unwritten, key, owner)
-			added = true
-		}
-	}
-	return added
-}
-
-func (l *Ledger) addOwner(key source.Key, owner Owner) (added bool) {
-	known := l.owners[key]
-	if len(known) == maxOwners || slices.Contains(known, owner) {
-		return false
-	}
-	l.owners[key] = append(slices.Clone(known), owner)
-	return true
-}
-
-// Owners returns up to two owners that are known to keep a file private. It never waits for the disk.
-func (l *Ledger) Owners(key source.Key) []Owner {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.owners[key]
-}
-
-// PrivateElsewhere reports whether anyone but the given owner is known to keep a file private.
-func (l *Ledger) PrivateElsewhere(key source.Key, owner Owner) bool {
-	return slices.ContainsFunc(l.Owners(key), func(other Owner) bool { return other != owner })
+	return appendLine(text, serialName(l.serial))
 }
 
 // MarkNew gives a file its mark, before any of it is stored. If that fails, the file is private after a restart.
@@ -148,21 +96,10 @@ func (l *Ledger) MarkNew(key source.Key) {
 	}
 	if key.Size > 0 {
 		l.latest[l.created%len(l.latest)] = key
-		_ = l.marks.create(markName(key, l.Owners(key)))
-	}
-}
-
-// MarkPrivate durably records that each of the owners keeps each of the files private. After any error but ErrExposed
-// the files stay private all the same, although a restart may forget for whom.
-func (l *Ledger) MarkPrivate(keys []source.Key, owners ...Owner) error {
-	return l.change(func() {
-		for _, key := range keys {
-			before := l.owners[key]
-			if _, known := l.stale[key]; l.addOwners(key, owners) && !known {
-				l.stale[key] = markName(key, before)
-			}
+		if l.marks.create(markName(key, l.owners[key])) == nil && !key.Tiny() {
+			_ = l.marks.sync()
 		}
-	})
+	}
 }
 
 // change applies a change in memory, and then writes whatever has not been written yet.

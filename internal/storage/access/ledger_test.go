@@ -1,8 +1,10 @@
 package access_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,9 +16,9 @@ import (
 var (
 	kept    = source.Key{Kind: source.SHA256, Digest: manifest.Hash{1}, Size: 1}
 	evicted = source.Key{Kind: source.SHA256, Digest: manifest.Hash{2}, Size: 1}
-	owner   = access.OwnerOf("org/private")
-	noon    = time.Date(2027, 1, 1, 12, 0, 0, 1, time.UTC)
-	thief   = access.OwnerOf("thief/bait")
+	owner   = source.OwnerOf("org/private")
+	noon    = time.Date(2020, 1, 1, 12, 0, 0, 1, time.UTC)
+	thief   = source.OwnerOf("thief/bait")
 )
 
 func must(t *testing.T, err error) {
@@ -37,13 +39,13 @@ func open(t *testing.T, data string) *access.Ledger {
 
 func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 	data := t.TempDir()
-	refused := access.Caller{Repo: owner, Credential: [16]byte{1}}
-	readmitted := access.Caller{Repo: owner}
+	refused := access.Caller{Name: owner, Credential: [16]byte{1}}
+	readmitted := access.Caller{Name: owner}
 	l := open(t, data)
-	must(t, l.Record(noon, map[access.Caller]bool{refused: true}))
+	must(t, l.Refuse(refused, noon, false))
 	for range 10 { // enough for the file to be compacted
-		must(t, l.Record(noon, map[access.Caller]bool{readmitted: true}))
-		must(t, l.Record(noon.Add(-time.Hour), map[access.Caller]bool{readmitted: false}))
+		must(t, l.Refuse(readmitted, noon, false))
+		must(t, l.Allow(readmitted, noon.Add(time.Second)))
 	}
 	path := filepath.Join(data, "access")
 	text, err := os.ReadFile(path)
@@ -53,7 +55,7 @@ func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 
 	for range 2 {
 		l = open(t, data)
-		if v := l.Verdict(refused); !v.Refused || !v.At.Equal(noon) || l.Verdict(readmitted).Refused {
+		if v := l.Standing(refused); !v.Refused || !v.At.Equal(noon) || l.Standing(readmitted).Refused {
 			t.Error("the hub's last answers were lost")
 		}
 		if !l.PrivateElsewhere(kept, thief) || l.PrivateElsewhere(kept, owner) || l.PrivateElsewhere(evicted, thief) {
@@ -62,31 +64,80 @@ func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 	}
 }
 
-func TestAFloodOfRefusalsIsBoundedAndReopensNothing(t *testing.T) {
-	data := t.TempDir()
-	l := open(t, data)
-	guarding, heard := access.Caller{Repo: owner}, access.Caller{Repo: thief}
-	must(t, l.Record(noon, map[access.Caller]bool{guarding: true, heard: true}, guarding))
-	for round := range byte(100) {
-		junk := map[access.Caller]bool{}
-		for i := range 1000 {
-			junk[access.Caller{Repo: owner, Credential: [16]byte{1, round, byte(i), byte(i >> 8)}}] = true
+func granted(l *access.Ledger, caller access.Caller) bool {
+	at, _ := l.Standing(caller).Granted(owner)
+	return !at.IsZero()
+}
+
+func TestWhatEndsAGrant(t *testing.T) {
+	elsewhere, later := access.Caller{Name: thief, Credential: guest.Credential}, noon.Add(time.Minute)
+	yes := func(l *access.Ledger, at time.Time) error { return l.Grant(guest, access.Grant{Scope: owner, At: at}) }
+	for name, c := range map[string]struct {
+		then  func(*access.Ledger) error
+		lasts bool
+	}{
+		"a refusal": {then: func(l *access.Ledger) error { return l.Refuse(guest, later, false) }},
+		"a refusal after the clock was set back": {
+			then: func(l *access.Ledger) error { return l.Refuse(guest, noon.Add(-time.Hour), false) },
+		},
+		"an invalid token": {
+			then: func(l *access.Ledger) error {
+				return l.Refuse(access.Caller{Credential: guest.Credential}, later, false)
+			},
+		},
+		"a refusal that an earlier yes follows": {
+			then: func(l *access.Ledger) error {
+				return errors.Join(l.Refuse(guest, later, false), yes(l, noon.Add(time.Second)))
+			},
+		},
+		"not one that a later yes follows": {
+			then: func(l *access.Ledger) error {
+				return errors.Join(l.Refuse(guest, later, false), yes(l, later.Add(time.Second)))
+			},
+			lasts: true,
+		},
+		"not a refusal of another name": {then: func(l *access.Ledger) error { return l.Refuse(elsewhere, later, false) }, lasts: true},
+	} {
+		data := t.TempDir()
+		l := open(t, data)
+		must(t, errors.Join(yes(l, noon), c.then(l)))
+		if granted(l, guest) != c.lasts || granted(open(t, data), guest) != c.lasts {
+			t.Errorf("%s: the caller's standing is %+v", name, l.Standing(guest))
 		}
-		must(t, l.Record(noon.Add(time.Duration(round)*time.Second), junk))
 	}
-	info, err := os.Stat(filepath.Join(data, "access"))
-	must(t, err)
-	l = open(t, data)
-	if info.Size() > 4<<20 || !l.Verdict(guarding).Refused || l.Verdict(heard).Refused {
-		t.Errorf("the file has %d bytes, with %+v and %+v", info.Size(), l.Verdict(guarding), l.Verdict(heard))
+}
+
+func TestAGrantIsOfOneHub(t *testing.T) {
+	data := t.TempDir()
+	at := func(hub string) *access.Ledger {
+		l, err := access.Open(access.Config{Data: data, Hub: hub, Remembers: func() bool { return false }})
+		must(t, err)
+		return l
+	}
+	must(t, at("one").Grant(guest, access.Grant{Scope: owner, At: noon}))
+	if !granted(at("one"), guest) || granted(at("another"), guest) {
+		t.Error("the grant does not follow its hub")
+	}
+}
+
+func TestAFileThatIsClosedAgainBelongsToAnyoneNoLonger(t *testing.T) {
+	data, keys := t.TempDir(), []source.Key{kept}
+	l := open(t, data)
+	must(t, errors.Join(l.MarkPrivate(keys, owner), l.Belong(keys, access.Anyone)))
+	if l = open(t, data); l.PrivateElsewhere(kept, thief) {
+		t.Error("a file that a public source has served is private")
+	}
+	must(t, l.Close(keys, owner))
+	if !open(t, data).PrivateElsewhere(kept, thief) {
+		t.Error("the file is still public")
 	}
 }
 
 func TestBeingFirstToClaimAFileIsNotOwningIt(t *testing.T) {
 	l := open(t, t.TempDir())
-	must(t, l.MarkPrivate([]source.Key{kept}, thief, access.OwnerOf("thief/second"), owner))
-	if !l.PrivateElsewhere(kept, thief) {
-		t.Error("the thief needs no proof")
+	must(t, l.MarkPrivate([]source.Key{kept}, thief, source.OwnerOf("thief/second"), source.OwnerOf("thief/third"), source.OwnerOf("thief/fourth"), owner))
+	if !l.PrivateElsewhere(kept, thief) || !slices.Contains(l.Owners(kept), access.Unknown) {
+		t.Errorf("the owners %x leave out one, and do not say so", l.Owners(kept))
 	}
 }
 

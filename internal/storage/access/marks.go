@@ -20,7 +20,8 @@ import (
 //	KEY.OWNER[.OWNER]   these keep it private
 //	serial.N            the log is out of date unless it has reached serial N
 //
-// A missing mark opens nothing, so a new one needs no sync. Only a mark that says too little is a danger.
+// A missing mark opens nothing, but may cost a download, so that of a large file is synced. Only
+// a mark that says too little is a danger.
 type marks struct{ dir string }
 
 const (

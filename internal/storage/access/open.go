@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"iter"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -26,12 +26,8 @@ type Config struct {
 	Stored func(source.Key) bool
 	// Remembers reports whether the node has any listings, which a lost refusal could reopen.
 	Remembers func() bool
-	// Public, if set, returns the files that have been delivered under a public listing, and are in no private one. It
-	// stands in for the marks of a data folder from before there were any.
-	Public func() map[source.Key]bool
-	// Delivered, if set, yields the private files that have been delivered, with each credential that may have had them.
-	// It stands in for [Ledger.RecordServed] in a data folder from before that.
-	Delivered iter.Seq2[[16]byte, source.Key]
+	// Hub is the address of the node's hub. The grants of an earlier one have ended.
+	Hub string
 }
 
 // Open reads the ledger of a data folder, and forgets the files that are no longer stored. It fails only if the disk does
@@ -39,8 +35,8 @@ type Config struct {
 func Open(cfg Config) (*Ledger, error) {
 	l := &Ledger{
 		path: filepath.Join(cfg.Data, "access"), marks: marks{filepath.Join(cfg.Data, "marks")}, stored: cfg.Stored,
-		owners: map[source.Key][]Owner{}, verdicts: map[Caller]verdict{}, stale: map[source.Key]string{},
-		served: served{has: map[pair]bool{}},
+		owners: map[source.Key][]Owner{}, belongs: map[source.Key][]Owner{}, stale: map[source.Key]string{},
+		standings: map[Caller]standing{}, pinned: map[Owner]bool{},
 	}
 	text, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -53,13 +49,12 @@ func Open(cfg Config) (*Ledger, error) {
 	for line := range strings.Lines(string(text)) {
 		l.replay(strings.TrimSpace(line))
 	}
-	var public map[source.Key]bool
-	if len(names) == 0 && l.serial == 0 && len(cfg.Files) > 0 && cfg.Public != nil {
-		public = cfg.Public()
-	}
 	l.checkSerial(names, cfg.Remembers)
-	l.reconcile(cfg.Files, names, public)
-	l.beginServed(cfg.Delivered)
+	l.reconcile(cfg.Files, names)
+	if hub := source.OwnerOf(cfg.Hub); cfg.Hub != "" && hub != l.hub {
+		l.useHub(hub)
+		l.unwritten = appendLine(l.unwritten, fmt.Sprintf("%s %x", hubLine, hub))
+	}
 	if len(l.encode()) < len(text)/2 {
 		l.appended = compactAfter + 1
 	}
@@ -84,8 +79,8 @@ func (l *Ledger) checkSerial(names []string, remembers func() bool) {
 }
 
 // reconcile gives each stored file the owners that the log or a mark names. One that has neither owners nor a mark is
-// private to Unknown, unless it is in public. The marks are then made to say the same.
-func (l *Ledger) reconcile(files []source.Key, names []string, public map[source.Key]bool) {
+// private to Unknown. The marks are then made to say the same.
+func (l *Ledger) reconcile(files []source.Key, names []string) {
 	marked := map[source.Key][]string{}
 	for _, name := range names {
 		key, owners, ok := parseMark(name)
@@ -96,9 +91,11 @@ func (l *Ledger) reconcile(files []source.Key, names []string, public map[source
 			_ = l.marks.remove(name)
 		}
 	}
-	maps.DeleteFunc(l.owners, func(key source.Key, _ []Owner) bool { return !l.stored(key) })
+	gone := func(key source.Key, _ []Owner) bool { return !l.stored(key) }
+	maps.DeleteFunc(l.owners, gone)
+	maps.DeleteFunc(l.belongs, gone)
 	for _, key := range files {
-		if len(marked[key]) == 0 && len(l.owners[key]) == 0 && !public[key] {
+		if len(marked[key]) == 0 && len(l.owners[key]) == 0 {
 			l.addOwners(key, []Owner{Unknown})
 		}
 		right := markName(key, l.owners[key])
@@ -113,8 +110,35 @@ func (l *Ledger) reconcile(files []source.Key, names []string, public map[source
 	}
 }
 
-// doubtLine says that refusals may have been lost before it.
-const doubtLine = "doubt"
+// The first word of each line of the log, and what follows it.
+const (
+	privateLine = "private"       // OWNER KEY
+	belongsLine = "belongs"       // OWNER KEY
+	closedLine  = "closed"        // OWNER KEY: the file no longer belongs to this owner
+	grantedLine = "granted"       // NAME CREDENTIAL TIME SCOPE
+	allowedLine = "allowed"       // NAME CREDENTIAL TIME
+	refusedLine = "refused"       // NAME CREDENTIAL TIME, never to be forgotten
+	heardLine   = "heard-refused" // NAME CREDENTIAL TIME
+	pinnedLine  = "pinned"        // NAME
+	hubLine     = "hub"           // ADDRESS
+	doubtLine   = "doubt"         // Refusals may have been lost before this line.
+)
+
+// doubt ends whatever a lost line may have ended.
+func (l *Ledger) doubt() {
+	l.doubted = true
+	l.endGrants(func(Caller) bool { return true })
+	for key := range l.belongs {
+		l.removeBelongs(key, Anyone)
+	}
+}
+
+// Doubted reports whether refusals may ever have been lost. If so, that a caller has not been refused proves nothing.
+func (l *Ledger) Doubted() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.doubted
+}
 
 // appendLine adds a line with its checksum. Lines begin with their separator, so that one that was cut short cannot
 // spoil the next.
@@ -127,36 +151,46 @@ func appendLine(text []byte, line string) []byte {
 func (l *Ledger) replay(text string) {
 	line, _, _ := strings.Cut(text, " #")
 	intact := "\n"+text == string(appendLine(nil, line))
-	fields := strings.Fields(line)
-	if len(fields) >= 3 {
-		l.replayFact(fields)
+	if fields := strings.Fields(line); len(fields) >= 2 {
+		l.replayFact(fields[0], fields[1], append(fields[2:], "", "", ""), intact)
 	}
 	if serial, ok := parseSerial(line); ok && intact {
 		l.serial = serial
 	}
-	if digits, ok := strings.CutPrefix(line, "served "); ok && intact {
-		if p, ok := parseHex(digits); ok {
-			l.served.add(p)
-		}
-	}
-	l.served.begun = l.served.begun || line == servedBegunLine
 	if text != "" && !intact || line == doubtLine {
 		l.doubt()
 	}
 }
 
-func (l *Ledger) replayFact(fields []string) {
-	owner, ok := parseHex(fields[1])
+// replayFact takes the fields of a line. Those in rest may be empty.
+func (l *Ledger) replayFact(verb, first string, rest []string, intact bool) {
+	subject, ok := parseHex(first)
 	if !ok {
 		return
 	}
-	if key, err := source.ParseKey(fields[2]); err == nil && fields[0] == "private" {
-		l.addOwner(key, owner)
-	}
-	if credential, ok := parseHex(fields[2]); ok {
-		if v, ok := parseVerdict(fields[0], fields[3:]); ok {
-			l.setVerdict(Caller{owner, credential}, v)
-		}
+	key, keyErr := source.ParseKey(rest[0])
+	credential, ofCaller := parseHex(rest[0])
+	caller := Caller{subject, credential}
+	at, _ := time.Parse(time.RFC3339Nano, rest[1]) // A time that is missing or torn reads as long ago.
+	switch {
+	case verb == privateLine && keyErr == nil:
+		l.addOwner(key, subject)
+	case (verb == refusedLine || verb == heardLine) && ofCaller:
+		l.refuse(caller, at, verb == refusedLine)
+	case !intact:
+	case verb == belongsLine:
+		l.addBelongs(key, subject)
+	case verb == closedLine:
+		l.removeBelongs(key, subject)
+	case verb == allowedLine:
+		l.allow(caller, at)
+	case verb == grantedLine:
+		scope, _ := parseHex(rest[2])
+		l.grant(caller, Grant{scope, at})
+	case verb == pinnedLine:
+		l.pinned[subject] = true
+	case verb == hubLine:
+		l.useHub(subject)
 	}
 }
 

@@ -21,9 +21,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Credential is an opaque fingerprint of a hub token, or zero for no token.
-type Credential = [16]byte
-
 // Catalog is a folder of listings. It is safe for concurrent use, by one process.
 type Catalog struct {
 	fs  vfs.FS
@@ -68,7 +65,7 @@ func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
 	return c, nil
 }
 
-// Save durably records that target resolved to l for the holder of credential. It writes nothing if the catalog knew
+// Save durably records that target resolved to l. It writes nothing if the catalog knew
 // that already.
 //
 // With a repository or URL as target, l must be the origin's whole listing. With
@@ -78,8 +75,8 @@ func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
 // and the files sealed in one call can be recalled as a release of their own.
 // ids gives those files' identifiers by path. It may be nil; then only files
 // with SHA256 keys are recalled singly, and every empty file counts as sealed.
-func (c *Catalog) Save(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
-	news, err := newRecord(target, credential, l, ids)
+func (c *Catalog) Save(target source.Target, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, l, ids)
 	if err != nil {
 		return err
 	}
@@ -87,13 +84,13 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 }
 
 // SaveAdded is Save for files that were added by hand.
-func (c *Catalog) SaveAdded(credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
-	return c.SavePulledAddition(source.Target{}, credential, l, ids)
+func (c *Catalog) SaveAdded(l source.Listing, ids map[string]manifest.Hash) error {
+	return c.SavePulledAddition(source.Target{}, l, ids)
 }
 
 // SavePulledAddition is Save for files that were added by hand on any machine.
-func (c *Catalog) SavePulledAddition(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
-	news, err := newRecord(target, credential, l, ids)
+func (c *Catalog) SavePulledAddition(target source.Target, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, l, ids)
 	if err != nil {
 		return err
 	}
@@ -103,8 +100,8 @@ func (c *Catalog) SavePulledAddition(target source.Target, credential Credential
 
 // SaveFiles is Save for files that were sealed one by one. They do not become a release of their own. A file that
 // has a zero identifier in ids, and no root, is noted as chosen by a pull.
-func (c *Catalog) SaveFiles(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
-	news, err := newRecord(target, credential, l, ids)
+func (c *Catalog) SaveFiles(target source.Target, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, l, ids)
 	if err != nil {
 		return err
 	}
@@ -163,14 +160,6 @@ func (c *Catalog) merge(at address, news record) (record, bool, error) {
 }
 
 func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }
-
-// Recall returns the newest listing of target that credential's holder may see.
-//
-// For an identifier it returns just the release or the file so named. A single
-// file takes its base name as its path, and loses its origin if that moves it.
-func (c *Catalog) Recall(target source.Target, credential Credential) (source.Listing, bool) {
-	return c.Search(target, func(item Item) bool { return item.Allows(credential) })
-}
 
 // searchStored is Search among the catalog's own records.
 func (c *Catalog) searchStored(target source.Target, accept func(Item) bool) (source.Listing, bool) {

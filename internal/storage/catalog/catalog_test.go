@@ -15,10 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-var (
-	branch           = source.Target{Repo: "org/model", Revision: "main"}
-	nobody, ada, bob = Credential{}, Credential{1}, Credential{2}
-)
+var branch = source.Target{Repo: "org/model", Revision: "main"}
 
 // listing returns a commit of branch's repository, as taken at some second.
 func listing(commit byte, second int64) source.Listing {
@@ -78,40 +75,40 @@ func open(t testing.TB, dir string) *Catalog {
 }
 
 // recalls checks what c answers, both now and after a restart.
-func recalls(t *testing.T, c *Catalog, target source.Target, credential Credential, want source.Listing) {
+func recalls(t *testing.T, c *Catalog, target source.Target, want source.Listing) {
 	t.Helper()
 	for _, c := range []*Catalog{c, open(t, c.dir)} {
-		got, ok := c.Recall(target, credential)
+		got, ok := c.Search(target, every)
 		if diff := cmp.Diff(want, got); diff != "" || ok != (want.Files != nil) {
 			t.Fatalf("Recall(%v) found: %v (-want +got):\n%s", target, ok, diff)
 		}
 	}
 }
 
-func lacks(t *testing.T, c *Catalog, target source.Target, credential Credential) {
+func lacks(t *testing.T, c *Catalog, target source.Target) {
 	t.Helper()
-	recalls(t, c, target, credential, source.Listing{})
+	recalls(t, c, target, source.Listing{})
 }
 
 func TestBranchRecallsItsNewestCommit(t *testing.T) {
 	c := open(t, t.TempDir())
-	lacks(t, c, branch, nobody)
-	must(t, c.Save(branch, nobody, listing(2, 20), nil))
-	must(t, c.Save(branch, nobody, listing(1, 10), nil))
-	recalls(t, c, branch, ada, listing(2, 20))
+	lacks(t, c, branch)
+	must(t, c.Save(branch, listing(2, 20), nil))
+	must(t, c.Save(branch, listing(1, 10), nil))
+	recalls(t, c, branch, listing(2, 20))
 
 	// Pulling an old commit does not move the branch back.
 	pinned := source.Target{Repo: branch.Repo, Revision: listing(1, 0).Commit}
-	recalls(t, c, pinned, nobody, listing(1, 10))
-	must(t, c.Save(pinned, nobody, listing(1, 30), nil))
-	recalls(t, c, branch, nobody, listing(2, 20))
+	recalls(t, c, pinned, listing(1, 10))
+	must(t, c.Save(pinned, listing(1, 30), nil))
+	recalls(t, c, branch, listing(2, 20))
 
 	// A revert does.
-	must(t, c.Save(branch, nobody, listing(1, 40), nil))
-	recalls(t, c, branch, nobody, listing(1, 40))
+	must(t, c.Save(branch, listing(1, 40), nil))
+	recalls(t, c, branch, listing(1, 40))
 
-	lacks(t, c, source.Target{Repo: branch.Repo, Revision: "other"}, nobody)
-	lacks(t, c, source.Target{Repo: "org/other", Revision: "main"}, nobody)
+	lacks(t, c, source.Target{Repo: branch.Repo, Revision: "other"})
+	lacks(t, c, source.Target{Repo: "org/other", Revision: "main"})
 }
 
 func TestURLRecallsItsNewestVersion(t *testing.T) {
@@ -122,43 +119,31 @@ func TestURLRecallsItsNewestVersion(t *testing.T) {
 		}}
 	}
 	old, ids := seal(version(1), 0)
-	must(t, c.Save(target, nobody, version(2), nil))
-	must(t, c.Save(target, nobody, old, ids))
-	recalls(t, c, target, nobody, version(2))
-	recalls(t, c, source.Target{ID: ids["a.bin"]}, nobody, old)
+	must(t, c.Save(target, version(2), nil))
+	must(t, c.Save(target, old, ids))
+	recalls(t, c, target, version(2))
+	recalls(t, c, source.Target{ID: ids["a.bin"]}, old)
 }
 
-func TestPrivateListingNeedsItsCredential(t *testing.T) {
+func TestOnlyALaterReportMakesAPrivateListingPublic(t *testing.T) {
 	c := open(t, t.TempDir())
 	public, ids := seal(listing(1, 10), 0, 1, 2, 3)
 	_, release := part(t, public, 0, 1, 2, 3)
 	private := public
 	private.Private, private.Taken = true, time.Unix(20, 0)
 
-	must(t, c.Save(branch, bob, public, ids))
-	must(t, c.Save(branch, ada, private, ids))
-	must(t, c.Save(branch, bob, public, ids)) // a pull that began earlier ends
-	recalls(t, c, branch, ada, private)
-	recalls(t, c, release, ada, private)
-	for _, stranger := range []Credential{nobody, bob} {
-		for _, target := range []source.Target{branch, release, {ID: ids["model.bin"]}, {Repo: branch.Repo, Revision: public.Commit}} {
-			lacks(t, c, target, stranger)
-		}
-	}
-	for item := range c.All() {
-		if !item.Allows(ada) || item.Allows(bob) {
-			t.Error("Allows disagrees with Recall")
-		}
-	}
-
-	must(t, c.Save(branch, bob, private, nil))
-	recalls(t, c, branch, bob, private)
-	recalls(t, c, branch, ada, private)
+	must(t, c.Save(branch, public, ids))
+	must(t, c.Save(branch, private, ids))
+	must(t, c.Save(branch, public, ids)) // a pull that began earlier ends
+	recalls(t, c, branch, private)
+	recalls(t, c, release, private)
 
 	public.Taken = time.Unix(30, 0)
-	must(t, c.Save(branch, nobody, public, nil))
-	recalls(t, c, branch, nobody, public)
+	must(t, c.Save(branch, public, nil))
+	recalls(t, c, branch, public)
 }
+
+func every(Item) bool { return true }
 
 func TestRootsAccumulateAndSelectionsKeepTheirIdentifiers(t *testing.T) {
 	c := open(t, t.TempDir())
@@ -166,17 +151,17 @@ func TestRootsAccumulateAndSelectionsKeepTheirIdentifiers(t *testing.T) {
 	_, release := part(t, whole, 0, 1, 2, 3)
 	selections := [][]int{{0, 2}, {1, 3}}
 	for _, chosen := range selections {
-		lacks(t, c, release, nobody)
+		lacks(t, c, release)
 		l, ids := seal(listing(1, 10), chosen...)
-		must(t, c.Save(branch, nobody, l, ids))
+		must(t, c.Save(branch, l, ids))
 	}
-	must(t, c.Save(branch, nobody, listing(1, 10), nil))
+	must(t, c.Save(branch, listing(1, 10), nil))
 
-	recalls(t, c, branch, nobody, whole)
-	recalls(t, c, release, nobody, whole)
+	recalls(t, c, branch, whole)
+	recalls(t, c, release, whole)
 	for _, chosen := range selections {
 		want, target := part(t, whole, chosen...)
-		recalls(t, c, target, nobody, want)
+		recalls(t, c, target, want)
 	}
 }
 
@@ -185,34 +170,34 @@ func TestPartNeverPassesForTheWhole(t *testing.T) {
 	whole, _ := seal(listing(1, 10), 2)
 	some, target := part(t, whole, 2)
 
-	must(t, c.Save(target, nobody, some, nil))
-	recalls(t, c, target, nobody, some)
-	lacks(t, c, source.Target{Repo: branch.Repo, Revision: some.Commit}, nobody)
+	must(t, c.Save(target, some, nil))
+	recalls(t, c, target, some)
+	lacks(t, c, source.Target{Repo: branch.Repo, Revision: some.Commit})
 
 	c = open(t, t.TempDir())
-	must(t, c.Save(branch, nobody, listing(1, 10), nil))
-	must(t, c.Save(branch, nobody, some, nil))
-	recalls(t, c, branch, nobody, whole)
-	recalls(t, c, target, nobody, some)
+	must(t, c.Save(branch, listing(1, 10), nil))
+	must(t, c.Save(branch, some, nil))
+	recalls(t, c, branch, whole)
+	recalls(t, c, target, some)
 }
 
 func TestFileIsRecalledUnderItsBaseName(t *testing.T) {
 	c := open(t, t.TempDir())
 	l, ids := seal(listing(1, 10), 0, 3)
-	must(t, c.Save(branch, nobody, l, ids))
+	must(t, c.Save(branch, l, ids))
 
 	top, _ := part(t, l, 0)
-	recalls(t, c, source.Target{ID: ids["config.json"]}, nobody, top)
+	recalls(t, c, source.Target{ID: ids["config.json"]}, top)
 
 	// The repository's own model.bin is another file.
 	nested, _ := part(t, l, 3)
 	nested.Requires = []source.Target{{Repo: l.Repo, Revision: l.Commit}}
 	nested.Repo, nested.Commit, nested.Files[0].Path = "", "", "model.bin"
-	recalls(t, c, source.Target{ID: ids["onnx/model.bin"]}, nobody, nested)
+	recalls(t, c, source.Target{ID: ids["onnx/model.bin"]}, nested)
 
 	near := ids["config.json"]
 	near[31]++
-	lacks(t, c, source.Target{ID: near}, nobody)
+	lacks(t, c, source.Target{ID: near})
 }
 
 func TestAddedFilesYieldToAListingWithAnOrigin(t *testing.T) {
@@ -221,10 +206,10 @@ func TestAddedFilesYieldToAListingWithAnOrigin(t *testing.T) {
 	_, target := part(t, pulled, 0, 1, 2, 3)
 	added := source.Listing{Files: pulled.Files, Taken: time.Unix(20, 0)}
 
-	must(t, c.Save(source.Target{}, nobody, added, ids))
-	recalls(t, c, target, nobody, added)
-	must(t, c.Save(branch, nobody, pulled, ids))
-	recalls(t, c, target, nobody, pulled)
+	must(t, c.Save(source.Target{}, added, ids))
+	recalls(t, c, target, added)
+	must(t, c.Save(branch, pulled, ids))
+	recalls(t, c, target, pulled)
 }
 
 func TestContradictionReplacesTheCommit(t *testing.T) {
@@ -232,10 +217,10 @@ func TestContradictionReplacesTheCommit(t *testing.T) {
 	first, ids := seal(listing(1, 10), 0, 2)
 	second := listing(1, 20)
 	second.Files[2].Key.Size++
-	must(t, c.Save(branch, nobody, first, ids))
-	must(t, c.Save(branch, nobody, second, nil))
-	recalls(t, c, branch, nobody, second)
-	lacks(t, c, source.Target{ID: ids["model.bin"]}, nobody)
+	must(t, c.Save(branch, first, ids))
+	must(t, c.Save(branch, second, nil))
+	recalls(t, c, branch, second)
+	lacks(t, c, source.Target{ID: ids["model.bin"]})
 }
 
 func TestMalformedListingsAreRefused(t *testing.T) {
@@ -249,7 +234,7 @@ func TestMalformedListingsAreRefused(t *testing.T) {
 	} {
 		l := listing(1, 10)
 		spoil(&l)
-		if err := open(t, t.TempDir()).Save(branch, nobody, l, nil); !errcode.Is(err, errcode.Invalid) {
+		if err := open(t, t.TempDir()).Save(branch, l, nil); !errcode.Is(err, errcode.Invalid) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -259,8 +244,8 @@ func TestAllAndForget(t *testing.T) {
 	c := open(t, t.TempDir())
 	newest, ids := seal(listing(2, 20), 0, 1, 2, 3)
 	_, release := part(t, newest, 0, 1, 2, 3)
-	must(t, c.Save(branch, nobody, listing(1, 10), nil))
-	must(t, c.Save(branch, nobody, newest, ids))
+	must(t, c.Save(branch, listing(1, 10), nil))
+	must(t, c.Save(branch, newest, ids))
 
 	items := slices.Collect(open(t, c.dir).All())
 	if len(items) != 2 || items[0].ID != release.ID || !slices.Equal(items[0].Revisions, []string{"main"}) ||
@@ -269,15 +254,15 @@ func TestAllAndForget(t *testing.T) {
 	}
 	must(t, c.Forget(items[0]))
 	must(t, c.Forget(items[0]))
-	lacks(t, c, release, nobody)
-	recalls(t, c, branch, nobody, listing(1, 10))
+	lacks(t, c, release)
+	recalls(t, c, branch, listing(1, 10))
 
 	for item := range c.All() {
 		must(t, c.Forget(item))
 	}
-	lacks(t, c, branch, nobody)
-	must(t, c.Save(branch, nobody, newest, ids))
-	recalls(t, c, release, nobody, newest)
+	lacks(t, c, branch)
+	must(t, c.Save(branch, newest, ids))
+	recalls(t, c, release, newest)
 }
 
 func TestConcurrentSavesLoseNoRoot(t *testing.T) {
@@ -286,15 +271,15 @@ func TestConcurrentSavesLoseNoRoot(t *testing.T) {
 	for i := range 4 {
 		group.Go(func() {
 			l, ids := seal(listing(1, 10), i)
-			if err := c.Save(branch, nobody, l, ids); err != nil {
+			if err := c.Save(branch, l, ids); err != nil {
 				t.Error(err)
 			}
-			if _, ok := c.Recall(source.Target{ID: ids[l.Files[i].Path]}, nobody); !ok {
+			if _, ok := c.Search(source.Target{ID: ids[l.Files[i].Path]}, every); !ok {
 				t.Errorf("file %d was not recalled", i)
 			}
 		})
 	}
 	group.Wait()
 	whole, _ := seal(listing(1, 10), 0, 1, 2, 3)
-	recalls(t, c, branch, nobody, whole)
+	recalls(t, c, branch, whole)
 }

@@ -20,7 +20,7 @@ func TestPowerCutKeepsEveryConfirmedSave(t *testing.T) {
 		for seed := range uint64(20) {
 			c, err := openOn(filesystem.Crash(seed), "/catalog")
 			must(t, err)
-			if got, _ := c.Recall(branch, nobody); !cmp.Equal(got, confirmed) && !cmp.Equal(got, saving) {
+			if got, _ := c.Search(branch, every); !cmp.Equal(got, confirmed) && !cmp.Equal(got, saving) {
 				t.Fatalf("seed %d, cut before %v: got %+v, want %+v", seed, op, got, confirmed)
 			}
 		}
@@ -32,7 +32,7 @@ func TestPowerCutKeepsEveryConfirmedSave(t *testing.T) {
 	must(t, err)
 	sealed, _ := seal(listing(1, 10), 0, 2)
 	for _, saving = range []source.Listing{listing(1, 10), sealed, listing(2, 20)} {
-		must(t, c.Save(branch, nobody, saving, nil))
+		must(t, c.Save(branch, saving, nil))
 		confirmed = saving
 		must(t, cut(vfstest.Op{Verb: "the next save"}))
 	}
@@ -43,7 +43,7 @@ func TestFullDiskIsReported(t *testing.T) {
 	c, err := openOn(filesystem, "/catalog")
 	must(t, err)
 	filesystem.SetFree(0)
-	if err := c.Save(branch, nobody, listing(1, 10), nil); !errcode.Is(err, errcode.NoSpace) {
+	if err := c.Save(branch, listing(1, 10), nil); !errcode.Is(err, errcode.NoSpace) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -54,7 +54,7 @@ func TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten(t *testing.T)
 		c, err := openOn(filesystem, "/catalog")
 		must(t, err)
 		sealed, ids := seal(listing(1, 10), 0, 2)
-		must(t, c.Save(branch, nobody, sealed, ids))
+		must(t, c.Save(branch, sealed, ids))
 		want, id := part(t, sealed, 0, 2)
 
 		c, err = openOn(filesystem, "/catalog")
@@ -65,12 +65,12 @@ func TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten(t *testing.T)
 			}
 			return nil
 		})
-		c.Recall(id, nobody)
-		if err := c.Save(branch, nobody, listing(1, 11), nil); !errcode.Is(err, errcode.Disk) {
+		c.Search(id, every)
+		if err := c.Save(branch, listing(1, 11), nil); !errcode.Is(err, errcode.Disk) {
 			t.Errorf("saving over it gives %v", err)
 		}
 		filesystem.SetHook(nil)
-		if got, _ := c.Recall(id, nobody); !cmp.Equal(got, want) {
+		if got, _ := c.Search(id, every); !cmp.Equal(got, want) {
 			t.Errorf("after %s had failed, the identifier gives %+v", verb, got)
 		}
 	}
@@ -87,10 +87,10 @@ func TestASaveIsNotConfirmedByWhatAFailedOneLeft(t *testing.T) {
 		return nil
 	})
 	for range 3 {
-		if err := c.Save(branch, nobody, listing(1, 10), nil); err == nil {
+		if err := c.Save(branch, listing(1, 10), nil); err == nil {
 			t.Fatal("a save that cannot be durable succeeded")
 		}
 	}
 	filesystem.SetHook(nil)
-	must(t, c.Save(branch, nobody, listing(1, 10), nil))
+	must(t, c.Save(branch, listing(1, 10), nil))
 }

@@ -17,7 +17,7 @@ import (
 func saved(t *testing.T) (*Catalog, string) {
 	t.Helper()
 	c := open(t, t.TempDir())
-	must(t, c.Save(branch, nobody, listing(1, 10), nil))
+	must(t, c.Save(branch, listing(1, 10), nil))
 	files, err := filepath.Glob(filepath.Join(c.dir, "*", "*"))
 	must(t, err)
 	return c, files[0]
@@ -29,15 +29,15 @@ func TestRepeatedLookupWritesNothing(t *testing.T) {
 	c, path := saved(t)
 	before, err := os.Stat(path)
 	must(t, err)
-	must(t, c.Save(branch, ada, listing(1, 30), nil))
+	must(t, c.Save(branch, listing(1, 30), nil))
 	if after, err := os.Stat(path); err != nil || !os.SameFile(before, after) {
 		t.Errorf("the record was rewritten (%v)", err)
 	}
 
 	// The later time still counts.
-	must(t, c.Save(branch, ada, listing(1, 15), nil))
-	must(t, c.Save(branch, ada, listing(2, 20), nil))
-	if got, _ := c.Recall(branch, nobody); got.Commit != listing(1, 0).Commit {
+	must(t, c.Save(branch, listing(1, 15), nil))
+	must(t, c.Save(branch, listing(2, 20), nil))
+	if got, _ := c.Search(branch, every); got.Commit != listing(1, 0).Commit {
 		t.Errorf("got commit %s", got.Commit)
 	}
 }
@@ -58,7 +58,7 @@ func TestEveryFlipAndCutIsNoticed(t *testing.T) {
 }
 
 func TestAnAdditionsRecordOutlivesAnyFlip(t *testing.T) {
-	r, err := newRecord(source.Target{}, nobody, listing(1, 10), nil)
+	r, err := newRecord(source.Target{}, listing(1, 10), nil)
 	must(t, err)
 	r.Added = true
 	file := encode(r)
@@ -72,26 +72,26 @@ func TestAnAdditionsRecordOutlivesAnyFlip(t *testing.T) {
 }
 
 func TestDamagedRecordIsRemovedAndLearntAgain(t *testing.T) {
-	other, err := newRecord(branch, nobody, listing(2, 10), nil)
+	other, err := newRecord(branch, listing(2, 10), nil)
 	must(t, err)
 	for _, damage := range [][]byte{nil, make([]byte, 4096), checksummed([]byte("{}")), encode(other)} {
 		c, path := saved(t)
 		must(t, os.WriteFile(path, damage, 0o600))
 		must(t, os.WriteFile(filepath.Join(filepath.Dir(path), draftName), damage, 0o600))
-		lacks(t, c, branch, nobody)
-		lacks(t, c, source.Target{ID: manifest.Hash{1}}, nobody)
+		lacks(t, c, branch)
+		lacks(t, c, source.Target{ID: manifest.Hash{1}})
 		if _, err := os.Stat(path); !os.IsNotExist(err) {
 			t.Errorf("the record is still there (%v)", err)
 		}
-		must(t, c.Save(branch, nobody, listing(1, 10), nil))
-		recalls(t, c, branch, nobody, listing(1, 10))
+		must(t, c.Save(branch, listing(1, 10), nil))
+		recalls(t, c, branch, listing(1, 10))
 	}
 }
 
 func TestNewerFormatIsLeftAlone(t *testing.T) {
 	c, path := saved(t)
 	must(t, os.WriteFile(path, checksummed([]byte(`{"listing":7,"format":2}`)), 0o600))
-	lacks(t, c, branch, nobody)
+	lacks(t, c, branch)
 	_, err := os.Stat(path)
 	must(t, err)
 }
@@ -100,19 +100,19 @@ func TestFailedSaveKeepsTheOldRecord(t *testing.T) {
 	c, path := saved(t)
 	must(t, os.MkdirAll(filepath.Join(filepath.Dir(path), draftName, "obstacle"), 0o700))
 	l, ids := seal(listing(1, 10), 2)
-	if err := c.Save(branch, nobody, l, ids); !errcode.Is(err, errcode.Disk) {
+	if err := c.Save(branch, l, ids); !errcode.Is(err, errcode.Disk) {
 		t.Fatalf("got %v", err)
 	}
-	recalls(t, c, branch, nobody, listing(1, 10))
+	recalls(t, c, branch, listing(1, 10))
 	must(t, os.RemoveAll(filepath.Join(filepath.Dir(path), draftName)))
-	must(t, c.Save(branch, nobody, l, ids))
-	recalls(t, c, branch, nobody, l)
+	must(t, c.Save(branch, l, ids))
+	recalls(t, c, branch, l)
 }
 
 func FuzzDecode(f *testing.F) {
 	l, ids := seal(listing(1, 10), 0, 3)
 	l.Private = true
-	seed, err := newRecord(branch, ada, l, ids)
+	seed, err := newRecord(branch, l, ids)
 	must(f, err)
 	text, err := json.Marshal(seed)
 	must(f, err)
@@ -144,7 +144,7 @@ func BenchmarkRecall(b *testing.B) {
 			l.Files = append(l.Files, source.Entry{Path: fmt.Sprintf("model-%05d.safetensors", shard), Key: key, Root: digest})
 			identified.ID = manifest.FileID(key.Size, digest, digest)
 		}
-		must(b, c.Save(named, nobody, l, nil))
+		must(b, c.Save(named, l, nil))
 	}
 	for name, target := range map[string]source.Target{"name": named, "identifier": identified} {
 		for state, catalog := range map[string]func() *Catalog{
@@ -153,7 +153,7 @@ func BenchmarkRecall(b *testing.B) {
 		} {
 			b.Run(name+"/"+state, func(b *testing.B) {
 				for b.Loop() {
-					if _, ok := catalog().Recall(target, nobody); !ok {
+					if _, ok := catalog().Search(target, every); !ok {
 						b.Fatal("not recalled")
 					}
 				}

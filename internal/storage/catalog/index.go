@@ -39,7 +39,7 @@ func (r record) address() address {
 		// A private and a public source of the same files must both stay true.
 		group, identity = unnamedGroup, fmt.Append(identity, l.Private)
 	}
-	if l.Realm != "" { // What one source has proved, and whom it has let in, says nothing about another of its name.
+	if l.Realm != "" { // Two sources may have had one name.
 		identity = fmt.Appendf(identity, " realm %q", l.Realm)
 	}
 	for _, commit := range l.Requires {
@@ -56,21 +56,18 @@ func (r record) address() address {
 // summary is the part of a record that stays in memory: enough to choose which
 // records to read, at four bytes a file.
 type summary struct {
-	private          string // the repository, if the listing is private
-	repo, url, realm string
-	commit           string
-	sum              manifest.Hash // of the file list
-	taken            time.Time
-	revisions        map[string]time.Time
-	prefixes         []uint32 // of every identifier within the record
+	owner     source.Owner // as it is while private
+	private   bool
+	commit    string
+	sum       manifest.Hash // of the file list
+	taken     time.Time
+	revisions map[string]time.Time
+	prefixes  []uint32 // of every identifier within the record
 }
 
 func summarise(r record) summary {
 	s := summary{commit: r.Listing.Commit, sum: r.Listing.Sum(), taken: r.Listing.Taken, revisions: r.Revisions}
-	s.repo, s.url, s.realm = r.Listing.Repo, r.Listing.URL, r.Listing.Realm
-	if r.Listing.Private {
-		s.private = r.Listing.Repo
-	}
+	s.owner, s.private = r.Listing.PrivateOwner(), r.Listing.Private
 	for id := range r.identified() {
 		s.prefixes = append(s.prefixes, prefix(id))
 	}

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -19,18 +18,9 @@ type Item struct {
 	// ID is the whole release's identifier, or zero until every file has a root.
 	ID manifest.Hash
 
-	at          address
-	credentials []Credential
-	record      record
+	at     address
+	record record
 }
-
-// Allows reports whether the holder of credential may see the item.
-func (i Item) Allows(credential Credential) bool {
-	return !i.Private || slices.Contains(i.credentials, credential)
-}
-
-// Credentials returns who may see the item, if it is private.
-func (i Item) Credentials() []Credential { return i.credentials }
 
 // Added reports whether the listing is of files that somebody has added by hand, on this machine or on one that it pulled them from.
 func (i Item) Added() bool { return i.record.Added }
@@ -82,36 +72,41 @@ func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 	}
 }
 
-// LastPrivate returns the newest private listing of a repository, however its name was spelt.
-func (c *Catalog) LastPrivate(repo string) (Item, bool) {
-	for _, found := range c.matching(func(s summary) bool { return s.private != "" && strings.EqualFold(s.private, repo) }) {
-		if item, ok := c.item(found.at); ok {
-			return item, true
+// Any reports whether the catalog has any listing.
+func (c *Catalog) Any() bool { return len(c.everything()) > 0 }
+
+// Public returns the public listings that can be recalled by a target's repository or URL. It reads no others.
+func (c *Catalog) Public(target source.Target) (items []Item) {
+	c.mu.Lock()
+	found := rank(c.group(groupOf(target.Repo, target.URL)), func(s summary) (time.Time, bool) { return s.taken, !s.private })
+	c.mu.Unlock()
+	for _, m := range found {
+		if item, ok := c.item(m.at); ok {
+			items = append(items, item)
 		}
 	}
-	return Item{}, false
+	return items
 }
 
-// NamesOf returns the names under which a repository has been listed, given its realm.
-func (c *Catalog) NamesOf(realm string) (names []string) {
-	c.matching(func(s summary) bool {
-		if s.realm == realm && s.repo != "" && !slices.Contains(names, s.repo) {
-			names = append(names, s.repo)
+// CommitOf returns the newest commit that lists a file, among those of the repository that an owner stands for.
+func (c *Catalog) CommitOf(owner source.Owner, key source.Key) (source.Target, bool) {
+	for _, found := range c.matching(func(s summary) bool { return s.owner == owner }) {
+		item, ok := c.item(found.at)
+		if ok && item.Origin() == source.HubOrigin && slices.ContainsFunc(item.Files, func(e source.Entry) bool { return e.Key == key }) {
+			return item.Target(), true
 		}
-		return false
-	})
-	return names
+	}
+	return source.Target{}, false
 }
 
-// URLs returns the addresses that have a listing, and that accept picks.
-func (c *Catalog) URLs(accept func(url string) bool) (urls []string) {
-	c.matching(func(s summary) bool {
-		if s.url != "" && accept(s.url) && !slices.Contains(urls, s.url) {
-			urls = append(urls, s.url)
-		}
-		return false
-	})
-	return urls
+// Refile saves an item under another realm, and then forgets it under its own.
+func (c *Catalog) Refile(item Item, realm string) error {
+	moved := item.record
+	moved.Listing.Realm = realm
+	if err := c.save(source.Target{}, moved); err != nil {
+		return err
+	}
+	return c.Forget(item)
 }
 
 func (c *Catalog) everything() []match { return c.matching(func(summary) bool { return true }) }
@@ -134,7 +129,7 @@ func (c *Catalog) item(at address) (Item, bool) {
 	if !ok {
 		return Item{}, false
 	}
-	item := Item{Listing: r.Listing, at: at, credentials: r.Credentials, record: r}
+	item := Item{Listing: r.Listing, at: at, record: r}
 	item.ID, _ = releaseID(r.Listing.Files)
 	for _, revision := range slices.Sorted(maps.Keys(r.Revisions)) {
 		named := rank(c.groups[at.group], func(s summary) (time.Time, bool) { return s.names(revision) })

@@ -59,8 +59,11 @@ func (c *Catalog) keptRecords() []keptRecord {
 	return nil
 }
 
-// Search is Recall among the items that accept chooses, private or not. The items have no Revisions or ID, and accept
-// must not call the catalog.
+// Search returns the newest listing of a target among the items that accept chooses. They have no Revisions or ID, and
+// accept must not call the catalog.
+//
+// For an identifier it returns just the release or the file so named. A single file takes its base name as its path, and
+// loses its origin if that moves it.
 func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.Listing, bool) {
 	best, found := c.searchStored(target, accept)
 	for _, r := range c.keptRecords() {
@@ -77,10 +80,11 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 	return best, found
 }
 
-// KeptOf returns the newest kept listing of a URL that accept chooses, even one that came by its identifier.
+// KeptOf returns the newest kept listing of a URL that accept chooses, even one that came by its identifier, or
+// that states another digest.
 func (c *Catalog) KeptOf(url string, accept func(Item) bool) (best source.Listing, found bool) {
 	for _, r := range c.keptRecords() {
-		if r.Listing.URL == url && (!found || r.Listing.Taken.After(best.Taken)) && accept(r.item()) {
+		if source.WithoutDigest(r.Listing.URL) == source.WithoutDigest(url) && (!found || r.Listing.Taken.After(best.Taken)) && accept(r.item()) {
 			best, found = r.Listing, true
 		}
 	}

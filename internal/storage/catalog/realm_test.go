@@ -11,9 +11,9 @@ func TestSourcesOfOneNameShareNoRecord(t *testing.T) {
 	claimed := source.Listing{URL: target.URL, Realm: "false store", Private: true, Files: listing(1, 1).Files[2:3]}
 	stored, ids := seal(claimed, 0)
 	stored.Realm = "true store"
-	must(t, c.Save(target, ada, stored, ids))
-	must(t, c.Save(target, bob, claimed, nil))
-	if got, ok := c.Recall(target, bob); !ok || !got.Files[0].Root.IsZero() {
+	must(t, c.Save(target, stored, ids))
+	must(t, c.Save(target, claimed, nil))
+	if got, ok := c.Search(target, func(i Item) bool { return i.Realm == claimed.Realm }); !ok || !got.Files[0].Root.IsZero() {
 		t.Errorf("the false store's caller is offered %+v", got)
 	}
 }

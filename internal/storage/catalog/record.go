@@ -11,11 +11,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Bounds on a record. Beyond them the earliest are forgotten.
-const (
-	maxCredentials = 256
-	maxSelections  = 64
-)
+// maxSelections bounds those of a record. Beyond it the earliest are forgotten.
+const maxSelections = 64
 
 // record is all that is known about one commit, one version of a URL, or one set
 // of files that was added or asked for by identifier.
@@ -28,8 +25,6 @@ type record struct {
 	// Revisions says when each revision last named the listing. A URL has one,
 	// the empty string. A record without any is recalled by identifier only.
 	Revisions map[string]time.Time `json:"revisions,omitempty"`
-	// Credentials are those that the listing was saved with while private.
-	Credentials []Credential `json:"credentials,omitempty"`
 	// IDs has the identifiers of sealed files, by path.
 	IDs map[string]manifest.Hash `json:"ids,omitempty"`
 	// Selections are the paths of each part of the listing that was pulled alone.
@@ -49,7 +44,7 @@ func revisionOf(target source.Target) string {
 }
 
 // newRecord returns what one call of Save says.
-func newRecord(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) (record, error) {
+func newRecord(target source.Target, l source.Listing, ids map[string]manifest.Hash) (record, error) {
 	l.Taken = l.Taken.UTC()
 	l.Files = slices.SortedFunc(slices.Values(l.Files), byPath)
 	r := record{Format: format, Listing: l, IDs: map[string]manifest.Hash{}}
@@ -58,9 +53,6 @@ func newRecord(target source.Target, credential Credential, l source.Listing, id
 			return r, errcode.New(errcode.Invalid, "cannot remember a listing under another's name")
 		}
 		r.Revisions = map[string]time.Time{revisionOf(target): l.Taken}
-	}
-	if l.Private {
-		r.Credentials = []Credential{credential}
 	}
 
 	var sealed []string
@@ -94,7 +86,7 @@ func (r record) find(path string) (int, bool) {
 	return slices.BinarySearchFunc(r.Listing.Files, source.Entry{Path: path}, byPath)
 }
 
-func (r record) item() Item { return Item{Listing: r.Listing, credentials: r.Credentials} }
+func (r record) item() Item { return Item{Listing: r.Listing} }
 
 // merge returns r with news of the same address added. It changes neither.
 func (r record) merge(news record) record {
@@ -120,10 +112,6 @@ func (r record) merge(news record) record {
 	maps.Copy(out.Revisions, r.Revisions)
 	for revision, taken := range news.Revisions {
 		out.Revisions[revision] = later(out.Revisions[revision], taken)
-	}
-	out.Credentials = union(r.Credentials, news.Credentials, maxCredentials, func(a, b Credential) bool { return a == b })
-	if !out.Listing.Private {
-		out.Credentials = nil
 	}
 	out.Awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Awaited, news.Awaited))))
 	out.Awaited = slices.DeleteFunc(out.Awaited, func(path string) bool {

@@ -34,6 +34,8 @@ type step struct {
 var steps = []step{
 	{"its additions", 2, markAdditions},
 	{"its pins and additions", 3, keepPinsAndAdditions},
+	{"its marks of public files", 2, markPublicFiles},
+	{"its records of access", 3, convertAccess},
 	{"its holds", 3, convertHolds},
 	{"what its endpoint has sent", 3, removeServed},
 }

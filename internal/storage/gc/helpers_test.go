@@ -119,7 +119,7 @@ func (m *machine) list(repo string, names ...string) {
 	for _, name := range names {
 		listing.Files = append(listing.Files, source.Entry{Path: name, Key: m.key(name)})
 	}
-	check(m.cfg.Catalog.Save(source.Target{Repo: repo, Revision: "main"}, catalog.Credential{}, listing, nil))
+	check(m.cfg.Catalog.Save(source.Target{Repo: repo, Revision: "main"}, listing, nil))
 }
 
 // pull opens the first file of a pull, and gives it up again.

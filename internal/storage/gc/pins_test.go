@@ -21,7 +21,7 @@ var mainBranch = source.Target{Repo: "org/model", Revision: "main"}
 
 // delivered gives some files of the model their roots, as a pull of them does, and returns the first one's identifier.
 func (m *machine) delivered(names ...string) manifest.Hash {
-	listing, _ := m.cfg.Catalog.Recall(mainBranch, catalog.Credential{})
+	listing, _ := m.cfg.Catalog.Search(mainBranch, func(catalog.Item) bool { return true })
 	for _, name := range names {
 		for i, e := range listing.Files {
 			if record, _ := m.cfg.Store.Record(e.Key); e.Path == name {
@@ -29,7 +29,7 @@ func (m *machine) delivered(names ...string) manifest.Hash {
 			}
 		}
 	}
-	check(m.cfg.Catalog.Save(mainBranch, catalog.Credential{}, listing, nil))
+	check(m.cfg.Catalog.Save(mainBranch, listing, nil))
 	record, _ := m.cfg.Store.Record(m.key(names[0]))
 	return record.ID
 }
@@ -42,7 +42,7 @@ func (m *machine) reopen(hub string) {
 }
 
 func (m *machine) recalls(target source.Target) bool {
-	_, ok := m.cfg.Catalog.Recall(target, catalog.Credential{})
+	_, ok := m.cfg.Catalog.Search(target, func(catalog.Item) bool { return true })
 	return ok
 }
 

@@ -5,7 +5,7 @@
 //
 // Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
-// with the best (memory.go) that the hub has not refused since, by any name (verdicts.go, names.go). The real lookup goes on meanwhile, and
+// with the best (memory.go) that the caller still has access to (access.go). The real lookup goes on meanwhile, and
 // its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
 // every answer says how old it is (age.go).
 //
@@ -73,10 +73,9 @@ type Broker struct {
 	queries  []*query
 	recalls  []*recall
 	silent   map[wire.Addr]bool // the members that are not heard from
-	// served is when the hub last gave any member a listing or a refusal, and grants when it last let each token in.
+	// served is when the hub last gave any member a listing or a refusal.
 	served   time.Time
 	servedTo []wire.Addr // the last few such members
-	grants   map[grant]time.Time
 
 	// storeUsers are the last few members that each object store has let in, by realm.
 	storeUsers map[string][]wire.Addr
@@ -139,7 +138,7 @@ type query struct {
 
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
-	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, grants: map[grant]time.Time{}}
+	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
 	b.silent, b.storeUsers = map[wire.Addr]bool{}, map[string][]wire.Addr{}
 	hub.Foreign = b.hubs.foreign
 	return b
@@ -304,7 +303,6 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 func (b *Broker) Tick(now time.Time) {
 	b.ticked = now
 	b.tickRecalls(now)
-	b.expireGrants(now)
 	b.disputes.expire(now)
 	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool {
 		b.pursue(now, q)
@@ -437,7 +435,7 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	q.failingSince = time.Time{}
 	q.retryAt = time.Time{}
 	q.backoff = 0
-	b.noteAccess(q, answer)
+	b.forgetYesTo(q, answer.Problem)
 	if q.ofHub() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
@@ -485,8 +483,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 	}
 	q.recalling = true
 	began, asked := now, b.site.WallTime(now)
-	var r *recall
-	finish := func(now time.Time, found *wire.Memory, everyone bool) {
+	b.recall(now, q.Question, q.hub, true, func(now time.Time, r *recall, found *wire.Memory, everyone bool) {
 		l := found.Listing
 		q.recalling = false
 		q.nextRecall = now.Add(recallTimeout)
@@ -495,22 +492,25 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 		switch {
 		case len(q.waiting) == 0:
 			return
+		case found.Ownership != nil:
+			answer.Ownership = found.Ownership
 		case !byID && q.moved.After(began) && q.problem == nil:
 			return // The origin has sent something since the search began.
 		case !byID && q.problem == nil && !b.hub.Lost(now) && r.missed(q.agents):
 			return // It is the agents that are silent, and not the origin.
 		case !byID && !b.failsForAll(now, q):
 			return // Somebody has come who may fare better.
-		case l != nil && l.Private && !byID && !b.permit(now, q, answer):
+		case l != nil && l.Private && !byID && !b.permit(now, q, r.access.granted(l.Scope()), answer):
 			return
 		case l != nil && (q.needsToken != nil || q.opinions.hidden) && !l.Private && !found.Pinned:
 			return // The hub has just said that it is public no longer.
 		case l != nil:
 			answer.Listing = l
-			answer.Remembered, answer.Lacks = !byID, found.Lacks
+			answer.Remembered, answer.Lacks, answer.Stranger = !byID, found.Lacks, found.Stranger
 		case found.PinHeard && !everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound, wire.PinAway+"%s", b.nameSilent())
-		case byID && (everyone || q.Refusal == wire.PinMade || q.Saved && len(found.Aliases) > 0):
+			answer.Problem.Inconclusive = true
+		case byID && (everyone || q.Kind == wire.AnnouncePin):
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
@@ -525,15 +525,12 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return
 		}
 		b.conclude(now, q, answer)
-	}
-	r = b.recall(now, q.Question, q.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
-		b.weighOtherNames(now, r, found, func(now time.Time) { finish(now, found, everyone) })
 	})
 }
 
 func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
 	q.fresh = min(max(2*q.fresh, minFresh), maxFresh)
-	if q.Refusal != 0 && answer.Listing == nil {
+	if q.OfPins() && answer.Listing == nil {
 		q.fresh = 0 // An operator who reads the refusal may pin the release at once.
 	}
 	q.answer = answer

@@ -33,13 +33,15 @@ type site struct {
 	probes   int // of an object store
 	everyone bool
 
+	// granted is when the askers were last let into the private listings that members remember.
+	granted  time.Time
 	minority bool
 	away     int // of the last members
 }
 
 func newSite() *site {
 	s := &site{now: time.Unix(1e9, 0), links: map[wire.Addr]*wiretest.Link{}, everyone: true}
-	s.stamps = map[wire.Addr]int64{}
+	s.stamps, s.granted = map[wire.Addr]int64{}, s.now.Add(-time.Hour)
 	for n := range members {
 		s.links[wiretest.Addr(n)] = new(wiretest.Link)
 	}
@@ -117,7 +119,11 @@ func (s *site) passUntil(limit time.Duration, done func() bool) bool {
 
 func (s *site) remember(question wire.Question, listings ...*source.Listing) {
 	for n, l := range listings {
-		s.Remembered(s.now, wiretest.Addr(n), &wire.Memory{Question: question, Listing: l})
+		m := &wire.Memory{Question: question, Listing: l}
+		if l != nil && l.Private && !s.granted.IsZero() {
+			m.Access.Grants = []wire.Grant{{Scope: l.Scope(), Age: s.now.Sub(s.granted)}}
+		}
+		s.Remembered(s.now, wiretest.Addr(n), m)
 	}
 }
 

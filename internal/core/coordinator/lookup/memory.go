@@ -13,6 +13,7 @@ const clockSlack = time.Hour
 // memory is a remembered listing, with the reasons to prefer it to another.
 type memory struct {
 	listing *source.Listing
+	scope   source.Owner // of a private listing
 	remote  bool
 	pinned  bool
 	// partial is set for a pin that lacks some of its files, which the origin now refuses.

@@ -21,10 +21,15 @@ func (s *site) use(hubs ...string) {
 // outage has member 0 ask while the hub fails, until the broker starts a recall.
 func (s *site) outage(t *testing.T) {
 	t.Helper()
+	s.outageOf(t, branch)
+}
+
+func (s *site) outageOf(t *testing.T, q wire.Question) {
+	t.Helper()
 	s.now = s.now.Add(10 * time.Second)
 	s.recalls = 0
-	s.ask(branch, 0)
-	if !s.passUntil(time.Minute, func() bool { s.origin(branch, nil, down); return s.recalls > 0 }) {
+	s.ask(q, 0)
+	if !s.passUntil(time.Minute, func() bool { s.origin(q, nil, down); return s.recalls > 0 }) {
 		t.Fatal("nobody was asked what it remembers")
 	}
 }
@@ -239,34 +244,39 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 	}
 }
 
-func TestWhichVerdictsOverruleMemory(t *testing.T) {
-	refused := func(at int64) wire.Verdict { return wire.Verdict{Refused: true, At: time.Unix(at, 0)} }
-	allowed := wire.Verdict{At: time.Unix(7, 0)}
-	type byMember = map[int]wire.Verdicts
+func TestWhichRefusalsOverruleMemory(t *testing.T) {
+	const listed = time.Hour // ago
+	refused := func(age time.Duration) *wire.Word { return &wire.Word{Refused: true, Age: age} }
+	yes := func(name string, age time.Duration) wire.Access {
+		return wire.Access{Caller: &wire.Word{Age: age}, Grants: []wire.Grant{{Scope: private(name).Scope(), Age: age}}}
+	}
+	type byMember = map[int]wire.Access
 	for name, c := range map[string]struct {
 		private, pinned, standsIn bool
-		verdicts                  byMember
+		access                    byMember
 	}{
-		"a later refusal":            {verdicts: byMember{1: {Anyone: refused(6)}}},
-		"a revision that is gone":    {verdicts: byMember{1: {Revision: refused(6)}}},
-		"any refusal of the token":   {verdicts: byMember{1: {Caller: refused(4)}}, private: true},
-		"not one before the listing": {verdicts: byMember{1: {Anyone: refused(4), Revision: refused(4)}}, standsIn: true},
-		"not a pin":                  {verdicts: byMember{1: {Anyone: refused(6)}}, pinned: true, standsIn: true},
-		"not an odd member's":        {verdicts: byMember{3: {Anyone: refused(6)}}, standsIn: true},
-		"not one from the future":    {verdicts: byMember{1: {Anyone: refused(2e9)}}, standsIn: true},
+		"a later refusal":            {access: byMember{1: {Anyone: refused(listed / 2)}}},
+		"a revision that is gone":    {access: byMember{1: {Revision: refused(listed / 2)}}},
+		"not one before the listing": {access: byMember{1: {Anyone: refused(2 * listed), Revision: refused(2 * listed)}}, standsIn: true},
+		"not a pin":                  {access: byMember{1: {Anyone: refused(listed / 2)}}, pinned: true, standsIn: true},
+		"not an odd member's":        {access: byMember{3: {Anyone: refused(listed / 2)}}, standsIn: true},
+		"one that the holder missed": {access: byMember{1: yes("one", 3*listed), 2: {Caller: refused(2 * listed)}}, private: true},
+		"the lack of any grant":      {private: true},
+		"a grant for another source": {access: byMember{1: yes("two", listed)}, private: true},
+		"a grant of an odd hub":      {access: byMember{3: yes("one", listed)}, private: true},
 		"not one that was taken back": {
-			verdicts: byMember{1: {Caller: allowed}, 2: {Caller: refused(6)}}, private: true, standsIn: true,
+			access: byMember{1: yes("one", listed), 2: {Caller: refused(2 * listed)}}, private: true, standsIn: true,
 		},
 	} {
 		s := newSite()
 		s.use("hub", "hub", "hub", "other")
-		s.outage(t)
+		s.outageOf(t, withToken)
 		s.hub.Reached(s.now, wiretest.Addr(0)) // Its probe is answered, so the failure is the hub's.
-		listing := commit("one", 5)
+		listing := commit("one", s.now.Add(-listed).Unix())
 		listing.Private = c.private
-		s.Remembered(s.now, wiretest.Addr(0), &wire.Memory{Question: branch, Listing: listing, Pinned: c.pinned})
+		s.Remembered(s.now, wiretest.Addr(0), &wire.Memory{Question: withToken, Listing: listing, Pinned: c.pinned})
 		for n := 1; n < members; n++ {
-			s.Remembered(s.now, wiretest.Addr(n), &wire.Memory{Question: branch, Verdicts: c.verdicts[n]})
+			s.Remembered(s.now, wiretest.Addr(n), &wire.Memory{Question: withToken, Access: c.access[n]})
 		}
 		if got := s.answer(0); (got.Listing != nil) != c.standsIn {
 			t.Errorf("%s: got %+v", name, got)
@@ -287,7 +297,7 @@ func TestAnotherSiteHearsOnlyTheUsualHub(t *testing.T) {
 
 func TestARefusalByAnOddHubReachesOnlyItsUsers(t *testing.T) {
 	s, refused := newSite(), branch
-	refused.Refusal = wire.RepoRefused
+	refused.Kind, refused.Refusal = wire.FindPin, wire.RepoRefused
 	s.use("hub", "hub", "hub", "other")
 	s.ask(refused, 3)
 	if own := wiretest.Take[wire.Recall](s.links[wiretest.Addr(3)]); s.recalls != 0 || len(own) != 1 {

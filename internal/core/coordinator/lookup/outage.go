@@ -2,9 +2,7 @@ package lookup
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
@@ -17,7 +15,8 @@ import (
 // memory stands in only for a hub that is failing.
 //
 // The fault is the hub's if a machine that has failed gets an answer to its probe, and so has a route, and others fare no
-// better (opinion.go, turn.go); or if no machine of the site has a route. Short of that, a public listing is given only to
+// better (opinion.go, turn.go); or if no machine of the site has a route. A private listing then needs a grant that is
+// within --access-grace. Short of that, a public listing is given only to
 // members that have failed themselves or are cut off, and a private one only for a token that the hub has just let in on
 // another machine.
 
@@ -54,36 +53,16 @@ func (b *Broker) noteAttempt(now time.Time, q *query, agent wire.Addr, why *errc
 	}
 }
 
-// grant names one token's access to one repository or URL.
-type grant struct {
-	hub, repo  string
-	credential [16]byte
-}
-
-func (q *query) grant() grant {
-	return grant{q.hub, strings.ToLower(q.Target.Repo) + q.Target.URL, q.Credential}
-}
-
-// noteAccess takes an answer of the origin that is not a temporary failure.
-func (b *Broker) noteAccess(q *query, answer *wire.Answer) {
-	switch {
-	case answer.Listing == nil && answer.Problem.BadToken: // No earlier yes to this token is passed on any more.
-		maps.DeleteFunc(b.grants, func(g grant, _ time.Time) bool { return g.hub == q.hub && g.credential == q.Credential })
-		for _, other := range b.queries {
-			if other.hub == q.hub && other.Credential == q.Credential {
-				other.fresh = 0
-			}
-		}
-	case answer.Listing == nil:
-		delete(b.grants, q.grant())
-	case !q.ofHub() && len(b.grants) >= maxQuestions/2: // Each presigned URL has a credential of its own.
-	case answer.Listing.Private && len(b.grants) < maxQuestions:
-		b.grants[q.grant()] = answer.Asked.Add(answer.Lasted)
+// forgetYesTo ends the reuse of every yes to a question's token, if a problem says that it is invalid.
+func (b *Broker) forgetYesTo(q *query, why *errcode.Error) {
+	if why == nil || !why.BadToken {
+		return
 	}
-}
-
-func (b *Broker) expireGrants(now time.Time) {
-	maps.DeleteFunc(b.grants, func(_ grant, at time.Time) bool { return source.Elapsed(at, b.site.WallTime(now)) > grantLife })
+	for _, other := range b.queries {
+		if other.hub == q.hub && other.Credential == q.Credential {
+			other.fresh = 0
+		}
+	}
 }
 
 // tried reports whether the attempt of some agent that matches is over.
@@ -143,26 +122,48 @@ func (b *Broker) failsForAll(now time.Time, q *query) bool {
 	return !slices.ContainsFunc(q.waiting, mayFare) && !slices.ContainsFunc(q.agents, mayFare)
 }
 
-// permit reports whether an answer from memory may give the askers a private listing. If that rests on the hub's yes to
-// another machine, it dates their permission by that yes.
-func (b *Broker) permit(now time.Time, q *query, answer *wire.Answer) bool {
-	if !q.ofHub() && b.storeAtFault(q) {
-		return true
+// inOutage reports whether the origin fails a question for its own sake, and not for that of one machine or one caller.
+// Members that are cut off from their site may not say so: they would not hear it if the origin refused the caller there.
+func (b *Broker) inOutage(now time.Time, q *query) bool {
+	if quorum, _ := b.site.Attendance(); !quorum {
+		return false
 	}
-	serves := q.opinions.answered || now.Sub(b.served) < uplink.LostAfter
-	if q.ofHub() && !serves && !q.throttled() && b.hubAtFault(now, q) {
-		return true
+	return !b.answers(now, q) && (!q.ofHub() || b.hubAtFault(now, q))
+}
+
+// answers reports whether the origin of a failing question is known to answer somebody in the site.
+func (b *Broker) answers(now time.Time, q *query) bool {
+	if !q.ofHub() {
+		return !storeAtFault(q)
 	}
-	if at, ok := b.grants[q.grant()]; ok && source.Elapsed(at, b.site.WallTime(now)) <= grantLife {
-		answer.Lasted = at.Sub(answer.Asked)
+	return q.opinions.answered || q.throttled() || now.Sub(b.served) < uplink.LostAfter
+}
+
+// permit reports whether an answer from memory may give the askers a private listing, given when the origin last let
+// them into it. If that is only because another machine has just had its yes, it dates their permission by that.
+func (b *Broker) permit(now time.Time, q *query, granted time.Time, answer *wire.Answer) bool {
+	answer.GrantAge = answer.Asked.Sub(granted)
+	age, outage := source.Elapsed(granted, b.site.WallTime(now)), b.inOutage(now, q)
+	var why *errcode.Error
+	switch {
+	case granted.IsZero():
+		return false
+	case outage && age <= q.Grace:
 		return true
+	case !outage && age <= grantLife && (age <= q.Grace || q.needsToken != nil || b.answers(now, q)):
+		answer.Lasted = -answer.GrantAge
+		return true
+	case outage:
+		why = errcode.New(errcode.Unavailable, "the origin is failing, and its last yes to this caller is older than "+
+			"this daemon's --access-grace of %v", q.Grace)
+	case !q.ofHub() || q.problem != nil || q.needsToken != nil:
+		return false // They have been told why.
+	default:
+		why = errcode.New(errcode.Unavailable, "the hub has not answered this machine, and has not lately confirmed "+
+			"that this token may read %s; check this machine's routes to the hub and to its site", q.Target.Repo)
 	}
-	if q.ofHub() && q.problem == nil && q.needsToken == nil {
-		why := errcode.New(errcode.Unavailable, "the hub has not answered this machine, and has not lately confirmed "+
-			"that this token may read %s; check this machine's route to the hub", q.Target.Repo)
-		for _, addr := range q.waiting {
-			b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
-		}
+	for _, addr := range q.waiting {
+		b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
 	}
 	return false
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
-var withToken = wire.Question{Target: branch.Target, Credential: [16]byte{1}}
+var withToken = wire.Question{Target: branch.Target, Credential: [16]byte{1}, Grace: source.DefaultAccessGrace}
 
 func private(name string) *source.Listing {
 	l := commit(name, 1)
@@ -87,11 +87,39 @@ func TestPrivateMemoryStandsInOnlyWhenTheHubFailsTheWholeSite(t *testing.T) {
 	}
 }
 
+func TestAGrantLastsThroughAnOutageForTheGraceAndNoLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		grace, age time.Duration
+		standsIn   bool
+	}{
+		"within the grace": {grace: 24 * time.Hour, age: 23 * time.Hour, standsIn: true},
+		"beyond it":        {grace: 24 * time.Hour, age: 24*time.Hour + time.Second},
+		"with none":        {},
+	} {
+		s, q := newSite(), withToken
+		s.granted, q.Grace = s.now.Add(-c.age), c.grace
+		s.ask(q, 0)
+		if got := s.network(q, private("one"), []int{0, 1, 2, 3}, failing(down), nil); (got.Listing != nil) != c.standsIn {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestAMinorityMayNotCallTheHubDownThoughItAnswers503(t *testing.T) {
+	s := newSite()
+	s.minority, s.away = true, 2
+	s.ask(withToken, 0)
+	if got := s.network(withToken, private("one"), []int{0, 1}, failing(down), nil); got.Listing != nil {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestAYesOnAGatewayServesTheMachinesBehindItBriefly(t *testing.T) {
 	s := newSite()
 	s.use("hub", "hub", "hub", "hub")
 	s.Helps(wiretest.Addr(3))
 	granted := s.now
+	s.granted = granted
 	s.ask(withToken, 3)
 	s.origin(withToken, private("one"), nil)
 	refused := failing(errcode.New(errcode.Denied, "no"))
@@ -100,7 +128,7 @@ func TestAYesOnAGatewayServesTheMachinesBehindItBriefly(t *testing.T) {
 	asked := s.now
 	s.ask(withToken, 0)
 	got := s.network(withToken, private("one"), []int{3}, refused, down)
-	if allowed := asked.Add(got.Lasted - got.Age); got.Listing == nil || !allowed.Equal(granted) {
+	if early := granted.Sub(asked.Add(got.Lasted - got.Age)); got.Listing == nil || early < 0 || early > time.Second {
 		t.Errorf("got %+v, want a permission that dates from the gateway's", got)
 	}
 	s.now = granted.Add(45 * time.Second)
@@ -145,15 +173,17 @@ func TestOneMachinesProxyIsNotTheHub(t *testing.T) {
 }
 
 func TestNoYesIsReusedOnceItsTokenIsInvalid(t *testing.T) {
-	s, other := newSite(), withToken
-	other.Target.Repo = "org/other"
-	s.ask(withToken, 0)
-	s.origin(withToken, private("one"), nil)
-	s.ask(other, 0)
-	s.origin(other, nil, &errcode.Error{Kind: errcode.Denied, BadToken: true})
-	s.ask(withToken, 1)
-	if got := s.answer(1); got.Listing != nil {
-		t.Errorf("got %+v", got)
+	for _, local := range []bool{false, true} {
+		s, other := newSite(), withToken
+		other.Target.Repo = "org/other"
+		s.ask(withToken, 0)
+		s.origin(withToken, private("one"), nil)
+		s.ask(other, 0)
+		s.origin(other, nil, &errcode.Error{Kind: errcode.Denied, BadToken: true, MayBeLocal: local})
+		s.ask(withToken, 1)
+		if got := s.answer(1); got.Listing != nil {
+			t.Errorf("got %+v", got)
+		}
 	}
 }
 

@@ -15,21 +15,25 @@ const recallTimeout = time.Second
 
 // recall is a search of the nodes' saved listings for the best answer to a question.
 type recall struct {
-	question wire.Question
-	hub      string // the hub that the askers use
-	remote   bool   // other sites are asked too
-	pending  int
-	replied  map[wire.Addr]bool
-	everyone bool
-	deadline time.Time
-	offers   offers
-	verdicts wire.Verdicts
-	match    source.Match // of the one offer, if the question is an identifier
-	lacking  bool         // its sender lacks some of the files
-	lacks    wire.Lacks   // the files that all who know the identifier lack
-	pinHeard bool
-	aliases  []wire.Alias
-	done     func(now time.Time, found *wire.Memory, everyone bool)
+	question  wire.Question
+	hub       string // the hub that the askers use
+	remote    bool   // other sites are asked too
+	pending   int
+	replied   map[wire.Addr]bool
+	everyone  bool
+	asked     time.Time // by the wall clock
+	deadline  time.Time
+	offers    offers
+	access    access
+	match     source.Match // of the one offer, if the question is an identifier
+	lacking   bool         // its sender lacks some of the files
+	lacks     wire.Lacks   // the files that all who know the identifier lack
+	stranger  bool         // as in wire.Memory, for that offer
+	ownership wire.Ownership
+	owned     bool // The question's file is among those that are owned.
+	pinHeard  bool
+	aliases   []wire.Alias
+	done      func(now time.Time, r *recall, found *wire.Memory, everyone bool)
 }
 
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
@@ -39,7 +43,7 @@ func (b *Broker) Recall(now time.Time, site string, question wire.Question, repl
 		reply(&wire.Memory{Question: question})
 	} else if len(b.recalls) < maxQuestions {
 		hub := b.hubs.usual()
-		b.recall(now, question, hub, false, func(_ time.Time, found *wire.Memory, everyone bool) {
+		b.recall(now, question, hub, false, func(_ time.Time, _ *recall, found *wire.Memory, everyone bool) {
 			found.Members = b.hubs.count[hub]
 			found.Partial = !everyone
 			reply(found)
@@ -48,20 +52,20 @@ func (b *Broker) Recall(now time.Time, site string, question wire.Question, repl
 }
 
 func (b *Broker) recall(now time.Time, question wire.Question, hub string, remote bool,
-	done func(time.Time, *wire.Memory, bool),
-) *recall {
+	done func(time.Time, *recall, *wire.Memory, bool),
+) {
 	r := &recall{
 		question: question, hub: hub, remote: remote, deadline: now.Add(recallTimeout), done: done,
-		replied: map[wire.Addr]bool{},
+		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}},
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
 	b.recalls = append(b.recalls, r)
 	request := &wire.Recall{Question: question}
-	if question.Refusal == 0 || hub == "" || hub == b.hubs.usual() {
+	if !question.OfPins() || hub == "" || hub == b.hubs.usual() {
 		r.pending, r.everyone = b.site.Broadcast(request, remote)
-		return r
+		return
 	}
 	// Nodes stop offering a listing once they hear that the hub has refused it. So a refusal by a hub that is not the
 	// site's usual one is sent only to the members that use that hub.
@@ -70,7 +74,6 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 		b.site.Send(member, request)
 		r.pending++
 	}
-	return r
 }
 
 // missed reports whether there are some members, and none of them has replied.
@@ -100,8 +103,10 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		r.everyone = r.everyone && !m.Partial
 		r.pinHeard = r.pinHeard || m.PinHeard
 		r.aliases = wire.MergeAliases(r.aliases, m.Aliases)
-		b.weigh(now, r, from, m, remote)
-		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
+		b.weigh(now, r, from, m.Access, remote)
+		if m.Ownership != nil {
+			r.addOwnership(m.Ownership)
+		} else if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			r.identify(m, m.Listing.Match(id))
 		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
 			r.offers.add(offered)
@@ -124,11 +129,10 @@ func (r *recall) identify(m *wire.Memory, match source.Match) {
 		r.lacks = m.Lacks
 	}
 	r.lacks = r.lacks.And(m.Lacks)
-	// An untried listing is the last resort, since only a hub that answers can let the asker have it.
-	untried := m.Listing.Untried()
-	if match > r.match || match == r.match && !untried && (r.offers.public.listing.Untried() || r.lacking && !m.Lacks.Any()) {
+	// A listing that is offered to a stranger is the last resort, since only a hub that answers can let that have it.
+	if match > r.match || match == r.match && !m.Stranger && (r.stranger || r.lacking && !m.Lacks.Any()) {
 		r.offers.public = memory{listing: m.Listing}
-		r.match, r.lacking = match, m.Lacks.Any() || untried
+		r.match, r.stranger, r.lacking = match, m.Stranger, m.Lacks.Any() || m.Stranger
 	}
 }
 
@@ -137,17 +141,21 @@ func (b *Broker) tickRecalls(now time.Time) {
 	b.recalls = slices.DeleteFunc(b.recalls, func(r *recall) bool {
 		// An identifier has only one meaning, so the first proof will do, if its sender has the files. Otherwise another
 		// node may have them under other keys.
-		if r.match == source.Proven && !r.lacking || r.pending == 0 || now.After(r.deadline) {
+		if r.match == source.Proven && !r.lacking || r.owned || r.pending == 0 || now.After(r.deadline) {
 			over = append(over, r)
 			return true
 		}
 		return false
 	})
 	for _, r := range over {
-		best := r.offers.best(r.verdicts)
-		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
+		best := r.offers.best(&r.access)
+		found := &wire.Memory{Question: r.question, Listing: best.listing, Pinned: best.pinned, Stranger: r.stranger}
+		found.Access = r.access.message(b.site.WallTime(now))
+		if r.question.Kind == wire.FindOwners {
+			found.Ownership = &r.ownership
+		}
 		found.Lacks, found.PinHeard, found.Aliases = r.lacks, r.pinHeard, r.aliases
-		r.done(now, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
+		r.done(now, r, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
 	}
 }
 

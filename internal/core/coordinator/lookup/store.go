@@ -1,10 +1,8 @@
 package lookup
 
 import (
-	"strings"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -53,11 +51,7 @@ func (b *Broker) probeStore(now time.Time, q *query) {
 	}
 	*o = opinions{asked: now, stamp: b.newErrand(now, q, true), agent: q.failedAtStore, probed: map[wire.Addr]bool{}}
 	consider(o.agent)
-	realm := "" // A presigned URL has none.
-	if owner, _, _ := strings.Cut(q.store, "#"); q.Target.Origin() == source.S3Origin {
-		realm = source.RealmOf(owner)
-	}
-	for _, member := range b.storeUsers[realm] {
+	for _, member := range b.storeUsers[q.Realm] {
 		consider(member)
 	}
 	for i := 0; i < len(b.hubs.members) && len(o.pending) <= maxOpinions; i++ {
@@ -74,14 +68,9 @@ func (o *opinions) storeAnswered(member wire.Addr) {
 }
 
 // storeAtFault reports whether a question fails for the store's own sake, and not for that of one machine or one caller.
-// A minority cannot tell the store's silence from its own cut.
-func (b *Broker) storeAtFault(q *query) bool {
+func storeAtFault(q *query) bool {
 	if q.store != "" && q.problem != nil && q.problem.MayBeLocal {
 		return false
 	}
-	if q.opinions.answered {
-		return q.opinions.routed && !q.throttled()
-	}
-	quorum, _ := b.site.Attendance()
-	return quorum || q.opinions.failing
+	return !q.opinions.answered || q.opinions.routed && !q.throttled()
 }

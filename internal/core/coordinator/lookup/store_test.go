@@ -1,7 +1,6 @@
 package lookup_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const storeAddress = "https://store.example/bucket"
@@ -41,7 +39,7 @@ func (s *site) letIn(member int, address string) {
 // a kind of problem, and the others are not answered.
 func (s *site) remembersStore(kind errcode.Kind, routed ...int) bool {
 	saved := inStore(storeAddress)
-	q := wire.Question{Target: saved.Target(), Credential: [16]byte{1}}
+	q := wire.Question{Target: saved.Target(), Credential: [16]byte{1}, Realm: saved.Realm, Grace: source.DefaultAccessGrace}
 	s.ask(q, 0)
 	return s.passUntil(time.Minute, func() bool {
 		s.remember(q, saved, saved, saved, saved)
@@ -60,14 +58,14 @@ func (s *site) remembersStore(kind errcode.Kind, routed ...int) bool {
 	})
 }
 
-func TestAMinorityDoesNotTakeAStoresSilenceForAnOutage(t *testing.T) {
+func TestAMinorityMayNotCallAStoreDown(t *testing.T) {
 	if !storeSite().remembersStore(errcode.Denied) {
 		t.Error("memory does not stand in for a store that answers nobody")
 	}
-	for given, routed := range map[bool][]int{false: nil, true: {0}} {
+	for _, routed := range [][]int{nil, {0}} {
 		s := storeSite()
-		if s.minority = true; s.remembersStore(errcode.Throttled, routed...) != given {
-			t.Errorf("if the store tells %v that it is failing, that a minority uses memory is %t", routed, !given)
+		if s.minority = true; s.remembersStore(errcode.Throttled, routed...) {
+			t.Errorf("a minority uses memory if the store tells %v that it is failing", routed)
 		}
 	}
 }
@@ -96,15 +94,4 @@ func TestOnlyAFewProbeAStoreThatSaysThatItIsFailing(t *testing.T) {
 	if !s.remembersStore(errcode.Throttled, 0) || len(s.stamps) > 5 {
 		t.Errorf("memory was not used, or %d members were asked", len(s.stamps))
 	}
-}
-
-// The rest of the site has lost power along with the store, as when one of two machines had the deciding vote and ran it.
-func TestTheSurvivorsOfASiteRememberASilentStore(t *testing.T) {
-	s := storeSite()
-	s.minority = true
-	var bug error
-	if !s.remembersStore(errcode.Denied) {
-		bug = errors.New("it waits for the store")
-	}
-	knownissue.Expect(t, bug)
 }

@@ -118,7 +118,7 @@ func (b *Broker) refuseAlone(now time.Time, q *query, agent wire.Addr, answer *w
 	if q.refused[agent] = now; len(q.refused) >= enoughTurns {
 		return false
 	}
-	b.noteAccess(q, answer)
+	b.forgetYesTo(q, answer.Problem)
 	q.answer = nil // An earlier yes is not passed on any more.
 	if slices.Contains(q.waiting, agent) {
 		b.send(q, agent, *answer)

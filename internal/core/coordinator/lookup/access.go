@@ -1,0 +1,164 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A node that was down when the origin refused a caller would still offer that caller its saved listing, and the node with
+// the grant need not be the one with the listing. So every node also replies with what it knows of the caller's access,
+// and the latest word of all counts.
+
+// word is a yes or a refusal, dated by the coordinator's clock.
+type word struct {
+	refused bool
+	at      time.Time
+}
+
+func (w word) refusedSince(since time.Time) bool { return w.refused && w.at.After(since) }
+
+// access joins the replies of one recall; see [wire.Access].
+type access struct {
+	anyone, caller, revision word
+	grants                   map[source.Owner]time.Time
+}
+
+// add takes a reply that was written between two times. A yes is dated as early as it can be, and a refusal as late.
+func (a *access) add(m wire.Access, asked, arrived time.Time) {
+	keepLater := func(known *word, news *wire.Word) {
+		if news == nil {
+			return
+		}
+		at := asked
+		if news.Refused {
+			at = arrived
+		}
+		if at = at.Add(-news.Age); at.After(known.at) {
+			*known = word{news.Refused, at}
+		}
+	}
+	keepLater(&a.anyone, m.Anyone)
+	keepLater(&a.caller, m.Caller)
+	keepLater(&a.revision, m.Revision)
+	for _, g := range m.Grants {
+		if at := asked.Add(-g.Age); at.After(a.grants[g.Scope]) {
+			a.grants[g.Scope] = at
+		}
+	}
+}
+
+// message returns what to tell another site.
+func (a *access) message(now time.Time) wire.Access {
+	aged := func(w word) *wire.Word {
+		if w.at.IsZero() {
+			return nil
+		}
+		return &wire.Word{Refused: w.refused, Age: now.Sub(w.at)}
+	}
+	m := wire.Access{Anyone: aged(a.anyone), Caller: aged(a.caller), Revision: aged(a.revision)}
+	for scope, at := range a.grants {
+		m.Grants = append(m.Grants, wire.Grant{Scope: scope, Age: now.Sub(at)})
+	}
+	slices.SortFunc(m.Grants, func(x, y wire.Grant) int {
+		return cmp.Or(cmp.Compare(x.Age, y.Age), slices.Compare(x.Scope[:], y.Scope[:]))
+	})
+	m.Grants = m.Grants[:min(len(m.Grants), wire.MaxGrants)]
+	return m
+}
+
+// granted returns when the caller was last let into a private listing, or zero if it has not been, or was refused since.
+func (a *access) granted(scope source.Owner) time.Time {
+	if a.caller.refused {
+		return time.Time{}
+	}
+	return a.grants[scope]
+}
+
+// offers are the best listings that a recall has found. One of each kind is kept, because different refusals rule out
+// each kind, and one for each scope, because each needs a grant of its own.
+type offers struct {
+	pinned, public memory
+	private        []memory
+}
+
+func (o *offers) add(m memory) {
+	best := &o.public
+	if m.pinned {
+		best = &o.pinned
+	} else if m.listing.Private {
+		m.scope = m.listing.Scope()
+		i := slices.IndexFunc(o.private, func(other memory) bool { return other.scope == m.scope })
+		if i < 0 {
+			i, o.private = len(o.private), append(o.private, memory{})
+		}
+		best = &o.private[i]
+	}
+	if m.outranks(*best) {
+		*best, m = m, *best
+	}
+	if m.listing != nil && m.trusted == best.trusted {
+		best.listing = withRoots(best.listing, m.listing)
+	}
+}
+
+// withRoots returns a listing with the roots that another of the same commit has, since the node with the newest listing
+// may have asked for only one file.
+func withRoots(l, other *source.Listing) *source.Listing {
+	if l.Commit != other.Commit || l.Realm != other.Realm || len(l.Files) != len(other.Files) {
+		return l
+	}
+	merged := l
+	for i, e := range other.Files {
+		if ours := l.Files[i]; ours.Root.IsZero() && !e.Root.IsZero() && ours.Key == e.Key && ours.Path == e.Path {
+			if merged == l {
+				merged = new(*l)
+				merged.Files = slices.Clone(l.Files)
+			}
+			merged.Files[i].Root = e.Root
+		}
+	}
+	return merged
+}
+
+// best returns the best listing that no refusal rules out. It may be empty. A private one may lack a grant, but only if
+// there is no other, since another site may have that.
+func (o *offers) best(a *access) memory {
+	var best, ungranted memory
+	consider := func(kept *memory, m memory) {
+		if m.listing != nil && m.outranks(*kept) {
+			*kept = m
+		}
+	}
+	consider(&best, o.pinned)
+	if !a.anyone.refusedSince(o.public.taken) && !a.revision.refusedSince(o.public.taken) {
+		consider(&best, o.public)
+	}
+	for _, m := range o.private {
+		switch {
+		case a.revision.refusedSince(m.taken):
+		case a.granted(m.scope).IsZero():
+			consider(&ungranted, m)
+		default:
+			consider(&best, m)
+		}
+	}
+	return cmp.Or(best, ungranted)
+}
+
+// weigh adds what a reply says of access to a recall. Only the askers' own hub and the site's usual one have a say in that,
+// and only their own hub can let them in.
+func (b *Broker) weigh(now time.Time, r *recall, from wire.Addr, m wire.Access, remote bool) {
+	if hub := b.hubs.of[from].address; !remote && r.question.Target.Origin() == source.HubOrigin && !sameHub(hub, r.hub) {
+		if hub != b.hubs.usual() {
+			return
+		}
+		if b.history.heardFrom(r.hub) {
+			m.Grants = nil
+		}
+	}
+	r.access.add(m, r.asked, b.site.WallTime(now))
+}

@@ -1,0 +1,132 @@
+package listings
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Invariant: a file is marked with a private source before any byte from that source is stored. The marks travel with each
+// piece, so a node that has any of the bytes knows, in whichever site it is, and without asking anyone.
+
+// exposing returns an error of the ledger's only if a restart could make a private file public.
+func (g *gate) exposing(err error) error {
+	if errors.Is(err, access.ErrExposed) {
+		return err
+	}
+	g.warn(err)
+	return nil
+}
+
+func (g *gate) isWhole(key source.Key) bool {
+	record, _ := g.store.Record(key)
+	return record.Sealed
+}
+
+// markFetching marks the files that are about to be fetched from a private source. Anyone can list any digest, so a listing
+// says nothing about a file that is here already.
+func (g *gate) markFetching(l source.Listing) error {
+	return g.exposing(g.ledger.MarkPrivate(slices.DeleteFunc(source.Keys(l.Files), g.isWhole), l.Owner()))
+}
+
+// markTwin makes content that is private under one key so under any other key that names the same bytes.
+func (g *gate) markTwin(key, twin source.Key) error {
+	owners, keys := g.ledger.Owners(twin), []source.Key{key}
+	if len(owners) == 0 {
+		return nil
+	}
+	return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owners...), g.ledger.Belong(keys, g.ledger.Belongs(twin)...)))
+}
+
+// importing returns the context for an import of whole files, which belong to a private source from their first byte.
+func (g *gate) importing(ctx context.Context, owners ...access.Owner) context.Context {
+	return storage.BeforeImport(ctx, func(keys []source.Key) error {
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key source.Key) bool { return g.isWhole(key) && len(g.ledger.Owners(key)) == 0 })
+		return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owners[0]), g.ledger.Belong(keys, owners...)))
+	})
+}
+
+// closeFiles makes private the files of a repository that has been public until now. Those that are also in a pin, or have
+// been delivered from some other public source, stay as they are.
+func (g *gate) closeFiles(opened []catalog.Item) {
+	opened = slices.DeleteFunc(slices.Clone(opened), func(item catalog.Item) bool { return item.Origin() != source.HubOrigin })
+	if len(opened) == 0 {
+		return
+	}
+	pins, _ := g.pins()
+	closing, open := anyoneAt(opened[0].Target()), map[source.Key]bool{}
+	for item := range g.catalog.All() {
+		anyone := anyoneAt(item.Target())
+		if !item.Private && anyone != closing && !g.ledger.Standing(anyone).Refused || isPinnedBy(pins, item) {
+			for _, e := range item.Files {
+				open[e.Key] = open[e.Key] || !e.Root.IsZero()
+			}
+		}
+	}
+	closes := make([][]source.Key, len(opened))
+	for i, item := range opened {
+		closes[i] = slices.DeleteFunc(source.Keys(item.Files), func(key source.Key) bool {
+			return open[key] || !g.store.Has(key) || len(g.ledger.Owners(key)) > 0
+		})
+	}
+	for i, item := range opened {
+		g.warn(g.ledger.Close(closes[i], item.PrivateOwner()))
+		// Only a whole file was there for anyone. The rest of another may yet come from a private source.
+		whole := slices.DeleteFunc(closes[i], func(key source.Key) bool { return !g.isWhole(key) })
+		g.warn(g.ledger.Belong(whole, item.PrivateOwner(), item.Owner()))
+	}
+}
+
+// owns reports whether this node knows that the readers of a source may have a file.
+func (g *gate) owns(owner access.Owner, key source.Key) bool {
+	belongs := g.ledger.Belongs(key)
+	return slices.Contains(belongs, owner) || slices.Contains(belongs, access.Anyone) ||
+		g.isWhole(key) && !g.ledger.PrivateElsewhere(key, owner)
+}
+
+// recoverMarks finds again, for files whose marks were lost, that a public source has delivered them here. That shows that
+// they belong to it, since only a private one can borrow.
+func (g *gate) recoverMarks(q wire.Question) {
+	for _, item := range g.catalog.Public(q.Target) {
+		lost := slices.DeleteFunc(slices.Clone(item.Files), func(e source.Entry) bool {
+			return e.Root.IsZero() || !slices.Equal(g.ledger.Owners(e.Key), []access.Owner{access.Unknown})
+		})
+		g.warn(g.ledger.Belong(source.Keys(lost), item.Owner()))
+	}
+}
+
+// ownership answers wire.FindOwners.
+func (g *gate) ownership(q wire.Question) *wire.Ownership {
+	found := &wire.Ownership{}
+	if slices.Contains(g.ledger.Owners(q.Key), access.Unknown) {
+		g.recoverMarks(q)
+	}
+	if g.owns(q.Owner, q.Key) {
+		found.Owned = []source.Key{q.Key}
+		listing, _ := g.catalog.Search(q.Target, func(item catalog.Item) bool { return item.Owner() == q.Owner })
+		for _, e := range listing.Files { // The pull's other files need no search of their own.
+			if e.Key != q.Key && g.owns(q.Owner, e.Key) {
+				found.Owned = append(found.Owned, e.Key)
+			}
+		}
+		return found
+	}
+	owners := slices.Concat(g.ledger.Owners(q.Key), g.ledger.Belongs(q.Key))
+	slices.Reverse(owners) // The latest are the likeliest to be there still.
+	for _, owner := range owners {
+		named := slices.ContainsFunc(found.Sources, func(s wire.FileSource) bool { return s.Owner == owner })
+		if named || len(found.Sources) == wire.MaxOwners {
+			continue
+		}
+		if commit, known := g.catalog.CommitOf(owner, q.Key); known {
+			found.Sources = append(found.Sources, wire.FileSource{Owner: owner, Commit: commit, Whole: g.owns(owner, q.Key)})
+		}
+	}
+	return found
+}

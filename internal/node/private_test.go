@@ -1,0 +1,320 @@
+package node_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+const (
+	tuned      = "org/tuned"
+	sharedSize = 4 * mib
+)
+
+// sharing returns a hub on which the model, which is private to "owner" and "both", shares its file with another repository.
+func sharing(other hub.Access, identifiers bool) hub.Config {
+	files := []hub.File{{Path: "model.bin", Size: sharedSize, Content: "shared"}}
+	return hub.Config{Identifiers: identifiers, Repos: []hub.Repo{
+		{Name: model, Files: files, Access: hub.Private, Tokens: []string{"owner", "both"}},
+		{Name: tuned, Files: files, Access: other, Tokens: []string{"both", "tuner"}},
+	}}
+}
+
+// pullAll has some nodes pull a name with a token at once.
+func pullAll(nodes []*testNode, name, token string) {
+	var pulls sync.WaitGroup
+	for _, n := range nodes {
+		pulls.Go(func() {
+			if _, err := n.tryPull(n.site.t.Context(), name, token); err != nil {
+				n.site.t.Errorf("the pull of %s with %q: %v", name, token, err)
+			}
+			n.StallCatalog()() // The listing is saved.
+		})
+	}
+	pulls.Wait()
+}
+
+// withhold has the hub list a repository's files and serve none.
+func (d *detour) withhold(repo string) {
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		lacking := strings.Contains(r.URL.Path, repo+"/resolve/")
+		if lacking {
+			w.Header().Set("X-Error-Code", "EntryNotFound")
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return lacking
+	})
+}
+
+func TestAPrivateFileCostsTheSiteOneCopyForEachRepository(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		access hub.Access
+		token  string
+	}{"a public one": {hub.Public, ""}, "a private one": {hub.Private, "tuner"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, sharing(c.access, true), 5)
+			pullAll(s.nodes[:1], model, "owner")
+			first := s.hub.Sent(siteName)
+			pullAll(s.nodes[:4], tuned, c.token)
+			s.wantOriginBytes(first + sharedSize)
+
+			// It now belongs to both, although the coordinator has forgotten that and the hub is down.
+			must(s.hub.Inject(hub.Fault{Kind: hub.Outage}))
+			for _, n := range s.nodes {
+				n.stop()
+			}
+			for _, n := range s.nodes {
+				n.start()
+			}
+			s.awaitMembers(5)
+			pullAll(s.nodes[4:], tuned, c.token)
+			pullAll(s.nodes[4:], model, "owner")
+		})
+	}
+}
+
+func TestAReaderOfBothBorrowsAFileAndGivesItToNobody(t *testing.T) {
+	t.Parallel()
+	for _, identifiers := range []bool{true, false} {
+		var d detour
+		s := startBehind(t, &d, sharing(hub.Private, identifiers), 2)
+		d.withhold(tuned)
+		pullAll(s.nodes[:1], model, "owner")
+		pullAll(s.nodes, tuned, "both")
+		borrowed := must(s.nodes[1].tryPull(t.Context(), tuned, "both")).ids["model.bin"]
+		s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
+		for _, n := range s.nodes {
+			for _, target := range []string{tuned, borrowed.String()} {
+				if _, err := n.tryPull(t.Context(), target, "tuner"); err == nil || strings.Contains(err.Error(), model) {
+					t.Errorf("with identifiers %v, the other reader's pull of %s ended with %v", identifiers, target, err)
+				}
+			}
+		}
+	}
+}
+
+// Other users could read the delivery of a public repository.
+func TestAPublicRepositoryBorrowsNothing(t *testing.T) {
+	t.Parallel()
+	var d detour
+	n := startSite(t, sharing(hub.Public, true), 1, d.option(t)).nodes[0]
+	d.withhold(tuned)
+	must(n.tryPull(t.Context(), model, "both"))
+	if _, err := n.tryPull(t.Context(), tuned, "both"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the pull ended with %v", err)
+	}
+}
+
+func TestAPublicFileCostsNothingThoughAPrivateRepositoryListsIt(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Public, true), 3)
+	pullAll(s.nodes[:1], tuned, "")
+	first := s.hub.Sent(siteName)
+	pullAll(s.nodes[:2], model, "owner")
+	pullAll(s.nodes, tuned, "")
+	s.wantOriginBytes(first)
+}
+
+func TestWhatARepositoryHasServedIsNotAskedOfItAgain(t *testing.T) {
+	t.Parallel()
+	var d detour
+	s := startBehind(t, &d, sharing(hub.Private, true), 2)
+	d.withhold(tuned)
+	for _, n := range s.nodes { // That leaves the other repository's mark on a file of which it has served nothing.
+		if _, err := n.tryPull(t.Context(), tuned, "tuner"); err == nil {
+			t.Fatal("a repository that serves nothing was pulled")
+		}
+	}
+	pullAll(s.nodes, model, "owner")
+	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
+	if _, err := s.nodes[1].tryPull(t.Context(), tuned, "tuner"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the pull of the repository that listed the file first ended with %v", err)
+	}
+}
+
+func TestAComparisonGoesOnWhereAMachineThatHasGoneStopped(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Public, true), 3, func(cfg *node.Config) { cfg.OriginRate = 2 * mib })
+	pullAll(s.nodes, model, "owner")
+	first, before := s.hub.Sent(siteName), s.nodes[1].status().Received.Origin
+	outcome, cancel := s.nodes[1].pullInBackground(tuned)
+	eventually(t, "a part has been read", func() bool { return s.nodes[1].status().Received.Origin-before >= mib })
+	cancel()
+	<-outcome
+	before = s.nodes[2].status().Received.Origin
+	s.nodes[2].pull(tuned, 1)
+	if read := s.nodes[2].status().Received.Origin - before; read > sharedSize-mib/2 || s.hub.Sent(siteName) == first {
+		t.Errorf("the second machine read %d bytes", read)
+	}
+}
+
+func TestAServerThatHasOneByteWrongGetsNothingAndLearnsNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Private, true), 1)
+	n := s.nodes[0]
+	must(n.tryPull(t.Context(), model, "owner"))
+	secret, key := s.content("model.bin")
+	for _, offset := range []int{0, sharedSize / 3, sharedSize - 1} {
+		guess := bytes.Clone(secret)
+		guess[offset]++
+		bait := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(guess))
+		}))
+		t.Cleanup(bait.Close)
+		listing, _, err := n.Resolve(t.Context(), must(source.ParseTarget(bait.URL+"/model.bin")).Stating(key.Digest), "", func(string) {})
+		before := n.status().Received.Origin
+		if err == nil {
+			err = n.fetchAll(listing, "")
+		}
+		if read := n.status().Received.Origin - before; !errcode.Is(err, errcode.Denied) || read != 2*sharedSize {
+			t.Errorf("with byte %d wrong, %d bytes were read and the pull ended with %v", offset, read, err)
+		}
+	}
+}
+
+func TestARepositoryThatTurnsPublicIsAnotherOnlyWithoutAnIdentifier(t *testing.T) {
+	t.Parallel()
+	for identifiers, copies := range map[bool]int64{true: 0, false: 1} {
+		s := startSite(t, sharing(hub.Private, identifiers), 3)
+		pullAll(s.nodes[:1], model, "owner")
+		s.hub.SetAccess(model, hub.Public)
+		first := s.hub.Sent(siteName)
+		pullAll(s.nodes[1:2], model, "")
+		pullAll(s.nodes, model, "")
+		s.wantOriginBytes(first + copies*sharedSize)
+	}
+}
+
+func TestAccessEndsWithTheGraceInAnOutage(t *testing.T) {
+	t.Parallel()
+	var failure atomic.Int32
+	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, front(t, &failure))
+	n := s.nodes[0]
+	impatient := s.add(func(cfg *node.Config) { cfg.Hub, cfg.AccessGrace = n.cfg.Hub, new(time.Second) })
+	s.awaitMembers(2)
+	pullAll(s.nodes, model, "guest")
+	failure.Store(http.StatusServiceUnavailable)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var said string
+	for ctx.Err() == nil { // For a moment, the hub still counts as answering.
+		_, _, _ = impatient.Resolve(ctx, must(source.ParseTarget(model)), "guest", func(reason string) {
+			if said = reason; strings.Contains(reason, "--access-grace") {
+				cancel()
+			}
+		})
+	}
+	if !strings.Contains(said, "--access-grace") {
+		t.Errorf("beyond the grace, the lookup said %q", said)
+	}
+	if p, err := n.tryPull(t.Context(), model, "guest"); err != nil || !p.remembered {
+		t.Errorf("within the grace, the pull ended with %v", err)
+	}
+}
+
+func TestAGrantAndItsListingMayBeOnDifferentMachines(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Private, true), 3)
+	pullAll(s.nodes[:1], model, "both")
+	commit := must(s.hub.Commit(model, hub.DefaultBranch, []hub.File{{Path: "later.bin", Size: mib}})).Commit
+	pullAll(s.nodes[1:2], model, "owner")
+	must(s.hub.Inject(hub.Fault{Kind: hub.Outage}))
+	var p pulled
+	eventually(t, "the site no longer repeats the hub's last answer", func() bool {
+		p = must(s.nodes[2].tryPull(t.Context(), model, "both"))
+		return p.remembered
+	})
+	if p.listing.Commit != commit {
+		t.Errorf("a reader got commit %s", p.listing.Commit)
+	}
+	s.nodes[2].outageKeepsOut(model, "tuner")
+}
+
+func TestARefusalEndsTheGrantOfThatVeryNameOnly(t *testing.T) {
+	t.Parallel()
+	const former = "org/former"
+	var d detour
+	s := startBehind(t, &d, sharing(hub.Private, true), 2)
+	other := s.nodes[1]
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
+		return false
+	})
+	pullAll(s.nodes[:1], model, "owner")
+	pullAll(s.nodes[:1], former, "owner")
+	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
+	d.set(func(http.ResponseWriter, *http.Request) bool { return false })
+	eventually(t, "the former name is refused", func() bool {
+		_, err := other.tryPull(t.Context(), former, "owner")
+		return err != nil
+	})
+	recalls := func(name string) bool { return s.nodes[0].Recalls(must(source.ParseTarget(name)), "owner") }
+	if eventually(t, "the other node has heard", func() bool { return !recalls(former) }); !recalls(model) {
+		t.Error("the grant of the present name has ended")
+	}
+}
+
+func TestAMachineWithoutItsSiteDeliversWhatItStoresSubjectToAccess(t *testing.T) {
+	t.Parallel()
+	var failure atomic.Int32
+	content := hub.Config{Repos: []hub.Repo{privateRepo(model), {Name: tuned, Files: []hub.File{weights}}}}
+	s := startSite(t, content, 1, front(t, &failure))
+	n := s.add(func(cfg *node.Config) { cfg.Hub = s.nodes[0].cfg.Hub })
+	s.awaitMembers(2)
+	pullAll(s.nodes[1:], model, "guest")
+	pullAll(s.nodes[1:], tuned, "")
+	n.stop()
+	n.cfg.Key = auth.NewKey() // The others no longer let it in.
+	n.start()
+	pullAll(s.nodes[1:], model, "guest")
+	n.stop()
+	if err := os.Remove(filepath.Join(n.cfg.Data, "roster")); err != nil { // It now does not even coordinate itself.
+		t.Fatal(err)
+	}
+	n.start()
+	pullAll(s.nodes[1:], model, "guest")
+	if coordinator := n.status().Coordinator; coordinator != "" {
+		t.Fatalf("the node follows %s", coordinator)
+	}
+	failure.Store(http.StatusServiceUnavailable)
+	pullAll(s.nodes[1:], tuned, "")
+	n.outageKeepsOut(model, "guest")
+}
+
+func TestAFileThatWasListedWithoutTheAPICostsNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Private, true), 1)
+	n := s.nodes[0]
+	partial, _, err := n.ResolveFile(t.Context(), must(source.ParseTarget(model)), "model.bin", "owner")
+	if err = cmp.Or(err, n.fetchAll(partial, "owner")); err != nil {
+		t.Fatal(err)
+	}
+	n.stop() // It forgets which origin has served each piece.
+	n.start()
+	first := s.hub.Sent(siteName)
+	pullAll(s.nodes, model, "owner")
+	var bug error
+	if sent := s.hub.Sent(siteName) - first; sent > 0 {
+		bug = fmt.Errorf("the origin sent %d bytes again", sent)
+	}
+	knownissue.Expect(t, bug)
+}

@@ -1,0 +1,233 @@
+package access
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const (
+	// maxStandings bounds what callers can make every node remember by asking for names that do not exist.
+	maxStandings = 1 << 14
+	// MaxGrants bounds one caller's grants under one name. Beyond it the oldest are forgotten.
+	MaxGrants = 64
+	// resaveAfter spaces the writes of a word that the origin keeps repeating.
+	resaveAfter = time.Minute
+)
+
+// Caller is the holder of one credential, asking about one name. The zero credential is an anonymous caller, who is
+// refused unless the name is public. The zero name is every one.
+type Caller struct {
+	Name       Owner
+	Credential [16]byte
+}
+
+// NameOf returns the Caller.Name of a target's repository or URL, however that is spelt.
+func NameOf(target source.Target) Owner {
+	address := source.WithoutDigest(target.URL)
+	if target.Origin() == source.S3Origin {
+		address = strings.TrimSuffix(target.URL, "/")
+	}
+	return source.OwnerOf(strings.ToLower(target.Repo) + address)
+}
+
+// Grant is the origin's yes to a caller for something private.
+type Grant struct {
+	// Scope is as in [source.Listing.Scope].
+	Scope Owner
+	// At is when the origin gave it. It is zero once the grant has ended, which then shows only that there has been one.
+	At time.Time
+}
+
+// Standing is the origin's last known word on a caller. The zero value means that none is known.
+type Standing struct {
+	Refused bool
+	At      time.Time
+	// Kept is set for a refusal that is never forgotten to make room.
+	Kept bool
+	// Grants have the newest last.
+	Grants []Grant
+}
+
+// Granted returns when the caller was last given a scope, as Grant.At has it, and whether it ever was.
+func (s Standing) Granted(scope Owner) (at time.Time, ever bool) {
+	if i := slices.IndexFunc(s.Grants, func(g Grant) bool { return g.Scope == scope }); i >= 0 {
+		return s.Grants[i].At, true
+	}
+	return time.Time{}, false
+}
+
+type standing struct {
+	Standing
+	// saved is the time that the log has for it.
+	saved time.Time
+}
+
+// Standing returns the origin's last word on a caller. That a credential is invalid counts for every name, until the
+// origin lets it into that one again.
+func (l *Ledger) Standing(caller Caller) Standing {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.standing(caller)
+}
+
+func (l *Ledger) standing(caller Caller) Standing {
+	s, invalid := l.standings[caller].Standing, l.standings[Caller{Credential: caller.Credential}]
+	if invalid.Refused && invalid.At.After(s.At) {
+		s.Refused, s.At = true, invalid.At
+	}
+	return s
+}
+
+// overruled reports whether a yes is older than a refusal that has been heard since. A refusal that is dated in the future
+// does not count, so that a wrong clock cannot keep a caller refused.
+func (l *Ledger) overruled(caller Caller, yes time.Time) bool {
+	s := l.standing(caller)
+	return s.Refused && s.At.After(yes) && !s.At.After(time.Now())
+}
+
+// Grant durably records the origin's yes, unless a later word is known.
+func (l *Ledger) Grant(caller Caller, g Grant) error {
+	return l.change(func() {
+		old := l.standings[caller]
+		last, ever := old.Granted(g.Scope)
+		if l.overruled(caller, g.At) {
+			g.At = time.Time{}
+		}
+		if ever && !g.At.After(last) && !last.After(time.Now()) {
+			return
+		}
+		if l.grant(caller, g); last.IsZero() || g.At.Sub(old.saved).Abs() >= resaveAfter {
+			l.save(caller)
+		}
+	})
+}
+
+// Allow durably records that the origin has taken back its refusal of a caller, unless that is the later word.
+func (l *Ledger) Allow(caller Caller, at time.Time) error {
+	return l.change(func() {
+		old := l.standings[caller]
+		if l.overruled(caller, at) {
+			return
+		}
+		if l.allow(caller, at); old.Refused || at.Sub(old.saved).Abs() >= resaveAfter {
+			l.save(caller)
+		}
+	})
+}
+
+// Refuse durably records the origin's refusal, and ends the caller's grants whatever the clock says. A caller with the
+// zero name loses all that its credential has. Refusals are forgotten in the end, oldest first, unless keep is set.
+func (l *Ledger) Refuse(caller Caller, at time.Time, keep bool) error {
+	return l.change(func() {
+		old := l.standings[caller]
+		ended := l.refuse(caller, at, keep || old.Kept)
+		l.advance = l.advance || ended || !old.Refused
+		if ended || !old.Refused || keep && !old.Kept || at.Sub(old.saved).Abs() >= resaveAfter {
+			l.save(caller)
+		}
+	})
+}
+
+func (l *Ledger) grant(caller Caller, g Grant) {
+	s := l.standings[caller]
+	s.Grants = append(slices.DeleteFunc(slices.Clone(s.Grants), func(other Grant) bool { return other.Scope == g.Scope }), g)
+	s.Grants = s.Grants[max(len(s.Grants)-MaxGrants, 0):]
+	if !g.At.IsZero() && (s.Refused || g.At.After(s.At)) {
+		s.Refused, s.At, s.Kept = false, g.At, false
+	}
+	l.set(caller, s)
+}
+
+func (l *Ledger) allow(caller Caller, at time.Time) {
+	s := l.standings[caller]
+	s.Refused, s.At, s.Kept = false, at, false
+	l.set(caller, s)
+}
+
+// refuse reports whether it has ended any grant.
+func (l *Ledger) refuse(caller Caller, at time.Time, keep bool) (ended bool) {
+	if caller.Name == (Owner{}) {
+		ended = l.endGrants(func(c Caller) bool { return c.Credential == caller.Credential })
+	}
+	s := l.standings[caller]
+	ended = s.endGrants() || ended
+	s.Refused, s.At, s.Kept = true, at, keep
+	l.set(caller, s)
+	return ended
+}
+
+// endGrants forgets every yes to some callers, and reports whether there was a grant among them.
+func (l *Ledger) endGrants(of func(Caller) bool) (ended bool) {
+	for caller, s := range l.standings {
+		if of(caller) && !s.Refused {
+			ended = s.endGrants() || ended
+			s.At, s.saved = time.Time{}, time.Time{}
+			l.standings[caller] = s
+		}
+	}
+	return ended
+}
+
+func (s *standing) endGrants() (ended bool) {
+	s.Grants = slices.Clone(s.Grants)
+	for i, g := range s.Grants {
+		ended = ended || !g.At.IsZero()
+		s.Grants[i].At = time.Time{}
+	}
+	return ended
+}
+
+func (l *Ledger) useHub(hub Owner) {
+	if l.hub != (Owner{}) && l.hub != hub {
+		l.endGrants(func(Caller) bool { return true })
+	}
+	l.hub = hub
+}
+
+// set stores a standing. When there are too many, it first forgets the older half of those that need not be kept. Callers
+// with grants and without are halved apart, so that a flood of refusals takes nobody's grant.
+func (l *Ledger) set(caller Caller, news standing) {
+	if _, known := l.standings[caller]; !known && len(l.standings) > 0 && len(l.standings)%maxStandings == 0 {
+		times := map[bool][]time.Time{} // by whether they have grants
+		for _, s := range l.standings {
+			times[len(s.Grants) > 0] = append(times[len(s.Grants) > 0], s.At)
+		}
+		granted := len(times[true]) > len(times[false])
+		slices.SortFunc(times[granted], time.Time.Compare)
+		median := times[granted][len(times[granted])/2]
+		maps.DeleteFunc(l.standings, func(_ Caller, s standing) bool {
+			return len(s.Grants) > 0 == granted && !s.Kept && !s.At.After(median)
+		})
+	}
+	l.standings[caller] = news
+}
+
+// save has a caller's standing written to the log.
+func (l *Ledger) save(caller Caller) {
+	s := l.standings[caller]
+	s.saved = s.At
+	l.standings[caller] = s
+	l.unwritten = appendStanding(l.unwritten, caller, s)
+}
+
+func appendStanding(text []byte, caller Caller, s standing) []byte {
+	line := func(verb string, at time.Time) string {
+		return fmt.Sprintf("%s %x %x %s", verb, caller.Name, caller.Credential, at.UTC().Format(time.RFC3339Nano))
+	}
+	for _, g := range s.Grants {
+		text = appendLine(text, fmt.Sprintf("%s %x", line(grantedLine, g.At), g.Scope))
+	}
+	switch {
+	case s.Kept:
+		return appendLine(text, line(refusedLine, s.At))
+	case s.Refused:
+		return appendLine(text, line(heardLine, s.At))
+	default:
+		return appendLine(text, line(allowedLine, s.At))
+	}
+}

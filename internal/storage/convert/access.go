@@ -1,0 +1,151 @@
+package convert
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+)
+
+// Formats 1 and 2 kept in each private listing the credentials that had been given it, and took a file's root in a listing
+// as the sign that the file belongs to that source. Both facts now live in the ledger. Its log is read as it is.
+
+// byHistory began the realm that format 2 made up for a private repository to which the hub gave no identifier.
+const byHistory = "~"
+
+// markPublicFiles gives format 1 the marks that it lacked. Without one, a stored file is private. So it stays unless it has
+// been delivered under a public listing, and no private one lists it.
+func markPublicFiles(f Folder) error {
+	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	if err != nil {
+		return err
+	}
+	public := map[source.Key]bool{}
+	for item := range listings.All() {
+		for _, e := range item.Files {
+			if _, known := public[e.Key]; item.Private || !known && !e.Root.IsZero() {
+				public[e.Key] = !item.Private
+			}
+		}
+	}
+	marks := filepath.Join(f.Data, "marks")
+	if err := os.MkdirAll(marks, 0o700); err != nil {
+		return err
+	}
+	for key, isPublic := range public {
+		if isPublic && f.Store.Has(key) { // An owner in the log outranks this.
+			if err := os.WriteFile(filepath.Join(marks, key.String()+".public"), nil, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return f.FS.SyncDir(marks)
+}
+
+func convertAccess(f Folder) error {
+	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	if err != nil {
+		return err
+	}
+	cfg := access.Config{Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
+	for _, r := range f.Store.Inventory() {
+		cfg.Files = append(cfg.Files, r.Key)
+	}
+	ledger, err := access.Open(cfg)
+	if err != nil {
+		return err
+	}
+	// Two owners were the most that a file could have, so there may have been more.
+	crowded := slices.DeleteFunc(cfg.Files, func(key source.Key) bool { return len(ledger.Owners(key)) != 2 })
+	err = errors.Join(ledger.MarkPrivate(crowded, access.Unknown), convertPinNews(f, ledger))
+	records, _ := filepath.Glob(filepath.Join(globEscaper.Replace(f.Data), "catalog", "*", "*")) // The pattern is sound.
+	for _, path := range records {
+		err = errors.Join(err, convertRecord(path, ledger))
+	}
+	for item := range listings.All() {
+		if err == nil && strings.HasPrefix(item.Realm, byHistory) {
+			err = listings.Refile(item, "")
+		}
+	}
+	if errcode.Is(err, errcode.NoSpace) && !errors.Is(err, access.ErrExposed) { // Only a daemon that runs can free space.
+		f.Log.Warn("the disk is full, so some private releases will need the hub once more", "error", err)
+		return nil
+	}
+	return err
+}
+
+var globEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
+
+// convertRecord puts into the ledger what one of the catalog's files says about access.
+func convertRecord(path string, ledger *access.Ledger) error {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	sum, text, _ := bytes.Cut(file, []byte("\n"))
+	var r struct {
+		Listing     source.Listing `json:"listing"`
+		Credentials [][16]byte     `json:"credentials"`
+	}
+	if fmt.Sprintf("%x", sha256.Sum256(text)) != string(sum) || json.Unmarshal(text, &r) != nil {
+		return nil // It is a draft, is damaged, or is an addition's, which has no source of its own.
+	}
+	l := r.Listing
+	if strings.HasPrefix(l.Realm, byHistory) {
+		l.Realm = ""
+	}
+	if l.Owner() == (source.Owner{}) {
+		return nil
+	}
+	delivered := slices.DeleteFunc(slices.Clone(l.Files), func(e source.Entry) bool { return e.Root.IsZero() })
+	err = ledger.Belong(source.Keys(delivered), l.Owner())
+	target := l.Target()
+	if l.Nested() {
+		target = l.Requires[0]
+	}
+	for _, credential := range append(r.Credentials, [16]byte{}) {
+		// A URL was known by its very spelling.
+		old := ledger.Standing(access.Caller{Name: source.OwnerOf(strings.ToLower(target.Repo) + target.URL), Credential: credential})
+		caller, grant := access.Caller{Name: access.NameOf(target), Credential: credential}, access.Grant{Scope: l.Scope()}
+		if !old.Refused {
+			grant.At = old.At
+		} else if !ledger.Standing(caller).At.After(old.At) {
+			err = errors.Join(err, ledger.Refuse(caller, old.At, old.Kept))
+		}
+		if slices.Contains(r.Credentials, credential) {
+			err = errors.Join(err, ledger.Grant(caller, grant))
+		}
+	}
+	return err
+}
+
+// convertPinNews finds the names that are known to have been pinned. Format 2 saved each as a lasting refusal of an anonymous
+// caller. True refusals cannot be told from them, but their hashes match no pin's.
+func convertPinNews(f Folder, ledger *access.Ledger) error {
+	text, err := os.ReadFile(filepath.Join(f.Data, "access"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Fields(line)
+		if len(fields) < 3 || fields[0] != "refused" || strings.Trim(fields[2], "0") != "" {
+			continue
+		}
+		if name, _ := hex.DecodeString(fields[1]); len(name) == len(source.Owner{}) {
+			err = errors.Join(err, ledger.NotePin(source.Owner(name)))
+		}
+	}
+	return err
+}

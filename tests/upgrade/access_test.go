@@ -1,0 +1,74 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
+	eachFormat(t, func(t *testing.T, commit string) {
+		const denied = 4
+		secret, public := model("org/secret"), model("org/public")
+		secret.Access, secret.Tokens = hub.Private, []string{"owner", "revoked"}
+		secret.Files[1].Content, public.Files[1].Content = "secret", "public"
+		bait := hub.Repo{Name: "thief/bait", Files: []hub.File{{Path: "loot", Size: secret.Files[1].Size, Content: "secret"}}}
+		mirror := hub.Repo{Name: "fan/mirror", Files: public.Files[1:]}
+		c := cluster.New(t, 0, secret, public, bait, mirror)
+		c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})
+		n := c.Me().Running(commit).Serve()
+		pull := func(token, target string) cluster.Result {
+			return n.With("HF_TOKEN="+token).Start("kettle", "pull", "--data", n.Data, target, "--to", "got", "--timeout", "15s")()
+		}
+		for token, name := range map[string]string{"owner": secret.Name, "revoked": secret.Name, "": public.Name} {
+			if r := pull(token, name); r.Code != 0 {
+				t.Fatalf("before the upgrade: %+v", r)
+			}
+		}
+		c.Hub.SetAccess(secret.Name, hub.Private, "owner")
+		c.Await("the token is refused", func() bool { return pull("revoked", secret.Name).Code != 0 })
+		n.Stop()
+		c.Must(os.RemoveAll(filepath.Join(n.Home, "got")))
+
+		lift := c.Inject(hub.Fault{Kind: hub.Outage})
+		n.Upgrade()
+		// The fingerprints of format 1 were of another kind, so its callers need the hub once.
+		if r := pull("owner", secret.Name); (r.Code == 0) != (commit == cluster.Format2) {
+			t.Errorf("in an outage, the owner's pull ended with %+v", r)
+		}
+		if r := pull("revoked", secret.Name); r.Code == 0 {
+			t.Error("an outage let a refused token back in")
+		}
+		lift()
+		before := c.Hub.Sent(cluster.Site)
+		for token, name := range map[string]string{"owner": secret.Name, "": mirror.Name} {
+			c.Await("the hub is back for "+name, func() bool { return pull(token, name).Code == 0 })
+		}
+		if r := pull("", bait.Name); r.Code != denied {
+			t.Errorf("the pull of a repository that only lists the digest ended with %+v", r)
+		}
+		if sent := c.Hub.Sent(cluster.Site) - before; sent > 0 {
+			t.Errorf("the hub sent %d bytes of what was stored", sent)
+		}
+	})
+}
+
+func TestAnUpgradedMachineDeliversWhatItStoresWithoutItsSite(t *testing.T) {
+	c := cluster.New(t, 0, model("org/stored"))
+	old := func() *cluster.Node { return c.Me().Running(cluster.Format2).Serve() }
+	nodes := []*cluster.Node{old(), old(), old()}
+	c.Settle()
+	n := nodes[2]
+	kettle(n, 0, "pull", "org/stored", "--to", "first")
+	id := n.Run(0, "kettle", "hash", "first").Stdout
+	n.Stop()
+	n.Upgrade()
+	for _, target := range []string{"org/stored", id} {
+		kettle(n, 0, "pull", target, "--to", "again", "--timeout", "60s")
+		c.Holds(filepath.Join(n.Home, "again"), "org/stored")
+		c.Must(os.RemoveAll(filepath.Join(n.Home, "again")))
+	}
+}
