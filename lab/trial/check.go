@@ -2,7 +2,6 @@ package trial
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/checker"
@@ -18,27 +17,42 @@ func waive(responses []history.Response, free func(history.Response) bool) {
 	}
 }
 
-// waiveProofs waives the samples by which a repository proves that it has a file that is private in another.
-// They are short ranges, and may cost a site a twentieth of the file for each repository and coordinator.
-func (r *record) waiveProofs(responses []history.Response) {
-	if !r.everPrivate() {
-		return
+// waiveOtherOwners waives the one copy that a private file costs a site for each further source that it is asked of.
+func (r *record) waiveOtherOwners(responses []history.Response) {
+	waived := map[history.Cell]int64{}
+	for i, response := range slices.Backward(responses) {
+		cell := history.Cell{Site: response.Site, File: response.File}
+		free := min(response.Sent, r.furtherCopies(response.File)-waived[cell])
+		waived[cell] += free
+		responses[i].Sent, responses[i].Spared = response.Sent-free, response.Spared+free
 	}
-	const proof, piece = commonSize / 20, mib / 4
-	spent := map[string]int64{}
-	waive(responses, func(sample history.Response) bool {
-		if !strings.HasSuffix(sample.Path, common) || sample.Length >= piece/16 {
-			return false
-		}
-		coordinators := 1
-		for _, e := range r.events {
-			if e.from < sample.Start && !strings.HasPrefix(e.Do, "hub-") {
-				coordinators += 2 // One may take over when the fault strikes, and one when it ends.
+}
+
+// furtherCopies returns the bytes of one copy of a file for each of its owners but the first. On a hub without identifiers, a
+// repository is another each time that it turns public.
+func (r *record) furtherCopies(file string) int64 {
+	var size, owners int64
+	for _, heads := range r.heads {
+		listed := false
+		for i, h := range heads {
+			at := slices.IndexFunc(h.Files, func(e history.Entry) bool { return e.SHA256 == file })
+			if at < 0 {
+				continue
 			}
+			opened := i > 0 && !r.trial.Identifiers && slices.Contains(h.readers, "") && !slices.Contains(heads[i-1].readers, "")
+			if !listed || opened {
+				owners++
+			}
+			size, listed = h.Files[at].Size, true
 		}
-		spent[sample.Site] += sample.Sent
-		return spent[sample.Site] <= int64(proof*len(repos)*coordinators)
-	})
+	}
+	if r.called(span{0, forever}, func(c *call) bool { return c.Do == "add" && len(c.Flags) > 0 && lists(c.asked, file) }) {
+		owners++
+	}
+	if !r.everPrivate() {
+		return 0
+	}
+	return size * max(owners-1, 0)
 }
 
 // waiveLostLoans waives what a site fetched only for another, if the other then lost it or fell silent before
@@ -69,7 +83,7 @@ func (r *record) waiveLostLoans(responses []history.Response) {
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
 	h.RestartGrace, h.SplitWait = restartGrace, r.trial.Silence
-	r.waiveProofs(h.Hub.Responses)
+	r.waiveOtherOwners(h.Hub.Responses)
 	r.waiveLostLoans(h.Hub.Responses)
 	// Those removals are not among the losses, and a site may still be lending to one that has only just finished.
 	waive(h.Hub.Responses, func(late history.Response) bool { return r.emptied > 0 && late.Start > r.emptied })

@@ -482,8 +482,7 @@ func (r *record) kept(c *call, during span) bool {
 func (r *record) notRefused(c *call) bool {
 	fromHub := r.heads[c.Target] != nil && verbs[c.Do].gets && c.By != "id"
 	return !c.refused() || !fromHub || !r.owed(c, c.span) ||
-		r.happened(anyMachine, c.back(branchLag), "hub-remove-file") ||
-		r.happened(anyMachine, c.span, "hub-flip-bit") && r.everPrivate() && c.wants(common) // Its proof was wrong.
+		r.happened(anyMachine, c.back(branchLag), "hub-remove-file")
 }
 
 func (r *record) succeeds(c *call) bool {
@@ -569,7 +568,7 @@ func (r *record) keepsToRate(c *call) bool {
 
 // judgeOrigin is the promise that a late joiner costs no origin bytes: nothing is fetched again while a healthy
 // machine of the site has it. A machine with a slow uplink is not healthy, and a private file
-// that another repository lists has to be sampled.
+// that another repository lists is fetched from that too.
 func (r *record) judgeOrigin(hub history.HubLog) {
 	const stragglers = time.Second // for requests that were made before the holder finished
 	for _, c := range r.calls {
@@ -583,7 +582,7 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 		}
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
-			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && !r.resamples(c, again) &&
+			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && !r.reopened(c, again) &&
 				again.Site == siteName(r.trial.Machines[c.on].Site) &&
 				r.keeps(c.on, history.Release{Files: []history.Entry{{SHA256: again.File}}}, since) &&
 				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
@@ -618,14 +617,11 @@ func (r *record) judgeDemand(hub history.HubLog) {
 	}
 }
 
-// resamples reports whether a response is a sample of a file that a call got while its repository was private, from after
-// that turned public. On a hub without identifiers, a stranger may have taken the name.
-func (r *record) resamples(c *call, sample history.Response) bool {
-	small := slices.ContainsFunc(r.candidates(c)[0].Files, func(e history.Entry) bool {
-		return e.SHA256 == sample.File && sample.Length <= max(e.Size/16, 1)
-	})
-	return small && !r.trial.Identifiers && r.was(c.Target, span{0, sample.Start}, func(h head) bool {
-		return !slices.Contains(h.readers, "") && r.mayRead(c.Target, "", span{h.from, sample.Start})
+// reopened reports whether a response is of a file that a call got while its repository was private, from after that turned
+// public. On a hub without identifiers, it is then another repository.
+func (r *record) reopened(c *call, again history.Response) bool {
+	return !r.trial.Identifiers && r.was(c.Target, span{0, again.Start}, func(h head) bool {
+		return !slices.Contains(h.readers, "") && r.mayRead(c.Target, "", span{h.from, again.Start})
 	})
 }
 
