@@ -74,6 +74,18 @@ func TestTwoIdentifiersForOneURLEndItsPulls(t *testing.T) {
 	}
 }
 
+func TestACopyOfAURLIsComparedWhileItIsHashedAgain(t *testing.T) {
+	o, h := newSite(3), wanting
+	h.Key.Kind, h.State, h.ID = source.URL, wire.Sealed, manifest.Hash{1}
+	o.report(o.members[1], h)
+	o.report(o.members[1], wire.Holding{Key: h.Key, State: wire.Partial})
+	h.ID = manifest.Hash{2}
+	o.report(o.members[2], h)
+	if told := wiretest.Take[wire.Notice](o.members[2].Link); len(told) != 1 || told[0].Problem == nil {
+		t.Errorf("the second to seal was told %+v", told)
+	}
+}
+
 func TestASiteStatusNamesSuppliersAndSuccessors(t *testing.T) {
 	o := newSite(5)
 	holder, remote := o.members[4], wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)

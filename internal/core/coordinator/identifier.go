@@ -24,7 +24,7 @@ func (c *Coordinator) checkIdentifier(
 		return
 	}
 	i := slices.IndexFunc(f.Holdings, func(h *availability.Holding) bool {
-		return h.State == wire.Sealed && !h.FromIndex && h.ID != sealed.ID
+		return !h.ID.IsZero() && h.ID != sealed.ID
 	})
 	if i < 0 {
 		c.agree(f, sealed.ID, func(m *availability.Member) bool { return m == from || asked })

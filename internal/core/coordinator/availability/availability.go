@@ -104,7 +104,8 @@ type Holding struct {
 	Member *Member
 	State  wire.State
 	Want   wire.Want
-	ID     manifest.Hash
+	// ID is that of the copy when it was last sealed. It stays while the member hashes the copy again.
+	ID manifest.Hash
 	// Audited and Spent are as in wire.Holding.
 	Audited int
 	Spent   int64
@@ -254,7 +255,9 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 	h.countWant(-1)
 	h.State = report.State
 	h.Want = report.Want
-	h.ID = report.ID
+	if report.State == wire.Sealed {
+		h.ID = report.ID
+	}
 	h.held = nil
 	h.Audited = report.Audited
 	h.Spent = report.Spent
