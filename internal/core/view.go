@@ -51,6 +51,9 @@ func (n *Node) Seceded() bool { return n.election.Seceded() }
 // Present is [membership.Election.Present].
 func (n *Node) Present() []wire.Addr { return n.election.Present() }
 
+// Forgotten is [membership.Election.Forgotten].
+func (n *Node) Forgotten() bool { return n.election.Forgotten(n.now) }
+
 // Absent is [membership.Election.Absent].
 func (n *Node) Absent() int { return n.election.Absent() }
 

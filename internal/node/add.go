@@ -73,7 +73,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 	if err := n.collector.KeepAddition(ctx, in.listing, by, offer); err != nil {
 		return manifest.Hash{}, err
 	}
-	return in.id, nil
+	return in.id, n.announceAddition(ctx)
 }
 
 func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {

@@ -17,8 +17,11 @@ const (
 type checkpoints struct{ sync.Map }
 
 func (c *checkpoints) deliver(id uint64) {
-	if waiter, ok := c.LoadAndDelete(id); ok {
-		close(waiter.(chan struct{}))
+	if waiter, ok := c.Load(id); ok {
+		select {
+		case waiter.(chan struct{}) <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -27,16 +30,35 @@ func (c *checkpoints) deliver(id uint64) {
 func (n *Node) awaitCheckpoint(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointWait)
 	defer cancel()
-	id, done := rand.Uint64(), make(chan struct{})
-	n.checkpoints.Store(id, done)
+	_ = n.checkpoint(ctx, func(answered bool) bool { return answered })
+}
+
+// announceAddition waits until a coordinator with a majority knows what this node holds, or the node counts as dead. Until then its
+// site would deny the addition's identifier if the node fell silent.
+func (n *Node) announceAddition(ctx context.Context) error {
+	return n.checkpoint(ctx, func(answered bool) bool { return answered && n.core.Majority() || n.core.Forgotten() })
+}
+
+// checkpoint asks for one checkpoint after another until enough, which runs on the loop, is content.
+func (n *Node) checkpoint(ctx context.Context, enough func(answered bool) bool) error {
+	id, answers := rand.Uint64(), make(chan struct{}, 1)
+	n.checkpoints.Store(id, answers)
 	defer n.checkpoints.Delete(id)
-	for n.loop.CallWithin(ctx, func() { n.core.Checkpoint(id) }) == nil {
+	for answered, done := false, false; ; {
+		if err := n.loop.CallWithin(ctx, func() {
+			if done = enough(answered); !done && !answered {
+				n.core.Checkpoint(id)
+			}
+		}); err != nil || done {
+			return err
+		}
 		select {
-		case <-done:
-			return
+		case <-answers:
+			answered = true
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		case <-time.After(checkpointRetry):
+			answered = false
 		}
 	}
 }

@@ -3,6 +3,8 @@
 package operations
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,6 +59,25 @@ func TestAThirdOfASiteGoesOnByItselfAfterItsWait(t *testing.T) {
 	}
 	s.nodes[2].pull("org/model")()
 	s.awaitReady(s.nodes[2])
+}
+
+// The others would deny its identifier, if this machine fell silent.
+func TestAnAdditionEndsOnlyOnceItsSiteHasHeardOfIt(t *testing.T) {
+	s := newSite(t, 3, nil, repo("org/model", 1, 1000))
+	s.awaitReady(s.nodes...)
+	s.awaitRosters(s.nodes...)
+	signalOthers := func(signal syscall.Signal) {
+		for _, n := range s.nodes[:2] {
+			s.check(n.daemon.cmd.Process.Signal(signal))
+		}
+	}
+	added := filepath.Join(t.TempDir(), "added")
+	s.check(os.WriteFile(added, []byte("added"), 0o644))
+	signalOthers(syscall.SIGSTOP)
+	defer signalOthers(syscall.SIGCONT)
+	s.nodes[2].run(5, "add", added, "--timeout", "3s")
+	signalOthers(syscall.SIGCONT)
+	s.nodes[2].run(0, "add", added, "--timeout", "30s")
 }
 
 func TestStoppingAllButOneMachineAtOnceStrandsNobody(t *testing.T) {

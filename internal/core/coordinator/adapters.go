@@ -32,8 +32,8 @@ func (c lookupSite) WallTime(now time.Time) time.Time {
 func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
 	everyone = present == all
-	if !recall.Question.Target.ID.IsZero() { // Only a machine with kept files may be the one place that has it.
-		everyone = !c.roster.LacksKeptFiles()
+	if !recall.Question.Target.ID.IsZero() {
+		everyone = !c.roster.MayKnowMore(c.now)
 	}
 	everyone = everyone && c.roster.Blocked(c.now) == ""
 	for _, m := range c.roster.Present(present) {

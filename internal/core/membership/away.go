@@ -36,13 +36,34 @@ func (r *Roster) Away() wire.Away {
 	return away
 }
 
-// LacksKeptFiles reports whether a machine that is silent or dead may have kept files that no present member has.
-func (r *Roster) LacksKeptFiles() bool {
-	return r.Away().Any() || r.count(func(m *Entry) bool { return !m.Present() && (m.role == presumedVoter || !r.isSpare(m)) }) > 0
+// MayKnowMore reports whether a machine that is silent or away may know an identifier that no present member does.
+//
+// A silent member may be running. But it confirms no addition that this coordinator has not heard of, until it has been out
+// of touch for Config.DeadAfter; see [Election.Forgotten]. So its last report stands for that long.
+func (r *Roster) MayKnowMore(now time.Time) bool {
+	mayKnow := func(m *Entry) bool {
+		if m.Present() {
+			return false
+		}
+		stands := r.coverage.hasReported(m) && now.Sub(m.reported) < r.cfg.DeadAfter
+		return !stands || m.keeps || r.holdsAlone(m)
+	}
+	return r.Away().Any() || r.count(mayKnow) > 0
 }
 
+// Forgotten reports whether no site goes by this node's last report: it has never been in one, or has been out of touch with
+// a majority for so long that it counts as dead.
+func (e *Election) Forgotten(now time.Time) bool {
+	if !e.memory.tenure.Member && (e.roster != nil || !e.session.coordinator.IsValid()) {
+		return true
+	}
+	return now.Sub(e.memory.agreedAt) > e.cfg.DeadAfter+2*silenceTimeout(e.Interval())
+}
+
+func (r *Roster) holdsAlone(m *Entry) bool { return r.HoldsAlone == nil || r.HoldsAlone(m.Addr) }
+
 func (r *Roster) isSpare(m *Entry) bool {
-	return !m.keeps || (r.HoldsAlone != nil && !r.HoldsAlone(m.Addr))
+	return !m.keeps || !r.holdsAlone(m)
 }
 
 // noteDeath lists a member that is about to be dropped. Spare machines leave half of the list to the others.

@@ -88,6 +88,7 @@ type memory struct {
 	term       uint64 // the latest that it has heard of
 	edition    wire.Edition
 	tenure     wire.Tenure
+	agreedAt   time.Time // when it last heard a coordinator with a majority, or else started
 	sizes      sizeWindow
 	saved      summary // of the record on disk, or on its way there
 	writes     writes
@@ -110,7 +111,7 @@ func (m *memory) load(now time.Time, record Record) {
 	m.line.setUnconfirmed(record.Unconfirmed)
 	m.line.setKeeps(true, record.Keepers...)
 	m.edition, m.self = record.Edition, record.Self
-	m.tenure = wire.Tenure{Seed: record.Seed}
+	m.tenure, m.agreedAt = wire.Tenure{Seed: record.Seed}, now
 	m.sizes.note(now, record.Largest) // No clock says how long the node was down, so the hour starts again.
 	m.noteSize(now)
 	for _, addr := range record.Dead {
@@ -135,6 +136,9 @@ func (m *memory) hear(now time.Time, heartbeat *wire.Heartbeat) {
 	m.line.setKeeps(true, heartbeat.Keepers...)
 	m.hearEdition(heartbeat)
 	m.noteSize(now)
+	if !heartbeat.Doubtful {
+		m.agreedAt = now
+	}
 	if !heartbeat.Doubtful && m.edition.Number != 0 {
 		m.tenure.Member, m.tenure.Seed = true, heartbeat.Seed
 	}

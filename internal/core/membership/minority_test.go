@@ -197,13 +197,17 @@ func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 	net.pass(settle)
 	want := func(when string, lacks bool, away int) {
 		t.Helper()
-		if r := net.leaders()[0]; r.LacksKeptFiles() != lacks || len(r.Away().List()) != away {
-			t.Fatalf("%s, that kept files may be missing is %t, and away are %v", when, r.LacksKeptFiles(), r.Away().List())
+		if r := net.leaders()[0]; r.MayKnowMore(net.now) != lacks || len(r.Away().List()) != away {
+			t.Fatalf("%s, that a missing machine may know more is %t, and away are %v", when, !lacks, r.Away().List())
 		}
 	}
+	net.nodes[0].Roster().HoldsAlone = func(wire.Addr) bool { return false }
+	net.vanish(4)
+	net.pass(settle)
+	want("while one is silent", false, 0)
 	net.vanish(0, 4)
 	net.pass(settle)
-	want("while they are silent", false, 0)
+	want("while a new coordinator has not heard them", true, 0)
 	net.pass(deadAfter)
 	want("once they are dead", false, 0)
 	net.vanish(0, 4, 1) // It coordinates, so its successor must have been told that it keeps files.
@@ -211,4 +215,20 @@ func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 	want("while a keeper is silent", true, 0)
 	net.pass(deadAfter)
 	want("once that is dead", true, 1)
+}
+
+func TestAMachineBehindACutIsForgottenOnlyOnceItsSiteHasStoppedCountingOnItsReport(t *testing.T) {
+	net := fleet{size: 5, seeds: []int{0}}.settled()
+	cutOff, r := net.nodes[4], net.nodes[0].Roster()
+	cutOff.keepsNothing, r.HoldsAlone = true, func(wire.Addr) bool { return false }
+	net.pass(settle)
+	net.cut = func(from, to *node) bool { return to == cutOff && from != cutOff } // Its reports still arrive for a while.
+	for range 2 * deadAfter / tick {
+		if net.pass(tick); cutOff.Forgotten(net.now) && r.Member(cutOff.cfg.Self) != nil && !r.MayKnowMore(net.now) {
+			t.Fatal("it would confirm an addition that its site would deny")
+		}
+	}
+	if !cutOff.Forgotten(net.now) {
+		t.Error("an addition would wait for ever")
+	}
 }
