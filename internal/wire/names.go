@@ -35,7 +35,7 @@ type Binding struct {
 	Folder manifest.Hash `cbor:"8,keyasint,omitzero" json:"folder,omitzero"`
 	// File is then the name of that file, unless it is longer than MaxFileName. With it, any copy of the content will do.
 	File string `cbor:"20,keyasint,omitzero" json:"file,omitempty"`
-	// Tentative is set until a majority of some site has been seen to have the binding, and no other of its tag.
+	// Tentative marks a publish that was under way when its site was upgraded to Raft. It loses its tag to any other.
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
 	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
@@ -54,22 +54,23 @@ func (b Binding) Commit() string {
 	return cmp.Or(b.Folder, b.ID).String()[:digits]
 }
 
-// NameRequest is a call on a ForNames link. It sets one of the fields after Hops, and gets one NameReply.
+// NameRequest is a call on a ForNames link. It sets one of the fields after To, and gets one NameReply.
 type NameRequest struct {
 	ID uint64 `cbor:"1,keyasint"`
-	// Hops counts the nodes that have passed the request on towards their registrar.
-	Hops   int         `cbor:"2,keyasint,omitzero"`
-	Sync   *NameSync   `cbor:"3,keyasint,omitzero"`
-	Search *NameSearch `cbor:"4,keyasint,omitzero"`
-	// Bind asks the receiver's registrar to bind a proposal.
-	Bind *Binding  `cbor:"5,keyasint,omitzero"`
-	Keep *KeepCopy `cbor:"6,keyasint,omitzero"`
-	Trim *TrimCopy `cbor:"7,keyasint,omitzero"`
-	// Room asks whether the receiver could make the room to keep some files. It fails with NoSpace if not, or as Keep does if it is drained. It evicts nothing.
-	Room *RoomQuery `cbor:"20,keyasint,omitzero"`
 	// To is the node that must answer, unless any of its site will do. The key shows only that a peer is of the fleet, and
 	// anyone on the path can forward a connection to another node, whose word would then count twice.
-	To Addr `cbor:"8,keyasint,omitzero"`
+	To Addr `cbor:"2,keyasint,omitzero"`
+	// Hops counts the nodes that have passed the request on towards their coordinator.
+	Hops   int         `cbor:"3,keyasint,omitzero"`
+	Sync   *NameSync   `cbor:"4,keyasint,omitzero"`
+	Search *NameSearch `cbor:"5,keyasint,omitzero"`
+	// Bind asks the receiver's site to bind a proposal.
+	Bind   *Binding    `cbor:"6,keyasint,omitzero"`
+	Keep   *KeepCopy   `cbor:"7,keyasint,omitzero"`
+	Trim   *TrimCopy   `cbor:"8,keyasint,omitzero"`
+	Place  *PlaceCopy  `cbor:"9,keyasint,omitzero"`
+	Report *NameReport `cbor:"10,keyasint,omitzero"`
+	Notice *NameNotice `cbor:"11,keyasint,omitzero"`
 }
 
 // Reach is how far a request goes before it is answered.
@@ -82,25 +83,14 @@ const (
 	ReachFleet
 )
 
-// NameSync is one round of making two tables of bindings equal.
+// NameSync is one round of making two nodes' tables of bindings equal.
 type NameSync struct {
 	State NameState `cbor:"1,keyasint"`
-	// Reach says whom the receiver must hear from first. Spread has it also pass its table on to all of them.
-	Reach  Reach `cbor:"2,keyasint,omitzero"`
-	Spread bool  `cbor:"3,keyasint,omitzero"`
-	// Keepers asks for NameReply.Keepers: the receiver alone, or all those within Reach.
-	Keepers bool `cbor:"4,keyasint,omitzero"`
-	// Poll is set by a registrar for its members.
-	Poll *NamePoll `cbor:"5,keyasint,omitzero"`
-	// Leaving tells the registrar that the sender is about to give up its vote.
-	Leaving bool `cbor:"6,keyasint,omitzero"`
-}
-
-// NamePoll is what a registrar tells its members.
-type NamePoll struct {
-	// Wanted are the keys of the bindings that have no keeper. A member that has the files of one says so.
-	Wanted   []uint64 `cbor:"1,keyasint,omitempty"`
-	Warnings []string `cbor:"2,keyasint,omitempty"`
+	// Reach says whom the receiver must hear from first: its site's voters, or those of every site. They commit what
+	// they lack.
+	Reach Reach `cbor:"2,keyasint,omitzero"`
+	// Keepers asks for the keepers of the receiver's site, and a few machines that could be.
+	Keepers bool `cbor:"3,keyasint,omitzero"`
 }
 
 // NameState describes a node's table, and may carry a part of it.
@@ -110,39 +100,29 @@ type NameState struct {
 	Buckets    []uint64    `cbor:"2,keyasint,omitempty"`
 	Bindings   []Binding   `cbor:"3,keyasint,omitempty"`
 	Namespaces []Namespace `cbor:"4,keyasint,omitempty"`
-	// Site and Sender say whose table it is.
-	Site   string `cbor:"5,keyasint,omitzero"`
-	Sender Voter  `cbor:"6,keyasint,omitzero"`
-	// Votes is the digest of the electorates of the two nodes' sites. Electorates are sent if it differs, and only once
-	// the tables are equal, so whoever has heard of one also has the bindings that were known when it was made.
-	Votes       uint64       `cbor:"7,keyasint,omitzero"`
-	Electorates []Electorate `cbor:"8,keyasint,omitempty"`
-	// Challenge is drawn by a registrar, and sent in its replies. A member's requests repeat the last that it has heard,
-	// which shows that they were made after it was drawn.
-	Challenge uint64 `cbor:"9,keyasint,omitzero"`
 }
 
-// Electorate is the nodes of a site that have caught up, and so may vote on names.
-type Electorate struct {
-	Site string `cbor:"1,keyasint" json:"site"`
-	// Epoch rises with each change of the list. It is zero if the site is not known to have had one.
-	Epoch uint64 `cbor:"2,keyasint" json:"epoch"`
-	// Voters are in order of address.
-	Voters []Voter `cbor:"3,keyasint,omitempty" json:"voters"`
-	// Chair is the site's coordinator at the time. Half of the voters are a majority if it is among them.
-	Chair Addr `cbor:"4,keyasint,omitzero" json:"chair,omitzero"`
-	// Lost are the seeds that the operator has given up, in order of address.
-	Lost []Addr `cbor:"5,keyasint,omitempty" json:"lost,omitempty"`
+// NameReport is what a member tells its coordinator as it joins. A keeper repeats it as a heartbeat.
+type NameReport struct {
+	Keeper     Keeper      `cbor:"1,keyasint"`
+	Namespaces []Namespace `cbor:"2,keyasint,omitempty"`
+	// Informed is set if the sender has already learnt the fleet's namespaces.
+	Informed bool `cbor:"3,keyasint,omitzero"`
+	// Notice is the Version of the last that the sender has had.
+	Notice uint64 `cbor:"4,keyasint,omitzero"`
 }
 
-// Voter is one run of a node's daemon.
-type Voter struct {
-	Addr Addr `cbor:"1,keyasint,omitzero" json:"addr"`
-	// Run is drawn each time that the daemon starts, and Disk is the last run that voted with its disk, or else random.
-	Run  uint32 `cbor:"2,keyasint,omitzero" json:"run"`
-	Disk uint32 `cbor:"3,keyasint,omitzero" json:"disk"`
-	// Left is set once the run is ending in good order, and has given up its vote.
-	Left bool `cbor:"4,keyasint,omitzero" json:"left,omitzero"`
+// NameNotice is what a coordinator tells its members, whenever that changes.
+type NameNotice struct {
+	// Version is a digest of the rest, and zero if that is empty. A reply to a report that has the same Version leaves
+	// Wanted and Warnings out.
+	Version    uint64      `cbor:"1,keyasint,omitzero"`
+	Namespaces []Namespace `cbor:"2,keyasint,omitempty"`
+	// Wanted are the keys of the bindings that have no keeper. A member that has the files of one reports that.
+	Wanted   []uint64 `cbor:"3,keyasint,omitempty"`
+	Warnings []string `cbor:"4,keyasint,omitempty"`
+	// Informed is as in NameReport.
+	Informed bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Namespace is one that some node has in its settings. Age is how long ago that node last said so.
@@ -160,12 +140,12 @@ type NameSearch struct {
 	Credential [16]byte `cbor:"4,keyasint,omitzero"`
 }
 
-// RoomQuery has the files of a release that is about to be published.
-type RoomQuery struct {
-	Keys []source.Key `cbor:"1,keyasint"`
-	// Ticket names the reservation that a yes makes. With no keys the query renews that, unless it has Ended.
-	Ticket uint64 `cbor:"2,keyasint,omitzero"`
-	Ended  bool   `cbor:"3,keyasint,omitzero"`
+// PlaceCopy asks a coordinator which machines have a binding's files, and which should be asked to keep them.
+type PlaceCopy struct {
+	Key uint64 `cbor:"1,keyasint"`
+	// Beside has the other copy, and Except have been asked already.
+	Beside Keeper `cbor:"2,keyasint"`
+	Except []Addr `cbor:"3,keyasint,omitempty"`
 }
 
 // KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole. The copy
@@ -187,6 +167,8 @@ type TrimCopy struct {
 	Others []Keeper `cbor:"2,keyasint,omitempty"`
 	// Stalled, in place of Others, ends a copy that is making no progress and was never whole, so that another node may try.
 	Stalled bool `cbor:"3,keyasint,omitzero"`
+	// Spot is the receiver's Keeper.Spot, as its coordinator sees that.
+	Spot bool `cbor:"4,keyasint,omitzero"`
 }
 
 // NameReply answers the NameRequest with the same ID.
@@ -194,27 +176,21 @@ type NameReply struct {
 	ID      uint64         `cbor:"1,keyasint"`
 	Problem *errcode.Error `cbor:"2,keyasint,omitzero"`
 	State   NameState      `cbor:"3,keyasint,omitzero"`
-	// Unanswered are the sites within the request's reach that were not heard from, or only in a minority.
+	// Unanswered are the sites within the request's reach that were not heard from, or not all who could say otherwise.
 	Unanswered []string `cbor:"4,keyasint,omitempty"`
 	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
+	// Candidates answers a PlaceCopy, the best first.
+	Candidates []Keeper `cbor:"6,keyasint,omitempty"`
 	// Contacts are a few members of the sender's site, for when its seeds are down.
-	Contacts []Addr          `cbor:"6,keyasint,omitempty"`
-	Files    []source.Entry  `cbor:"7,keyasint,omitempty"`
-	IDs      []manifest.Hash `cbor:"8,keyasint,omitempty"`
-	Bound    *Binding        `cbor:"9,keyasint,omitzero"`
-	Copy     CopyState       `cbor:"10,keyasint,omitzero"`
-	// Informed is set if the sender has already learnt the fleet's namespaces.
-	Informed bool `cbor:"11,keyasint,omitzero"`
-	// MissingSeeds has one seed of each site within reach that answers, and lacks enough machines to make a second site.
-	MissingSeeds []Seed `cbor:"12,keyasint,omitempty"`
-	// Stuck is set if every member of the sender's site has answered, and it still waits for machines that have left.
-	Stuck bool `cbor:"13,keyasint,omitzero"`
-}
-
-// Seed is one of the addresses by which nodes join a site.
-type Seed struct {
-	Site string `cbor:"1,keyasint"`
-	Addr Addr   `cbor:"2,keyasint"`
+	Contacts []Addr          `cbor:"7,keyasint,omitempty"`
+	Files    []source.Entry  `cbor:"8,keyasint,omitempty"`
+	IDs      []manifest.Hash `cbor:"9,keyasint,omitempty"`
+	Bound    *Binding        `cbor:"10,keyasint,omitzero"`
+	Copy     CopyState       `cbor:"11,keyasint,omitzero"`
+	// Crowded is set if a keeper holds room for another publish, which may yet fail.
+	Crowded bool        `cbor:"12,keyasint,omitzero"`
+	Report  *NameReport `cbor:"13,keyasint,omitzero"`
+	Notice  *NameNotice `cbor:"14,keyasint,omitzero"`
 }
 
 // Keeper is what a node says of its copies of published releases.
@@ -222,9 +198,11 @@ type Keeper struct {
 	Addr Addr   `cbor:"1,keyasint"`
 	Site string `cbor:"2,keyasint"`
 	Rack string `cbor:"3,keyasint,omitzero"`
-	// Room is how many more bytes it could keep, if it evicted everything else.
-	Room   int64  `cbor:"4,keyasint,omitzero"`
-	Copies []Copy `cbor:"5,keyasint,omitempty"`
+	// Spot is set if the machine is not a lasting one. Others can fetch from it, but its copies do not count.
+	Spot bool `cbor:"4,keyasint,omitzero"`
+	// Bytes is the size of its copies.
+	Bytes  int64  `cbor:"5,keyasint,omitzero"`
+	Copies []Copy `cbor:"6,keyasint,omitempty"`
 }
 
 // Copy is the state of one node's copy of the binding with a key.
@@ -254,34 +232,45 @@ const (
 // maxNameCount leaves room to count on.
 const maxNameCount = 1 << 62
 
-func (e Electorate) valid() bool {
-	return short(e.Site) && e.Epoch < maxNameCount && all(e.Lost, validAddr) &&
-		all(e.Voters, func(v Voter) bool { return validAddr(v.Addr) })
-}
-
 func (b Binding) valid() bool {
 	_, err := source.ParsePublished(b.String())
 	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
 }
 
+func (n Namespace) valid() bool { return source.CheckNamespace(n.Name) == nil && n.Age >= 0 }
+
 func (s NameState) valid() bool {
-	return (len(s.Buckets) == 0 || len(s.Buckets) == NameBuckets) && short(s.Site) && all(s.Electorates, Electorate.valid) &&
-		all(s.Bindings, func(b Binding) bool { return b.valid() && b.Sequence > 0 }) &&
-		all(s.Namespaces, func(n Namespace) bool { return source.CheckNamespace(n.Name) == nil && n.Age >= 0 })
+	return (len(s.Buckets) == 0 || len(s.Buckets) == NameBuckets) && all(s.Namespaces, Namespace.valid) &&
+		all(s.Bindings, func(b Binding) bool { return b.valid() && b.Sequence > 0 })
 }
 
 func (k Keeper) valid() bool { return validAddr(k.Addr) && short(k.Site) && short(k.Rack) }
 
+func (r *NameReport) valid() bool {
+	return r == nil || r.Keeper.valid() && all(r.Namespaces, Namespace.valid)
+}
+
+func (n *NameNotice) valid() bool { return n == nil || all(n.Namespaces, Namespace.valid) }
+
 func (r *NameRequest) valid() bool {
-	return r.Hops >= 0 && (r.Sync == nil || r.Sync.State.valid()) && (r.Search == nil || short(r.Search.Prefix)) &&
-		(r.Bind == nil || r.Bind.valid()) && (r.Trim == nil || all(r.Trim.Others, Keeper.valid)) &&
-		(r.Room == nil || all(r.Room.Keys, source.Key.Valid)) &&
-		(r.Keep == nil || r.Keep.Binding.valid() && validListing(&source.Listing{Files: r.Keep.Files}))
+	switch {
+	case r.Sync != nil && !r.Sync.State.valid(),
+		r.Search != nil && !short(r.Search.Prefix),
+		r.Bind != nil && !r.Bind.valid(),
+		r.Keep != nil && (!r.Keep.Binding.valid() || !validListing(&source.Listing{Files: r.Keep.Files})),
+		r.Trim != nil && !all(r.Trim.Others, Keeper.valid),
+		r.Place != nil && !r.Place.Beside.valid():
+		return false
+	}
+	return r.Hops >= 0 && r.Report.valid() && r.Notice.valid()
 }
 
 func (r *NameReply) valid() bool {
-	return validProblem(r.Problem) && r.State.valid() && upTo(maxSites, r.Unanswered, short) &&
-		all(r.Keepers, Keeper.valid) && upTo(maxSites, r.Contacts, validAddr) &&
-		upTo(maxSites, r.MissingSeeds, func(s Seed) bool { return short(s.Site) && validAddr(s.Addr) }) &&
-		validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.valid())
+	switch {
+	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(),
+		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Contacts, validAddr),
+		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid):
+		return false
+	}
+	return validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.valid())
 }

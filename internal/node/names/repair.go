@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 

@@ -3,7 +3,6 @@ package registry
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -21,7 +20,7 @@ func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
 	live := slices.DeleteFunc(t.Named(target.Repo), func(b wire.Binding) bool { return !b.Live() })
 	tag := target.Revision
 	if source.MeansLatest(tag) && len(live) > 0 {
-		i := slices.IndexFunc(live, func(b wire.Binding) bool { return !b.Tentative }) // No other publish has succeeded yet.
+		i := slices.IndexFunc(live, func(b wire.Binding) bool { return !b.Tentative })
 		tag = live[max(i, 0)].Tag
 	}
 	switch tagged := t.Tagged(target.Repo, tag); {
@@ -84,6 +83,9 @@ func (t *Table) Propose(b wire.Binding) wire.Binding {
 
 // Bind returns the binding that publishing a proposal would make, and does not change the table.
 //
+// A new tag comes after all that the table has. The proposal's Sequence, a time, orders it only against tags that the
+// table lacks, as those of the other side of a split. So no clock can keep a later tag from being the latest.
+//
 // Publishing the same content again leaves the tag's place in the order as it was, so that a retry never takes the
 // latest tag back.
 func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
@@ -95,28 +97,17 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 			"publish them under a new tag", tagged[0], tagged[0].ID)
 	case len(tagged) == 1:
 		bound := tagged[0]
-		bound.Nonce, bound.Generation = proposal.Nonce, proposal.Generation
+		bound.Nonce, bound.Generation, bound.Tentative = proposal.Nonce, proposal.Generation, false
 		if i := t.findPublish(Key(bound), bound.Nonce); i >= 0 {
 			bound.Generation = max(bound.Generation, t.publishes(Key(bound))[i].Generation)
 		}
 		return bound, nil
 	}
-	proposal.Sequence = 1
+	proposal.Sequence, proposal.Place = max(proposal.Sequence, 1), len(t.Entered(proposal.Name))+1
 	if named := t.Named(proposal.Name); len(named) > 0 {
-		proposal.Sequence = named[0].Sequence + 1
+		proposal.Sequence = max(proposal.Sequence, named[0].Sequence+1)
 	}
 	return proposal, nil
-}
-
-// Offer is Bind for a registrar. A tag's first binding is tentative. The time orders it only against tags that this table
-// lacks, as those of the other side of a split, so no clock can keep a later tag from being the latest.
-func (t *Table) Offer(proposal wire.Binding, now time.Time) (wire.Binding, error) {
-	bound, err := t.Bind(proposal)
-	if err == nil && len(t.Tagged(proposal.Name, proposal.Tag)) == 0 {
-		bound.Tentative, bound.Place = true, len(t.Entered(proposal.Name))+1
-		bound.Sequence = max(bound.Sequence, uint64(max(now.UnixMilli(), 0)))
-	}
-	return bound, err
 }
 
 // OrderedByClocks reports whether a binding was made without knowing of all those that come before it.
@@ -127,30 +118,16 @@ func (t *Table) OrderedByClocks(b wire.Binding) bool {
 	return b.Place > 0 && len(earlier) >= b.Place && slices.ContainsFunc(earlier, wire.Binding.Live)
 }
 
-// Unpublish returns what to merge in order to end a tag: each of its publishes that the table has, unpublished.
+// Unpublish returns what to merge in order to end a tag: each of its live publishes that the table has, unpublished.
 func (t *Table) Unpublish(name, tag string) (ended []wire.Binding) {
 	for _, b := range t.Entered(name) {
 		for _, publish := range t.publishes(Key(b)) {
-			if b.Tag == tag {
+			if b.Tag == tag && publish.Live() {
 				ended = append(ended, Unpublished(publish))
 			}
 		}
 	}
 	return ended
-}
-
-// Confirm returns what to merge in order to confirm a binding, unless its tag has another. Call it only after a majority has
-// saved the binding and then told its own news. Of two rivals that both get so far, at least one has heard of the other.
-func (t *Table) Confirm(b wire.Binding) (confirmed wire.Binding, ok bool) {
-	tagged := t.Tagged(b.Name, b.Tag)
-	b.Tentative = false
-	return b, len(tagged) == 1 && Key(tagged[0]) == Key(b)
-}
-
-// Beaten reports whether a binding has lost its tag to a confirmed one.
-func (t *Table) Beaten(b wire.Binding) bool {
-	tagged := t.Tagged(b.Name, b.Tag)
-	return len(tagged) > 0 && !slices.ContainsFunc(tagged, func(other wire.Binding) bool { return Key(other) == Key(b) })
 }
 
 // Unpublished returns a publish as it is after an unpublish.

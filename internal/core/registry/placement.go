@@ -16,8 +16,10 @@ const (
 
 // CopyIndex is what the nodes that answer have said of their copies, at one moment.
 type CopyIndex struct {
-	nodes  []wire.Keeper
+	nodes  []wire.Keeper // the lasting ones
 	copies map[uint64][]holder
+	// uncounted has the spot machines that keep each release. To the rest of the index their copies are only cached.
+	uncounted map[uint64][]wire.Keeper
 	// busy counts the copies that each node is getting.
 	busy map[wire.Addr]int
 }
@@ -29,15 +31,17 @@ type holder struct {
 
 // NewCopyIndex indexes the reports of some nodes. It counts an address once.
 func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
-	c := &CopyIndex{copies: map[uint64][]holder{}, busy: map[wire.Addr]int{}}
+	c := &CopyIndex{copies: map[uint64][]holder{}, uncounted: map[uint64][]wire.Keeper{}, busy: map[wire.Addr]int{}}
 	for _, node := range nodes {
 		if _, seen := c.busy[node.Addr]; seen {
 			continue
 		}
-		c.nodes = append(c.nodes, node)
 		c.busy[node.Addr] = 0
 		for _, held := range node.Copies {
 			c.Note(held.Key, node, held.State)
+		}
+		if node.Copies = nil; !node.Spot {
+			c.nodes = append(c.nodes, node)
 		}
 	}
 	return c
@@ -46,6 +50,13 @@ func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
 // Note adds a copy to the index.
 func (c *CopyIndex) Note(key uint64, node wire.Keeper, state wire.CopyState) {
 	node.Copies = nil
+	if node.Spot && state > wire.CopyCached {
+		c.uncounted[key] = append(c.uncounted[key], node)
+		if state != wire.CopyWhole {
+			return
+		}
+		state = wire.CopyCached
+	}
 	c.copies[key] = append(c.copies[key], holder{node, state})
 	if state == wire.CopyFilling || state == wire.CopyStalled {
 		c.busy[node.Addr]++
@@ -62,28 +73,51 @@ func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.K
 	return nodes
 }
 
-// Candidates returns the nodes that could keep a copy of a binding beside first, the best one first. Those that have
-// the files are the best. After them come those of the same site, where a copy is quick, in another rack if possible,
-// unless they have no room at all.
-func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
+// Candidates returns the lasting machines that could keep a copy of a binding beside first, the best one first.
+func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keeper) {
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
 		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
 			states[h.Addr] = h.state
 		}
 	}
-	cost := func(node wire.Keeper) []int64 {
-		state := states[node.Addr]
-		return []int64{
-			count(state == wire.CopyRefused || state == wire.CopyStalled), -int64(state), count(node.Room <= 0),
-			count(node.Site != first.Site), count(node.Rack == first.Rack), int64(c.busy[node.Addr]), -node.Room,
+	var ranked []candidate
+	for _, node := range c.nodes {
+		if state := states[node.Addr]; node.Addr != first.Addr {
+			ranked = append(ranked, candidate{
+				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
+				farSite: node.Site != first.Site, sameRack: sameRack(node, first),
+				state: state, busy: c.busy[node.Addr], draw: hash(key, node.Addr),
+			})
 		}
 	}
-	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node wire.Keeper) bool { return node.Addr == first.Addr })
-	slices.SortFunc(nodes, func(a, b wire.Keeper) int {
-		return cmp.Or(slices.Compare(cost(a), cost(b)), a.Addr.Compare(b.Addr))
-	})
+	slices.SortFunc(ranked, candidate.compare)
+	for _, r := range ranked {
+		nodes = append(nodes, r.Keeper)
+	}
 	return nodes
+}
+
+// candidate is a machine, and what ranks it.
+type candidate struct {
+	wire.Keeper
+	failed, farSite, sameRack bool
+	state                     wire.CopyState
+	busy                      int
+	draw                      uint64
+}
+
+func (a candidate) compare(b candidate) int {
+	return cmp.Or(
+		cmp.Compare(count(a.failed), count(b.failed)),
+		cmp.Compare(count(a.state < wire.CopyFilling), count(b.state < wire.CopyFilling)), // A keeper stays one.
+		cmp.Compare(count(a.farSite), count(b.farSite)),                                   // A copy is quick within a site.
+		cmp.Compare(count(a.sameRack), count(b.sameRack)),
+		cmp.Compare(b.state, a.state),
+		cmp.Compare(a.busy, b.busy),
+		cmp.Compare(a.Bytes, b.Bytes),
+		cmp.Compare(a.draw, b.draw),
+	)
 }
 
 func count(so bool) int64 {
@@ -93,7 +127,7 @@ func count(so bool) int64 {
 	return 0
 }
 
-// Recruit returns a node that the registrar of a site should tell to keep a binding, if it has too few keepers. Of the
+// Recruit returns a node that the coordinator of a site should tell to keep a binding, if it has too few keepers. Of the
 // sites that have the files, only the first by name does that, so that they do not all add a copy.
 //
 // Asked says when each node was last told, as a count that rises. Those that never were come first, and the rest take
@@ -114,7 +148,7 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 	first := slices.MinFunc(sources, func(a, b wire.Keeper) int { return cmp.Compare(a.Site, b.Site) })
 	unfit := slices.Concat(keepers, c.Having(key, wire.CopyRefused))
 	fit := func(node wire.Keeper) bool {
-		return !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr })
+		return !node.Spot && !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr })
 	}
 	if first.Site != site || adopting && fit(first) { // One that has the files and cannot keep them still serves them.
 		return first, first.Site == site
@@ -166,7 +200,7 @@ func (c *CopyIndex) Surplus(key uint64) (surplus, enough []wire.Keeper) {
 	if apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !sameRack(k, whole[0]) }); apart > 1 {
 		whole[1], whole[apart] = whole[apart], whole[1]
 	}
-	return append(c.Having(key, wire.CopyStalled), whole[Copies:]...), whole[:Copies]
+	return slices.Concat(c.Having(key, wire.CopyStalled), c.uncounted[key], whole[Copies:]), whole[:Copies]
 }
 
 // Spare reports whether a whole keeper may give up its copy because of some other whole ones. All nodes agree on the

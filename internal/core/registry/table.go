@@ -1,5 +1,5 @@
-// Package registry makes the decisions about published names: what a name means, whether a tag may be bound, and which
-// machines should keep a release.
+// Package registry is the table of published names, as a state machine that a site's voters replicate (change.go). It
+// decides what a name means and whether a tag may be bound (tags.go), and which machines keep a release (placement.go).
 //
 // The package does no I/O and reads no clock.
 package registry
@@ -11,6 +11,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -56,9 +58,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	var old wire.Binding
 	if i := t.findPublish(key, b.Nonce); i >= 0 {
 		old = in.publishes[key][i]
-		b.Name = min(b.Name, old.Name) // They differ at most in case.
-		b.Generation, b.File = max(b.Generation, old.Generation), max(b.File, old.File)
-		b = firstBound(b, old)
+		b = join(b, old)
 		in.digest ^= hashPublish(key, old)
 		in.publishes[key][i] = b
 	} else {
@@ -68,8 +68,22 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	return b, b != old
 }
 
-// firstBound returns a publish with the order that was first confirmed for its binding. A registrar that was paused or cut off
-// may bind the same content again, and that must not make it the latest.
+// join merges two records of one publish.
+func join(b, other wire.Binding) wire.Binding {
+	b.Name = min(b.Name, other.Name) // They differ at most in case.
+	b.Generation, b.File = max(b.Generation, other.Generation), max(b.File, other.File)
+	return firstBound(b, other)
+}
+
+// Has reports whether merging a publish would change nothing.
+func (t *Table) Has(b wire.Binding) bool {
+	key := Key(b)
+	i := t.findPublish(key, b.Nonce)
+	return i >= 0 && join(b, t.publishes(key)[i]) == t.publishes(key)[i]
+}
+
+// firstBound returns a publish with the order that its binding was first given. A site that was cut off may bind the same
+// content again, and that must not make it the latest.
 func firstBound(b, other wire.Binding) wire.Binding {
 	if cmp.Or(cmp.Compare(count(other.Tentative), count(b.Tentative)), cmp.Compare(other.Sequence, b.Sequence),
 		cmp.Compare(b.Place, other.Place)) < 0 {
@@ -138,6 +152,9 @@ func (t *Table) All() iter.Seq2[uint64, wire.Binding] {
 // Empty reports whether nothing was ever published.
 func (t *Table) Empty() bool { return len(t.byName) == 0 }
 
+// Namespaces yields those in which anything was ever published.
+func (t *Table) Namespaces() iter.Seq[string] { return maps.Keys(t.namespaces) }
+
 // Uses reports whether anything was ever published in a namespace.
 func (t *Table) Uses(namespace string) bool { return t.namespaces[namespace] }
 
@@ -199,4 +216,9 @@ func (t *Table) Differing(theirs []uint64, limit int) (bindings []wire.Binding) 
 		}
 	}
 	return bindings
+}
+
+// Beyond returns the publishes that another table lacks.
+func (t *Table) Beyond(other *Table) []wire.Binding {
+	return slices.DeleteFunc(t.Differing(other.Buckets(), math.MaxInt), other.Has)
 }
