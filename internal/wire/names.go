@@ -71,12 +71,14 @@ type NameRequest struct {
 	Place  *PlaceCopy  `cbor:"9,keyasint,omitzero"`
 	Report *NameReport `cbor:"10,keyasint,omitzero"`
 	Notice *NameNotice `cbor:"11,keyasint,omitzero"`
+	// Refer asks a coordinator to send a Bind to the first site that answers. If that is its own, the reply is empty.
+	Refer *Binding `cbor:"12,keyasint,omitzero"`
 }
 
-// Reach is how far a request goes before it is answered.
+// Reach is how far a search goes before it is answered.
 type Reach uint8
 
-// The reaches of a request.
+// The reaches of a search.
 const (
 	ReachNode Reach = iota
 	ReachSite
@@ -86,11 +88,12 @@ const (
 // NameSync is one round of making two nodes' tables of bindings equal.
 type NameSync struct {
 	State NameState `cbor:"1,keyasint"`
-	// Reach says whom the receiver must hear from first: its site's voters, or those of every site. They commit what
-	// they lack.
-	Reach Reach `cbor:"2,keyasint,omitzero"`
+	// Agree has the receiver first catch up with its site's voters, who commit what they lack. Sites has its coordinator
+	// do that with every other site.
+	Agree bool `cbor:"2,keyasint,omitzero"`
+	Sites bool `cbor:"3,keyasint,omitzero"`
 	// Keepers asks for the keepers of the receiver's site, and a few machines that could be.
-	Keepers bool `cbor:"3,keyasint,omitzero"`
+	Keepers bool `cbor:"4,keyasint,omitzero"`
 }
 
 // NameState describes a node's table, and may carry a part of it.
@@ -179,8 +182,10 @@ type NameReply struct {
 	// Unanswered are the sites within the request's reach that were not heard from, or not all who could say otherwise.
 	Unanswered []string `cbor:"4,keyasint,omitempty"`
 	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
-	// Candidates answers a PlaceCopy, the best first.
+	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
 	Candidates []Keeper `cbor:"6,keyasint,omitempty"`
+	// Lasting says whether its Beside counts as a lasting machine.
+	Lasting bool `cbor:"16,keyasint,omitzero"`
 	// Contacts are a few members of the sender's site, for when its seeds are down.
 	Contacts []Addr          `cbor:"7,keyasint,omitempty"`
 	Files    []source.Entry  `cbor:"8,keyasint,omitempty"`
@@ -191,6 +196,8 @@ type NameReply struct {
 	Crowded bool        `cbor:"12,keyasint,omitzero"`
 	Report  *NameReport `cbor:"13,keyasint,omitzero"`
 	Notice  *NameNotice `cbor:"14,keyasint,omitzero"`
+	// News is set if the request had bindings that the sender lacked.
+	News bool `cbor:"15,keyasint,omitzero"`
 }
 
 // Keeper is what a node says of its copies of published releases.
@@ -257,6 +264,7 @@ func (r *NameRequest) valid() bool {
 	case r.Sync != nil && !r.Sync.State.valid(),
 		r.Search != nil && !short(r.Search.Prefix),
 		r.Bind != nil && !r.Bind.valid(),
+		r.Refer != nil && !r.Refer.valid(),
 		r.Keep != nil && (!r.Keep.Binding.valid() || !validListing(&source.Listing{Files: r.Keep.Files})),
 		r.Trim != nil && !all(r.Trim.Others, Keeper.valid),
 		r.Place != nil && !r.Place.Beside.valid():

@@ -7,18 +7,13 @@ import (
 	"time"
 )
 
-// A registrar asks its members which of the releases without a keeper they have in their caches. When another site is cut off,
-// that may be thousands, and each answer takes a read of the catalog. A poll also decides who has a vote, so it must not wait
-// for that. It is answered from what a worker has found so far.
+// A coordinator tells its members which releases have no keeper, and those that have one in their caches report it. When another
+// site is cut off, that may be thousands, and each look takes a read of the catalog. So a worker does it, and rests.
 
-const (
-	// wantLife is how long a release is looked for after the last poll that asked for it.
-	wantLife = 5 * pollPause
-	// restPerLook is how many times as long as a repeated look took the worker then rests.
-	restPerLook = 20
-)
+// restPerLook is how many times as long as a repeated look took the worker then rests.
+const restPerLook = 20
 
-// finds is what the cache is known to have of the releases that a registrar wants.
+// finds is what the cache is known to have of the releases that the coordinator wants.
 type finds struct {
 	wake chan struct{}
 
@@ -26,32 +21,37 @@ type finds struct {
 	byKey map[uint64]find
 }
 
-type find struct {
-	asked          time.Time
-	looked, cached bool
-}
+type find struct{ looked, cached bool }
 
-// among returns those of some bindings that were in the cache at the last look, and has the rest looked for.
-func (f *finds) among(wanted []uint64) (cached []uint64) {
+// want replaces the bindings that are looked for.
+func (f *finds) want(keys []uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, key := range wanted {
-		last, known := f.byKey[key]
-		last.asked = time.Now()
-		if f.byKey[key] = last; last.cached {
-			cached = append(cached, key)
-		} else if !known {
+	last := f.byKey
+	f.byKey = map[uint64]find{}
+	for _, key := range keys {
+		if f.byKey[key] = last[key]; !last[key].looked {
 			signal(f.wake)
+		}
+	}
+}
+
+// found returns those that were in the cache at the last look.
+func (f *finds) found() (cached []uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for key, last := range f.byKey {
+		if last.cached {
+			cached = append(cached, key)
 		}
 	}
 	return cached
 }
 
-// due returns the bindings that have never been looked for, or else all that are still wanted.
+// due returns the bindings that have never been looked for, or else all.
 func (f *finds) due() (keys []uint64, again bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.byKey, func(_ uint64, last find) bool { return time.Since(last.asked) > wantLife })
 	all := slices.Collect(maps.Keys(f.byKey))
 	if fresh := slices.DeleteFunc(slices.Clone(all), func(key uint64) bool { return f.byKey[key].looked }); len(fresh) > 0 {
 		return fresh, false
@@ -59,22 +59,26 @@ func (f *finds) due() (keys []uint64, again bool) {
 	return all, true
 }
 
-func (f *finds) note(key uint64, cached bool) {
+// note records a look, and reports whether the coordinator should hear of it.
+func (f *finds) note(key uint64, cached bool) (news bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	last := f.byKey[key]
-	last.looked, last.cached = true, cached
-	f.byKey[key] = last
+	last, wanted := f.byKey[key]
+	if wanted {
+		f.byKey[key] = find{looked: true, cached: cached}
+	}
+	return wanted && last.cached != cached
 }
 
 // searchCache keeps the finds up to date until the service stops.
 func (s *Service) searchCache() {
-	for pause(s.ctx, s.tick(pollPause), s.finds.wake) {
+	for pause(s.ctx, s.tick(beatPause), s.finds.wake) {
 		keys, again := s.finds.due()
 		for _, key := range keys {
 			began := time.Now()
-			b, bound := s.binding(key)
-			s.finds.note(key, bound && s.cached(b))
+			if b, bound := s.binding(key); s.finds.note(key, bound && s.cached(b)) {
+				signal(s.wake)
+			}
 			if again && len(s.finds.wake) > 0 { // New ones go first.
 				break
 			}

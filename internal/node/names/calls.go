@@ -1,23 +1,20 @@
 package names
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 var (
-	errSilent = errors.New("the node does not answer")
-	// errEnded is a silence in which the node's machine says that no daemon runs there.
-	errEnded = fmt.Errorf("%w, since nothing listens there", errSilent)
+	errSilent        = errors.New("the node does not answer")
+	errNoCoordinator = errcode.New(errcode.Unavailable, "this node is not in touch with its site; run `kettle doctor` on it")
 )
 
 // peer is a node of some site.
@@ -26,13 +23,11 @@ type peer struct {
 	site string
 	// anyNode is set if the address only leads to the site, as a load balancer's does.
 	anyNode bool
-	// dialled is set if a link that the node has opened itself will not do.
-	dialled bool
 }
 
 func peerOf(k wire.Keeper) peer { return peer{addr: k.Addr, site: k.Site} }
 
-// caller matches replies to requests. It keeps a link to each peer for as long as there are calls, in either direction.
+// caller matches replies to requests. It keeps a link to each peer for as long as there are calls.
 type caller struct {
 	dialer  wire.Dialer
 	serving atomic.Int64 // requests from others
@@ -40,9 +35,7 @@ type caller struct {
 	mu     sync.Mutex // guards what follows
 	lastID uint64
 	byPeer map[peer]*connection
-	// borrowed has links that peers have opened, and that are used in place of this node's own.
-	borrowed map[peer]*connection
-	byLink   map[wire.Link]*connection
+	byLink map[wire.Link]*connection
 }
 
 type connection struct {
@@ -50,18 +43,15 @@ type connection struct {
 	link    wire.Link
 	idle    *time.Timer
 	heard   time.Time
-	refused bool                            // is set before the link is dropped
 	pending map[uint64]chan *wire.NameReply // Each is closed if the link ends.
 }
 
 func newCaller(dialer wire.Dialer) *caller {
-	return &caller{
-		dialer: dialer, byPeer: map[peer]*connection{}, borrowed: map[peer]*connection{}, byLink: map[wire.Link]*connection{},
-	}
+	return &caller{dialer: dialer, byPeer: map[peer]*connection{}, byLink: map[wire.Link]*connection{}}
 }
 
-// call sends a request and waits for the reply, or for ctx to end. A reply with a problem is returned as that error.
-func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*wire.NameReply, error) {
+// call sends a request and waits for the reply, or for ctx to end. A problem in the reply is the error.
+func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (wire.NameReply, error) {
 	replies := make(chan *wire.NameReply, 1)
 	began := time.Now()
 	c.mu.Lock()
@@ -78,14 +68,12 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*
 	select {
 	case reply, ok := <-replies:
 		switch {
-		case !ok && conn.refused:
-			return nil, errEnded
 		case !ok:
-			return nil, errSilent
+			return wire.NameReply{}, errSilent
 		case reply.Problem != nil:
-			return nil, reply.Problem
+			return *reply, reply.Problem
 		}
-		return reply, nil
+		return *reply, nil
 	case <-ctx.Done():
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -94,70 +82,21 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*
 		if len(conn.pending) == 0 && conn.heard.Before(began) && time.Since(began) >= memberTimeout/2 {
 			c.drop(conn)
 		}
-		return nil, errSilent
+		return wire.NameReply{}, errSilent
 	}
 }
 
 // connect returns the connection to a peer. The caller holds mu.
 func (c *caller) connect(to peer) *connection {
-	conn := c.borrowed[to]
-	to.dialled = false
-	if conn = cmp.Or(conn, c.byPeer[to]); conn != nil {
+	if conn := c.byPeer[to]; conn != nil {
 		conn.idle.Reset(linkLife)
 		return conn
 	}
-	c.byPeer[to] = c.add(to, c.dialer.Dial(to.addr, to.site, wire.ForNames))
-	return c.byPeer[to]
-}
-
-// add is called with mu held.
-func (c *caller) add(to peer, link wire.Link) *connection {
+	link := c.dialer.Dial(to.addr, to.site, wire.ForNames)
 	conn := &connection{peer: to, link: link, pending: map[uint64]chan *wire.NameReply{}}
-	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link, wire.Broken) })
-	c.byLink[link] = conn
+	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link) })
+	c.byPeer[to], c.byLink[link] = conn, conn
 	return conn
-}
-
-// borrow has calls to a peer use a link that it has opened. It reports false if they do that already.
-func (c *caller) borrow(from peer, link wire.Link) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if conn := c.byLink[link]; c.borrowed[from] != nil || conn != nil && conn.peer != from {
-		return false
-	}
-	if c.byLink[link] == nil {
-		c.add(from, link)
-	}
-	c.borrowed[from] = c.byLink[link]
-	return true
-}
-
-// giveBack undoes borrow. Calls that are under way go on.
-func (c *caller) giveBack(from peer) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.borrowed, from)
-}
-
-func (c *caller) borrows() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.borrowed) > 0
-}
-
-func (c *caller) hasBorrowed(from peer) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.borrowed[from] != nil
-}
-
-// used keeps a link open on which a request has come.
-func (c *caller) used(link wire.Link) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if conn := c.byLink[link]; conn != nil {
-		conn.idle.Reset(linkLife)
-	}
 }
 
 // drop closes a connection, and fails its calls. The caller holds mu.
@@ -166,11 +105,7 @@ func (c *caller) drop(conn *connection) {
 		return
 	}
 	delete(c.byLink, conn.link)
-	for _, byPeer := range []map[peer]*connection{c.byPeer, c.borrowed} {
-		if byPeer[conn.peer] == conn {
-			delete(byPeer, conn.peer)
-		}
-	}
+	delete(c.byPeer, conn.peer)
 	conn.idle.Stop()
 	conn.link.Close()
 	for id, replies := range conn.pending {
@@ -189,26 +124,21 @@ func (c *caller) replied(link wire.Link, reply *wire.NameReply) {
 	}
 }
 
-// closed returns the link's peer, unless the link was dropped already.
-func (c *caller) closed(link wire.Link, cause wire.Cause) (was peer) {
+func (c *caller) closed(link wire.Link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if conn := c.byLink[link]; conn != nil {
-		conn.refused = cause == wire.Refused
 		c.drop(conn)
-		was = conn.peer
 	}
-	return was
 }
 
-// dropIdle closes the connections that have no call under way.
-func (c *caller) dropIdle() {
+// hangUp closes the connection to a peer, unless a call is under way. In a large site, links that wait for another call
+// would double the coordinator's memory.
+func (c *caller) hangUp(to peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, conn := range c.byLink {
-		if len(conn.pending) == 0 {
-			c.drop(conn)
-		}
+	if conn := c.byPeer[to]; conn != nil && len(conn.pending) == 0 {
+		c.drop(conn)
 	}
 }
 
@@ -234,15 +164,11 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 			return // The caller takes this node for silent, and tries another.
 		}
 		s.calls.serving.Add(1)
-		s.calls.used(link)
 		s.spawn(func() {
 			defer s.calls.serving.Add(-1)
 			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 			defer cancel()
-			if r := s.ownRegistrar(); r != nil && m.Sync != nil && m.Sync.State.Site == s.cfg.Site {
-				r.callBack(m.Sync.State.Sender.Addr, link)
-			}
-			reply, err := s.serve(ctx, *m)
+			reply, err := s.serve(ctx, *m, link)
 			reply.ID = m.ID
 			reply.Problem = errcode.From(err)
 			link.Send(&reply)
@@ -251,42 +177,99 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 }
 
 // Closed takes the end of a ForNames link.
-func (s *Service) Closed(link wire.Link, cause wire.Cause) {
-	was := s.calls.closed(link, cause)
-	if r := s.ownRegistrar(); r != nil {
-		r.lost(was.addr)
+func (s *Service) Closed(link wire.Link) {
+	s.calls.closed(link)
+	if _, own, _ := s.findCoordinator(); own != nil {
+		own.lost(link)
 	}
 }
 
-func (s *Service) serve(ctx context.Context, r wire.NameRequest) (reply wire.NameReply, err error) {
+// serve answers a request. The link is nil if that is this node's own.
+func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link) (reply wire.NameReply, _ error) {
 	switch {
 	case r.Sync != nil:
-		return s.serveSync(ctx, *r.Sync, r.Hops), nil
+		return s.serveSync(ctx, *r.Sync, r.Hops)
 	case r.Search != nil:
 		return s.search(ctx, *r.Search, r.Hops), nil
 	case r.Bind != nil:
-		return s.bindInSite(ctx, *r.Bind, r.Hops)
+		bound, err := s.bind(ctx, *r.Bind)
+		if err == nil {
+			reply.Bound = &bound
+		}
+		return reply, err
 	case r.Keep != nil && r.Keep.Withdrawn:
 		s.copies.withdraw(registry.Key(r.Keep.Binding))
 		return reply, nil
 	case r.Keep != nil:
-		reply.Copy, err = s.copies.keep(*r.Keep)
+		state, err := s.copies.keep(*r.Keep)
+		reply.Copy, reply.Crowded = state, err != nil && s.copies.hasProposals()
 		return reply, err
-	case r.Room != nil:
-		return reply, s.serveRoom(ctx, *r.Room)
 	case r.Trim != nil:
 		return reply, s.copies.trim(ctx, *r.Trim)
+	case r.Notice != nil:
+		s.takeNotice(*r.Notice)
+		reply.Report = s.report()
+		return reply, nil
+	case r.Report == nil && r.Place == nil && r.Refer == nil:
+		return reply, errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self)
 	}
-	return reply, errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self)
+	switch _, own, _ := s.findCoordinator(); {
+	case own == nil:
+		return reply, errNoCoordinator
+	case r.Report != nil:
+		reply.Notice = own.serveReport(ctx, *r.Report, link)
+		return reply, nil
+	case r.Place != nil:
+		return own.place(ctx, *r.Place)
+	default:
+		return own.refer(ctx, *r.Refer)
+	}
 }
 
 // ask calls a node, which may be this one, and waits no longer than timeout.
-func (s *Service) ask(ctx context.Context, to peer, r wire.NameRequest, timeout time.Duration) (*wire.NameReply, error) {
+func (s *Service) ask(ctx context.Context, to peer, r wire.NameRequest, timeout time.Duration) (wire.NameReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if to.addr == s.cfg.Self {
-		reply, err := s.serve(ctx, r)
-		return &reply, err
+		return s.serve(ctx, r, nil)
 	}
 	return s.calls.call(ctx, to, r)
+}
+
+// askCoordinator calls the site's coordinator, which may be this node.
+func (s *Service) askCoordinator(ctx context.Context, r wire.NameRequest) (wire.NameReply, error) {
+	return s.viaCoordinator(ctx, 0,
+		func(*coordinator) (wire.NameReply, error) { return s.serve(ctx, r, nil) },
+		func(ctx context.Context, to peer) (wire.NameReply, error) { return s.calls.call(ctx, to, r) })
+}
+
+// viaCoordinator calls here if this node coordinates its site, and otherwise there. It starts over if the coordinator
+// changes meanwhile.
+func (s *Service) viaCoordinator(ctx context.Context, hops int, here func(*coordinator) (wire.NameReply, error),
+	there func(context.Context, peer) (wire.NameReply, error),
+) (reply wire.NameReply, err error) {
+	for {
+		addr, own, term := s.findCoordinator()
+		switch {
+		case own != nil:
+			reply, err = here(own)
+		case !addr.IsValid() || hops >= maxHops:
+			return reply, errNoCoordinator
+		default:
+			attempt, cancel := context.WithTimeout(ctx, callTimeout)
+			unwatch := context.AfterFunc(term, cancel)
+			reply, err = there(attempt, peer{addr: addr, site: s.cfg.Site})
+			unwatch()
+			cancel()
+		}
+		switch {
+		case ctx.Err() != nil || s.ctx.Err() != nil:
+			return wire.NameReply{}, errNoCoordinator
+		case term.Err() != nil:
+		case errors.Is(err, errSilent):
+			return reply, errNoCoordinator
+		default:
+			return reply, err
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
@@ -8,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
@@ -91,6 +92,7 @@ func (c *copies) state(k *keptCopy) wire.CopyState {
 func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	b := request.Binding
 	key := registry.Key(b)
+	defer signal(c.service.wake)
 	c.inspect(key, retryPause) // Whoever asks is about to rely on the answer.
 	if b.Sequence > 0 {
 		c.service.learn(b)
@@ -103,7 +105,7 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	k := c.byKey[key]
 	if c.drained {
 		err := c.errDrained()
-		if k == nil { // The registrar then asks another node.
+		if k == nil { // The coordinator then asks another node.
 			c.refused[key] = failure{time.Now(), err}
 		}
 		return wire.CopyRefused, err
@@ -115,7 +117,7 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	// A copy whose promise is damaged starts over with the publisher's list of files, which may be the only one left.
 	damaged := k != nil && k.inherited && k.files == nil && request.Files != nil
 	if k == nil || damaged {
-		if last := c.refused[key]; time.Since(last.at) < refusalTime && (request.Files == nil || time.Since(last.at) < pollPause) {
+		if last := c.refused[key]; time.Since(last.at) < refusalTime && (request.Files == nil || time.Since(last.at) < beatPause) {
 			if b.Sequence == 0 { // The next publish may come after room has been made.
 				delete(c.refused, key)
 			}
@@ -132,7 +134,7 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		c.byKey[key] = k
 		c.moved = time.Now()
 		delete(c.refused, key)
-		c.fill(key, k)
+		c.fill(key, k, false)
 	}
 	k.renewed = time.Now()
 	// Another publish needs a new promise. A confirmation, or another place in the order, does not.
@@ -170,7 +172,7 @@ func (c *copies) checkUndrained() error {
 // unless damage is found. The caller holds mu.
 func (c *copies) hashAgain(key uint64, k *keptCopy) wire.CopyState {
 	if k.cancel == nil {
-		c.fill(key, k)
+		c.fill(key, k, false)
 	}
 	if !k.moved.IsZero() && time.Since(k.moved) > queueTime {
 		return wire.CopyStalled
@@ -188,12 +190,12 @@ func (c *copies) withdraw(key uint64) {
 	}
 }
 
-// fill starts to fetch or check a copy's files. The caller holds mu.
-func (c *copies) fill(key uint64, k *keptCopy) {
+// fill starts to fetch or check a copy's files. It is unasked if nobody waits for that. The caller holds mu.
+func (c *copies) fill(key uint64, k *keptCopy, unasked bool) {
 	ctx, cancel := context.WithCancel(c.service.ctx)
 	k.cancel = cancel
 	k.moved = time.Time{} // Its wait for a turn to be checked is no stall.
-	binding, files, recheck := k.binding, k.files, k.inherited && k.checked.IsZero()
+	binding, files := k.binding, k.files
 	c.service.spawn(func() {
 		defer signal(c.wake)
 		defer cancel()
@@ -207,7 +209,7 @@ func (c *copies) fill(key uint64, k *keptCopy) {
 			c.mu.Unlock()
 		}
 		if err == nil {
-			intact, err = c.secure(ctx, k, files, recheck)
+			intact, err = c.secure(ctx, k, files, unasked)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -226,11 +228,11 @@ func (c *copies) fill(key uint64, k *keptCopy) {
 	})
 }
 
-// secure is Host.Secure. The copies that are checked as the node starts take turns, unless they lack files and may have
-// to wait for other machines.
-func (c *copies) secure(ctx context.Context, k *keptCopy, files []source.Entry, recheck bool,
+// secure is Host.Secure. The copies that are checked unasked take turns, unless they lack files and may have to
+// wait for other machines.
+func (c *copies) secure(ctx context.Context, k *keptCopy, files []source.Entry, unasked bool,
 ) (intact func() bool, _ error) {
-	if recheck && c.service.host.Has(files) {
+	if unasked && c.service.host.Has(files) {
 		select {
 		case c.rechecks <- struct{}{}:
 			release := sync.OnceFunc(func() { <-c.rechecks })
@@ -255,12 +257,12 @@ func (c *copies) advance(k *keptCopy) {
 	k.moved = time.Now()
 }
 
-// maintain looks after the copies, and saves the table, until the service stops.
+// maintain looks after the copies until the service stops.
 func (c *copies) maintain() {
 	s := c.service
 	for ok := true; ok; ok = pause(s.ctx, s.tick(checkPause), c.wake) {
-		s.saveOrWarn()
 		c.review(s.ctx)
+		signal(s.wake)
 	}
 }
 
@@ -303,8 +305,8 @@ func (c *copies) reread(key uint64) {
 	}
 }
 
-// inspect has a copy fetched again if its files have changed or gone, or if the last attempt failed. It does
-// nothing if the last look was less than maxAge ago.
+// inspect has a copy fetched again if its files have changed or gone, or if the last attempt failed, and has it
+// hashed if that is due. It does nothing if the last look was less than maxAge ago.
 func (c *copies) inspect(key uint64, maxAge time.Duration) {
 	b, bound := c.service.binding(key)
 	c.mu.Lock()
@@ -324,13 +326,15 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 	if k.binding.Name == "" && bound {
 		k.binding = b
 	}
+	starting := k.inherited && k.checked.IsZero()
 	if sound {
 		k.checked = time.Now()
-		return
+	} else {
+		k.intact = nil
 	}
-	k.intact = nil
-	if k.cancel == nil && k.binding.Name != "" && c.byKey[key] == k {
-		c.fill(key, k)
+	idle := k.cancel == nil && k.binding.Name != "" && c.byKey[key] == k
+	if idle && (!sound || time.Since(k.hashed) > scrubPause) {
+		c.fill(key, k, starting || sound)
 	}
 }
 
@@ -406,9 +410,7 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 	since := c.spareSince(order.Key)
 	confirmed := map[wire.Addr]wire.Keeper{}
 	for _, other := range order.Others {
-		to := peerOf(other)
-		to.dialled = true // Pulls could not use its copy otherwise.
-		reply, err := s.ask(ctx, to, wire.NameRequest{Keep: relyOn(b, since)}, memberTimeout)
+		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: relyOn(b, since)}, memberTimeout)
 		if err != nil {
 			return err
 		}
@@ -416,7 +418,7 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 			confirmed[other.Addr] = other
 		}
 	}
-	spare := registry.Spare(order.Key, s.asKeeper(), slices.Collect(maps.Values(confirmed)))
+	spare := order.Spot || registry.Spare(order.Key, s.asKeeper(), slices.Collect(maps.Values(confirmed)))
 	c.giveUp(order.Key, func(k *keptCopy) bool {
 		// A node that has asked about this copy meanwhile may be draining, and counting on it. A stalled copy may go
 		// whatever its rank, unless a moment ago it was whole and others may have counted on it.
@@ -460,19 +462,20 @@ func (c *copies) giveUp(key uint64, spare func(*keptCopy) bool) {
 	c.mu.Unlock()
 	c.service.cfg.Log.Info("giving up a spare copy of a published release", "name", b)
 	c.retract(key)
+	signal(c.service.wake)
 }
 
-// report describes the node's copies, and says which of the wanted bindings it has the files of without keeping them.
-// It says that beside a refusal or a stall, since another node can then fetch them from this one.
-func (c *copies) report(wanted []uint64) wire.Keeper {
+// report describes the node's copies, and says which wanted releases it has the files of without keeping them. It says
+// that beside a refusal or a stall, since another node can then fetch them from this one.
+func (c *copies) report() wire.Keeper {
 	s := c.service
 	node := s.asKeeper()
-	node.Room = s.host.Capacity() - s.reservations.own.Load()
+	node.Spot = s.cfg.Spot
 	said := map[uint64]bool{}
 	c.mu.Lock()
 	for key, k := range c.byKey {
 		for _, e := range k.files {
-			node.Room -= e.Key.Size
+			node.Bytes += e.Key.Size
 		}
 		state := c.state(k)
 		if k.isProposal() {
@@ -481,19 +484,24 @@ func (c *copies) report(wanted []uint64) wire.Keeper {
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: state})
 		said[key] = state != wire.CopyStalled
 	}
-	if c.drained {
-		node.Room = 0
-	}
 	for key := range c.refused {
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyRefused})
 	}
 	c.mu.Unlock()
-	for _, key := range s.finds.among(wanted) {
+	for _, key := range s.finds.found() {
 		if !said[key] {
 			node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyCached})
 		}
 	}
+	slices.SortStableFunc(node.Copies, func(a, b wire.Copy) int { return cmp.Compare(a.Key, b.Key) })
 	return node
+}
+
+// hasProposals reports whether the node holds room for a publish that has yet to be bound.
+func (c *copies) hasProposals() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), (*keptCopy).isProposal)
 }
 
 // asKeeper returns where this node is.

@@ -3,13 +3,10 @@ package names
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -22,23 +19,28 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	if undo {
 		return outcome, s.copies.setDrained(false)
 	}
-	if _, err := s.catchUp(ctx, wire.NameSync{}, waiting); err != nil { // A node without peers must not be marked.
+	if _, err := s.catchUp(ctx, waiting); err != nil { // A node without peers must not be marked.
 		return outcome, err
 	}
 	if err := s.copies.setDrained(true); err != nil {
 		return outcome, err
 	}
-	// Spread passes on any binding that only this node has heard of.
-	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true, Keepers: true}, waiting)
+	unanswered, err := s.catchUp(ctx, waiting) // It passes on any binding that only this node has heard of.
 	if err != nil {
 		return outcome, err
 	}
-	outcome.Unanswered = heard.Unanswered
-	for _, b := range s.dependants(registry.NewCopyIndex(heard.Keepers)) {
-		if err := s.handOver(ctx, b, waiting); err == nil {
-			outcome.Bindings = append(outcome.Bindings, b)
-		} else if !errors.Is(err, errUnpublished) {
+	outcome.Unanswered = unanswered
+	for _, b := range s.startingWith("") {
+		needed, err := s.mayNeed(ctx, b, waiting)
+		if needed {
+			err = s.handOver(ctx, b, waiting)
+		}
+		switch {
+		case errors.Is(err, errUnpublished):
+		case err != nil:
 			return outcome, err
+		case needed:
+			outcome.Bindings = append(outcome.Bindings, b)
 		}
 	}
 	return outcome, nil
@@ -51,40 +53,6 @@ func (s *Service) Drained() bool {
 	return s.copies.drained && len(s.copies.byKey) == 0
 }
 
-// KeptElsewhere returns those of some identifiers that two other nodes keep, given the outcome of a drain. It has their
-// copies hashed, and waits for any repair that they need.
-func (s *Service) KeptElsewhere(ctx context.Context, ids []manifest.Hash, drained Outcome, waiting func(reason string),
-) (map[manifest.Hash]bool, error) {
-	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, waiting)
-	if err != nil {
-		return nil, err
-	}
-	index := registry.NewCopyIndex(slices.DeleteFunc(heard.Keepers, func(node wire.Keeper) bool { return node.Addr == s.cfg.Self }))
-	kept := map[manifest.Hash]bool{}
-	for _, b := range drained.Bindings {
-		kept[b.ID], kept[b.Folder] = true, true
-	}
-	var bindings map[uint64]wire.Binding
-	s.read(func(t *registry.Table) { bindings = maps.Collect(t.All()) })
-	for key, b := range bindings {
-		keepers := index.Having(key, wire.CopyWhole)
-		wanted := slices.Contains(ids, b.ID) || !b.Folder.IsZero() && slices.Contains(ids, b.Folder)
-		if !wanted || kept[b.ID] || !b.Live() || len(keepers) < registry.Copies {
-			continue
-		}
-		r := s.newRecruiter(b, s.localFiles(b.Sum), waiting)
-		r.chosen = slices.Clone(keepers[:registry.Copies])
-		waiting(fmt.Sprintf("the keepers of %s are checking their copies", b))
-		if err := r.recruit(ctx, registry.Copies, s.whilePublished(key)); err == nil {
-			kept[b.ID], kept[b.Folder] = true, true
-		} else if !errors.Is(err, errUnpublished) {
-			return nil, err
-		}
-	}
-	delete(kept, manifest.Hash{})
-	return kept, nil
-}
-
 // whilePublished returns a recruiter's test that ends its work if a binding is unpublished.
 func (s *Service) whilePublished(key uint64) func() (bool, error) {
 	return func() (bool, error) {
@@ -95,25 +63,22 @@ func (s *Service) whilePublished(key uint64) func() (bool, error) {
 	}
 }
 
-// dependants returns the releases that this node keeps, and those that it has pulled and that lack a keeper.
-func (s *Service) dependants(index *registry.CopyIndex) []wire.Binding {
-	var bindings map[uint64]wire.Binding
-	s.read(func(t *registry.Table) { bindings = maps.Collect(t.All()) })
-	maps.DeleteFunc(bindings, func(key uint64, b wire.Binding) bool {
-		switch keepers := len(index.Having(key, wire.CopyWhole)); {
-		case !b.Live() || s.copies.has(key):
-			return !b.Live()
-		case len(index.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)) == 0:
-			return !s.cached(b)
-		default: // A keeper may need any of its files for a repair.
-			stored := func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) }
-			return keepers >= registry.Copies || !slices.ContainsFunc(s.localFiles(b.Sum), stored)
-		}
-	})
-	return slices.Collect(maps.Values(bindings))
+// mayNeed reports whether a release may depend on this node. One that the node has only pulled does, until two keepers have
+// hashed their copies: both may have lost the same piece unseen. So does one of which it has a part, if there is a keeper
+// that could use that.
+func (s *Service) mayNeed(ctx context.Context, b wire.Binding, waiting func(reason string)) (bool, error) {
+	stored := func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) }
+	switch {
+	case s.copies.has(registry.Key(b)), s.cached(b):
+		return true, nil
+	case !slices.ContainsFunc(s.localFiles(b.Sum), stored):
+		return false, nil
+	}
+	placed, err := s.place(ctx, wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper()}, waiting)
+	return len(placed.Keepers) > 0, err
 }
 
-// handOver gets two other nodes to keep a release, and then gives up this node's copy.
+// handOver gets two other nodes to keep a release and hash it, and then gives up this node's copy.
 func (s *Service) handOver(ctx context.Context, b wire.Binding, waiting func(reason string)) error {
 	key := registry.Key(b)
 	err := s.newRecruiter(b, s.localFiles(b.Sum), waiting).recruit(ctx, registry.Copies, s.whilePublished(key))

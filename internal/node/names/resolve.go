@@ -10,31 +10,19 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Greeted is closed once the node has asked the fleet for its namespaces. Until then a false from Owns means nothing.
-func (s *Service) Greeted() <-chan struct{} { return s.greeted }
-
-// Owns reports whether a repository's name is in one of the fleet's namespaces, so that the hub must not be asked about
-// it. A namespace in which anything was ever published stays the fleet's for good.
-func (s *Service) Owns(repo string) bool {
-	namespace := source.Namespace(repo)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.table.Uses(namespace) ||
-		slices.ContainsFunc(s.namespacesLocked(), func(n wire.Namespace) bool { return n.Name == namespace })
-}
-
 // Resolve returns the files of a published name, after asking every site what it knows.
 func (s *Service) Resolve(ctx context.Context, target source.Target, waiting func(reason string),
 ) (source.Listing, error) {
-	b, d, err := s.lookUp(ctx, target, waiting)
+	target.Revision = source.ShortRevision(target.Revision)
+	b, d, err := s.lookUp(ctx, target)
 	if err != nil {
 		return source.Listing{}, err
 	}
@@ -56,26 +44,24 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	return source.Listing{
 		Repo: target.Repo, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info,
 		Published: &source.Publication{
-			Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Quorate: d.quorate, Caveat: d.caveat,
+			Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
 		},
 	}, nil
 }
 
-// lookUp returns the binding that a target means, and why that may be behind. If only silent sites could know the name,
-// it gives them a moment, which outlasts a change of coordinator.
-func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func(reason string),
-) (b wire.Binding, d doubt, _ error) {
-	var spreading wire.Binding // It is one that was still tentative in the round before.
+// lookUp returns the binding that a target means, and why that may be behind. It waits for nobody for long: without the
+// voters or the coordinator, it answers from this node's table, and names the sites that it could not ask.
+func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Binding, d doubt, _ error) {
+	if !s.cfg.Self.IsValid() {
+		return b, d, errNoDaemon
+	}
 	for deadline := time.Now().Add(siteTimeout); ; {
-		heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: spreading.Tentative}, waiting)
-		if err != nil {
-			return b, d, err
+		unanswered, err := s.refresh(ctx)
+		if ctx.Err() != nil {
+			return b, d, ctx.Err()
 		}
-		d = s.doubtAfter(heard)
-		majority := !slices.Contains(heard.Unanswered, s.cfg.Site)
-		if spreading.Tentative && majority {
-			s.confirm(spreading)
-		}
+		settling := (err != nil || slices.Contains(unanswered, s.cfg.Site)) && s.noteTrouble()
+		d = s.doubtAfter(unanswered)
 		var known bool
 		s.read(func(t *registry.Table) {
 			b, err = t.Resolve(target)
@@ -83,26 +69,31 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 				return b.Tag == target.Revision || b.Commit() == target.Revision
 			})
 		})
-		// A tentative binding may yet lose its tag. Its publisher may have died, so finish its work. An identifier needs no tag.
-		if b.Tentative && (b.Tag == target.Revision || source.MeansLatest(target.Revision)) {
-			if again := spreading.Tentative || !majority; again && (time.Now().After(deadline) || !pause(ctx, retryPause, nil)) {
-				return wire.Binding{}, d, errcode.New(errcode.Unavailable,
-					"the publish of %s has not been confirmed by a majority of this site; try again, or see `kettle status`", b)
-			}
-			spreading = b
-			continue
-		}
-		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
-			return b, doubt{quorate: true}, err
+		if known && len(unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
+			return b, doubt{}, err
 		}
 		// Even a tag that was unpublished may have been published again.
-		if !errcode.Is(err, errcode.RepoNotFound) && !errcode.Is(err, errcode.RevisionNotFound) {
-			return b, d, err
+		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
+		if len(unanswered) > 0 && (absent || settling) && time.Now().Before(deadline) && pause(ctx, retryPause, nil) {
+			continue
 		}
-		if len(d.unanswered) == 0 || time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {
-			return b, d, d.notFound(err)
+		if absent {
+			err = d.notFound(err)
 		}
+		return b, d, err
 	}
+}
+
+// noteTrouble records that a lookup lacks the voters or the coordinator. It reports whether that is so new that an
+// election may be the cause, and is worth waiting for.
+func (s *Service) noteTrouble() (recent bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.lastTroubled) > callTimeout {
+		s.troubled = time.Now()
+	}
+	s.lastTroubled = time.Now()
+	return time.Since(s.troubled) < siteTimeout
 }
 
 // Withdrawn returns an error if a listing was published, and no tag of its name has that content any more. It does no
@@ -163,10 +154,30 @@ func (s *Service) knowsNames() (some bool) {
 	return some
 }
 
+// doubt is why a table that has just been refreshed may still lack something.
+type doubt struct {
+	unanswered []string // sites
+	// caveat is set if there may be a second site under one name, and says how to rule that out.
+	caveat string
+}
+
+func (s *Service) doubtAfter(unanswered []string) doubt {
+	expected := s.cfg.BootstrapExpect
+	switch {
+	case len(unanswered) > 0:
+	case len(s.cfg.Remotes()) > 0: // Another site would remember the rest of this one.
+	case expected >= max(len(s.cfg.Seeds()), 1): // Seeds with empty disks are too few to pass for the site.
+	case expected > 0 && s.knowsNames():
+	default:
+		return doubt{caveat: "until you set --bootstrap-expect, this site cannot rule out that it is a part of a larger one that knows more"}
+	}
+	return doubt{unanswered: unanswered}
+}
+
 // notFound turns the error for something absent into a temporary one, if a machine that did not answer may have it.
 func (d doubt) notFound(err error) error {
 	switch {
-	case d.quorate && d.caveat != "":
+	case d.caveat != "":
 		return errcode.New(errcode.Unavailable, "%v; but %s", err, d.caveat)
 	case len(d.unanswered) > 0:
 		problem := errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",
@@ -175,26 +186,6 @@ func (d doubt) notFound(err error) error {
 		return problem
 	}
 	return err
-}
-
-// catchUp is refresh for a command. It waits for as long as the node is not in touch with its site.
-func (s *Service) catchUp(ctx context.Context, ask wire.NameSync, waiting func(reason string)) (wire.NameReply, error) {
-	if !s.cfg.Self.IsValid() {
-		return wire.NameReply{}, errcode.New(errcode.Unavailable,
-			"no daemon answers, and published names need one that belongs to the fleet; start it with `kettle serve`")
-	}
-	for said := false; ; said = true {
-		reply, err := s.refresh(ctx, ask, 0)
-		if err == nil {
-			return reply, nil
-		}
-		if !said && ctx.Err() == nil {
-			waiting(errNoRegistrar.Message)
-		}
-		if !pause(ctx, retryPause, nil) {
-			return reply, ctx.Err()
-		}
-	}
 }
 
 // Meant returns the bindings that a target means by this node's table, or meant until they were unpublished.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -23,7 +23,7 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 	query := wire.NameSearch{Prefix: prefix, Credential: credential}
 	if s.cfg.Self.IsValid() {
 		query.Reach = wire.ReachFleet
-		if _, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachSite}, waiting); err != nil {
+		if _, err := s.catchUp(ctx, waiting); err != nil {
 			return manifest.Hash{}, err
 		}
 	}
@@ -48,13 +48,18 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 // filesOf returns a binding's files, from this node or any other. It waits until one that has them answers.
 func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reason string)) ([]source.Entry, error) {
 	for {
-		files := s.search(ctx, wire.NameSearch{Sum: b.Sum, Reach: wire.ReachFleet}, 0).Files
-		if files != nil {
-			return files, nil
+		found := &findings{service: s, query: wire.NameSearch{Sum: b.Sum}}
+		if found.add(s.search(ctx, wire.NameSearch{Sum: b.Sum, Reach: wire.ReachFleet}, 0)) {
+			return found.reply.Files, nil
+		}
+		// A firewall may keep the coordinator from the keepers, and not this node.
+		placed, _ := s.askCoordinator(ctx, wire.NameRequest{Place: &wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper()}})
+		if found.askAll(ctx, peersOf(placed.Keepers)) {
+			return found.reply.Files, nil
 		}
 		waiting(fmt.Sprintf("no machine that has %s answers; start one of them, check that this site's --remote names "+
 			"theirs, or publish the same files again", b))
-		if !pause(ctx, pollPause, nil) {
+		if !pause(ctx, beatPause, nil) {
 			return nil, ctx.Err()
 		}
 		if now, _ := s.binding(registry.Key(b)); !now.Live() {
@@ -78,21 +83,18 @@ func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) w
 	if query.Reach == wire.ReachNode || found.done() {
 		return found.reply
 	}
-	err := s.viaRegistrar(ctx, hops,
-		func(r *registrar) {
-			shared, _, _ := s.searches.Do(fmt.Sprint(query), func() (any, error) { return r.canvass(query), nil })
-			found.add(shared.(wire.NameReply))
+	reply, err := s.viaCoordinator(ctx, hops,
+		func(c *coordinator) (wire.NameReply, error) {
+			shared, _, _ := s.searches.Do(fmt.Sprint(query), func() (any, error) { return c.canvass(query), nil })
+			return shared.(wire.NameReply), nil
 		},
-		func(ctx context.Context, registrar peer) error {
-			reply, err := s.calls.call(ctx, registrar, wire.NameRequest{Search: &query, Hops: hops + 1})
-			if err == nil {
-				found.add(*reply)
-			}
-			return err
+		func(ctx context.Context, to peer) (wire.NameReply, error) {
+			return s.calls.call(ctx, to, wire.NameRequest{Search: &query, Hops: hops + 1})
 		})
 	if err != nil {
-		found.add(wire.NameReply{Unanswered: []string{s.cfg.Site}})
+		reply.Unanswered = []string{s.cfg.Site}
 	}
+	found.add(reply)
 	return found.reply
 }
 
@@ -110,90 +112,68 @@ func (s *Service) localFiles(sum manifest.Hash) []source.Entry {
 
 // canvass puts a query to the members and, if it reaches that far, the other sites. For a list of files it tries the
 // keepers first, which spares the rest.
-func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
-	ctx, cancel := context.WithTimeout(r.ctx, siteTimeout)
+func (c *coordinator) canvass(query wire.NameSearch) wire.NameReply {
+	ctx, cancel := context.WithTimeout(c.ctx, siteTimeout)
 	defer cancel()
-	found := &findings{service: r.Service, query: query}
-	askAll := func(nodes []peer) {
-		own := query
-		own.Reach = wire.ReachNode
-		var asking errgroup.Group
-		asking.SetLimit(maxFanOut)
-		for _, node := range nodes {
-			asking.Go(func() error {
-				heard := wire.NameReply{Unanswered: []string{node.site}} // Any one node may be the only one that knows.
-				if ctx.Err() == nil {
-					if reply, err := r.ask(ctx, node, wire.NameRequest{Search: &own}, memberTimeout); err == nil {
-						heard = *reply
-					}
-				}
-				if found.add(heard) {
-					cancel()
-				}
-				return nil
-			})
-		}
-		_ = asking.Wait() // No call returns an error.
+	found := &findings{service: c.Service, query: query}
+	if found.askAll(ctx, c.keepersOf(query.Sum)) {
+		return found.reply
 	}
-	askAll(r.keepersOf(query.Sum))
-
 	var sites sync.WaitGroup
-	_, remotes := r.enlist(false)
-	for _, p := range remotes {
-		if query.Reach == wire.ReachFleet && !found.done() {
+	if query.Reach == wire.ReachFleet {
+		for _, p := range c.enlist() {
 			sites.Go(func() {
-				if found.add(r.searchSite(ctx, p, query)) {
+				if found.add(c.searchSite(ctx, p, query)) {
 					cancel()
 				}
 			})
 		}
 	}
+	site := c.observed()
 	var members []peer
-	r.mu.Lock()
-	for _, addr := range r.line {
-		members = append(members, peer{addr: addr, site: r.cfg.Site})
+	for _, addr := range site.Members {
+		members = append(members, peer{addr: addr, site: c.cfg.Site})
 	}
-	r.mu.Unlock()
-	askAll(members)
-	if !r.hasSiteMajority() || r.lacksMachines() {
-		found.add(wire.NameReply{Unanswered: []string{r.cfg.Site}})
+	if found.askAll(ctx, members) {
+		cancel()
+	}
+	if !site.Majority || site.Away { // A machine that is not asked may yet come back, and know an identifier.
+		found.add(wire.NameReply{Unanswered: []string{c.cfg.Site}})
 	}
 	sites.Wait()
 	return found.reply
 }
 
-// lacksMachines reports whether a machine that is not asked may yet come back, and know an identifier.
-func (s *Service) lacksMachines() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.site.Voteless > 0 || s.site.Away.Any()
-}
-
-func (r *registrar) searchSite(ctx context.Context, p *poller, query wire.NameSearch) wire.NameReply {
+func (c *coordinator) searchSite(ctx context.Context, p *poller, query wire.NameSearch) wire.NameReply {
 	query.Reach = wire.ReachSite
-	reply, err := r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
-		return r.calls.call(ctx, to, wire.NameRequest{Search: &query})
+	reply, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
+		return c.calls.call(ctx, to, wire.NameRequest{Search: &query})
 	})
 	if err != nil {
 		return wire.NameReply{Unanswered: []string{p.site}}
 	}
-	return *reply
+	return reply
 }
 
 // keepersOf returns the nodes that are known to keep the files with a sum.
-func (r *registrar) keepersOf(sum manifest.Hash) (nodes []peer) {
+func (c *coordinator) keepersOf(sum manifest.Hash) (nodes []peer) {
 	var bindings []wire.Binding
-	r.read(func(t *registry.Table) { bindings = t.Listing(sum) })
+	c.read(func(t *registry.Table) { bindings = t.Listing(sum) })
 	if len(bindings) == 0 {
 		return nil
 	}
-	index := registry.NewCopyIndex(r.keepers(wire.ReachFleet))
+	index := registry.NewCopyIndex(c.keepers())
 	for _, b := range bindings {
-		for _, node := range index.Having(registry.Key(b), wire.CopyWhole, wire.CopyFilling) {
-			nodes = append(nodes, peerOf(node))
-		}
+		nodes = append(nodes, peersOf(index.Having(registry.Key(b), wire.CopyWhole, wire.CopyFilling, wire.CopyCached))...)
 	}
 	return nodes
+}
+
+func peersOf(nodes []wire.Keeper) (peers []peer) {
+	for _, node := range nodes {
+		peers = append(peers, peerOf(node))
+	}
+	return peers
 }
 
 // findings gathers the replies to a query, and leaves out what does not answer it. It is safe for concurrent use.
@@ -203,6 +183,32 @@ type findings struct {
 
 	mu    sync.Mutex
 	reply wire.NameReply
+}
+
+// askAll puts the query to some nodes, and reports whether there is no need for more.
+func (f *findings) askAll(ctx context.Context, nodes []peer) (done bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	query := f.query
+	query.Reach = wire.ReachNode
+	var asking errgroup.Group
+	asking.SetLimit(maxFanOut)
+	for _, node := range nodes {
+		asking.Go(func() error {
+			heard := wire.NameReply{Unanswered: []string{node.site}} // Any one node may be the only one that knows.
+			if ctx.Err() == nil {
+				if reply, err := f.service.ask(ctx, node, wire.NameRequest{Search: &query}, memberTimeout); err == nil {
+					heard = reply
+				}
+			}
+			if f.add(heard) {
+				cancel()
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // No call returns an error.
+	return f.done()
 }
 
 // add takes a reply, and reports whether there is no need for more.

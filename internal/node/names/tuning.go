@@ -2,36 +2,27 @@ package names
 
 import "time"
 
-// giveUpCommand is how the operator says that a site's missing machines are lost.
-const giveUpCommand = "kettle give-up"
-
 const (
-	// pollPause spaces a registrar's polls of each member and site. A member that has not been polled for unpolledTime
-	// calls the registrar itself.
-	pollPause    = 2 * time.Second
-	unpolledTime = 3 * pollPause
+	// beatPause spaces a keeper's reports, a coordinator's rounds of repair, and its polls of each other site. A keeper
+	// that has not reported for reportLife no longer counts.
+	beatPause  = 2 * time.Second
+	reportLife = 5 * beatPause / 2
+	// callSpacing spaces what all members tell a new coordinator, and what a coordinator tells all members. So neither
+	// comes to more than 500 calls a second, whatever the size of the site.
+	callSpacing = 2 * time.Millisecond
 
-	// Each of these timeouts is longer than the one before: a member answers at once, a site after asking its members,
-	// and a registrar after asking the sites.
+	// Each of these timeouts is longer than the one before: a member answers at once, a site after asking its voters,
+	// and a coordinator after asking the sites.
 	memberTimeout = 2 * time.Second
 	siteTimeout   = memberTimeout + 2*time.Second
 	callTimeout   = siteTimeout + 2*time.Second
 	// retryPatience is how long a request waits for a peer that failed to answer the last time. It is enough for one
 	// that is back, and keeps a dead one from slowing every pull.
 	retryPatience = 500 * time.Millisecond
-	// headCountLife is how long a majority's answers let the registrar speak for its site. It bounds the polls that a
-	// crowd of lookups can cause. A change that some member has missed is confirmed only after that long.
-	headCountLife = retryPatience / 2
-	// leaveTime is how long a node that is stopping looks for a member to hand its table to.
-	leaveTime = memberTimeout
-	// takeoverTime is how long it first waits for a lost coordinator to be replaced.
-	takeoverTime = 3 * time.Second
-	// skipTime is how long a member that did not answer is passed over as the registrar.
-	skipTime = 10 * time.Second
-	// maxHops ends a request that goes round between nodes which disagree on the registrar.
+	// maxHops ends a request that goes round between nodes which disagree on the coordinator.
 	maxHops = 3
 	// linkLife is how long a link is kept without a call.
-	linkLife = 5 * pollPause
+	linkLife = 5 * beatPause
 	// retryPause spaces the attempts of a command that is waiting.
 	retryPause = 100 * time.Millisecond
 
@@ -50,6 +41,8 @@ const (
 	trimLife = time.Hour
 	// checkPause spaces a keeper's looks at its files.
 	checkPause = 5 * time.Second
+	// scrubPause spaces a keeper's hashes of each copy, which find the decay that a look does not.
+	scrubPause = 7 * 24 * time.Hour
 
 	// maxSynced is about how many bindings go into one message.
 	maxSynced = 4096
@@ -57,9 +50,9 @@ const (
 	maxServing = 4096
 	// maxFanOut bounds the calls of one search that are under way.
 	maxFanOut = 128
-	// maxOrders bounds the copies that a registrar has made or trimmed in one round.
+	// maxOrders bounds the copies that a coordinator has made or trimmed in one round.
 	maxOrders = 8
-	// maxRechecks is how many releases a keeper checks at once as it starts. After a crash, that hashes them.
+	// maxRechecks is how many releases a keeper hashes at once of its own accord.
 	maxRechecks = 2
 	// maxSample is how many nodes stand for a site: as contacts, as spare keepers, and to ask for its namespaces.
 	maxSample = 4

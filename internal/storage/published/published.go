@@ -2,7 +2,6 @@
 //
 //	bindings      every binding that the node has heard of, as a log with one on each line
 //	kept/KEY      a release that the node has promised to keep: its binding and its files
-//	votes         who may vote on names, and the number by which this disk is known among them
 //	drained       an empty file, if the node is being retired and must take on no release
 //
 // Other nodes have the bindings too, so damaged ones are dropped. Damage to a file in kept/ is reported as an error.
@@ -26,7 +25,6 @@ import (
 const (
 	logName     = "bindings"
 	keptName    = "kept"
-	votesName   = "votes"
 	drainedName = "drained"
 )
 
@@ -40,12 +38,6 @@ type Folder struct {
 type Promise struct {
 	Binding wire.Binding   `json:"binding"`
 	Files   []source.Entry `json:"files"`
-}
-
-// Votes is what a node knows of its site's electorate, and of those of the sites that it has called.
-type Votes struct {
-	Disk        uint32            `json:"disk"`
-	Electorates []wire.Electorate `json:"electorates"`
 }
 
 // In returns the folder within a data folder.
@@ -84,23 +76,6 @@ func (f *Folder) Append(bindings []wire.Binding) error {
 		}
 		_, err = log.Write(text)
 		return errors.Join(err, log.Sync(), log.Close())
-	})
-}
-
-// Votes returns what SetVotes last saved. It is zero if that is missing or damaged, as on an empty disk.
-func (f *Folder) Votes() (Votes, error) {
-	text, err := os.ReadFile(filepath.Join(f.path, votesName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Votes{}, vfs.Problem(err)
-	}
-	votes, _ := vfs.DecodeLine[Votes](text)
-	return votes, nil
-}
-
-// SetVotes durably replaces the votes.
-func (f *Folder) SetVotes(votes Votes) error {
-	return f.change("", func(dir string) error {
-		return vfs.Replace(filepath.Join(dir, votesName), filepath.Join(dir, "draft"), vfs.EncodeLine(votes))
 	})
 }
 

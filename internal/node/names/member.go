@@ -1,0 +1,159 @@
+package names
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Namespaces are not in the voters' table, because every pull from the hub has to know them, and must not need the voters.
+
+// Greeted is closed once the node has asked the fleet for its namespaces. Until then a false from Owns means nothing.
+func (s *Service) Greeted() <-chan struct{} { return s.greeted }
+
+func (s *Service) informed() bool {
+	select {
+	case <-s.greeted:
+		return true
+	default:
+		return false
+	}
+}
+
+// Owns reports whether a repository's name is in one of the fleet's namespaces, so that the hub must not be asked about
+// it. A namespace in which anything was ever published stays the fleet's for good.
+func (s *Service) Owns(repo string) bool {
+	namespace := source.Namespace(repo)
+	return slices.ContainsFunc(s.namespaces(), func(n wire.Namespace) bool { return n.Name == namespace })
+}
+
+// inUse reports whether the fleet is known to have any namespace.
+func (s *Service) inUse() bool { return len(s.namespaces()) > 0 }
+
+// tick returns d, or a long time in a fleet without namespaces, so that an idle node is not woken for nothing.
+func (s *Service) tick(d time.Duration) time.Duration {
+	if s.inUse() {
+		return d
+	}
+	return namespaceLife
+}
+
+func (s *Service) namespaces() []wire.Namespace {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.namespacesLocked()
+}
+
+// namespacesLocked returns the namespaces that some node is known to list, or to have published in.
+func (s *Service) namespacesLocked() (namespaces []wire.Namespace) {
+	now := time.Now()
+	for _, name := range slices.AppendSeq(slices.Clone(s.cfg.Namespaces), s.table.Namespaces()) {
+		s.listed[strings.ToLower(name)] = now
+	}
+	maps.DeleteFunc(s.listed, func(_ string, heard time.Time) bool { return now.Sub(heard) > namespaceLife })
+	for _, name := range slices.Sorted(maps.Keys(s.listed)) {
+		// Add the longest time that a call can take. Otherwise two nodes could keep a removed namespace alive by repeating
+		// it to each other.
+		namespaces = append(namespaces, wire.Namespace{Name: name, Age: now.Sub(s.listed[name]) + callTimeout})
+	}
+	return namespaces
+}
+
+func (s *Service) learnNamespaces(namespaces []wire.Namespace) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, namespace := range namespaces {
+		if s.listed[namespace.Name].IsZero() {
+			signal(s.wake)
+			signal(s.learnt)
+			signal(s.copies.wake)
+			if s.own != nil {
+				signal(s.own.wake)
+			}
+		}
+		if heard := time.Now().Add(-namespace.Age); heard.After(s.listed[namespace.Name]) {
+			s.listed[namespace.Name] = heard
+		}
+	}
+}
+
+// report returns what this node has to tell its coordinator.
+func (s *Service) report() *wire.NameReport {
+	keeper := s.copies.report()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &wire.NameReport{Keeper: keeper, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
+}
+
+// takeNotice takes in what a coordinator has said.
+func (s *Service) takeNotice(notice wire.NameNotice) {
+	s.learnNamespaces(notice.Namespaces)
+	if notice.Informed {
+		s.greet()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if notice.Version != s.notice.Version {
+		s.notice = notice
+		s.finds.want(notice.Wanted)
+	}
+}
+
+// follow reports to the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are
+// any, it also reports to each new coordinator, and often enough that they do not lapse. Only a keeper sends heartbeats.
+func (s *Service) follow() {
+	var (
+		said     []wire.Copy     // what the coordinator last heard
+		saidIn   context.Context // the term in which it did
+		due      time.Time       // when to report, even if nothing has changed
+		lastTerm context.Context
+	)
+	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
+		addr, _, term := s.findCoordinator()
+		if term != lastTerm { // Members that are no keepers take turns.
+			lastTerm = term
+			due = time.Now().Add(rand.N(callSpacing * time.Duration(len(s.observed().Members)+1)))
+		}
+		report := s.report()
+		keeps := len(report.Keeper.Copies) > 0
+		urgent := !report.Informed || keeps && saidIn != term || !slices.Equal(said, report.Keeper.Copies)
+		if !addr.IsValid() || report.Informed && len(report.Namespaces) == 0 {
+			wait = namespaceLife
+			continue
+		}
+		if wait = time.Until(due); wait > 0 && !urgent {
+			continue
+		}
+		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
+		reply, err := s.askCoordinator(brief, wire.NameRequest{Report: report})
+		cancel()
+		if err == nil && reply.Notice != nil {
+			s.takeNotice(*reply.Notice)
+			said, saidIn = report.Keeper.Copies, term
+		}
+		switch {
+		case err != nil || !s.informed():
+			wait = retryPatience + rand.N(retryPatience)
+		case keeps:
+			wait = beatPause
+		default:
+			wait = namespaceLife/5 + rand.N(namespaceLife/10)
+			s.calls.hangUp(peer{addr: addr, site: s.cfg.Site})
+		}
+		due = time.Now().Add(wait)
+	}
+}
+
+// reportTimeout is longer for the first report, since a coordinator that has just started asks the other sites first.
+func (s *Service) reportTimeout() time.Duration {
+	if s.informed() {
+		return memberTimeout
+	}
+	return callTimeout
+}

@@ -1,0 +1,134 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// serveReport takes a member's report, and returns the notice for it.
+func (c *coordinator) serveReport(ctx context.Context, from wire.NameReport, link wire.Link) *wire.NameNotice {
+	c.hear(from, link)
+	if !c.informed() {
+		_, _, _ = c.searches.Do("namespaces", func() (any, error) {
+			c.inform(ctx)
+			return nil, nil
+		})
+	}
+	notice := c.noticeNow()
+	if notice.Version == from.Notice {
+		notice.Wanted, notice.Warnings = nil, nil
+	}
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	c.told[from.Keeper.Addr] = notice.Version
+	return notice
+}
+
+// inform learns the namespaces as a site starts, from a few members and the other sites. Only a site that has formed can
+// settle them: a seed with an empty disk that asks itself learns nothing.
+func (c *coordinator) inform(ctx context.Context) {
+	site := c.observed()
+	if site.Isolated {
+		return
+	}
+	var asking sync.WaitGroup
+	for _, addr := range site.Members[:min(len(site.Members), maxSample)] {
+		asking.Go(func() { c.tell(ctx, addr) })
+	}
+	c.pollSites(ctx)
+	asking.Wait()
+	if ctx.Err() == nil && c.ctx.Err() == nil {
+		c.greet()
+	}
+}
+
+// noticeNow returns the notice with the namespaces as they are at this moment.
+func (c *coordinator) noticeNow() *wire.NameNotice {
+	informed := c.informed() // It is read first, so that it covers the namespaces.
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	notice := c.current
+	notice.Namespaces, notice.Informed = c.namespaces(), informed
+	return &notice
+}
+
+// post sets the notice, and has it told to every member that has had another.
+func (c *coordinator) post(wanted []uint64, warnings []string) {
+	slices.Sort(wanted)
+	notice := wire.NameNotice{Wanted: wanted, Warnings: warnings}
+	if namespaces := c.namespaces(); len(namespaces) > 0 {
+		digest := fnv.New64a()
+		for _, namespace := range namespaces {
+			_, _ = fmt.Fprintln(digest, namespace.Name)
+		}
+		_, _ = fmt.Fprintln(digest, wanted, warnings)
+		notice.Version = digest.Sum64()
+	}
+	c.guard.Lock()
+	c.current = notice
+	c.guard.Unlock()
+	signal(c.posted)
+}
+
+// announce tells the members of changes to the notice, until the role ends. While nothing changes, it calls only those that
+// have yet to answer.
+func (c *coordinator) announce() {
+	for pause(c.ctx, namespaceLife, c.posted) {
+		var telling errgroup.Group
+		telling.SetLimit(maxFanOut)
+		for _, addr := range c.untold() {
+			if !c.needsNotice(addr) { // It has reported meanwhile.
+				continue
+			}
+			telling.Go(func() error {
+				c.tell(c.ctx, addr)
+				return nil
+			})
+			if !pause(c.ctx, callSpacing, nil) {
+				break
+			}
+		}
+		_ = telling.Wait() // No call returns an error.
+	}
+}
+
+// untold returns the members that lack the notice, and forgets what those that have left were told.
+func (c *coordinator) untold() []wire.Addr {
+	members := map[wire.Addr]bool{c.cfg.Self: true}
+	for _, addr := range c.observed().Members {
+		members[addr] = true
+	}
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	maps.DeleteFunc(c.told, func(addr wire.Addr, _ uint64) bool { return !members[addr] })
+	maps.DeleteFunc(members, func(addr wire.Addr, _ bool) bool { return c.told[addr] == c.current.Version })
+	return slices.Collect(maps.Keys(members))
+}
+
+func (c *coordinator) needsNotice(addr wire.Addr) bool {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	return c.told[addr] != c.current.Version
+}
+
+// tell gives a member the notice, and takes its report.
+func (c *coordinator) tell(ctx context.Context, addr wire.Addr) {
+	to, notice := peer{addr: addr, site: c.cfg.Site}, c.noticeNow()
+	reply, err := c.ask(ctx, to, wire.NameRequest{Notice: notice}, memberTimeout)
+	c.calls.hangUp(to)
+	if err != nil || reply.Report == nil {
+		return
+	}
+	c.hear(*reply.Report, nil)
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	c.told[addr] = notice.Version
+}

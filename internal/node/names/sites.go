@@ -1,0 +1,171 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// poller keeps in touch with one other site, through any of its nodes. A site is polled even while this one has no
+// namespace, because its --remote need not name this one.
+type poller struct {
+	site string
+	// seeds are where to call, and contacts where the other site has said to.
+	seeds, contacts []wire.Addr
+	wake            chan struct{}
+	// next is closed when the poll that starts next has ended.
+	next chan struct{}
+	// These describe the last poll. It is answered if the site's voters have committed all that this node knew.
+	tried, answered bool
+	keepers         []wire.Keeper
+}
+
+// enlist starts a poller for each other site that has none, and returns them all, in order of name.
+func (c *coordinator) enlist() (sites []*poller) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for site, seeds := range c.cfg.Remotes() {
+		if p := c.sites[site]; p == nil { // One whose seeds' names do not resolve is a site that does not answer.
+			p = &poller{site: site, seeds: seeds, wake: make(chan struct{}, 1), next: make(chan struct{})}
+			c.sites[site] = p
+			c.spawn(func() {
+				for ok := true; ok; ok = pause(c.ctx, beatPause, p.wake) {
+					c.poll(p)
+				}
+			})
+		} else if len(seeds) > 0 {
+			p.seeds = seeds
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(c.sites)) {
+		sites = append(sites, c.sites[site])
+	}
+	return sites
+}
+
+// poll makes one exchange, and releases those who were waiting for it.
+func (c *coordinator) poll(p *poller) {
+	c.guard.Lock()
+	done := p.next
+	p.next = make(chan struct{})
+	c.guard.Unlock()
+	defer close(done)
+
+	reply, err := c.callSite(c.ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
+		return c.exchange(ctx, to, wire.NameSync{Agree: true, Keepers: true}, 0)
+	})
+	if err == nil {
+		c.voters.HeardOtherSite()
+	}
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
+}
+
+// pollSites has every other site polled, now or later, and returns those that do not answer. Requests that come together
+// share one poll.
+func (c *coordinator) pollSites(ctx context.Context) (unanswered []string) {
+	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	brief, cancelBrief := context.WithTimeout(ctx, retryPatience)
+	defer cancelBrief()
+
+	sites := c.enlist()
+	polls, limits := make([]chan struct{}, len(sites)), make([]context.Context, len(sites))
+	c.guard.Lock()
+	for i, p := range sites {
+		if polls[i], limits[i] = p.next, ctx; p.tried && !p.answered {
+			limits[i] = brief
+		}
+		signal(p.wake)
+	}
+	c.guard.Unlock()
+	for i, p := range sites {
+		select {
+		case <-polls[i]:
+		case <-limits[i].Done():
+		}
+		c.guard.Lock()
+		select {
+		case <-polls[i]:
+		default: // An earlier answer says nothing about now.
+			p.tried, p.answered = true, false
+		}
+		if !p.answered {
+			unanswered = append(unanswered, p.site)
+		}
+		c.guard.Unlock()
+	}
+	return unanswered
+}
+
+// silentSites returns those that did not answer their last poll.
+func (c *coordinator) silentSites() (sites []string) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for site, p := range c.sites {
+		if !p.answered {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// refer has a proposal bound by the first site that answers, if that comes before this one in order of name.
+func (c *coordinator) refer(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
+	for _, p := range c.enlist() {
+		c.guard.Lock()
+		tried, answered := p.tried, p.answered
+		c.guard.Unlock()
+		if p.site > c.cfg.Site || tried && !answered {
+			continue
+		}
+		reply, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
+			return c.calls.call(ctx, to, wire.NameRequest{Bind: &proposal})
+		})
+		if errors.Is(err, errSilent) { // It may have bound the tag. The next attempt either hears so, or finds the site silent.
+			err = errcode.New(errcode.Unavailable, "site %s has stopped answering", p.site)
+		}
+		return wire.NameReply{Bound: reply.Bound}, err
+	}
+	return wire.NameReply{}, nil
+}
+
+// callSite calls the nodes of another site in turn, until one answers. The one that answered is tried first next time,
+// and one that did not is tried last.
+func (c *coordinator) callSite(ctx context.Context, p *poller, call func(context.Context, peer) (wire.NameReply, error),
+) (reply wire.NameReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+	defer cancel()
+	c.guard.Lock()
+	order := distinct(p.contacts, p.seeds)
+	c.guard.Unlock()
+	err = errSilent
+	for tries := len(order); tries > 0 && ctx.Err() == nil; tries-- {
+		if reply, err = call(ctx, peer{addr: order[0], site: p.site, anyNode: true}); !errors.Is(err, errSilent) {
+			break
+		}
+		order = append(order[1:], order[0])
+	}
+	if err == nil && len(reply.Contacts) > 0 {
+		order = reply.Contacts
+	}
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	p.contacts = order
+	return reply, err
+}
+
+func distinct(lists ...[]wire.Addr) (addrs []wire.Addr) {
+	for _, addr := range slices.Concat(lists...) {
+		if !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
