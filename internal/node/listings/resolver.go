@@ -1,0 +1,188 @@
+package listings
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// These bound how many searches of the catalog, and probes of the hub, other nodes can have this one run at once.
+const (
+	maxRecalls = 1 << 10
+	maxProbes  = 16
+)
+
+// resolver gets listings for local callers from the coordinator, makes the lookups at the origin that the coordinator
+// assigns to this node, and saves listings in the catalog.
+type resolver struct {
+	loop    *loop.Queue
+	origin  *origin.Client
+	catalog *catalog.Catalog
+	gate    *gate
+	core    Core
+	host    Host
+	log     *slog.Logger
+	// unheard takes an answer of the hub's that came after its askers had left. It may wait.
+	unheard func(answer *wire.Answer, token string)
+	// saved is told of each target whose listing has been saved. It may read the disk.
+	saved func(source.Target)
+
+	questions map[wire.Question]*question
+	// turns runs the catalog's operations in order, so that a search sees every listing saved before it.
+	turns   loop.Turns
+	recalls int // waiting their turn
+	probes  int // under way
+	// storeProbes are under way too. They are counted apart, so that a silent store keeps nobody from the hub.
+	storeProbes int
+	// lookups counts this node's own lookups that are under way, and read has what the latest ones read from the hub.
+	lookups     int
+	read        []readListing
+	corrections int // waiting their turn
+}
+
+// question is a lookup that is under way, with the local callers who wait for its answer.
+type question struct {
+	token  string
+	askers []*asker
+	busy   bool // this node is asking the origin
+	// waiting is the last reason that the coordinator has given. It does not repeat that for a caller who joins later.
+	waiting string
+	// downloaded is the answer for which this node has read a whole file. The coordinator may have gone without hearing it.
+	downloaded *wire.Answer
+	order      order           // the latest that this node has had to do so
+	ctx        context.Context // It ends when nobody waits any more.
+	cancel     context.CancelFunc
+	// leave is set while a download waits for the coordinator's word, which closes it.
+	leave chan struct{}
+	// detach lets the lookup that is under way outlast ctx.
+	detach func() bool
+}
+
+type asker struct {
+	answer  chan *wire.Answer // has room for the final one
+	waiting string
+}
+
+func (r *resolver) ask(q wire.Question, token string, a *asker) {
+	if r.questions[q] == nil {
+		ctx, cancel := context.WithCancel(r.loop.Context())
+		r.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
+	}
+	a.waiting = r.questions[q].waiting
+	r.questions[q].askers = append(r.questions[q].askers, a)
+	r.core.Ask(q)
+}
+
+func (r *resolver) withdraw(q wire.Question, a *asker) {
+	open := r.questions[q]
+	if open == nil {
+		return
+	}
+	if open.askers = slices.DeleteFunc(open.askers, func(other *asker) bool { return other == a }); len(open.askers) == 0 {
+		open.cancel()
+		delete(r.questions, q)
+		r.core.Withdraw(q)
+	}
+}
+
+// Answered implements core.Host.
+func (r *resolver) Answered(answer *wire.Answer) {
+	open := r.questions[answer.Question]
+	if open == nil {
+		return
+	}
+	if answer.Problem != nil && answer.Problem.Passing() {
+		if q := answer.Question; answer.Problem.Kind == errcode.Throttled {
+			r.gate.throttles.add(source.Target{Repo: q.Target.Repo}, q.Credential)
+		}
+		open.waiting = answer.Problem.Message
+		for _, a := range open.askers {
+			a.waiting = open.waiting
+		}
+		return
+	}
+	for _, a := range open.askers {
+		a.answer <- answer
+	}
+	if open.busy && answer.Remembered && answer.Listing != nil && answer.Question.Target.Origin() == source.HubOrigin &&
+		(answer.Listing.Private || r.lookups < maxOvertaken) {
+		open.detach()
+	}
+	open.cancel()
+	delete(r.questions, answer.Question)
+}
+
+// Recall implements core.Host.
+func (r *resolver) Recall(q wire.Question) {
+	if r.recalls == maxRecalls {
+		return // The coordinator does not wait long for a reply.
+	}
+	r.recalls++
+	reply := func(memory *wire.Memory) {
+		r.loop.Post(func() {
+			r.recalls--
+			r.core.Send(memory)
+		})
+	}
+	search := func() { r.turns.Take(r.loop, func() { reply(r.gate.recall(q)) }) }
+	if q.Target.ID.IsZero() {
+		search()
+		return
+	}
+	r.loop.Work(func() { // No save that is waiting its turn could give a better listing than that of a pinned addition.
+		if listing, pinned := r.gate.pinnedAddition(q); pinned {
+			reply(&wire.Memory{Question: q, Listing: &listing})
+		} else {
+			r.loop.Post(search)
+		}
+	})
+}
+
+// Probe implements core.Host.
+func (r *resolver) Probe() {
+	if r.probes == maxProbes {
+		return
+	}
+	r.probes++
+	r.loop.Work(func() {
+		answered := r.origin.Probe(r.loop.Context())
+		r.loop.Post(func() {
+			if r.probes--; answered {
+				r.core.Send(&wire.Probe{})
+			}
+		})
+	})
+}
+
+// save remembers a listing that this node has read from the origin. Callers' listings go through a saveQueue.
+func (r *resolver) save(q wire.Question, listing source.Listing) {
+	r.turns.Take(r.loop, func() { r.store(q, listing, nil, r.catalog.Save) })
+}
+
+// store gives a listing to one of the catalog's two ways of saving. It runs in turn.
+func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string]manifest.Hash,
+	save func(source.Target, catalog.Credential, source.Listing, map[string]manifest.Hash) error,
+) {
+	if listing.Partial {
+		return // During an outage it would be mistaken for the whole commit.
+	}
+	if listing.Published != nil { // Names in the catalog are the hub's, so save these by identifier only.
+		q = wire.Question{}
+		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
+	}
+	if err := save(q.Target, q.Credential, listing, ids); err != nil {
+		name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
+		r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
+		return
+	}
+	r.saved(q.Target)
+}

@@ -1,23 +1,0 @@
-# The slack, spent twice
-
-Found by: the independent review of 068da50.
-
-**How it showed.** In the simulation a file cost 1.50 copies beside a live holder. The holder paused, and a fetcher spent the slack. That fetcher
-was wiped, the coordinator and its replicas restarted, and the holder paused again.
-
-**Cause.** Only the fetcher had the figure on disk.
-
-**Fix.** Replicas keep [receipts](receipts.md) too, for every file of their copy, and list them in a session's first report. A replica drops
-one when a copy with a term no longer has it. One that is dismissed keeps what it has, up to 4,096 files.
-
-**Not done.** Counting the slack as spent wherever there is no record. After any restart of a whole site that is true of every stored file, for
-good, and a holder that then paused with a fifth of a file would hold up every pull until an operator acted.
-
-**Cost.** One more field in a report, and a small write on three machines whenever slack is spent. An old receipt can cost a file its slack, if the
-file is evicted and fetched anew, and the budget is then lost.
-
-**Tests.** `TestALiveHolderKeepsTheBound`. If all those disks are lost together the slack is still spent twice:
-`TestTheSlackIsSpentOnceThoughEveryRecordOfItIsLost` is expected to fail.
-
-A tester found a cheaper case on real daemons, which cost 1.38 copies. The coordinator keeps no receipts of its own budget. So in a site of three whose holder is paused, the fetcher has the only one once the coordinator has restarted.
-To have the coordinator keep them too has not been tried. It must then also drop them when a file is gone, or a later download has no slack. `TestTheSlackIsSpentOnceThoughItsFetcherLosesItsDisk` is expected to fail.
