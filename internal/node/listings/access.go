@@ -1,0 +1,333 @@
+package listings
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file enforces the rule about who may have a file: a caller gets it only if the hub has recently let that caller
+// read the commit that lists it. Every interface of the node gets its listing from Resolve and its bytes from Fetch,
+// and both apply the rule. What nodes remember about an identifier only says which commit to ask the hub about.
+//
+// Lookups go through the site's coordinator, so the hub is asked once for each token and not once for each node. While
+// the hub is failing, nodes answer with the listings that they remember.
+
+const (
+	// AccessLife is how long the hub's permission is relied on before it is asked again. Whatever keeps the result of
+	// Resolve must not use it for longer than that after the listing's Allowed.
+	AccessLife = 30 * time.Second
+	// accessLimit is the age at which a permission is too old to deliver a file with, so the fetch waits for a new one.
+	// The age runs from when the hub was asked, so revoked access ends within a minute.
+	accessLimit = 45 * time.Second
+
+	// PinSearchTime is how long the fleet has to find a pin after a refusal.
+	PinSearchTime = 2500 * time.Millisecond
+	// anonymousTime bounds the anonymous lookup that is tried when the hub has rate-limited a caller's token. A
+	// remembered listing is used only after that.
+	anonymousTime = PinSearchTime + 500*time.Millisecond
+	// spareRepeats is how often a search for an identifier may name a repository that has refused already, beyond once
+	// for each of them.
+	spareRepeats = 3
+)
+
+// Resolve returns the listing of a target's files, if the token may read them. It sets remembered if the origin could
+// not answer and an earlier listing was used instead. It retries temporary failures, and calls waiting with the reason.
+func (s *Service) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	for began := time.Now(); ; {
+		switch target.Origin() {
+		case source.NoOrigin:
+			listing, remembered, err = s.resolveID(ctx, target, token, waiting)
+		case source.HubOrigin:
+			listing, remembered, err = s.resolveRepo(ctx, target, token, waiting)
+		default:
+			listing, remembered, err = s.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
+		}
+		away, doubted := errors.AsType[pinAwayError](err)
+		if !doubted || awaitedPin(err, began) {
+			return listing, remembered, err
+		}
+		waiting(away.Error())
+		if err := loop.Sleep(ctx, pinRetry); err != nil {
+			return source.Listing{}, false, err
+		}
+	}
+}
+
+// resolveURL resolves a target at an origin other than the hub. Callers with different credentials do not share
+// lookups, so the origin checks each credential itself, even if the site has the files already.
+func (s *Service) resolveURL(ctx context.Context, target source.Target, token string, need freshness, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	if err := s.checkURL(ctx, target.URL, waiting); err != nil {
+		return listing, false, err
+	}
+	q := s.question(target, token)
+	listing, remembered, err = s.lookUpWithin(ctx, q, token, need, waiting)
+	switch {
+	case err == nil:
+		s.gate.allowed(listing, q.Credential, remembered)
+	case target.Origin() == source.S3Origin && (errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.RepoNotFound)):
+		q.Target.Revision, q.Refusal = storePrefix+source.RealmOf(s.cfg.Origin.Owner(target, token)), wire.RevisionRefused
+	case errcode.Is(err, errcode.FileNotFound):
+		q.Refusal = wire.RevisionRefused
+	case errcode.Is(err, errcode.Invalid) && q.Valid():
+		q.Refusal = wire.Unusable
+	case target.Origin() == source.S3Origin && refusalIn(err, token) == wire.TokenInvalid:
+		q.Refusal = wire.TokenInvalid
+	case errcode.Is(err, errcode.Denied) && (q.Credential != catalog.Credential{} || !target.Confined):
+		// A confined caller may have been refused by this node, which says nothing about other callers without a token.
+		q.Refusal = wire.TokenRefused
+	}
+	if q.Refusal != 0 {
+		pin, pinned, away := s.reportRefusal(ctx, q, err)
+		if pinned {
+			waiting("the server no longer gives the file, but an operator has pinned it")
+			return pin, true, nil
+		}
+		err = cmp.Or(away, err)
+	}
+	return listing, remembered, err
+}
+
+// resolveRepo asks the hub about a repository, unless the name is in one of the fleet's own namespaces. If the hub
+// refuses, it succeeds only for a release that an operator has pinned.
+func (s *Service) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	if own, err := s.host.OwnsName(ctx, target.Repo, waiting); err != nil {
+		return listing, false, err
+	} else if own {
+		listing, err = s.names.Resolve(ctx, target, waiting)
+		return listing, false, err
+	}
+	q := s.question(target, token)
+	listing, remembered, err = s.lookUp(ctx, q, token, waiting)
+	if s.names.Owns(target.Repo) { // The node learnt of the namespace while the hub was being asked.
+		return s.resolveRepo(ctx, target, token, waiting)
+	}
+	if err == nil && remembered && token != "" && !listing.Private && s.Throttled(target.Repo, token) {
+		// The remembered listing was public when it was saved. A caller could exhaust its token's quota on purpose to
+		// keep getting it, so ask the hub anonymously whether the repository is still public.
+		brief, cancel := context.WithTimeout(ctx, anonymousTime)
+		defer cancel()
+		public, fromMemory, why := s.resolveRepo(brief, target, "", func(string) {})
+		if why == nil && !fromMemory && public.Commit != listing.Commit {
+			s.gate.asked(s.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token), public.Allowed)
+			return public, false, nil
+		}
+		if refusalIn(why, "") != 0 {
+			listing, remembered, err = s.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
+		}
+	}
+	if err == nil && !remembered {
+		if listing, err = s.withRealm(ctx, listing, token, waiting); err != nil && !revokes(err, token) {
+			return listing, false, err
+		}
+	}
+	refusal := err
+	if listing, remembered, err = s.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
+		waiting("the hub refuses " + target.Repo + ", but an operator has pinned it")
+	}
+	return listing, remembered, err
+}
+
+// applyAnswer records the hub's permission or refusal, and returns what the caller gets: the listing, a pinned release
+// in its place, or the error.
+func (s *Service) applyAnswer(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
+) (source.Listing, bool, error) {
+	if q.Refusal = s.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
+		var pinned bool
+		var away error
+		listing, pinned, away = s.reportRefusal(ctx, q, err)
+		if s.followUp(q, token, true); !pinned && (away != nil || q.Refusal == wire.Unusable) {
+			return source.Listing{}, false, cmp.Or(away, err)
+		} else if !pinned {
+			return source.Listing{}, false, withPinAdvice(err, q.Target)
+		}
+		if remembered = true; token != "" && q.Refusal != wire.RevisionRefused {
+			// It may be only the token that the hub refuses. A pin stands in for nothing that it still shows to everyone.
+			if listing, remembered, err = s.resolveRepo(ctx, q.Target, "", func(string) {}); err != nil {
+				return source.Listing{}, false, err
+			}
+		}
+		s.gate.pinsUsed.add(listing.Target(), q.Credential)
+		s.gate.allowed(listing, q.Credential, true)
+		return listing, remembered, nil
+	} else if err != nil {
+		return listing, false, err
+	}
+	s.gate.allowed(listing, q.Credential, remembered)
+	return listing, remembered, nil
+}
+
+// noteUnheard records a permission or a refusal that no caller waits for any more. A hub that is slower than memory gives
+// no others.
+func (s *Service) noteUnheard(answer *wire.Answer, token string) {
+	q := answer.Question
+	if answer.Problem == nil {
+		listing := *answer.Listing
+		listing.Allowed = answer.Asked.Add(answer.Lasted)
+		if s.gate.allowed(listing, q.Credential, false); !lacksRealm(listing) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(s.loop.Context(), AccessLife)
+		defer cancel()
+		if listing, err := s.withRealm(ctx, listing, token, func(string) {}); err == nil {
+			s.loop.Post(func() { s.resolver.save(q, listing) })
+		}
+	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
+		q.Refusal = s.extentOf(s.loop.Context(), q.Target, token, answer.Problem)
+		_, _, _ = s.reportRefusal(s.loop.Context(), q, answer.Problem)
+		// A follow-up asks for commits, and two refused names must not follow each other up for ever.
+		s.followUp(q, token, !q.Target.NamesCommit())
+	}
+}
+
+// extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is hidden from one token
+// counts as closed to all, unless the hub then shows it to a caller with none.
+func (s *Service) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
+	switch {
+	case errcode.Is(err, errcode.Invalid) && s.question(target, token).Valid():
+		return wire.Unusable
+	case errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && s.isPublicNow(ctx, target):
+		return wire.TokenRefused
+	}
+	return refusalIn(err, token)
+}
+
+// isPublicNow reports whether the hub, asked after this call began, shows a target to everyone.
+func (s *Service) isPublicNow(ctx context.Context, target source.Target) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, anonymousTime)
+	defer cancel()
+	for {
+		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
+		if err != nil || remembered || listing.Private {
+			return false
+		} else if !listing.Allowed.Before(began) {
+			return true
+		}
+	}
+}
+
+// refusalIn returns how much access an error from the hub takes away, or zero.
+func refusalIn(err error, token string) wire.Refusal {
+	why, ok := errors.AsType[*errcode.Error](err)
+	switch {
+	case !ok:
+		return 0
+	case why.Kind == errcode.RevisionNotFound, why.Kind == errcode.FileNotFound:
+		return wire.RevisionRefused
+	case why.BadToken && token != "":
+		return wire.TokenInvalid
+	case why.Kind == errcode.RepoNotFound, why.Kind == errcode.Denied && (why.Gated || token == ""):
+		return wire.RepoRefused
+	case why.Kind == errcode.Denied:
+		return wire.TokenRefused
+	default:
+		return 0
+	}
+}
+
+// reportRefusal tells every node of every site that the hub has refused a question, so that none lets this caller back
+// in from memory during a later outage. It returns the release if some node has it pinned, or an error if one that is away may.
+func (s *Service) reportRefusal(ctx context.Context, q wire.Question, refusal error) (_ source.Listing, pinned bool, away error) {
+	began := time.Now()
+	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
+		ctx = s.loop.Context()
+	}
+	listing, err := s.searchPins(ctx, q)
+	if err == nil {
+		s.gate.notePin(q.Target)
+		return listing, true, nil
+	}
+	// The lookup may have failed because no coordinator passed the report on, even to this node.
+	s.gate.refused(q)
+	if listing, pinned = s.gate.pinned(q.Target); !pinned {
+		away = s.pinAway(q.Target, refusal, err)
+		if aliases := aliasesIn(err); len(aliases) > 0 && !q.Target.NamesCommit() {
+			q.Target.Revision, q.Refusal = aliases[0].Commit, wire.Unusable // The hub has said nothing of the commit.
+			listing, pinned, awayToo := s.reportRefusal(ctx, q, refusal)
+			if pinned {
+				return listing, true, nil
+			}
+			away = cmp.Or(away, awayToo)
+		}
+		return source.Listing{}, false, away
+	}
+	listing.Asked, listing.Allowed = began, began
+	return listing, true, nil
+}
+
+func withPinAdvice(err error, target source.Target) error {
+	why := errcode.From(err)
+	why.Message += "; if it used to be public, an operator can keep it available with `kettle pin " + target.Repo +
+		"` on a node that has it"
+	return why
+}
+
+// resolveID turns an identifier into files, and has the hub confirm the caller's access to them. The same content may
+// be in several repositories. After a refusal, nodes briefly skip the repository that refused, so asking again finds
+// the next one, however many there are.
+func (s *Service) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	if files, err := s.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
+		return source.Listing{Files: files, Taken: time.Now()}, false, err
+	}
+	var refusal error
+	refused := map[string]bool{}
+	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {
+		if listing, err = s.findID(ctx, target, token, waiting); err != nil {
+			break
+		}
+		commits := fmt.Sprint(listing.Commits(), listing.Realm)
+		listing, remembered, err = s.confirm(ctx, listing, token, waiting)
+		if refusalIn(err, token) == 0 {
+			return listing, remembered, err
+		}
+		refusal = err
+		refused[commits] = true
+	}
+	if refusal != nil {
+		err = refusal
+	}
+	return source.Listing{}, false, err
+}
+
+// confirm asks the hub whether the token may still read a listing that came from a node's memory.
+func (s *Service) confirm(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
+) (_ source.Listing, remembered bool, _ error) {
+	listing, stranger := withTerms(listing)
+	commits := listing.Commits()
+	if listing.Private && len(commits) == 0 {
+		return source.Listing{}, false, errcode.New(errcode.Denied,
+			"the files are private, and their listing does not say from where; pull them by name")
+	}
+	if isRestricted(listing) {
+		return s.confirmRestricted(ctx, listing, stranger, token, waiting)
+	}
+	for _, commit := range commits {
+		current, fromMemory, err := s.resolveRepo(ctx, commit, token, waiting)
+		if err != nil {
+			return source.Listing{}, false, err
+		}
+		remembered = remembered || fromMemory
+		if current.Allowed.Before(listing.Allowed) {
+			listing.Allowed = current.Allowed
+		}
+		listing.Private = listing.Private || current.Private
+		if commit.Repo == listing.Repo {
+			// This node can then answer the same question during an outage, even if it is the last to have the files.
+			s.saves.files(ctx, s.question(commit, token), current, nil)
+		}
+	}
+	return listing, remembered, nil
+}

@@ -1,0 +1,134 @@
+package listings
+
+import (
+	"context"
+	"crypto/sha256"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func (s *Service) question(target source.Target, token string) wire.Question {
+	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
+		token = "" // The hub's token is never sent to a bare server.
+	}
+	return wire.Question{Target: target, Credential: CredentialOf(token)}
+}
+
+// CredentialOf returns what nodes call a token, or zero for none. It does not depend on the fleet key, so that who was
+// let in and who was refused outlast a change of that key.
+func CredentialOf(token string) catalog.Credential {
+	if token == "" {
+		return catalog.Credential{}
+	}
+	sum := sha256.Sum256([]byte("kettle token v2 " + token))
+	return catalog.Credential(sum[:])
+}
+
+// lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no
+// access, which is left to Resolve.
+func (s *Service) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	return s.lookUpWithin(ctx, q, token, freshness{since: time.Now()}, waiting)
+}
+
+func (s *Service) lookUpWithin(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	target := q.Target
+	if server := s.cfg.Origin.Owner(target, token); target.Confined && target.URL != "" &&
+		!s.cfg.Origins.Allows(server) {
+		// This is checked here, since the lookup may be made by another node, which allows other origins.
+		return listing, false, httpclient.Forbidden(server)
+	}
+	if !q.Valid() {
+		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
+	}
+	if own, ok := s.gate.pinnedAddition(q); ok {
+		own.Asked = time.Now()
+		own.Allowed = own.Asked
+		return own, false, nil
+	}
+	ask := s.awaitAnswer
+	if q.Refusal == 0 && target.URL != "" && s.isOwnServer(s.cfg.Origin.Owner(target, token)) {
+		ask = s.answerHere
+	}
+	for ; ; need.repeated = true {
+		answer, err := ask(ctx, q, token, waiting)
+		switch {
+		case err != nil:
+			return listing, false, err
+		case !need.accepts(answer):
+			continue
+		case answer.Problem != nil && len(answer.Aliases) > 0:
+			return listing, false, aliasedError{answer.Problem, answer.Aliases}
+		case answer.Problem != nil:
+			return listing, false, answer.Problem
+		}
+		listing = s.confine(target, *answer.Listing)
+		listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
+		return listing, answer.Remembered, checkListing(target, *answer.Listing)
+	}
+}
+
+// awaitAnswer asks the coordinator a question, and returns its final answer.
+func (s *Service) awaitAnswer(ctx context.Context, q wire.Question, token string, waiting func(reason string),
+) (*wire.Answer, error) {
+	a := &asker{answer: make(chan *wire.Answer, 1)}
+	s.loop.Post(func() { s.resolver.ask(q, token, a) })
+	defer s.loop.Post(func() { s.resolver.withdraw(q, a) })
+	ticker := time.NewTicker(progressPause)
+	defer ticker.Stop()
+	for said := ""; ; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case answer := <-a.answer:
+			if answer.Remembered && a.waiting != "" && a.waiting != said {
+				waiting(a.waiting) // Tell the user why a remembered listing was used.
+			}
+			return answer, nil
+		case <-ticker.C:
+			var reason string
+			err := s.loop.Call(func() {
+				if reason = s.core.WhyNoCoordinator(); reason == "" {
+					reason = a.waiting
+				}
+			})
+			if err != nil {
+				return nil, err
+			}
+			if reason != said {
+				said = reason
+				waiting(reason)
+			}
+		}
+	}
+}
+
+// checkListing validates a listing that came from another node, as the origin client would have done here.
+func checkListing(target source.Target, l source.Listing) error {
+	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
+		return errcode.New(errcode.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
+	}
+	if !l.Answers(target) {
+		return errcode.New(errcode.Corrupt,
+			"the coordinator gave a listing of another repository, commit or URL; look for a faulty node")
+	}
+	if err := source.CheckPaths(l.Files); err != nil && len(l.Files) > 0 {
+		return errcode.New(errcode.Invalid, "the listing is unsafe: %v", err)
+	}
+	return nil
+}
+
+// confine takes the URL out of a listing that was found by its identifier, unless
+// the caller could have named that URL itself, and meant the same server. Its files then come from peers only.
+func (s *Service) confine(target source.Target, l source.Listing) source.Listing {
+	if target.URL == "" && (s.isOwnServer(l.URL) || target.Confined && (l.HasQuery() || !s.cfg.Origins.Allows(l.URL))) {
+		l.URL = ""
+	}
+	return l
+}
