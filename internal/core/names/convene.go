@@ -1,0 +1,394 @@
+package names
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The coordinator starts an epoch in two steps. First the old voters and the new promise it, which ends their part in any
+// earlier one. Then, once it has all that their tables have, it announces the epoch's first position to its followers.
+//
+//	When                             It needs
+//	Most voters' daemons have ended  every voter
+//	Most voters' disks are gone too  every voter, and every other machine
+//	No machine knows of an epoch     most of the site, and most of its seeds; see doubtFirstEpoch
+//	The operator gives up            nobody
+//
+// Unless the operator gives up, the old voters' machines are the new voters. So their disks lead to the new epoch.
+
+// convener is the coordinator's state.
+type convener struct {
+	// leader is the latest that any machine has named, at namedAt.
+	leader struct {
+		addr    wire.Addr
+		epoch   wire.Epoch
+		term    uint64
+		namedAt ticks
+	}
+	ledAt   ticks
+	trouble string
+	// pull fetches the table of a member that has more than this machine.
+	pull struct {
+		addr           wire.Addr
+		serial, digest uint64
+		sentAt         ticks
+	}
+	// pulled has the digest of each member's table when it was last fetched.
+	pulled map[wire.Addr]uint64
+	// proposed is the epoch that is being promised, since proposedAt.
+	proposed    wire.Epoch
+	proposedAt  ticks
+	giveUpUntil ticks
+}
+
+// otherSites is what they have said of this one.
+type otherSites struct {
+	asked, answered bool
+	recalled        wire.Position
+}
+
+// HeardSites takes the outcome of asking the other sites, whose records have been learnt: whether any has answered, and the
+// latest position of this site that they remember. A site that knows of no epoch starts none before the first call.
+func (r *Replica) HeardSites(answered bool, recalled wire.Position) {
+	r.sites.asked = true
+	r.sites.answered = r.sites.answered || answered
+	if recalled.Valid() && recalled.After(r.sites.recalled) {
+		r.sites.recalled = recalled
+	}
+}
+
+func (c *convener) noteLeader(s wire.Standing, now ticks) {
+	l := &c.leader
+	if s.Leader.IsValid() && cmp.Or(s.Position.Epoch.Compare(l.epoch), cmp.Compare(s.Term, l.term)) >= 0 {
+		l.addr, l.epoch, l.term, l.namedAt = s.Leader, s.Position.Epoch, s.Term, now
+	}
+}
+
+// upstreamLeader returns the machine that the coordinator takes for the leader.
+func (r *Replica) upstreamLeader() wire.Addr { return cmp.Or(r.leader(), r.convener.leader.addr) }
+
+// led reports whether that machine has just said that it leads, in no earlier epoch than this machine knows of.
+func (r *Replica) led() bool {
+	s, ok := r.fresh(r.upstreamLeader())
+	return ok && s.Leader == s.Self.Addr && s.Position.Epoch.Compare(r.position.Epoch) >= 0
+}
+
+// promise ends this run's part in the epochs before one. The number is saved, so that no later epoch gets a lower one.
+func (r *Replica) promise(epoch wire.Epoch) {
+	if epoch.Number > max(r.floor, r.position.Epoch.Number) {
+		r.leaveGroup()
+		r.promised, r.floor = epoch, epoch.Number
+	}
+}
+
+func (r *Replica) tickConvener() {
+	c := r.convener
+	if r.now-c.leader.namedAt > freshTime {
+		c.leader.addr, c.leader.epoch, c.leader.term = wire.Addr{}, wire.Epoch{}, 0
+	}
+	if c.pull.serial != 0 && r.now-c.pull.sentAt > freshTime {
+		r.hangUp(c.pull.addr) // It is compared again when it follows again.
+		c.pull.serial = 0
+	}
+	if r.now%second == 0 {
+		r.callMembers()
+	}
+	if !r.led() {
+		c.trouble = cmp.Or(r.convene(), "the voters on published names have no leader; run `kettle doctor` on them")
+		return
+	}
+	if r.now-c.ledAt > 1 || r.now%pingTime == 0 {
+		r.nominate()
+	}
+	if r.now-c.ledAt > 1 {
+		r.repeatRequests(0)
+	}
+	c.ledAt, c.proposed = r.now, wire.Epoch{}
+}
+
+// callMembers tells the members that do not follow to do so, and looks at those that do.
+func (r *Replica) callMembers() {
+	for _, addr := range r.site.Members {
+		if p := r.peer(addr); p.follow != nil {
+			r.compare(p)
+		} else if p.overdue == 0 {
+			r.ping(addr, wire.TablePing{Ask: true})
+		}
+	}
+}
+
+// nominate tells the leader of the best members to be voters.
+func (r *Replica) nominate() {
+	var machines []wire.Standing
+	for _, addr := range r.site.Members {
+		if p := r.peers[addr]; addr == r.cfg.Self {
+			machines = append(machines, r.standing())
+		} else if p != nil && p.follow != nil {
+			machines = append(machines, p.standing)
+		}
+	}
+	candidates := addrs(rank(machines, maxVoters+spareCandidates, r.site.Seeds, r.position.Voters))
+	if r.leads() {
+		r.group.lead.candidates = candidates
+	} else {
+		r.ping(r.upstreamLeader(), wire.TablePing{Candidates: candidates})
+	}
+}
+
+// hasTableOf reports whether this machine has every record that a follower had when it made its last request.
+func (r *Replica) hasTableOf(p *peer) bool {
+	if p.follow == nil {
+		return false
+	}
+	_, had := r.marks[p.follow.Digest]
+	return had || p.follow.Digest == 0 || p.follow.Digest == r.convener.pulled[p.addr]
+}
+
+// compare takes what a follower has and this machine lacks, as after a split or an upgrade. From here it reaches all others.
+// The follower is first given all of this machine's table, so that most tables turn out equal.
+func (r *Replica) compare(p *peer) {
+	c := r.convener
+	switch {
+	case r.hasTableOf(p):
+		if s := p.follow.Standing; !s.Withheld {
+			r.reach(s.Position)
+		}
+	case c.pull.serial == 0 && r.isCurrent(p.follow.Cursor) && (p.addr != r.upstream.addr || !r.led()):
+		c.pull.addr, c.pull.digest = p.addr, p.follow.Digest
+		r.pullFrom(wire.Cursor{})
+	}
+}
+
+func (r *Replica) pullFrom(cursor wire.Cursor) {
+	pull := &r.convener.pull
+	r.serial++
+	pull.serial, pull.sentAt = r.serial, r.now
+	r.send(r.peer(pull.addr), &wire.TableFollow{
+		Serial: r.serial, Standing: r.standing(), Digest: r.table.Digest(), Cursor: cursor, Once: true,
+	})
+}
+
+func (r *Replica) takePulled(m *wire.TableRows) {
+	c := r.convener
+	if r.Learn(m.Records...); m.Cursor.Version == 0 {
+		r.pullFrom(m.Cursor)
+		return
+	}
+	if c.pulled == nil {
+		c.pulled = map[wire.Addr]uint64{}
+	}
+	c.pull.serial, c.pulled[c.pull.addr] = 0, c.pull.digest
+}
+
+// census is what the coordinator has heard.
+type census struct {
+	// heard are the members whose tables it has, and unheard the others.
+	heard   []wire.Standing
+	unheard []wire.Addr
+	// latest is the latest position that any machine has told of.
+	latest wire.Position
+}
+
+func (r *Replica) takeCensus() census {
+	own := r.standing()
+	n := census{heard: []wire.Standing{own}, latest: own.Position}
+	for _, addr := range r.site.Members {
+		switch p := r.peers[addr]; {
+		case addr == r.cfg.Self:
+		case p != nil && r.hasTableOf(p) && p.follow.Standing.Self == p.standing.Self && p.standing.Self.Addr == addr:
+			n.heard = append(n.heard, p.follow.Standing)
+		default:
+			n.unheard = append(n.unheard, addr)
+		}
+	}
+	for _, p := range r.peers {
+		if p.standing.Position.After(n.latest) {
+			n.latest = p.standing.Position
+		}
+	}
+	if n.latest.Index == 0 {
+		n.latest = r.sites.recalled
+	}
+	return n
+}
+
+// convene takes the next step towards a new epoch, if one is needed. It returns what the site is waiting for.
+func (r *Replica) convene() (trouble string) {
+	c, n := r.convener, r.takeCensus()
+	if r.now%pingTime == 0 { // They may know of a leader, or of later voters.
+		for _, addr := range distinct(slices.Concat(addrs(n.latest.Voters, n.latest.Outgoing), r.site.Seeds)) {
+			r.ping(addr, wire.TablePing{Ask: true})
+		}
+	}
+	old, trouble := r.findVoters(n)
+	voters := selves(old)
+	switch givenUp := r.now < c.giveUpUntil && r.now-c.ledAt > giveUpTime; {
+	case givenUp && (trouble != "" || n.latest.Index == 0):
+		voters = r.chooseFirstVoters(n)
+	case n.latest.Index == 0:
+		trouble = r.doubtFirstEpoch(n)
+		voters = r.chooseFirstVoters(n)
+		fallthrough
+	default:
+		if trouble != "" || n.running(n.latest.Voters) && n.running(n.latest.Outgoing) && !givenUp {
+			return trouble
+		}
+	}
+	r.found(n, voters, selves(old))
+	return ""
+}
+
+func (r *Replica) chooseFirstVoters(n census) []wire.Incarnation {
+	if voters := choose(n.heard, r.site.Seeds, nil); len(voters) > 0 {
+		return voters
+	}
+	return []wire.Incarnation{r.self}
+}
+
+// running reports whether most of some voters can still elect a leader. It is false for the voters of no epoch.
+func (n census) running(voters []wire.Incarnation) bool {
+	count := 0
+	for _, s := range n.heard {
+		if slices.Contains(voters, s.Self) && s.Promised.Compare(n.latest.Epoch) <= 0 {
+			count++
+		}
+	}
+	return count >= majority(len(voters)) || len(voters) == 0 && n.latest.Index > 0
+}
+
+// findVoters returns the machines that answer for the latest voters, and why they are not enough to start an epoch.
+func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
+	var missing []wire.Incarnation
+	wiped := false
+	for _, voters := range [][]wire.Incarnation{n.latest.Voters, n.latest.Outgoing} {
+		gone := 0
+		for _, v := range voters {
+			s, ok := n.machineOf(v)
+			if !ok {
+				missing = append(missing, v)
+				continue
+			}
+			if s.Self.Disk != v.Disk {
+				gone++
+			}
+			found = append(found, s)
+		}
+		wiped = wiped || gone >= majority(len(voters))
+	}
+	switch {
+	case len(missing) > 0:
+		return found, fmt.Sprintf("published names wait for their voters; bring back %s, or run `kettle give-up` if that is lost for good",
+			list(addrs(missing)))
+	case wiped && len(n.unheard) > 0:
+		return found, fmt.Sprintf("most voters on published names have lost their disks, and %s may know more; "+
+			"bring it back, or run `kettle give-up`", list(n.unheard))
+	case wiped && !r.site.Whole:
+		return found, "most voters on published names have lost their disks, and a machine that is away may know more; " +
+			"bring back those that `kettle nodes` lacks, or run `kettle give-up`"
+	case len(n.latest.Voters) == 1 && len(n.heard) < r.cfg.BootstrapExpect: // No other voter would show that its disk is old.
+		return found, fmt.Sprintf("the only voter on published names has restarted, and waits for %d machines (--bootstrap-expect); "+
+			"start more, or run `kettle give-up`", r.cfg.BootstrapExpect)
+	}
+	return found, ""
+}
+
+// machineOf returns the member that answers for a voter: the one with its disk, which may have moved, or else the one at its address.
+func (n census) machineOf(v wire.Incarnation) (wire.Standing, bool) {
+	for _, is := range []func(wire.Standing) bool{
+		func(s wire.Standing) bool { return s.Self.Disk == v.Disk && s.Self.Addr == v.Addr },
+		func(s wire.Standing) bool { return s.Self.Disk == v.Disk && s.Was == v.Addr },
+		func(s wire.Standing) bool { return s.Self.Addr == v.Addr },
+	} {
+		if i := slices.IndexFunc(n.heard, is); i >= 0 {
+			return n.heard[i], true
+		}
+	}
+	return wire.Standing{}, false
+}
+
+// doubtFirstEpoch says why machines that know of no epoch should not start one. They see the same at a first start as when
+// their disks were wiped and the rest of their site is out of reach.
+func (r *Replica) doubtFirstEpoch(n census) (trouble string) {
+	const doubt = "this site may be larger than it seems, and does not answer for published names yet; "
+	const orGiveUp = ", or run `kettle give-up` if that has no names to tell of"
+	switch {
+	case !r.site.Majority:
+		return doubt + "bring back most of its machines, or run `kettle give-up` if they are lost for good"
+	case len(n.unheard) > 0:
+		return doubt + "mend the link from " + list(n.unheard) + orGiveUp
+	case !r.sites.asked:
+		return doubt + "it is asking the other sites"
+	case r.sites.answered: // They would remember an epoch.
+		return ""
+	case len(n.heard) == 1 && r.cfg.BootstrapExpect != 1:
+		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
+	case len(r.journal) > 0: // These are not empty disks, but those of a release that had no epochs.
+		return ""
+	}
+	// Most seeds must answer, and so must any that is silent, unless the site's size is known. One that refuses connections
+	// counts as not started yet.
+	var missing []wire.Addr
+	silent := false
+	for _, seed := range r.site.Seeds {
+		if p := r.peer(seed); seed != r.cfg.Self && p.standing.Self.Run == 0 {
+			missing, silent = append(missing, seed), silent || !p.refused
+		}
+	}
+	if len(missing) > 0 && 2*len(missing) >= len(r.site.Seeds) || silent && r.cfg.BootstrapExpect < len(r.site.Seeds) {
+		return doubt + "start its seed " + missing[0].String() + orGiveUp
+	}
+	return ""
+}
+
+// found has the old voters and the new promise an epoch, and starts it once they have.
+func (r *Replica) found(n census, voters, old []wire.Incarnation) {
+	c := r.convener
+	var highest uint64
+	var awaited []wire.Addr
+	outbid := c.proposed.Number <= n.latest.Epoch.Number
+	for _, s := range n.heard {
+		highest = max(highest, s.Floor, s.Promised.Number)
+		if !slices.Contains(voters, s.Self) && !slices.Contains(old, s.Self) {
+			continue
+		}
+		outbid = outbid || s.Promised != c.proposed && max(s.Floor, s.Promised.Number) >= c.proposed.Number
+		if s.Promised != c.proposed || s.Floor < c.proposed.Number && !s.Failing {
+			awaited = append(awaited, s.Self.Addr)
+		}
+	}
+	if outbid {
+		c.proposed, c.proposedAt = wire.Epoch{Number: max(highest, n.latest.Epoch.Number) + 1, Founder: r.self.Run}, r.now
+		awaited = addrs(voters, old)
+	}
+	for _, addr := range awaited {
+		if r.ping(addr, wire.TablePing{Ask: true, Promise: c.proposed}); addr == r.cfg.Self {
+			r.promise(c.proposed)
+		}
+	}
+	if len(awaited) == 0 && (len(n.unheard) == 0 || r.now-c.proposedAt > stragglerTime) {
+		r.reach(wire.Position{Epoch: c.proposed, Index: 1, Term: 1, Voters: voters})
+	}
+}
+
+// selves returns the runs of some machines, each once.
+func selves(machines []wire.Standing) (selves []wire.Incarnation) {
+	for _, s := range machines {
+		if !slices.Contains(selves, s.Self) {
+			selves = append(selves, s.Self)
+		}
+	}
+	return selves
+}
+
+// list names the first few of some machines.
+func list(machines []wire.Addr) string {
+	var names []string
+	for _, addr := range machines[:min(len(machines), maxVoters)] {
+		names = append(names, addr.String())
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,169 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Note is what a disk says besides its records.
+type Note struct {
+	// Owner is the address under which the disk votes, and Disk its number there.
+	Owner wire.Addr `json:"owner"`
+	Disk  uint64    `json:"disk"`
+	// Floor is the highest number of an epoch that it has promised.
+	Floor uint64 `json:"floor,omitzero"`
+	// Position is the entry up to which it has every record.
+	Position wire.Position `json:"position"`
+}
+
+// Stored is what a disk has. Its note is zero if it is empty or damaged.
+type Stored struct {
+	Records [][]byte
+	Note    Note
+	// Lines counts the records and all notes, the outdated ones included.
+	Lines int
+}
+
+// Write adds records to a disk, and replaces its note. After a power cut the disk must not have the note without them.
+type Write struct {
+	Records [][]byte
+	Note    Note
+	// All, unless it is nil, has every record that the disk needs. It may take the place of those that the disk has.
+	All [][]byte
+}
+
+// tableCopy is this machine's table. Invariant: it has every record of the log up to position.
+type tableCopy struct {
+	table    Table
+	position wire.Position
+	// journal lists records from which the table can be rebuilt. It only grows until it is compacted and gets a new ID.
+	journal   [][]byte
+	journalID uint64
+	// marks has, for each digest that the table has had, the length of the journal then.
+	marks map[uint64]int
+
+	owner       wire.Addr
+	disk, floor uint64
+	unsaved     [][]byte
+	// recordsSaved counts the records that have left unsaved.
+	recordsSaved uint64
+	writing      *Write // nil unless one is under way
+	onDisk       Note
+	// failure is that of the last write, at failedAt.
+	failure  error
+	failedAt ticks
+	// lines is about how many the disk has, and compacted how many it had when it was last compacted.
+	lines, compacted int
+}
+
+func (r *Replica) load(table Table, stored Stored) {
+	r.tableCopy = tableCopy{
+		table: table, position: stored.Note.Position, journalID: r.draw(), marks: map[uint64]int{},
+		owner: cmp.Or(stored.Note.Owner, r.cfg.Self), disk: cmp.Or(stored.Note.Disk, r.draw()), floor: stored.Note.Floor,
+		onDisk: stored.Note, lines: stored.Lines,
+	}
+	for _, record := range stored.Records {
+		r.enter(record)
+	}
+	for range table.Records() {
+		r.compacted++
+	}
+}
+
+// Learn merges records that need no agreement, such as those of other sites. They spread to the site even without a leader.
+func (r *Replica) Learn(records ...[]byte) {
+	for _, record := range records {
+		if r.enter(record) {
+			r.active = true
+			r.unsaved = append(r.unsaved, record)
+		}
+	}
+}
+
+// enter merges a record without saving it.
+func (r *Replica) enter(record []byte) (changed bool) {
+	if len(record) > wire.MaxRecord || !r.table.Merge(record) {
+		return false
+	}
+	r.journal = append(r.journal, record)
+	r.marks[r.table.Digest()] = len(r.journal)
+	return true
+}
+
+// Position returns the entry up to which the table has every record.
+func (r *Replica) Position() wire.Position { return r.position }
+
+// reach notes that the table has every record up to a position. A later epoch ends this machine's part in an earlier one.
+func (r *Replica) reach(position wire.Position) {
+	if !position.After(r.position) {
+		return
+	}
+	if position.Epoch != r.position.Epoch {
+		r.leaveGroup()
+	}
+	r.position = position
+	if !slices.Contains(addrs(position.Voters, position.Outgoing), r.owner) || listed(position, r.self.Run) {
+		r.owner = r.cfg.Self
+	}
+	if r.group != nil {
+		r.release(position.Index)
+	}
+}
+
+// committed returns the latest position that this machine knows of. Its disk is given every record up to that.
+func (r *Replica) committed() wire.Position {
+	if r.group != nil && r.group.applied.After(r.position) {
+		return r.group.applied
+	}
+	return r.position
+}
+
+// save starts a write if the disk is behind.
+func (r *Replica) save() {
+	note := Note{Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: r.committed()}
+	behind := len(r.unsaved) > 0 || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position)
+	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
+		return
+	}
+	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note}
+	if r.lines > 2*r.compacted+spareLines {
+		r.writing.All = r.compact()
+	}
+	r.host.Save(*r.writing)
+}
+
+// compact drops the records that later ones have outdated from the journal, and returns all that the disk needs.
+func (r *Replica) compact() [][]byte {
+	r.journal, r.journalID = slices.Collect(r.table.Records()), r.draw()
+	r.marks = map[uint64]int{r.table.Digest(): len(r.journal)}
+	r.lines, r.compacted = len(r.journal), len(r.journal)
+	all := append([][]byte{}, r.journal...)
+	if r.group != nil {
+		for _, entry := range r.group.withheld {
+			all = append(all, entry.records...)
+		}
+	}
+	return all
+}
+
+// Saved takes the end of a write. One that has failed is tried again.
+func (r *Replica) Saved(err error) {
+	written := r.writing
+	r.writing, r.failure, r.failedAt = nil, err, r.now
+	if err == nil {
+		r.onDisk = written.Note
+		r.unsaved = r.unsaved[len(written.Records):]
+		r.recordsSaved += uint64(len(written.Records))
+		r.lines += len(written.Records) + 1
+	}
+	if leader := r.leader(); leader.IsValid() {
+		r.ping(leader, wire.TablePing{})
+	}
+}
+
+// Saving returns how many records this run has saved, how many it has been given to save, and the last write's failure.
+func (r *Replica) Saving() (saved, given uint64, _ error) {
+	return r.recordsSaved, r.recordsSaved + uint64(len(r.unsaved)), r.failure
+}

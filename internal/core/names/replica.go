@@ -1,0 +1,285 @@
+// Package names keeps one table, of published names, agreed among the machines of a site.
+//
+// Every machine has a copy, in memory and on disk. Up to five are also voters, and order the changes with etcd's Raft.
+// Every member follows the site's coordinator, which follows the voters' leader, so a change reaches all in two hops.
+//
+// Raft trusts its disks, and a machine here may start with an old, copied or empty one. So Raft runs in memory only, and
+// each start of a daemon is a new ID in it, which the leader adds once it has caught up. Disks get committed entries, and
+// an entry is durable once most voters have saved it. Only then does it enter any table, or is its sender answered.
+//
+// When most voters' daemons have ended, as in a power cut, their group is over. The coordinator then hears from every
+// voter, joins their tables, and starts a new group, the next epoch. A durable entry is on most of their disks, so a
+// minority of bad ones loses nothing. The first epoch, and one after lost disks, start in the same way, by other rules.
+//
+//	copy.go      this machine's table, and saving it
+//	feed.go      following, and being followed
+//	requests.go  commands and reads, on their way to the leader and back
+//	group.go     driving Raft
+//	leader.go    deciding commands, and answering once they are durable
+//	voters.go    choosing and changing the voters
+//	convene.go   starting an epoch
+//	links.go     the machines that this one talks to
+//
+// The package does no I/O and reads no clock.
+package names
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Config is a machine's settings.
+type Config struct {
+	Self       wire.Addr
+	Site, Rack string
+	Spot       bool
+	// BootstrapExpect is the fewest machines with which the site may start.
+	BootstrapExpect int
+}
+
+// Site is what the membership knows. All but Coordinator and Seeds matter only on the coordinator.
+type Site struct {
+	// Coordinator is unset while there is none.
+	Coordinator wire.Addr
+	Seeds       []wire.Addr
+	// Members are the machines that the coordinator hears, itself included.
+	Members []wire.Addr
+	// Majority is set if they are most of the site, without counting out any machine that was merely silent.
+	Majority bool
+	// Whole is set if every other machine has said goodbye, or has been given up by the operator.
+	Whole bool
+}
+
+// Host does a replica's I/O. No method may block, or call the replica.
+type Host interface {
+	wire.Dialer
+	// Save starts a write, which ends in a call of [Replica.Saved]. There is one at a time.
+	Save(Write)
+	// Answered ends a request.
+	Answered(id uint64, answer []byte)
+}
+
+// Status describes the site's voters, as far as this machine knows.
+type Status struct {
+	Leader wire.Addr
+	Voters []wire.Addr
+	// Trouble says why there is no leader, and what to do. It is empty while that is only an election.
+	Trouble string
+}
+
+// Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
+type Replica struct {
+	cfg    Config
+	host   Host
+	random *rand.Rand
+	self   wire.Incarnation
+	site   Site
+	now    ticks
+	// active is set once names are known to be in use. Until then the replica sends nothing.
+	active   bool
+	retiring bool
+	// promised is the epoch before which this run takes part in none.
+	promised wire.Epoch
+
+	links
+	tableCopy
+	feed
+	requests map[uint64]*request
+	group    *group    // nil unless this run has been a voter in the epoch of its table
+	convener *convener // nil unless this machine coordinates
+	sites    otherSites
+}
+
+// New returns a replica whose table, which must be empty, has what the disk had. Random must differ at each start.
+func New(cfg Config, table Table, stored Stored, host Host, random *rand.Rand) *Replica {
+	r := &Replica{cfg: cfg, host: host, random: random, links: newLinks(), requests: map[uint64]*request{}}
+	r.load(table, stored)
+	r.self = wire.Incarnation{Addr: cfg.Self, Run: r.draw(), Disk: r.disk}
+	r.serial = r.draw()
+	r.active = r.position.Index > 0 || len(r.journal) > 0
+	return r
+}
+
+// draw returns a number that is no other's, and is a valid ID in Raft.
+func (r *Replica) draw() uint64 { return r.random.Uint64()>>3 | 1 }
+
+// Use says that names are in use.
+func (r *Replica) Use() { r.active = true }
+
+// Active reports whether names are known to be in use.
+func (r *Replica) Active() bool { return r.active }
+
+// SetRetiring says whether the machine is stopping or drained, so that another should have its vote.
+func (r *Replica) SetRetiring(retiring bool) { r.retiring = retiring }
+
+// Observe takes the membership's view. The replica keeps its lists.
+func (r *Replica) Observe(site Site) {
+	if old := r.site.Coordinator; old != site.Coordinator {
+		r.hangUp(old) // After an outage, TCP may wait long before it tries again.
+		r.convener = nil
+		if site.Coordinator == r.cfg.Self {
+			r.convener = &convener{ledAt: r.now}
+		}
+	}
+	r.site = site
+}
+
+// Tick lets TickTime pass.
+func (r *Replica) Tick() {
+	if !r.active {
+		return
+	}
+	r.now++
+	r.tendLinks()
+	r.repeatRequests(retryTime)
+	if r.group != nil {
+		r.tickGroup()
+	}
+	if r.convener != nil {
+		r.tickConvener()
+	}
+}
+
+// Idle reports whether Tick may be left out until something else happens.
+func (r *Replica) Idle() bool {
+	following := r.convener == nil && r.upstream.answered && len(r.used) == 1
+	return !r.active || following && !r.votes() && !r.leader().IsValid() && r.failure == nil && len(r.requests) == 0
+}
+
+// Receive takes a message from a ForTable link.
+func (r *Replica) Receive(link wire.Link, m wire.Message) {
+	if link.Site() != r.cfg.Site || !link.Peer().IsValid() {
+		link.Close()
+		return
+	}
+	r.active = true
+	from := r.heardOn(link)
+	switch m := m.(type) {
+	case *wire.TablePing:
+		r.pinged(from, m)
+	case *wire.TableFollow:
+		r.followed(from, m)
+	case *wire.TableRows:
+		r.takeRows(m)
+	case *wire.TableRaft:
+		r.step(from, m)
+	case *wire.TableRequest:
+		r.route(from.addr, m)
+	case *wire.TableAnswer:
+		r.answered(m)
+	}
+}
+
+// Flush does what the calls since the last one have made due.
+func (r *Replica) Flush() {
+	if !r.active {
+		return
+	}
+	if r.votes() {
+		r.join()
+	}
+	if r.group != nil {
+		r.advanceGroup()
+	}
+	r.save()
+	r.follow()
+	r.serveFollowers()
+	r.finishRequests()
+}
+
+// Status describes the site's voters.
+func (r *Replica) Status() Status {
+	leader, trouble := r.outlook()
+	status := Status{Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters)}
+	slices.SortFunc(status.Voters, wire.Addr.Compare)
+	return status
+}
+
+// outlook returns the leader, or else why there is none.
+func (r *Replica) outlook() (leader wire.Addr, trouble string) {
+	switch {
+	case r.convener != nil && r.led():
+		return r.upstreamLeader(), ""
+	case r.convener != nil && r.now-r.convener.ledAt > troubleTime:
+		return wire.Addr{}, r.convener.trouble
+	case r.convener != nil:
+		return wire.Addr{}, ""
+	case r.upstream.answered:
+		return r.upstream.leader, r.upstream.trouble
+	case r.now-r.upstream.lostAt > troubleTime:
+		return wire.Addr{}, "this machine is not in touch with its site's coordinator; run `kettle doctor` on it"
+	}
+	return wire.Addr{}, ""
+}
+
+// standing returns what this machine says of itself.
+func (r *Replica) standing() wire.Standing {
+	s := wire.Standing{
+		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failure != nil,
+		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
+	}
+	s.Withheld = s.Position.After(r.position)
+	if r.owner != r.cfg.Self {
+		s.Was = r.owner
+	}
+	if r.onDisk.Position.Epoch == s.Position.Epoch {
+		s.Saved = r.onDisk.Position.Index
+	}
+	if s.Leader.IsValid() {
+		s.Term = r.group.node.BasicStatus().GetTerm()
+	}
+	return s
+}
+
+// ping sends this machine's standing, with whatever else the message has.
+func (r *Replica) ping(to wire.Addr, m wire.TablePing) {
+	if to == r.cfg.Self {
+		return
+	}
+	r.pingPeer(r.peer(to), m)
+}
+
+func (r *Replica) pingPeer(to *peer, m wire.TablePing) {
+	m.Standing, m.Unfollowed = r.standing(), to.follow == nil
+	if r.send(to, &m) && m.Ask {
+		to.expect(r.now)
+	}
+}
+
+func (r *Replica) pinged(from *peer, m *wire.TablePing) {
+	r.noteStanding(from, m.Standing)
+	if from.addr == r.site.Coordinator {
+		r.promise(m.Promise)
+	}
+	if m.Unfollowed && from.addr == r.upstream.addr {
+		r.upstream.serial = 0
+	}
+	if r.leads() && m.Candidates != nil {
+		r.group.lead.candidates = m.Candidates
+	}
+	if m.Ask {
+		r.pingPeer(from, wire.TablePing{})
+	}
+}
+
+func (r *Replica) noteStanding(from *peer, s wire.Standing) {
+	from.standing, from.heardAt = s, r.now
+	if r.convener != nil {
+		r.convener.noteLeader(s, r.now)
+	}
+}
+
+// fresh returns what the machine at an address has just said of itself. Anyone on the path can forward a connection, so
+// an answer from another address does not count.
+func (r *Replica) fresh(addr wire.Addr) (wire.Standing, bool) {
+	if addr == r.cfg.Self {
+		return r.standing(), true
+	}
+	p := r.peers[addr]
+	if p == nil || p.standing.Self.Addr != addr || r.now-p.heardAt > freshTime {
+		return wire.Standing{}, false
+	}
+	return p.standing, true
+}

@@ -1,0 +1,50 @@
+package names
+
+import "time"
+
+// TickTime is how often [Replica.Tick] is called.
+const TickTime = 100 * time.Millisecond
+
+// ticks counts calls of Tick, so no timeout includes a pause of this process.
+type ticks int64
+
+const (
+	second = ticks(time.Second / TickTime)
+
+	// electionTime is how long a voter waits for its leader, and a leader for a majority.
+	electionTime = second
+	// pingTime spaces the pings of a leader, and those of a coordinator that has none. A standing counts for freshTime.
+	pingTime  = 3 * second / 10
+	freshTime = 3 * second / 2
+	// lostTime is how long a voter may be silent before it is replaced, and a link before it is dialled anew.
+	lostTime = 5 * second
+	// redialTime spaces calls to a machine whose link has ended.
+	redialTime = 3 * second / 10
+	// retryTime spaces the attempts of a request, and of a write that has failed.
+	retryTime = second
+	// troubleTime is how long the lack of a leader goes unexplained. It outlasts an election.
+	troubleTime = 2 * second
+	// stragglerTime is how long a new epoch waits for the copies of members that it does not need.
+	stragglerTime = 2 * second
+	// giveUpTime is how long there must have been no leader before the operator's give-up takes effect.
+	giveUpTime = 3 * second
+	// idleTime is how long a link is kept that nobody uses or follows.
+	idleTime = 10 * second
+)
+
+const (
+	// maxVoters is the most voters that a site has, except during a change.
+	maxVoters = 5
+	// spareCandidates is how many more machines the leader keeps in touch with, so that it can replace a voter at once.
+	spareCandidates = 2
+	// batchSize is about how many bytes of records go into one message, or one entry of the log.
+	batchSize = 256 << 10
+	// maxUnacknowledged bounds the bytes of records that are on their way to followers.
+	maxUnacknowledged = 8 << 20
+	// maxQueued bounds the requests that wait at the leader. Others are dropped, and come again.
+	maxQueued = 1 << 14
+	// keptEntries is the least that a voter keeps of the log in memory, for other voters that are behind.
+	keptEntries = 64
+	// spareLines is how far a saved table may grow beyond twice its size before it is compacted.
+	spareLines = 1024
+)

@@ -1,0 +1,188 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func majority(voters int) int { return voters/2 + 1 }
+
+// listed reports whether a run is among a position's voters.
+func listed(p wire.Position, run uint64) bool {
+	is := func(v wire.Incarnation) bool { return v.Run == run }
+	return slices.ContainsFunc(p.Voters, is) || slices.ContainsFunc(p.Outgoing, is)
+}
+
+func runs(voters []wire.Incarnation) (runs []uint64) {
+	for _, v := range voters {
+		runs = append(runs, v.Run)
+	}
+	return runs
+}
+
+func addrs(lists ...[]wire.Incarnation) (addrs []wire.Addr) {
+	for _, v := range slices.Concat(lists...) {
+		addrs = append(addrs, v.Addr)
+	}
+	return distinct(addrs)
+}
+
+// distinct sorts addresses in place, and drops those that are repeated or unset.
+func distinct(addrs []wire.Addr) []wire.Addr {
+	slices.SortFunc(addrs, wire.Addr.Compare)
+	return slices.DeleteFunc(slices.Compact(addrs), func(a wire.Addr) bool { return !a.IsValid() })
+}
+
+func fit(s wire.Standing) bool { return !s.Retiring && !s.Failing }
+
+// rank returns the best few of some machines to be voters, the best first. Spot machines count only if all are that.
+func rank(machines []wire.Standing, count int, seeds []wire.Addr, sitting []wire.Incarnation) (best []wire.Incarnation) {
+	machines = slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return !fit(s) })
+	if slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
+		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Spot })
+	}
+	inRack := map[string]int{}
+	for len(best) < count && len(machines) > 0 {
+		next := slices.MinFunc(machines, func(a, b wire.Standing) int {
+			return cmp.Or(
+				trueFirst(slices.Contains(seeds, a.Self.Addr), slices.Contains(seeds, b.Self.Addr)),
+				cmp.Compare(inRack[a.Rack], inRack[b.Rack]),
+				trueFirst(slices.Contains(sitting, a.Self), slices.Contains(sitting, b.Self)),
+				a.Self.Addr.Compare(b.Self.Addr))
+		})
+		best = append(best, next.Self)
+		inRack[next.Rack]++
+		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Self == next.Self })
+	}
+	return best
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// choose returns the voters for some machines. Four would outlast no more failures than three.
+func choose(machines []wire.Standing, seeds []wire.Addr, sitting []wire.Incarnation) []wire.Incarnation {
+	voters := rank(machines, maxVoters, seeds, sitting)
+	if len(voters) == 4 {
+		return voters[:3]
+	}
+	return voters
+}
+
+// acquaintances returns the machines from which the leader chooses voters.
+func (r *Replica) acquaintances() []wire.Addr {
+	g := r.group
+	return distinct(slices.Concat(addrs(g.applied.Voters, g.applied.Outgoing), g.lead.candidates))
+}
+
+// wantedVoters chooses among the acquaintances that answer and have caught up with this epoch.
+func (r *Replica) wantedVoters() []wire.Incarnation {
+	applied := r.group.applied
+	var machines []wire.Standing
+	for _, addr := range r.acquaintances() {
+		if s, ok := r.fresh(addr); ok && s.Position.Epoch == applied.Epoch && s.Promised.Compare(applied.Epoch) <= 0 {
+			machines = append(machines, s)
+		}
+	}
+	return choose(machines, r.site.Seeds, applied.Voters)
+}
+
+// mayChangeVoters reports whether it is time to judge the voters. One that has only just fallen silent is waited for, unless
+// another must go: the group could not outlast the loss of both.
+func (r *Replica) mayChangeVoters() bool {
+	g := r.group
+	var answering, undecided, going int
+	for _, v := range g.applied.Voters {
+		s, ok := r.fresh(v.Addr)
+		p := r.peer(v.Addr)
+		switch {
+		case ok && s.Self == v && s.Position.Epoch == g.applied.Epoch:
+			answering++
+			if !fit(s) {
+				going++
+			}
+		case ok && s.Self != v, p.refused:
+			going++
+		case r.now-max(g.lead.since, p.heardAt, p.endedAt) < lostTime:
+			undecided++
+		}
+	}
+	return answering >= majority(len(g.applied.Voters)) && (undecided == 0 || going > 0 && r.now-g.lead.since > pingTime)
+}
+
+// changeVoters takes the next step towards the wanted voters, and reports whether it has taken one.
+//
+// A change ends only once its start is durable among the former voters too. So after a power cut, the disks of any list of
+// voters lead to the next.
+func (r *Replica) changeVoters() bool {
+	g := r.group
+	if len(g.applied.Outgoing) > 0 {
+		if !slices.Contains(g.applied.Voters, r.self) {
+			return r.handOver(g.applied.Voters)
+		}
+		if g.lead.durable < g.applied.Index {
+			return false
+		}
+		check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{}))
+		return true
+	}
+	if !r.mayChangeVoters() {
+		return false
+	}
+	wanted := r.wantedVoters()
+	if !slices.Contains(wanted, r.self) && r.handOver(wanted) {
+		return true
+	}
+	changes := slices.Concat(
+		changesFor(raftpb.ConfChangeAddNode, wanted, g.applied.Voters),
+		changesFor(raftpb.ConfChangeRemoveNode, g.applied.Voters, wanted))
+	if len(wanted) == 0 || len(changes) == 0 {
+		return false
+	}
+	check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: encode(wanted),
+	}))
+	return true
+}
+
+func changesFor(kind raftpb.ConfChangeType, voters, except []wire.Incarnation) (changes []*raftpb.ConfChangeSingle) {
+	for _, v := range voters {
+		if !slices.Contains(except, v) {
+			changes = append(changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(v.Run)})
+		}
+	}
+	return changes
+}
+
+// handOver passes the lead to one of some machines that is a voter and answers. It reports false if none is.
+func (r *Replica) handOver(heirs []wire.Incarnation) bool {
+	for _, v := range heirs {
+		if s, _ := r.fresh(v.Addr); s.Self == v && slices.Contains(r.group.applied.Voters, v) {
+			r.group.node.TransferLeader(v.Run)
+			return true
+		}
+	}
+	return false
+}
+
+// HoldsVote reports whether this machine is a voter, and may yet be relieved. A machine that is stopping waits for that.
+func (r *Replica) HoldsVote() bool {
+	switch {
+	case r.group == nil || !listed(r.position, r.self.Run) && !r.votes():
+		return false
+	case r.leads():
+		return len(r.wantedVoters()) > 0 || r.now-r.group.lead.since <= pingTime
+	}
+	return r.group.silence < troubleTime
+}
