@@ -34,6 +34,8 @@ const (
 	ForRemote
 	// ForNames links carry calls about published names, between any two nodes of the fleet.
 	ForNames
+	// ForTable links keep a site's table of names: between its voters, and from each member to the coordinator.
+	ForTable
 )
 
 // Link is an ordered, reliable conversation with one peer. No method blocks,

@@ -148,6 +148,12 @@ type TableAnswer struct {
 	Answer []byte      `cbor:"5,keyasint,omitempty"`
 }
 
+func (TablePing) limit() int    { return SmallMessage }
+func (TableFollow) limit() int  { return SmallMessage }
+func (TableRows) limit() int    { return 2 << 20 }
+func (TableRequest) limit() int { return MaxTableCommand + SmallMessage }
+func (TableAnswer) limit() int  { return MaxRecord + SmallMessage }
+
 // The two highest IDs are reserved by the Raft library.
 func (i Incarnation) valid() bool { return validAddr(i.Addr) && i.Run != 0 && i.Run < maxTableCount }
 

@@ -128,17 +128,24 @@ func (r *Replica) save() {
 		return
 	}
 	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note}
-	if r.lines > 2*r.compacted+spareLines {
-		r.writing.All = r.compact()
+	compacting := r.lines > 2*r.compacted+spareLines
+	if compacting {
+		r.compact()
+	}
+	if compacting || r.failure != nil { // The file may be gone.
+		r.writing.All = r.allRecords()
 	}
 	r.host.Save(*r.writing)
 }
 
-// compact drops the records that later ones have outdated from the journal, and returns all that the disk needs.
-func (r *Replica) compact() [][]byte {
+// compact drops the records that later ones have outdated from the journal.
+func (r *Replica) compact() {
 	r.journal, r.journalID = slices.Collect(r.table.Records()), r.draw()
 	r.marks = map[uint64]int{r.table.Digest(): len(r.journal)}
 	r.lines, r.compacted = len(r.journal), len(r.journal)
+}
+
+func (r *Replica) allRecords() [][]byte {
 	all := append([][]byte{}, r.journal...)
 	if r.group != nil {
 		for _, entry := range r.group.withheld {

@@ -1,0 +1,165 @@
+// Package tablelog saves a machine's copy of its site's table of names, in the file names/table of a data folder.
+//
+// The file is a log with a checksum on each line. A line is a record of the table, or a note that says how far the records
+// before it go. A note counts them, and is believed only if all are intact. So a torn write or a damaged line makes an old
+// disk, which the site can outlast, and never a disk that claims what it lacks.
+//
+// Zeros follow the last line, so that a full disk can still take an unpublish.
+package tablelog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// reserve is the room that is kept after the last line, while the disk has any. It holds about a hundred changes.
+const reserve = 128 << 10
+
+var errShrunk = errors.New("the saved table of names has been removed or cut short")
+
+// Log is the file. Its owner must not let calls overlap.
+type Log struct {
+	fs   vfs.FS
+	path string
+	// end is where the next line goes, and records counts the intact ones before that.
+	end     int64
+	records int
+	// linked is set once the file's name is known to be durable.
+	linked bool
+}
+
+type line struct {
+	Record []byte      `json:"record,omitempty"`
+	Note   *names.Note `json:"note,omitempty"`
+	// After is the number of records before a note.
+	After int `json:"after,omitzero"`
+}
+
+// Open reads the log of a data folder. It is made by the first write.
+func Open(fsys vfs.FS, data string) (*Log, names.Stored, error) {
+	l := &Log{fs: fsys, path: filepath.Join(data, "names", "table")}
+	var stored names.Stored
+	text, err := l.read()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, stored, vfs.Problem(err)
+	}
+	text = bytes.TrimRight(text, "\x00")
+	for text := range bytes.Lines(text) {
+		switch parsed, intact := record.ParseLine[line](text); {
+		case !intact:
+			continue
+		case parsed.Note == nil:
+			stored.Records = append(stored.Records, parsed.Record)
+		case parsed.After == len(stored.Records) && parsed.Note.Position.Valid():
+			stored.Note = *parsed.Note
+		}
+		stored.Lines++
+	}
+	l.end, l.records = int64(len(text)), len(stored.Records)
+	return l, stored, nil
+}
+
+func (l *Log) read() ([]byte, error) {
+	file, err := l.fs.Open(l.path, vfs.Read)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// A daemon that was killed may have left a write unsynced. A disk that takes no writes must still give its records.
+	_ = file.Sync()
+	_ = l.link()
+	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
+// Create adds records to the log of a data folder that has had none, as a conversion does.
+func Create(fsys vfs.FS, data string, records [][]byte) error {
+	l, stored, err := Open(fsys, data)
+	if err != nil {
+		return err
+	}
+	return l.Save(names.Write{Records: records, Note: stored.Note})
+}
+
+// Save makes a write durable. After an error, the next write must begin with the same records.
+func (l *Log) Save(w names.Write) error {
+	if !l.linked {
+		if err := l.fs.Mkdir(filepath.Dir(l.path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return vfs.Problem(err)
+		}
+	}
+	// Compacting needs room for a second file. Without that, the log grows into its reserve.
+	if w.All == nil || l.replace(w.All, w.Note) != nil {
+		if err := l.append(l.path, w.Records, w.Note); err != nil {
+			l.linked = false
+			return vfs.Problem(err)
+		}
+	}
+	return vfs.Problem(l.link())
+}
+
+func (l *Log) link() error {
+	if l.linked {
+		return nil
+	}
+	dir := filepath.Dir(l.path)
+	err := cmp.Or(l.fs.SyncDir(dir), l.fs.SyncDir(filepath.Dir(dir)))
+	l.linked = err == nil
+	return err
+}
+
+func (l *Log) replace(records [][]byte, note names.Note) error {
+	draft := l.path + ".new"
+	if err := l.fs.Remove(draft); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	next := Log{fs: l.fs, path: l.path}
+	err := next.append(draft, records, note)
+	if err == nil {
+		err = l.fs.Rename(draft, l.path)
+	}
+	if err != nil {
+		_ = l.fs.Remove(draft)
+		return err
+	}
+	*l = next
+	return nil
+}
+
+func (l *Log) append(path string, records [][]byte, note names.Note) error {
+	text := []byte("\n") // It ends a line that a power cut has torn.
+	for _, r := range records {
+		text = append(text, record.Line(line{Record: r})...)
+	}
+	text = append(text, record.Line(line{Note: &note, After: l.records + len(records)})...)
+	end := l.end + int64(len(text))
+
+	file, err := l.fs.Open(path, vfs.Update)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size < l.end {
+		return cmp.Or(err, errShrunk)
+	}
+	if _, err := file.WriteAt(text, l.end); err != nil {
+		return err
+	}
+	if size := max(info.Size, end); size < end+reserve/2 {
+		_, _ = file.WriteAt(make([]byte, end+reserve-size), size) // A full disk gives what it can.
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	l.end, l.records = end, l.records+len(records)
+	return nil
+}
