@@ -26,7 +26,7 @@ func (n *Node) GiveUp(ctx context.Context, waiting func(reason string)) (gone []
 			gone = slices.Clone(listed)
 		}
 		if done {
-			n.names.GiveUp(ctx)
+			n.table.GiveUp(ctx)
 			return slices.DeleteFunc(gone, func(addr wire.Addr) bool { return slices.Contains(listed, addr) }), nil
 		}
 		waiting(why)

@@ -40,6 +40,10 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 		in.names.Received(link, m)
 		return
 	}
+	if link.Purpose() == wire.ForTable {
+		in.table.Received(link, m)
+		return
+	}
 	if terms, ok := m.(*wire.Coding); ok {
 		in.post(func() { in.coded.hear(link, terms) })
 		return
@@ -52,6 +56,10 @@ func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	if link.Purpose() == wire.ForNames {
 		in.names.Closed(link, cause)
+		return
+	}
+	if link.Purpose() == wire.ForTable {
+		in.table.Closed(link, cause)
 		return
 	}
 	in.post(func() {

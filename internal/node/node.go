@@ -41,6 +41,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -135,6 +136,8 @@ type Node struct {
 	console   *jobs.Console
 	fleet     *fleetEnds
 	names     *names.Service
+	table     *replica.Service
+	tableSite tableSite
 	roster    *rosterFile
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
@@ -306,6 +309,7 @@ type machine struct {
 func (m machine) Flush() time.Time {
 	due := m.Node.Flush()
 	m.node.roster.tell(m.node.names, m.Node)
+	m.node.tellTable(m.Node)
 	return due
 }
 
@@ -314,13 +318,14 @@ func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
+	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	n.loop.Work(func() {
 		<-ctx.Done()
-		n.names.Leave() // It needs the links, and so the loop.
+		n.table.Leave() // It needs the links, and so the loop.
 		if n.retires() {
 			_ = n.loop.Call(n.core.Retire) // A loop that has ended says no goodbye.
 		}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/node/replica"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file connects the node to package replica, which keeps the site's table of names.
+
+// censusPause spaces a coordinator's lists of its members, each of which takes time in proportion to the site.
+const censusPause = 2 * names.TickTime
+
+// openTable sets n.table, and loads the saved records into an empty table.
+func openTable(n *Node, table names.Table) (err error) {
+	cfg := n.cfg
+	n.table, err = replica.Open(replica.Config{
+		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Spot: cfg.Spot, BootstrapExpect: cfg.BootstrapExpect,
+		Seeds: func() []wire.Addr { return n.reloaded.Load().Join }, Log: cfg.Log,
+	}, table, namesHost{n})
+	return err
+}
+
+// tableSite is what the table was last told of the site. The loop owns it.
+type tableSite struct {
+	coordinator wire.Addr
+	toldAt      time.Time
+}
+
+// tellTable passes on a change of coordinator at once. On the coordinator, it also passes on the members now and then.
+func (n *Node) tellTable(node *core.Node) {
+	coordinator, isolated := node.Coordinator()
+	coordinates := coordinator.IsValid() && coordinator == n.cfg.Listen
+	if coordinator == n.tableSite.coordinator && (!coordinates || time.Since(n.tableSite.toldAt) < censusPause) {
+		return
+	}
+	n.tableSite = tableSite{coordinator, time.Now()}
+	site := names.Site{Coordinator: coordinator}
+	if coordinates {
+		for _, machine := range node.Lasting() {
+			site.Members = append(site.Members, machine.Addr)
+		}
+		site.Majority = node.Majority() && !isolated
+		site.Whole = site.Majority && len(site.Members) >= len(n.roster.members) &&
+			!slices.ContainsFunc(n.roster.edition.Away.List(), func(m wire.Absentee) bool { return !m.Retired })
+	}
+	n.table.Observe(site)
+}
