@@ -88,12 +88,16 @@ const (
 // NameSync is one round of making two nodes' tables of bindings equal.
 type NameSync struct {
 	State NameState `cbor:"1,keyasint"`
-	// Agree has the receiver first catch up with its site's voters, who commit what they lack. Sites has its coordinator
+	// Agree has the receiver first catch up with its site's voters. Sites has its coordinator
 	// do that with every other site.
 	Agree bool `cbor:"2,keyasint,omitzero"`
 	Sites bool `cbor:"3,keyasint,omitzero"`
 	// Keepers asks for the keepers of the receiver's site, and a few machines that could be.
 	Keepers bool `cbor:"4,keyasint,omitzero"`
+	// Save has it also put its table on its disk.
+	Save bool `cbor:"6,keyasint,omitzero"`
+	// Position is that of the sender's site, for another site to remember.
+	Position Position `cbor:"5,keyasint,omitzero"`
 }
 
 // NameState describes a node's table, and may carry a part of it.
@@ -101,7 +105,7 @@ type NameState struct {
 	Digest uint64 `cbor:"1,keyasint,omitzero"`
 	// Buckets has the digest of each part. It is sent once the two Digests are known to differ.
 	Buckets    []uint64    `cbor:"2,keyasint,omitempty"`
-	Bindings   []Binding   `cbor:"3,keyasint,omitempty"`
+	Records    [][]byte    `cbor:"3,keyasint,omitempty"`
 	Namespaces []Namespace `cbor:"4,keyasint,omitempty"`
 }
 
@@ -196,7 +200,11 @@ type NameReply struct {
 	Crowded bool        `cbor:"12,keyasint,omitzero"`
 	Report  *NameReport `cbor:"13,keyasint,omitzero"`
 	Notice  *NameNotice `cbor:"14,keyasint,omitzero"`
-	// News is set if the request had bindings that the sender lacked.
+	// Position is as in NameSync, and Recalled the latest that the sender has heard of the asker's site. It tells machines
+	// with empty disks that their site has had voters.
+	Position Position `cbor:"17,keyasint,omitzero"`
+	Recalled Position `cbor:"18,keyasint,omitzero"`
+	// News is set if the request had records that the sender lacked.
 	News bool `cbor:"15,keyasint,omitzero"`
 }
 
@@ -239,7 +247,8 @@ const (
 // maxNameCount leaves room to count on.
 const maxNameCount = 1 << 62
 
-func (b Binding) valid() bool {
+// Valid reports whether a binding from another node is within range.
+func (b Binding) Valid() bool {
 	_, err := source.ParsePublished(b.String())
 	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
 }
@@ -248,7 +257,7 @@ func (n Namespace) valid() bool { return source.CheckNamespace(n.Name) == nil &&
 
 func (s NameState) valid() bool {
 	return (len(s.Buckets) == 0 || len(s.Buckets) == NameBuckets) && all(s.Namespaces, Namespace.valid) &&
-		all(s.Bindings, func(b Binding) bool { return b.valid() && b.Sequence > 0 })
+		all(s.Records, func(r []byte) bool { return len(r) <= MaxRecord })
 }
 
 func (k Keeper) valid() bool { return validAddr(k.Addr) && short(k.Site) && short(k.Rack) }
@@ -263,9 +272,9 @@ func (r *NameRequest) valid() bool {
 	switch {
 	case r.Sync != nil && !r.Sync.State.valid(),
 		r.Search != nil && !short(r.Search.Prefix),
-		r.Bind != nil && !r.Bind.valid(),
-		r.Refer != nil && !r.Refer.valid(),
-		r.Keep != nil && (!r.Keep.Binding.valid() || !validListing(&source.Listing{Files: r.Keep.Files})),
+		r.Bind != nil && !r.Bind.Valid(),
+		r.Refer != nil && !r.Refer.Valid(),
+		r.Keep != nil && (!r.Keep.Binding.Valid() || !validListing(&source.Listing{Files: r.Keep.Files})),
 		r.Trim != nil && !all(r.Trim.Others, Keeper.valid),
 		r.Place != nil && !r.Place.Beside.valid():
 		return false
@@ -280,5 +289,5 @@ func (r *NameReply) valid() bool {
 		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid):
 		return false
 	}
-	return validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.valid())
+	return validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.Valid())
 }

@@ -1,68 +1,120 @@
 package registry
 
 import (
-	"cmp"
 	"encoding/json"
-	"fmt"
+	"iter"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Change is one command of the state machine. It sets one field. Every change may be applied twice, or late, and then does
-// no more than it would have done at once.
+// record is one member of the table, as the voters and every disk have it. It sets one field.
 //
-// Its encoding is stored in the voters' logs, so a field may be added and never changed. A voter that met a field of a later
-// release would fall out of step with the others, so a new kind of change must wait until all voters know it.
+// A new fact is a new kind of record, and never a new field of an old one, since an earlier release would drop that. It
+// keeps and passes on the records that it does not know.
+type record struct {
+	Publish *wire.Binding `json:"publish,omitempty"`
+}
+
+// Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, does no more than deciding
+// it once.
 type Change struct {
-	// Bind is a proposal. It is merged unless [Table.Bind] refuses it.
+	// Bind is a proposal, for [Table.Bind].
 	Bind *wire.Binding `json:"bind,omitempty"`
-	// Merge has publishes that were decided before: by another site, by an unpublish, or in a table that was lost.
-	Merge []wire.Binding `json:"merge,omitempty"`
+	// Commit has publishes that need no decision, only the voters' disks: those that another site has bound, and tombstones.
+	Commit []wire.Binding `json:"commit,omitempty"`
 }
 
-// Encode returns the change as a command for the log.
-func (c Change) Encode() []byte {
-	command, _ := json.Marshal(c) // It is plain data.
-	return command
+// Verdict is the answer to a Change.
+type Verdict struct {
+	Bound   wire.Binding   `json:"bound,omitzero"`
+	Problem *errcode.Error `json:"problem,omitempty"`
 }
 
-// DecodeChange undoes Encode.
-func DecodeChange(command []byte) (c Change, _ error) {
-	if err := json.Unmarshal(command, &c); err != nil {
-		return Change{}, fmt.Errorf("a change of published names: %w", err)
+func encode(value any) []byte {
+	text, _ := json.Marshal(value) // It is plain data.
+	return text
+}
+
+// Encode returns the change as a command for [Table.Decide].
+func (c Change) Encode() []byte { return encode(c) }
+
+// ReadVerdict returns the binding or the error in an answer of [Table.Decide].
+func ReadVerdict(answer []byte) (wire.Binding, error) {
+	var v Verdict
+	if err := json.Unmarshal(answer, &v); err != nil {
+		return v.Bound, errcode.New(errcode.Corrupt, "the voters' answer cannot be read: %w", err)
 	}
-	return c, nil
+	if v.Problem != nil {
+		return v.Bound, v.Problem
+	}
+	return v.Bound, nil
 }
 
-// Apply makes a change, and returns the publishes that are new or different. Equal tables give equal results.
-func (t *Table) Apply(c Change) (changed []wire.Binding) {
-	merge := func(b wire.Binding) {
-		if merged, news := t.Merge(b); news {
-			changed = append(changed, merged)
+// Records returns the records of some publishes.
+func Records(publishes ...wire.Binding) (records [][]byte) {
+	for _, b := range publishes {
+		records = append(records, encode(record{Publish: &b}))
+	}
+	return records
+}
+
+// Decide returns the records that carry out a command, and the verdict for its sender. It does not change the table.
+func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer []byte) {
+	var c Change
+	switch err := json.Unmarshal(command, &c); {
+	case err == nil && c.Bind != nil && c.Bind.Valid():
+		c.Bind.Sequence = uint64(max(now.UnixMilli(), 0))
+		bound, err := t.Bind(*c.Bind)
+		if err != nil {
+			return nil, encode(Verdict{Problem: errcode.From(err)})
+		}
+		return Records(bound), encode(Verdict{Bound: bound})
+	case err == nil && len(c.Commit) > 0:
+		return Records(c.Commit...), encode(Verdict{})
+	}
+	return nil, encode(Verdict{Problem: errcode.New(errcode.Invalid, "the voters' leader does not know this change; upgrade the voters")})
+}
+
+// MergeRecord takes in a record, and reports whether that was news.
+func (t *Table) MergeRecord(text []byte) (changed bool) {
+	var r record
+	if json.Unmarshal(text, &r) == nil && r.Publish != nil && r.Publish.Valid() && r.Publish.Sequence > 0 {
+		_, changed = t.Merge(*r.Publish)
+		return changed
+	}
+	key := hash(string(text))
+	in := &t.buckets[key%wire.NameBuckets]
+	if in.unknown[key] != nil || len(text) == 0 {
+		return false
+	}
+	if in.unknown == nil {
+		in.unknown = map[uint64][]byte{}
+	}
+	in.unknown[key] = text
+	in.digest ^= key
+	return true
+}
+
+// Records yields the records from which MergeRecord would rebuild the table.
+func (t *Table) Records() iter.Seq[[]byte] {
+	return slices.Values(t.Differing(new(Table).Buckets(), math.MaxInt))
+}
+
+// Differing returns the records in the parts that differ from those of another table, given its Buckets. It stops after the
+// part with which it reaches limit.
+func (t *Table) Differing(theirs []uint64, limit int) (records [][]byte) {
+	for i, digest := range theirs {
+		if in := &t.buckets[i]; digest != in.digest && len(records) < limit {
+			for _, publishes := range in.publishes {
+				records = append(records, Records(publishes...)...)
+			}
+			records = slices.AppendSeq(records, maps.Values(in.unknown))
 		}
 	}
-	if c.Bind != nil {
-		if bound, err := t.Bind(*c.Bind); err == nil {
-			merge(bound)
-		}
-	}
-	for _, b := range c.Merge {
-		merge(b)
-	}
-	return changed
-}
-
-// Snapshot returns the change that makes this table of an empty one. It is the same for equal tables.
-func (t *Table) Snapshot() Change {
-	var all []wire.Binding
-	for i := range t.buckets {
-		for _, key := range slices.Sorted(maps.Keys(t.buckets[i].publishes)) {
-			all = append(all, slices.SortedFunc(slices.Values(t.publishes(key)), func(a, b wire.Binding) int {
-				return cmp.Compare(a.Nonce, b.Nonce)
-			})...)
-		}
-	}
-	return Change{Merge: all}
+	return records
 }

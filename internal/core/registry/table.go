@@ -1,4 +1,4 @@
-// Package registry is the table of published names, as a state machine that a site's voters replicate (change.go). It
+// Package registry is the table of published names, as a state machine that a site's voters keep (change.go). It
 // decides what a name means and whether a tag may be bound (tags.go), and which machines keep a release (placement.go).
 //
 // The package does no I/O and reads no clock.
@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -45,7 +44,8 @@ type Table struct {
 
 type bucket struct {
 	publishes map[uint64][]wire.Binding // by key
-	digest    uint64                    // the exclusive or of their hashes
+	unknown   map[uint64][]byte         // records of a later release, by their hashes
+	digest    uint64                    // the exclusive or of the hashes of both
 }
 
 // Merge takes in a publish. It returns the result, and whether that was news.
@@ -73,13 +73,6 @@ func join(b, other wire.Binding) wire.Binding {
 	b.Name = min(b.Name, other.Name) // They differ at most in case.
 	b.Generation, b.File = max(b.Generation, other.Generation), max(b.File, other.File)
 	return firstBound(b, other)
-}
-
-// Has reports whether merging a publish would change nothing.
-func (t *Table) Has(b wire.Binding) bool {
-	key := Key(b)
-	i := t.findPublish(key, b.Nonce)
-	return i >= 0 && join(b, t.publishes(key)[i]) == t.publishes(key)[i]
 }
 
 // firstBound returns a publish with the order that its binding was first given. A site that was cut off may bind the same
@@ -155,9 +148,6 @@ func (t *Table) Empty() bool { return len(t.byName) == 0 }
 // Namespaces yields those in which anything was ever published.
 func (t *Table) Namespaces() iter.Seq[string] { return maps.Keys(t.namespaces) }
 
-// Uses reports whether anything was ever published in a namespace.
-func (t *Table) Uses(namespace string) bool { return t.namespaces[namespace] }
-
 // Entered returns the bindings of a name, the latest first.
 func (t *Table) Entered(name string) []wire.Binding { return t.sorted(t.byName[strings.ToLower(name)]) }
 
@@ -203,22 +193,4 @@ func (t *Table) Buckets() []uint64 {
 		digests[i] = t.buckets[i].digest
 	}
 	return digests
-}
-
-// Differing returns the publishes in the parts that differ from those of another table, given its Buckets. It stops
-// after the part with which it reaches limit.
-func (t *Table) Differing(theirs []uint64, limit int) (bindings []wire.Binding) {
-	for i, digest := range theirs {
-		if digest != t.buckets[i].digest && len(bindings) < limit {
-			for _, publishes := range t.buckets[i].publishes {
-				bindings = append(bindings, publishes...)
-			}
-		}
-	}
-	return bindings
-}
-
-// Beyond returns the publishes that another table lacks.
-func (t *Table) Beyond(other *Table) []wire.Binding {
-	return slices.DeleteFunc(t.Differing(other.Buckets(), math.MaxInt), other.Has)
 }

@@ -118,11 +118,11 @@ func (t *Table) OrderedByClocks(b wire.Binding) bool {
 	return b.Place > 0 && len(earlier) >= b.Place && slices.ContainsFunc(earlier, wire.Binding.Live)
 }
 
-// Unpublish returns what to merge in order to end a tag: each of its live publishes that the table has, unpublished.
+// Unpublish returns what to merge in order to end a tag: each of its publishes that the table has, unpublished.
 func (t *Table) Unpublish(name, tag string) (ended []wire.Binding) {
 	for _, b := range t.Entered(name) {
 		for _, publish := range t.publishes(Key(b)) {
-			if b.Tag == tag && publish.Live() {
+			if b.Tag == tag {
 				ended = append(ended, Unpublished(publish))
 			}
 		}

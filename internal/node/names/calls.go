@@ -180,19 +180,19 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 func (s *Service) Closed(link wire.Link) {
 	s.calls.closed(link)
 	if _, own, _ := s.findCoordinator(); own != nil {
-		own.lost(link)
+		own.hungUp(link)
 	}
 }
 
-// serve answers a request. The link is nil if that is this node's own.
+// serve answers a request. The link is nil if that is this node's own, which a Sync never is.
 func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link) (reply wire.NameReply, _ error) {
 	switch {
 	case r.Sync != nil:
-		return s.serveSync(ctx, *r.Sync, r.Hops)
+		return s.serveSync(ctx, *r.Sync, link.Site(), r.Hops)
 	case r.Search != nil:
 		return s.search(ctx, *r.Search, r.Hops), nil
 	case r.Bind != nil:
-		bound, err := s.bind(ctx, *r.Bind)
+		bound, _, err := s.bind(ctx, *r.Bind)
 		if err == nil {
 			reply.Bound = &bound
 		}

@@ -55,6 +55,7 @@ func newCoordinator(s *Service) *coordinator {
 
 func (c *coordinator) run() {
 	c.enlist()
+	c.passOnSites()
 	for ok := pause(c.ctx, retryPatience, nil); ok; ok = pause(c.ctx, c.tick(beatPause), c.wake) {
 		c.enlist()
 		if !c.inUse() {
@@ -104,8 +105,8 @@ func (c *coordinator) hear(from wire.NameReport, link wire.Link) {
 	}
 }
 
-// lost forgets a keeper whose link has closed, so that one which has crashed is missed at once.
-func (c *coordinator) lost(link wire.Link) {
+// hungUp forgets a keeper whose link has closed, so that one which has crashed is missed at once.
+func (c *coordinator) hungUp(link wire.Link) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	if c.reports[link.Peer()].link == link {

@@ -64,7 +64,7 @@ type keptCopy struct {
 
 func newCopies(s *Service, promises map[uint64]published.Promise, drained bool) *copies {
 	c := &copies{
-		service: s, wake: make(chan struct{}, 1), rechecks: make(chan struct{}, maxRechecks),
+		service: s, wake: s.table.changed, rechecks: make(chan struct{}, maxRechecks),
 		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(), drained: drained,
 	}
 	for key, p := range promises {
@@ -353,7 +353,7 @@ func (c *copies) settle(key uint64) (_ wire.Binding, discard bool) {
 		c.mu.Unlock()
 		// The unpublish is saved first, or a restart would find the tag published and the files gone. But a full disk
 		// takes nothing until they are gone, and then a restart has to hear of it from the other nodes.
-		c.service.saveOrWarn()
+		_ = c.service.save(c.service.ctx)
 		c.retract(key)
 		return b, true
 	case bound && b.Live() && !k.promised && k.intact != nil:

@@ -43,7 +43,18 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 			outcome.Bindings = append(outcome.Bindings, b)
 		}
 	}
-	return outcome, nil
+	s.awaitRelief(ctx, waiting)
+	return outcome, ctx.Err()
+}
+
+// awaitRelief gives the leader time to move this node's vote. A machine that no other can relieve stays a voter, and the
+// site can do without its disk as it can without any one voter's.
+func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for len(s.observed().Members) > 1 && slices.Contains(s.replica.Status().Voters, s.cfg.Self) && pause(ctx, retryPause, nil) {
+		waiting("another machine is taking this one's vote on names")
+	}
 }
 
 // Drained reports whether the node has been drained, and keeps no release.
@@ -99,6 +110,7 @@ func (c *copies) setDrained(drained bool) error {
 	if err := c.service.folder.SetDrained(drained); err != nil {
 		return err
 	}
+	c.service.replica.SetDrained(drained)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drained = drained

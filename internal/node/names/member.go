@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -53,7 +54,9 @@ func (s *Service) namespaces() []wire.Namespace {
 // namespacesLocked returns the namespaces that some node is known to list, or to have published in.
 func (s *Service) namespacesLocked() (namespaces []wire.Namespace) {
 	now := time.Now()
-	for _, name := range slices.AppendSeq(slices.Clone(s.cfg.Namespaces), s.table.Namespaces()) {
+	names := slices.Clone(s.cfg.Namespaces)
+	s.read(func(t *registry.Table) { names = slices.AppendSeq(names, t.Namespaces()) })
+	for _, name := range names {
 		s.listed[strings.ToLower(name)] = now
 	}
 	maps.DeleteFunc(s.listed, func(_ string, heard time.Time) bool { return now.Sub(heard) > namespaceLife })
@@ -66,12 +69,14 @@ func (s *Service) namespacesLocked() (namespaces []wire.Namespace) {
 }
 
 func (s *Service) learnNamespaces(namespaces []wire.Namespace) {
+	if len(namespaces) > 0 {
+		s.replica.SetInUse()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, namespace := range namespaces {
 		if s.listed[namespace.Name].IsZero() {
 			signal(s.wake)
-			signal(s.learnt)
 			signal(s.copies.wake)
 			if s.own != nil {
 				signal(s.own.wake)

@@ -4,7 +4,7 @@
 // it. Sites merge their tables. The table does not say where a release's files are, because a lost copy must be replaced
 // even while the voters cannot agree on anything. Keepers report to the site's coordinator instead, which places copies.
 //
-//	table.go        this node's table, and keeping it in step with the voters
+//	table.go        this node's table, and asking the voters
 //	sync.go         making two nodes' tables equal
 //	calls.go        requests and replies over links
 //	member.go       namespaces, and what a member tells its coordinator
@@ -31,11 +31,11 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Config is a service's settings.
@@ -92,30 +92,26 @@ type Host interface {
 
 // Service is one node's part in published names. It is safe for concurrent use.
 type Service struct {
-	cfg    Config
-	host   Host
-	voters Voters
-	folder *published.Folder
-	calls  *caller
-	copies *copies
-	finds  finds
+	cfg     Config
+	host    Host
+	table   *Table
+	replica Replica
+	folder  *published.Folder
+	calls   *caller
+	copies  *copies
+	finds   finds
 
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// wake has the service see whether it has anything new to report, and learnt has it look at its table.
-	wake, learnt chan struct{}
+	// wake has the service see whether it has anything new to report.
+	wake chan struct{}
 	// greeted is closed once the fleet has told this node its namespaces.
 	greeted  chan struct{}
 	greet    func() // closes it, once
 	searches singleflight.Group
-	saving   sync.Mutex // is held while the log is written, and taken before mu
 
-	mu sync.Mutex // guards what follows, and is never held during I/O
-	// agreed is the voters' table, as far as this node has followed it. table has that, and whatever else the node has ever
-	// heard of. Answers come from table.
-	agreed, table registry.Table
-	unsaved       []wire.Binding
+	mu sync.Mutex // guards what follows, and is never held during I/O or a call of replica
 	// listed has when a node that lists each namespace was last heard to.
 	listed map[string]time.Time
 	site   Site
@@ -124,20 +120,20 @@ type Service struct {
 	endTerm context.CancelFunc
 	own     *coordinator // nil unless this node has that role
 	notice  wire.NameNotice
+	// recalled has the latest position of each other site.
+	recalled map[string]wire.Position
+	// short and lost count the releases with too few keepers, and with none. Only a coordinator knows them.
+	short, lost int
 	// troubled is when lookups began to lack the voters or the coordinator, and lastTroubled when one last did.
 	troubled, lastTroubled time.Time
 }
 
-// Open reads what the disk says. From then on Kept protects the node's copies. Run must follow.
-func Open(cfg Config, host Host) (*Service, error) {
+// Open reads what the disk says. The replica must have loaded the table. From then on Kept protects the node's copies. Run must follow.
+func Open(cfg Config, host Host, table *Table, replica Replica) (*Service, error) {
 	s := &Service{
 		cfg: cfg, host: host, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
-		learnt: make(chan struct{}, 1), listed: map[string]time.Time{},
+		table: table, replica: replica, recalled: map[string]wire.Position{}, listed: map[string]time.Time{},
 		finds: finds{wake: make(chan struct{}, 1)},
-	}
-	bindings, err := s.folder.Bindings()
-	if err != nil {
-		return nil, err
 	}
 	promises, err := s.folder.Promises()
 	if err != nil {
@@ -152,13 +148,14 @@ func Open(cfg Config, host Host) (*Service, error) {
 	s.greet = sync.OnceFunc(func() { close(s.greeted) })
 	s.calls = newCaller(host)
 	s.copies = newCopies(s, promises, drained)
-	for _, b := range bindings {
-		s.table.Merge(b)
-	}
 	for _, p := range promises {
 		if p.Files != nil {
 			s.learn(p.Binding)
 		}
+	}
+	replica.SetDrained(drained)
+	if s.inUse() {
+		replica.SetInUse()
 	}
 	if !cfg.Self.IsValid() {
 		s.greet()
@@ -171,7 +168,6 @@ func (s *Service) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
-		s.spawn(s.tendTable)
 		s.spawn(s.copies.maintain)
 		s.spawn(s.searchCache)
 	}
@@ -181,7 +177,6 @@ func (s *Service) Run(ctx context.Context) {
 	s.mu.Unlock()
 	s.workers.Wait()
 	s.calls.close()
-	s.saveOrWarn()
 }
 
 // spawn starts a worker, unless the service has stopped.
@@ -204,7 +199,7 @@ func (s *Service) Observe(site Site) {
 	}
 	s.endTerm()
 	s.term, s.endTerm = context.WithCancel(s.ctx)
-	s.own = nil
+	s.own, s.short, s.lost = nil, 0, 0
 	if site.Coordinator.IsValid() && site.Coordinator == s.cfg.Self && s.ctx.Err() == nil {
 		s.own = newCoordinator(s)
 		s.workers.Go(s.own.run)
@@ -227,11 +222,18 @@ func (s *Service) findCoordinator() (addr wire.Addr, own *coordinator, term cont
 	return s.site.Coordinator, s.own, s.term
 }
 
-// Warnings names the published releases that are short of copies.
-func (s *Service) Warnings() []string {
+// Status describes the site's voters, and what is wrong with its names. It is nil in a fleet without namespaces.
+func (s *Service) Status() (_ *status.Names, warnings []string) {
+	if !s.inUse() || !s.cfg.Self.IsValid() {
+		return nil, nil
+	}
+	voters := s.replica.Status()
+	if voters.Trouble != "" {
+		warnings = []string{voters.Trouble}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.notice.Warnings
+	return &status.Names{Voters: voters.Voters, Leader: voters.Leader, Short: s.short, Lost: s.lost}, append(warnings, s.notice.Warnings...)
 }
 
 // signal wakes the goroutine that waits on a channel with room for one value.

@@ -86,7 +86,7 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 }
 
 // Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once the voters of this site have
-// committed that, and those of every other that answers.
+// committed that, and every other site that answers has heard.
 func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Outcome, error) {
 	var tagged []wire.Binding
 	unheard, err := s.withMajority(ctx, waiting)
@@ -99,9 +99,9 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 			"%s was never published; check the name and the tag", target))
 	}
 	for { // Whenever a site answers for the first time, another round ends what that knows besides.
-		var ended registry.Change
-		s.read(func(t *registry.Table) { ended.Merge = t.Unpublish(target.Repo, target.Revision) })
-		if err := retry(ctx, waiting, func() error { return s.commit(ctx, ended) }); err != nil {
+		var ended []wire.Binding
+		s.read(func(t *registry.Table) { ended = t.Unpublish(target.Repo, target.Revision) })
+		if err := s.commit(ctx, waiting, ended...); err != nil {
 			return Outcome{}, err
 		}
 		unanswered, err := s.catchUp(ctx, waiting)
@@ -112,10 +112,32 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		still := slices.DeleteFunc(slices.Clone(unheard), func(site string) bool { return !slices.Contains(unanswered, site) })
 		if len(still) == len(unheard) {
 			s.copies.review(ctx) // The room is free when the command ends.
-			return Outcome{Bindings: tagged, Unanswered: unanswered, Caveat: s.doubtAfter(unanswered).caveat}, nil
+			if len(unanswered) >= len(s.cfg.Remotes()) {
+				err = retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
+			}
+			return Outcome{Bindings: tagged, Unanswered: unanswered, Caveat: s.doubtAfter(unanswered).caveat}, err
 		}
 		unheard = still
 	}
+}
+
+// saveElsewhere has a second machine save the table if the site has only one voter, unless it has no other member. The site
+// would recover from the loss of that voter's disk with whatever the rest remember.
+func (s *Service) saveElsewhere(ctx context.Context) error {
+	voters := s.replica.Status().Voters
+	others := slices.DeleteFunc(slices.Clone(s.observed().Members), func(a wire.Addr) bool { return slices.Contains(voters, a) })
+	if len(voters) > 1 || len(others) == 0 {
+		return nil
+	}
+	for _, addr := range others {
+		brief, cancel := context.WithTimeout(ctx, memberTimeout)
+		reply, err := s.exchange(brief, peer{addr: addr, site: s.cfg.Site}, wire.NameSync{Save: true}, 0)
+		if cancel(); err == nil && len(reply.Unanswered) == 0 {
+			return nil
+		}
+	}
+	return errcode.New(errcode.Unavailable, "only one machine has saved the change, so the loss of its disk would undo it; "+
+		"start another machine of site %s, or run `kettle give-up` if the others are lost for good", s.cfg.Site)
 }
 
 // otherSites leaves this node's own out of a list.
@@ -128,6 +150,8 @@ type publication struct {
 	*recruiter
 	// lasting is set if this node's own copy counts. Otherwise it is only the source of two others.
 	lasting bool
+	// referred is set if the voters of another site have bound the tag.
+	referred bool
 }
 
 // findRole sets lasting. A machine that is marked as spot counts as lasting only if the coordinator says that all are marked.
@@ -184,20 +208,25 @@ func (p *publication) release() {
 	}
 }
 
-// confirm has the keepers save the binding, and the voters of every site that answers.
+// confirm has the keepers save the binding, and tells every site that answers.
 func (p *publication) confirm(ctx context.Context) (unanswered []string, err error) {
 	if err := p.secure(ctx); err != nil {
 		return nil, err
 	}
-	if unanswered, err = p.withMajority(ctx, p.waiting); err != nil {
+	if p.referred {
+		if err := p.commit(ctx, p.waiting, p.binding); err != nil {
+			return nil, err
+		}
+	}
+	if unanswered, err = p.catchUp(ctx, p.waiting); err != nil {
 		return nil, err
 	}
-	return unanswered, p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
+	return p.otherSites(unanswered), p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
 }
 
 // bind has the tag bound. While it waits it renews the copies, so the tag is not bound to files that have been given up.
 func (p *publication) bind(ctx context.Context) error {
-	p.propose()
+	p.renewProposal()
 	secured := time.Now()
 	return retry(ctx, p.waiting, func() error {
 		if time.Since(secured) > beatPause {
@@ -206,57 +235,46 @@ func (p *publication) bind(ctx context.Context) error {
 			}
 			secured = time.Now()
 		}
-		bound, err := p.Service.bind(ctx, p.binding)
+		bound, referred, err := p.Service.bind(ctx, p.binding)
 		switch {
 		case err != nil:
 			return err
 		case !bound.Live(): // An earlier attempt was bound, and an unpublish has ended it.
-			p.propose()
+			p.renewProposal()
 			return errcode.New(errcode.Unavailable, "%s had been unpublished, and is being published again", p.binding)
 		}
-		p.binding = bound
+		p.binding, p.referred = bound, referred
 		return nil
 	})
 }
 
-// propose makes the proposal a publish that no unpublish has seen.
-func (p *publication) propose() {
+// renewProposal makes the proposal a publish that no unpublish has seen.
+func (p *publication) renewProposal() {
 	p.binding.Nonce = rand.Uint32()
 	p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
 }
 
 // bind has a proposal decided by the voters of the first site, in order of name, that answers. Publishers anywhere in the
 // fleet thus meet in one log, which lets only one of them have a tag. It needs this site's voters either way.
-func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.Binding, _ error) {
-	began := time.Now()
+func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.Binding, referred bool, _ error) {
 	unanswered, err := s.refresh(ctx)
 	switch {
 	case slices.Contains(unanswered, s.cfg.Site):
-		return bound, s.errNoMajority()
+		return bound, false, s.errNoMajority()
 	case err != nil:
-		return bound, err
+		return bound, false, err
 	}
 	reply, err := s.askCoordinator(ctx, wire.NameRequest{Refer: &proposal})
 	switch {
 	case err != nil:
-		return bound, err
+		return bound, false, err
 	case reply.Bound == nil:
 	case registry.Key(*reply.Bound) != registry.Key(proposal) || reply.Bound.Sequence == 0:
-		return bound, errcode.New(errcode.Corrupt, "another site bound something else than %s; look for a faulty node", proposal)
+		return bound, false, errcode.New(errcode.Corrupt, "another site bound something else than %s; look for a faulty node", proposal)
 	default:
 		s.learn(*reply.Bound)
-		return *reply.Bound, nil
+		return *reply.Bound, true, nil
 	}
-	proposal.Sequence = uint64(max(began.UnixMilli(), 0))
-	if err := s.commit(ctx, registry.Change{Bind: &proposal}); err != nil {
-		return bound, err
-	}
-	s.mu.Lock()
-	bound, err = s.agreed.Bind(proposal)
-	replaced := err == nil && !s.agreed.Has(bound) // by a table that was rebuilt
-	s.mu.Unlock()
-	if replaced {
-		return bound, s.errNoMajority()
-	}
-	return bound, err
+	bound, err = s.propose(ctx, proposal.Name, registry.Change{Bind: &proposal})
+	return bound, false, err
 }

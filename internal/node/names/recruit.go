@@ -190,7 +190,7 @@ func (r *recruiter) explain(candidates []wire.Keeper, everyoneAnswers bool) erro
 		}
 		reason += "; a machine that does not answer may have room"
 	}
-	if trouble := r.voters.Status().Trouble; trouble != "" {
+	if trouble := r.replica.Status().Trouble; trouble != "" {
 		reason += "; " + trouble
 	}
 	r.waiting(reason)

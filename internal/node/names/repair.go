@@ -42,6 +42,7 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		}
 	})
 	var orders []order
+	lost := 0
 	var notice wire.NameNotice
 	lacking := map[uint64]*lack{}
 	fresh := map[uint64]time.Time{}
@@ -63,6 +64,9 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		}
 		lacking[key] = short
 		if time.Now().After(until) {
+			if whole == 0 {
+				lost++
+			}
 			notice.Warnings = append(notice.Warnings, shortage(b, whole, len(index.Having(key, wire.CopyCached)) > 0))
 		}
 		if time.Now().Before(until) || time.Since(short.since) < c.cfg.Grace {
@@ -90,6 +94,11 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		}
 	}
 	c.lacking, c.fresh = lacking, fresh
+	c.mu.Lock()
+	if c.own == c {
+		c.short, c.lost = len(notice.Warnings), lost
+	}
+	c.mu.Unlock()
 	c.post(notice.Wanted, abridge(notice.Warnings))
 	c.give(orders[:min(len(orders), maxOrders)])
 }

@@ -19,7 +19,10 @@ type poller struct {
 	wake            chan struct{}
 	// next is closed when the poll that starts next has ended.
 	next chan struct{}
-	// These describe the last poll. It is answered if the site's voters have committed all that this node knew.
+	// introduced is set once the site has been asked what it knows of this one, and reached once it has said.
+	introduced, reached bool
+	recalled            wire.Position
+	// These describe the last poll. It is answered only if the site's voters did.
 	tried, answered bool
 	keepers         []wire.Keeper
 }
@@ -33,6 +36,7 @@ func (c *coordinator) enlist() (sites []*poller) {
 			p = &poller{site: site, seeds: seeds, wake: make(chan struct{}, 1), next: make(chan struct{})}
 			c.sites[site] = p
 			c.spawn(func() {
+				_, _ = c.syncSite(p, wire.NameSync{}) // It asks no voters, since those of a new site wait for its outcome.
 				for ok := true; ok; ok = pause(c.ctx, beatPause, p.wake) {
 					c.poll(p)
 				}
@@ -47,6 +51,40 @@ func (c *coordinator) enlist() (sites []*poller) {
 	return sites
 }
 
+// syncSite is exchange for another site.
+func (c *coordinator) syncSite(p *poller, ask wire.NameSync) (wire.NameReply, error) {
+	ask.Position = c.replica.Position()
+	reply, err := c.callSite(c.ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
+		return c.exchange(ctx, to, ask, 0)
+	})
+	c.recall(p.site, reply.Position)
+	c.guard.Lock()
+	p.introduced, p.reached, p.recalled = true, err == nil, reply.Recalled
+	c.guard.Unlock()
+	c.passOnSites()
+	return reply, err
+}
+
+// passOnSites tells the replica what the other sites know of this one, once all have been asked.
+func (c *coordinator) passOnSites() {
+	var reached bool
+	var recalled wire.Position
+	c.guard.Lock()
+	for _, p := range c.sites {
+		if !p.introduced {
+			c.guard.Unlock()
+			return
+		}
+		if reached = reached || p.reached; p.recalled.After(recalled) {
+			recalled = p.recalled
+		}
+	}
+	c.guard.Unlock()
+	if c.ctx.Err() == nil {
+		c.replica.HeardSites(reached, recalled)
+	}
+}
+
 // poll makes one exchange, and releases those who were waiting for it.
 func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
@@ -55,12 +93,7 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Unlock()
 	defer close(done)
 
-	reply, err := c.callSite(c.ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
-		return c.exchange(ctx, to, wire.NameSync{Agree: true, Keepers: true}, 0)
-	})
-	if err == nil {
-		c.voters.HeardOtherSite()
-	}
+	reply, err := c.syncSite(p, wire.NameSync{Agree: true, Keepers: true})
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers

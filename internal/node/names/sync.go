@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 var errNoDaemon = errcode.New(errcode.Unavailable,
 	"no daemon answers, and published names need one that belongs to the fleet; start it with `kettle serve`")
 
-// refresh brings the table up to date with the voters of every site, and theirs with it. It returns the sites that did not
+// refresh brings the table up to date with the voters of every site, and gives the other sites its news. It returns the sites that did not
 // answer, which may include this one. It also fails if there is no coordinator, since only that calls the other sites.
 func (s *Service) refresh(ctx context.Context) (unanswered []string, _ error) {
 	if s.agree(ctx) != nil {
@@ -81,7 +82,7 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 				break
 			}
 			last, err = round(wire.NameSync{State: ours})
-			if news = news || last.News; max(len(ours.Bindings), len(last.State.Bindings)) < maxSynced {
+			if news = news || last.News; max(len(ours.Records), len(last.State.Records)) < maxSynced {
 				break // Whatever still differs is newer than the call.
 			}
 		}
@@ -91,9 +92,12 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 	}
 }
 
-func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (reply wire.NameReply, err error) {
+func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, site string, hops int) (reply wire.NameReply, err error) {
 	news := s.absorb(ask.State)
 	agreed := !ask.Agree || s.agree(ctx) == nil
+	if agreed && ask.Save {
+		agreed = s.save(ctx) == nil
+	}
 	if ask.Sites {
 		reply, err = s.consult(ctx, wire.NameSync{Sites: true}, hops)
 	} else if ask.Keepers {
@@ -104,6 +108,9 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (r
 	}
 	if !agreed {
 		reply.Unanswered = []string{s.cfg.Site}
+	}
+	if site != s.cfg.Site {
+		reply.Position, reply.Recalled = s.replica.Position(), s.recall(site, ask.Position)
 	}
 	reply.State, reply.News = s.describe(&ask.State), news
 	return reply, err
@@ -118,20 +125,34 @@ func (s *Service) contacts() []wire.Addr {
 	return distinct([]wire.Addr{site.Coordinator}, site.Members[:min(len(site.Members), maxSample)])
 }
 
-// absorb merges what another node has said of its table, and reports whether any binding was news.
+// absorb merges what another node has said of its table, and reports whether the table has changed.
 func (s *Service) absorb(theirs wire.NameState) (news bool) {
 	s.learnNamespaces(theirs.Namespaces)
-	return s.learn(theirs.Bindings...)
+	if len(theirs.Records) == 0 {
+		return false
+	}
+	before := s.table.Digest()
+	s.replica.Learn(theirs.Records...)
+	return s.table.Digest() != before
 }
 
 // describe returns this node's side of a round, given the other side's last word, or nil in the first round.
 func (s *Service) describe(theirs *wire.NameState) wire.NameState {
+	ours := wire.NameState{Namespaces: s.namespaces()}
+	s.read(func(t *registry.Table) {
+		if ours.Digest = t.Digest(); theirs != nil && theirs.Digest != ours.Digest {
+			ours.Buckets, ours.Records = t.Buckets(), t.Differing(theirs.Buckets, maxSynced)
+		}
+	})
+	return ours
+}
+
+// recall notes another site's position, and returns the latest that is known.
+func (s *Service) recall(site string, position wire.Position) wire.Position {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ours := wire.NameState{Digest: s.table.Digest(), Namespaces: s.namespacesLocked()}
-	if theirs != nil && theirs.Digest != ours.Digest {
-		ours.Buckets = s.table.Buckets()
-		ours.Bindings = s.table.Differing(theirs.Buckets, maxSynced)
+	if position.Valid() && position.After(s.recalled[site]) {
+		s.recalled[site] = position
 	}
-	return ours
+	return s.recalled[site]
 }
