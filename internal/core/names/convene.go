@@ -289,8 +289,9 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 	case wiped && !r.site.Whole:
 		return found, "most voters on published names have lost their disks, and a machine that is away may know more; " +
 			"bring back those that `kettle nodes` lacks, or run `kettle give-up`"
-	case len(n.latest.Voters) == 1 && len(n.heard) < r.cfg.BootstrapExpect: // No other voter would show that its disk is old.
-		return found, fmt.Sprintf("the only voter on published names has restarted, and waits for %d machines (--bootstrap-expect); "+
+	case len(n.latest.Voters) < majority(maxVoters) && len(n.heard) < r.cfg.BootstrapExpect:
+		// The last machines of a shutdown vote alone. A minority that is restored from that time looks the same.
+		return found, fmt.Sprintf("published names wait for %d machines (--bootstrap-expect), since these few may have old disks; "+
 			"start more, or run `kettle give-up`", r.cfg.BootstrapExpect)
 	}
 	return found, ""

@@ -1,0 +1,407 @@
+package names_test
+
+import (
+	"bytes"
+	"container/heap"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// site simulates machines with their disks, the links between them, and a membership. A seed decides all that happens.
+type site struct {
+	*testing.T
+	random   *rand.Rand
+	now      time.Duration
+	events   events
+	serial   int
+	machines []*machine
+	seeds    []wire.Addr
+	// sent counts messages, and largest is the size of the largest.
+	sent, largest int
+	// onWrite, if set, sees each write as it starts.
+	onWrite func(names.Write)
+	// unheardSites keeps the machines from hearing that there are no other sites.
+	unheardSites bool
+}
+
+type machine struct {
+	*site
+	cfg  names.Config
+	disk names.Stored
+	// full makes writes fail.
+	full bool
+	// off is set while it has no power, so that it does not even refuse connections.
+	off bool
+	// Machines with different sides cannot reach each other.
+	side    int
+	*daemon // nil unless one runs
+}
+
+type daemon struct {
+	*names.Replica
+	machine *machine
+	table   *table
+	ends    []*end
+	paused  bool
+	backlog []func()
+	answers map[uint64]func(answer []byte)
+	writing *names.Write
+	// coordinator is the one that the membership has given it.
+	coordinator *machine
+}
+
+type event struct {
+	at     time.Duration
+	serial int
+	run    func()
+}
+
+type events []event
+
+func (e events) Len() int { return len(e) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+}
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+// newSite returns a site whose machines have yet to start. The first few are its seeds.
+func newSite(t *testing.T, seed uint64, size, seeds int) *site {
+	s := &site{T: t, random: rand.New(rand.NewPCG(seed, 0))}
+	for i := range size {
+		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)
+		s.machines = append(s.machines, &machine{site: s, cfg: names.Config{Self: addr, Site: "here"}})
+		if i < seeds {
+			s.seeds = append(s.seeds, addr)
+		}
+	}
+	s.after(0, s.elect)
+	return s
+}
+
+func (s *site) after(d time.Duration, run func()) {
+	s.serial++
+	heap.Push(&s.events, event{s.now + d, s.serial, run})
+}
+
+func (s *site) upTo(d time.Duration) time.Duration { return time.Duration(s.random.Int64N(int64(d))) }
+
+// within runs until a condition holds, and reports false if that takes longer than d.
+func (s *site) within(d time.Duration, holds func() bool) bool {
+	for deadline := s.now + d; !holds(); {
+		if s.now >= deadline {
+			return false
+		}
+		s.run(10 * time.Millisecond)
+	}
+	return true
+}
+
+func (s *site) run(d time.Duration) {
+	end := s.now + d
+	for s.events[0].at <= end {
+		e := heap.Pop(&s.events).(event)
+		s.now = e.at
+		e.run()
+	}
+	s.now = end
+}
+
+func (s *site) at(addr wire.Addr) *machine {
+	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.cfg.Self == addr }); i >= 0 {
+		return s.machines[i]
+	}
+	return &machine{off: true}
+}
+
+func (m *machine) awake() bool { return m.daemon != nil && !m.paused }
+
+// elect stands in for the membership. Each side gets a coordinator, and each machine hears of it a while later.
+func (s *site) elect() {
+	s.after(200*time.Millisecond, s.elect)
+	members, coordinators := map[int][]wire.Addr{}, map[int]*machine{}
+	for _, m := range s.machines {
+		if m.awake() {
+			members[m.side] = append(members[m.side], m.cfg.Self)
+			if c := coordinators[m.side]; c == nil || m.coordinator == m && c.coordinator != c {
+				coordinators[m.side] = m
+			}
+		}
+	}
+	for _, m := range s.machines {
+		if !m.awake() {
+			continue
+		}
+		view, chosen := names.Site{Seeds: s.seeds}, coordinators[m.side]
+		if m.coordinator != chosen && s.random.IntN(3) == 0 {
+			if m.coordinator != nil {
+				chosen = nil // It searches first.
+			}
+			m.coordinator = chosen
+		}
+		if m.coordinator != nil {
+			view.Coordinator = m.coordinator.cfg.Self
+		}
+		if m.coordinator == m {
+			view.Members = members[m.side]
+			view.Majority, view.Whole = 2*len(view.Members) > len(s.machines), len(view.Members) == len(s.machines)
+		}
+		m.do(func() { m.Observe(view) })
+	}
+}
+
+// start starts a daemon in a fleet that uses names.
+func (m *machine) start() {
+	m.boot()
+	m.do(m.Use)
+}
+
+func (m *machine) boot() {
+	d := &daemon{machine: m, table: newTable(), answers: map[uint64]func([]byte){}}
+	d.Replica = names.New(m.cfg, d.table, m.disk, d, rand.New(rand.NewPCG(m.random.Uint64(), 0)))
+	m.daemon, m.off = d, false
+	if !m.unheardSites {
+		d.HeardSites(false, wire.Position{})
+	}
+	var tick func()
+	tick = func() {
+		d.do(func() {
+			if !d.Idle() {
+				d.Tick()
+			}
+			m.after(names.TickTime, tick)
+		})
+	}
+	m.after(m.upTo(names.TickTime), tick)
+}
+
+// do runs an event of a daemon: now, after its pause, or never.
+func (d *daemon) do(f func()) {
+	switch {
+	case d.machine.daemon != d:
+	case d.paused:
+		d.backlog = append(d.backlog, f)
+	default:
+		f()
+		d.Flush()
+	}
+}
+
+func (d *daemon) resume() {
+	backlog := d.backlog
+	d.paused, d.backlog = false, nil
+	for _, f := range backlog {
+		d.do(f)
+	}
+}
+
+// kill ends the daemon, and its machine closes its links.
+func (m *machine) kill() {
+	ends := m.ends
+	m.cutPower()
+	m.off = false
+	for _, e := range ends {
+		e.hangUp()
+	}
+}
+
+// cutPower ends the daemon in silence. A write that is under way may be lost, wholly or in part.
+func (m *machine) cutPower() {
+	if w := m.writing; w != nil && !m.full {
+		switch m.random.IntN(3) {
+		case 0:
+			m.write(*w)
+		case 1:
+			m.write(names.Write{Records: w.Records[:m.random.IntN(len(w.Records)+1)], Note: m.disk.Note})
+		}
+	}
+	m.daemon, m.off = nil, true
+}
+
+// leave stops the daemon in good order, which takes a while.
+func (m *machine) leave() {
+	d, deadline := m.daemon, m.now+4*time.Second
+	var check func()
+	check = func() {
+		if m.daemon != d {
+			return
+		}
+		if d.do(func() { d.SetRetiring(true) }); (d.HoldsVote() || d.writing != nil) && m.now < deadline {
+			m.after(20*time.Millisecond, check)
+		} else {
+			m.kill()
+		}
+	}
+	check()
+}
+
+func (m *machine) write(w names.Write) {
+	if w.All != nil {
+		m.disk = names.Stored{Records: w.All, Note: w.Note, Lines: len(w.All)}
+		return
+	}
+	m.disk = names.Stored{Records: slices.Concat(m.disk.Records, w.Records), Note: w.Note, Lines: m.disk.Lines + len(w.Records) + 1}
+}
+
+func (d *daemon) Save(w names.Write) {
+	m := d.machine
+	if d.writing != nil {
+		m.Fatal("two writes are under way")
+	}
+	if d.writing = &w; m.onWrite != nil {
+		m.onWrite(w)
+	}
+	delay := m.upTo(5 * time.Millisecond)
+	if m.random.IntN(10) == 0 {
+		delay = m.upTo(200 * time.Millisecond)
+	}
+	m.after(delay, func() {
+		d.do(func() {
+			if d.writing = nil; m.full {
+				d.Saved(errors.New("no space left"))
+				return
+			}
+			m.write(w)
+			d.Saved(nil)
+		})
+	})
+}
+
+func (d *daemon) Answered(id uint64, answer []byte) {
+	if then := d.answers[id]; then != nil {
+		delete(d.answers, id)
+		d.machine.after(0, func() { d.do(func() { then(answer) }) })
+	}
+}
+
+// end is one end of a link. What it sends arrives in order, once the network lets it.
+type end struct {
+	wire.Link
+	owner  *daemon
+	remote *machine
+	peer   wire.Addr
+	other  *end // nil until the link is accepted
+	// outbox has frames, and nil for the end of the link.
+	outbox       [][]byte
+	busy, closed bool
+	dialledAt    time.Duration
+}
+
+func (d *daemon) Dial(peer wire.Addr, _ string, _ wire.Purpose) wire.Link {
+	e := &end{owner: d, remote: d.machine.at(peer), peer: peer, dialledAt: d.machine.now}
+	d.ends = append(d.ends, e)
+	return e
+}
+
+func (e *end) Peer() wire.Addr { return e.peer }
+func (e *end) Site() string    { return "here" }
+
+func (e *end) Send(m wire.Message) {
+	s := e.owner.machine.site
+	var frame bytes.Buffer
+	if err := wire.Encode(&frame, m); err != nil {
+		s.Fatal(err)
+	}
+	if !e.closed {
+		s.sent, s.largest = s.sent+1, max(s.largest, frame.Len())
+		e.outbox = append(e.outbox, frame.Bytes())
+		e.pump()
+	}
+}
+
+func (e *end) Close() {
+	e.hangUp()
+	e.owner.machine.after(0, func() { e.owner.do(func() { e.owner.Closed(e, wire.Broken) }) })
+}
+
+func (e *end) hangUp() {
+	if !e.closed {
+		e.closed, e.outbox = true, append(e.outbox, nil)
+		e.pump()
+	}
+}
+
+func (e *end) fail(cause wire.Cause) {
+	e.closed, e.outbox = true, nil
+	e.owner.ends = slices.DeleteFunc(e.owner.ends, func(other *end) bool { return other == e })
+	e.owner.do(func() { e.owner.Closed(e, cause) })
+}
+
+func (e *end) pump() {
+	if s := e.owner.machine.site; !e.busy && len(e.outbox) > 0 {
+		e.busy = true
+		delay := s.upTo(2 * time.Millisecond)
+		if s.random.IntN(200) == 0 {
+			delay = s.upTo(300 * time.Millisecond)
+		}
+		s.after(delay, e.deliver)
+	}
+}
+
+func (e *end) deliver() {
+	local := e.owner.machine
+	blocked := e.remote.off || e.remote.side != local.side || e.other == nil && e.remote.daemon != nil && e.remote.paused
+	switch {
+	case len(e.outbox) == 0 || local.off || blocked && e.closed && local.random.IntN(4) == 0:
+		return
+	case blocked && e.other == nil && local.now > e.dialledAt+10*time.Second:
+		e.fail(wire.Broken)
+	case blocked:
+		local.after(local.upTo(2*time.Second), e.deliver)
+		return
+	case e.other == nil && e.remote.daemon == nil:
+		e.fail(wire.Refused)
+	case e.other != nil && e.other.owner != e.remote.daemon:
+		e.fail(wire.Broken)
+	default:
+		e.arrive()
+	}
+	e.busy = false
+	e.pump()
+}
+
+func (e *end) arrive() {
+	local := e.owner.machine
+	if e.other == nil {
+		e.other = &end{owner: e.remote.daemon, remote: local, peer: local.cfg.Self, other: e}
+		e.remote.ends = append(e.remote.ends, e.other)
+	}
+	frame, to := e.outbox[0], e.other
+	if e.outbox = e.outbox[1:]; frame == nil {
+		to.fail(wire.Broken)
+		return
+	}
+	m, err := wire.Decode(frame[0], frame[wire.HeaderLength:])
+	if err != nil {
+		local.Fatal(err)
+	}
+	if !to.closed {
+		to.owner.do(func() { to.owner.Receive(to, m) })
+	}
+}
+
+// String describes the machines, for a failure.
+func (s *site) String() string {
+	text := fmt.Sprintf("at %v:", s.now)
+	for _, m := range s.machines[:min(len(s.machines), 12)] {
+		if text += fmt.Sprintf("\n%v side %d full %v", m.cfg.Self, m.side, m.full); m.daemon != nil {
+			p := m.Position()
+			text += fmt.Sprintf(" paused %v coordinates %v epoch %d index %d joint %v digest %x %+v",
+				m.paused, m.coordinator == m, p.Epoch.Number, p.Index, len(p.Outgoing) > 0, m.table.Digest()&0xffff, m.Status())
+		}
+	}
+	return text
+}
