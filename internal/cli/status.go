@@ -87,6 +87,9 @@ func describeNode(s status.Node) string {
 	row("Site", "%s, %s", s.Site, count(s.Members, "live node", "live nodes"))
 	row("Coordinator", "%s", role(s.Coordinator))
 	row("Successor", "%s", role(s.Successor))
+	if s.Names != nil {
+		row("Voters", "%s", s.Names)
+	}
 	row("Received", "%s from the origin, %s from this site, %s from other sites",
 		progress.Size(s.Received.Origin), progress.Size(s.Received.Site), progress.Size(s.Received.Remote))
 	if s.Received.Saved > 0 {

@@ -55,7 +55,7 @@ func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	if link.Purpose() == wire.ForNames {
-		in.names.Closed(link, cause)
+		in.names.Closed(link)
 		return
 	}
 	if link.Purpose() == wire.ForTable {

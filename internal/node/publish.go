@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -34,15 +33,17 @@ import (
 // This file connects the node to package names, which manages published names.
 
 func openNames(n *Node) (*names.Service, error) {
-	cfg := n.cfg
+	cfg, table := n.cfg, names.NewTable()
+	if err := openTable(n, table); err != nil {
+		return nil, err
+	}
 	return names.Open(names.Config{
-		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Namespaces: cfg.Namespaces,
+		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, Self: cfg.Listen, Namespaces: cfg.Namespaces,
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		Roster: n.roster.listed, Former: n.roster.former, Copied: n.roster.copied, Cloned: n.roster.cloned,
 		BootstrapExpect: cfg.BootstrapExpect,
-	}, namesHost{n})
+	}, namesHost{n}, table, n.table)
 }
 
 // OwnsName reports whether a repository's name is in one of the fleet's namespaces. The hub must not be asked about
@@ -85,13 +86,15 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
-	room := n.names.Reserve(ctx)
-	defer room.End()
-	admitted, err := n.admitRelease(ctx, room, target, files, waiting, confirm)
+	waiting("the node is storing and hashing the files")
+	admitted, err := n.admitAdditions(ctx, files)
 	if err != nil {
 		return names.Outcome{}, err
 	}
 	defer admitted.End()
+	if err := n.checkRoom(ctx, admitted, true, func([]source.Key) error { return nil }); err != nil {
+		return names.Outcome{}, err
+	}
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
@@ -127,56 +130,6 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
-}
-
-// admitRelease is admitAdditions and checkRoom for a publish. If storing the files would evict others, it first waits until
-// the publish can go through. Meanwhile it takes no quota from other additions.
-func (n *Node) admitRelease(ctx context.Context, room *names.Reservation, target source.Target, files []Addition,
-	waiting func(reason string), confirm func() error,
-) (admission, error) {
-	for {
-		waiting("the node is storing and hashing the files")
-		admitted, err := n.admitAdditions(ctx, files)
-		if err != nil {
-			return admitted, err
-		}
-		var asked []source.Key
-		tagFits := sync.OnceValue(func() error { return n.checkTag(ctx, target, files) })
-		err = n.checkRoom(ctx, admitted, true, func(keys []source.Key) error {
-			if err := tagFits(); err != nil {
-				return err
-			}
-			asked = keys
-			return room.CheckRoom(ctx, keys, waiting)
-		})
-		if err == nil {
-			return admitted, nil
-		}
-		if admitted.End(); !errors.Is(err, names.ErrNoRoomYet) { // The keys have been hashed for that, as for any lack of room.
-			return admitted, err
-		}
-		if err := room.AwaitRoom(ctx, asked, waiting); err != nil {
-			return admitted, err
-		}
-		if err := confirm(); err != nil {
-			return admitted, err
-		}
-	}
-}
-
-// checkTag fails if this node knows a tag to be bound to other files.
-func (n *Node) checkTag(ctx context.Context, target source.Target, files []Addition) error {
-	return n.names.CheckTag(target, func() (sum manifest.Hash, _ error) {
-		keys, err := guessKeys(files)
-		if err == nil {
-			err = hashKeys(ctx, files, keys)
-		}
-		var listing source.Listing
-		for i, key := range keys {
-			listing.Files = append(listing.Files, source.Entry{Path: files[i].Path, Key: key})
-		}
-		return listing.Sum(), err
-	})
 }
 
 // checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
@@ -285,16 +238,10 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		return outcome, err
 	}
 	// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
-	var ids []manifest.Hash
 	keepable := func(pin inventory.Release) bool { return n.names.Owns(pin.Name) || pin.Version == pin.ID.String() }
-	for _, pin := range pins {
-		if keepable(pin) {
-			ids = append(ids, pin.ID)
-		}
-	}
-	kept, err := n.names.KeptElsewhere(ctx, ids, outcome, waiting)
-	if err != nil {
-		return outcome, err
+	kept := map[manifest.Hash]bool{}
+	for _, b := range outcome.Bindings {
+		kept[b.ID], kept[cmp.Or(b.Folder, b.ID)] = true, true
 	}
 	var pinned []string
 	for _, pin := range pins {
@@ -450,29 +397,19 @@ func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
 	}
 }
 
-// Capacity implements names.Host.
-func (n namesHost) Capacity() int64 {
-	usage, _ := n.collector.Usage() // If that fails, the disk counts as full.
-	capacity := usage.Bytes + usage.Free - n.reloaded.Load().KeepFree
-	if usage.Quota > 0 {
-		return min(capacity, usage.Quota)
+// Lasting implements names.Host.
+func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
+	var machines []wire.Keeper
+	var absent bool
+	if err := n.loop.CallWithin(ctx, func() {
+		for _, m := range n.core.Lasting() {
+			machines = append(machines, wire.Keeper{Addr: m.Addr, Rack: m.Rack})
+		}
+		absent = n.core.View().Members < len(n.roster.listed)
+	}); err != nil {
+		return nil, false, err
 	}
-	return capacity
-}
-
-// CouldKeep implements names.Host.
-func (n namesHost) CouldKeep(ctx context.Context, keys []source.Key) error {
-	keys = n.openFiles.store.StoredAs(keys)
-	if _, err := n.collector.CheckDiskFor(ctx, keys, true); err != nil {
-		return err
-	}
-	// Files that are stored need no quota, and that of an addition under way may soon be free.
-	if n.collector.HasPromised() || !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
-		return nil
-	}
-	promise, err := n.collector.PromiseQuota(ctx, keys, func() []source.Key { return nil })
-	promise.End()
-	return err
+	return machines, absent, nil
 }
 
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the

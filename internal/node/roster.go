@@ -21,10 +21,6 @@ type rosterFile struct {
 	remembered func(serial uint64)
 	failing    bool
 
-	// former is this node's address in the roster that it started with.
-	former wire.Addr
-	// copied is set if that roster was a copy, and cloned if it was one of a running node's.
-	copied, cloned bool
 	// listed are all members, with or without a vote.
 	listed  []wire.Addr
 	edition wire.Edition
@@ -41,7 +37,6 @@ func (r *rosterFile) read() (membership.Record, error) {
 	}
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
-	r.former, r.copied, r.cloned = record.Self, record.Copied, record.Copied && !record.Stopped
 	record = record.MovedTo(r.cfg.Listen)
 	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	return record, err
@@ -56,8 +51,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.coordinator = coordinator
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
-			Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members,
-			Voteless: len(r.listed) - len(r.members), Peak: r.edition.Peak, Away: r.edition.Away, LostVoter: node.LostVoter(),
+			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Away: r.edition.Away.Any(),
 		})
 	}
 }

@@ -21,13 +21,15 @@ import (
 func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
 	s.Sent, s.Control = n.transport.Sent()
+	var aboutNames []string
+	s.Names, aboutNames = n.names.Status()
 	err := n.loop.CallWithin(ctx, func() {
 		view := n.core.View()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.counters.received
 		s.Helping = view.Helping
 		s.Holdups = n.fleet.currentHoldups()
-		s.Warnings = slices.Concat(s.Warnings, n.names.Warnings(), n.collector.Warnings(), n.openFiles.troubles.warnings())
+		s.Warnings = slices.Concat(s.Warnings, aboutNames, n.collector.Warnings(), n.openFiles.troubles.warnings())
 		s.Quorum = view.Isolated == ""
 		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
 			f := n.openFiles.shownTo(access.Owner{}, n.openFiles.progress(key))

@@ -20,8 +20,6 @@ type Publication struct {
 	Latest bool `json:"latest,omitempty"`
 	// Unanswered are the sites that could not be asked. They may know of a later tag, or of a conflict.
 	Unanswered []string `json:"unanswered,omitempty"`
-	// Quorate is set if a majority of every site answered, so that Unanswered has only sites whose seeds did not.
-	Quorate bool `json:"quorate,omitempty"`
 	// Caveat is any other reason why the answer may be behind, with how to rule that out.
 	Caveat string `json:"caveat,omitempty"`
 }

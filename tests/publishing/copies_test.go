@@ -134,10 +134,10 @@ func TestDamagedCopiesAreRepaired(t *testing.T) {
 	for _, path := range find(f.here[0], "names/kept/*") {
 		overwrite(path)
 	}
-	log := filepath.Join(f.here[0].Data, "names/bindings") // Each of its lines would be enough to mend the promise.
+	log := filepath.Join(f.here[0].Data, "names/table") // Each of its lines would be enough to mend the promise.
 	lines, err := os.ReadFile(log)
 	f.Must(err)
-	f.Must(os.WriteFile(log, []byte(strings.ReplaceAll(string(lines), "team/p", "damage")), 0o600))
+	f.Must(os.WriteFile(log, []byte(strings.ReplaceAll(string(lines), "record", "damage")), 0o600))
 	f.here[0].Boot()
 	f.refused(7, f.here[0], "gc --unused-for 1ms", "nothing is removed")
 	f.here[1].Boot()
@@ -210,7 +210,7 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 func TestUnpublishWaitsForTheDisksOfAMajority(t *testing.T) {
 	f := start(t, 3, 0)
 	f.publish(f.here[0], "one", "team/policy@v1")
-	log := func(n *cluster.Node) string { return filepath.Join(n.Data, "names/bindings") }
+	log := func(n *cluster.Node) string { return filepath.Join(n.Data, "names/table") }
 	for _, n := range f.here[:2] { // A folder in the log's place makes every save fail.
 		f.Await("the tag is saved", func() bool { return os.Rename(log(n), log(n)+".old") == nil })
 		f.Must(os.Mkdir(log(n), 0o700))
@@ -350,7 +350,7 @@ func TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	}
 }
 
-func TestARegistrarThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
+func TestACoordinatorThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	f := start(t, 5, 0)
 	f.publish(f.here[4], "one", "team/policy@v1")
 	i := slices.IndexFunc(f.here, func(n *cluster.Node) bool {

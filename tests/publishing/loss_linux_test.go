@@ -91,7 +91,7 @@ func TestUnpublishFreesAFullDisk(t *testing.T) {
 	f.Settle()
 	for _, n := range f.here { // It is run first on another machine, and then on the full one.
 		f.publish(full, "one", "team/policy@v1")
-		log, err := os.OpenFile(filepath.Join(full.Data, "names/bindings"), os.O_WRONLY|os.O_APPEND, 0)
+		log, err := os.OpenFile(filepath.Join(full.Data, "names/table"), os.O_WRONLY|os.O_APPEND, 0)
 		f.Must(err)
 		for err == nil { // Filling the log itself leaves no room even in its last block.
 			_, err = log.WriteString(strings.Repeat(" ", 1<<20))

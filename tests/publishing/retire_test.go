@@ -1,14 +1,10 @@
 package publishing
 
 import (
-	"net/netip"
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
-	"github.com/kettle-swarm/kettle/internal/storage/published"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -60,30 +56,4 @@ func TestFilesThatHadTwoNamesGoWithTheLastUnpublish(t *testing.T) {
 	for _, keeper := range f.here {
 		f.Await("the files have gone", func() bool { return !strings.Contains(f.kettle(0, keeper, "ls").Stdout, "team/") })
 	}
-}
-
-func TestNamesWaitIfOnlyTheRosterKnowsWhoseLostDiskWasTheLastVoters(t *testing.T) {
-	f := start(t, 3, 0, "--bootstrap-expect", "2")
-	seed, away, last := f.here[0], f.here[1], f.here[2]
-	f.publish(seed, "one", "team/policy@v1")
-	for _, n := range []*cluster.Node{away, seed, last} {
-		n.Stop()
-	}
-	// This is what the disk can say if all have stopped at once.
-	addr := func(n *cluster.Node) wire.Addr { return netip.MustParseAddrPort(n.Listen) }
-	roster := state.ReadRoster(seed.Data, cluster.Site)
-	roster.Members, roster.Voteless, roster.Unconfirmed = []wire.Addr{addr(last)}, []wire.Addr{addr(seed)}, nil
-	roster.Edition.Away.Add(wire.Absentee{Addr: addr(away)})
-	f.Must(state.WriteRoster(seed.Data, cluster.Site, roster))
-	folder := published.In(seed.Data)
-	votes, err := folder.Votes()
-	f.Must(err)
-	votes.Electorates[0].Voters = []wire.Voter{{Addr: addr(seed), Run: votes.Disk, Disk: 1, Left: true}}
-	f.Must(folder.SetVotes(votes))
-	f.Must(os.RemoveAll(last.Data))
-	seed.Boot()
-	last.Boot()
-	f.Await("names wait for the machine that is away", func() bool { return strings.Contains(seed.Status(), "may know more") })
-	away.Boot()
-	f.publish(last, "two", "team/policy@v2")
 }

@@ -93,6 +93,9 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	if e.daemon != nil && e.daemon.Coordinator != "" {
 		findings = append(findings, e.checkSiteSettings(ctx), e.checkBootstrap())
 	}
+	if e.daemon != nil && e.daemon.Names != nil {
+		findings = append(findings, checkVoters(*e.daemon.Names))
+	}
 	if e.daemon != nil && len(e.config.Remotes) > 0 {
 		findings = append(findings, e.checkCongestion(ctx))
 	}

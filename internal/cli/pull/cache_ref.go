@@ -44,7 +44,7 @@ func (r Request) lookAtCache() (before cacheBefore) {
 // isCurrent reports whether an answer is known to be what the name means now.
 func isCurrent(r local.Resolved) bool {
 	published := r.Listing.Published
-	return !r.Remembered && (published == nil || len(published.Unanswered) == 0 || published.Quorate)
+	return !r.Remembered && (published == nil || len(published.Unanswered) == 0)
 }
 
 // mayHaveMoved reports whether the target may mean a later revision than an answer's. For the commit that a job holds, it asks

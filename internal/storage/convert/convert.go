@@ -33,6 +33,7 @@ type step struct {
 // steps run in this order.
 var steps = []step{
 	{"its additions", 2, markAdditions},
+	{"its published names", 3, convertBindings},
 }
 
 // Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not

@@ -3,6 +3,10 @@
 package status
 
 import (
+	"cmp"
+	"net/netip"
+	"strings"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -41,6 +45,30 @@ type Node struct {
 	Counts    Counts `json:"counts"`
 	// Holdups are the machines of the site that others are waiting for.
 	Holdups []Holdup `json:"holdups,omitempty"`
+	// Names is set in a fleet that has a namespace.
+	Names *Names `json:"names,omitempty"`
+}
+
+// Names describes a site's published names.
+type Names struct {
+	// Voters keep the site's table of names. Leader is the one that decides, and is unset while they lack a majority.
+	Voters []netip.AddrPort `json:"voters"`
+	Leader netip.AddrPort   `json:"leader,omitzero"`
+	// Short counts the releases with fewer than two keepers that answer, and Lost those of them with none. Only the
+	// coordinator counts them.
+	Short int `json:"short,omitzero"`
+	Lost  int `json:"lost,omitzero"`
+}
+
+// String names the voters, and marks their leader.
+func (n Names) String() string {
+	var voters []string
+	for _, addr := range n.Voters {
+		if voters = append(voters, addr.String()); addr == n.Leader {
+			voters[len(voters)-1] += " (leader)"
+		}
+	}
+	return cmp.Or(strings.Join(voters, ", "), "none yet")
 }
 
 // Holdup is a machine that so many others are waiting for, and why.

@@ -1,0 +1,12 @@
+package doctor
+
+import "github.com/kettle-swarm/kettle/internal/wire/status"
+
+// checkVoters names the machines that keep the site's published names.
+func checkVoters(names status.Names) Finding {
+	if !names.Leader.IsValid() {
+		return find("voters", Warning, "%s; they have no leader, so publish and unpublish wait. Start those that are off. "+
+			"If most are gone for good, make sure that they are stopped, and run `kettle give-up`", names)
+	}
+	return find("voters", OK, "%s", names)
+}

@@ -1,0 +1,57 @@
+package convert
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// convertBindings moves the log of bindings into the table that the voters keep. The table has no position, so the site founds
+// its voters on the union of a majority's tables, and later arrivals merge into that. The keepers' promises need no change.
+//
+// The file of the earlier electorate has nothing that is still needed.
+func convertBindings(f Folder) error {
+	table, err := readNames(f)
+	if err != nil {
+		return err
+	}
+	if !table.Empty() {
+		if err := tablelog.Create(f.FS, f.Data, slices.Collect(table.Records())); err != nil {
+			return err
+		}
+	}
+	for _, name := range []string{"votes", "draft", "bindings"} {
+		if err := os.RemoveAll(filepath.Join(f.Data, "names", name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readNames returns the table in the log of formats 1 and 2, each of whose lines has the fields of today's binding, or fewer.
+// It adds what a conversion that was cut off has moved already.
+func readNames(f Folder) (*registry.Table, error) {
+	text, err := os.ReadFile(filepath.Join(f.Data, "names", "bindings"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var table registry.Table
+	for line := range bytes.Lines(text) {
+		if b, sound := record.ParseLine[wire.Binding](line); sound {
+			table.Merge(b)
+		}
+	}
+	_, moved, err := tablelog.Open(f.FS, f.Data)
+	for _, r := range moved.Records {
+		table.MergeRecord(r)
+	}
+	return &table, err
+}
