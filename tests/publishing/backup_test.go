@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -14,9 +13,6 @@ import (
 func TestAMachineThatIsRestoredFromAColdBackupDeniesNoLaterTag(t *testing.T) {
 	f := start(t, 3, 0, "--bootstrap-expect", "2")
 	last, others := f.here[0], f.here[1:]
-	if vfs.Birthmark(last.Data) == "" {
-		t.Skip("this filesystem does not say when files were made")
-	}
 	f.publish(last, "one", "team/policy@v1")
 	for _, n := range others {
 		n.Stop()

@@ -207,7 +207,7 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
 }
 
-func TestUnpublishWaitsForTheDisksOfAMajority(t *testing.T) {
+func TestUnpublishWaitsForTwoDisks(t *testing.T) {
 	f := start(t, 3, 0)
 	f.publish(f.here[0], "one", "team/policy@v1")
 	log := func(n *cluster.Node) string { return filepath.Join(n.Data, "names/table") }
@@ -215,7 +215,7 @@ func TestUnpublishWaitsForTheDisksOfAMajority(t *testing.T) {
 		f.Await("the tag is saved", func() bool { return os.Rename(log(n), log(n)+".old") == nil })
 		f.Must(os.Mkdir(log(n), 0o700))
 	}
-	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "majority")
+	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "kettle give-up")
 
 	f.Must(os.Remove(log(f.here[1])))
 	f.kettle(0, f.here[2], "unpublish", "team/policy@v1")

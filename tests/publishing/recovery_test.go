@@ -1,12 +1,15 @@
 package publishing
 
 import (
+	"encoding/json"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -44,22 +47,91 @@ func reversed(nodes []*cluster.Node) []*cluster.Node {
 	return nodes
 }
 
-func TestASiteThatHasLostItsSeedDeniesNoTagUntilGiveUp(t *testing.T) {
+func TestASiteThatHasLostItsSeedNeedsNoOperator(t *testing.T) {
 	f := start(t, 4, 0, "--bootstrap-expect", "2")
 	f.publish(f.here[2], "one", "team/policy@v1")
 	n := f.here[3]
-	f.kettle(0, n, "pull", "team/policy")
 	each(f.here[:2], (*cluster.Node).Stop)
 	f.awaitVoters(f.here[2:])
-	f.refused(unavailable, n, "pull team/policy@v2", f.here[0].Listen, "kettle give-up")
-
+	f.refused(notFound, n, "pull team/policy@v2")
 	f.publish(f.here[2], "two", "team/policy@v2")
-	said := f.kettle(0, n, "pull", "team/policy").Stderr
-	if !strings.Contains(said, "Site here did not answer") || strings.Contains(said, "still means another commit") {
-		t.Errorf("the pull must warn, and move the cache's ref:\n%s", said)
+	if said := f.expect(n, "team/policy", "two"); strings.Contains(said, "did not answer") {
+		t.Errorf("the pull warns:\n%s", said)
 	}
+}
+
+// voters returns the nodes that one names as its site's voters.
+func (f *fleet) voters(n *cluster.Node) []*cluster.Node {
+	var s status.Node
+	if json.Unmarshal([]byte(n.Status()), &s) != nil || s.Names == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(f.here), func(other *cluster.Node) bool {
+		return !slices.Contains(s.Names.Voters, netip.MustParseAddrPort(other.Listen))
+	})
+}
+
+// fiveVoters returns a site of eight that has published v1, with its voters and the rest. Every machine has pulled that.
+func fiveVoters(t *testing.T) (f *fleet, voters, rest []*cluster.Node) {
+	f = start(t, 8, 0, "--bootstrap-expect", "5")
+	f.Await("there are five voters", func() bool { return len(f.voters(f.here[0])) == 5 })
+	f.publish(f.here[0], "one", "team/policy@v1")
+	for _, n := range f.here {
+		f.expect(n, "team/policy", "one")
+	}
+	voters = f.voters(f.here[0])
+	return f, voters, without(f.here, voters...)
+}
+
+func TestAfterAPowerCutOnlyTheVotersMatter(t *testing.T) {
+	f, voters, rest := fiveVoters(t)
+	cutPower(f.here)
+	each(without(f.here, rest[0]), (*cluster.Node).Boot)
+	f.publish(rest[1], "two", "team/policy@v2")
+	f.expect(voters[0], "team/policy", "two")
+}
+
+func TestStatusAndDoctorSayWhatToDoWhenMostVotersAreGoneForGood(t *testing.T) {
+	f, voters, rest := fiveVoters(t)
+	n := rest[0]
+	doctor := func() string { return n.Start("kettle", "doctor", "--data", n.Data)().Stdout }
+	for _, said := range []string{f.kettle(0, n, "status").Stdout, doctor()} {
+		_, row, _ := strings.Cut(strings.ToLower(said), "voters")
+		row, _, _ = strings.Cut(row, "\n")
+		if slices.ContainsFunc(voters, func(v *cluster.Node) bool { return !strings.Contains(row, v.Listen) }) {
+			t.Errorf("the voters are not named:\n%s", said)
+		}
+	}
+
+	cutPower(voters[:3])
+	for _, say := range []func() string{n.Status, doctor} {
+		f.Await("it names a lost voter and the step", func() bool {
+			_, trouble, _ := strings.Cut(say(), "published names wait")
+			return strings.Contains(trouble, voters[0].Listen) && strings.Contains(trouble, "kettle give-up")
+		})
+	}
+	if said := f.expect(n, "team/policy", "one"); !strings.Contains(said, "Site here did not answer") {
+		t.Errorf("the pull does not warn:\n%s", said)
+	}
+	f.publishTimesOut(n, "two", "team/policy@v2", "kettle give-up")
+
 	f.kettle(0, n, "give-up")
-	f.refused(notFound, n, "pull team/policy@v3")
+	f.refused(invalid, rest[1], "publish "+f.write(checkpoint("two"))+" team/policy@v1", "for good")
+	f.publish(rest[1], "two", "team/policy@v2")
+	f.expect(voters[4], "team/policy", "two")
+	f.expect(voters[4], "team/policy@v1", "one")
+}
+
+func TestWhatSpotMachinesPublishOutlastsThem(t *testing.T) {
+	f := start(t, 2, 0, patient...)
+	spot := []*cluster.Node{f.Me().Serve("--spot"), f.Me().Serve("--spot")}
+	f.Settle()
+	id := f.publish(spot[0], "one", "team/policy@v1")
+	each(spot, f.wipe)
+	if keepers := f.keepers(f.here)[id[:40]]; len(keepers) != 2 {
+		t.Errorf("%d lasting machines keep the release", len(keepers))
+	}
+	f.expect(f.here[0], "team/policy", "one")
 }
 
 // The need for a majority must not stop a site that is run in an ordinary way. The first node is the only seed.

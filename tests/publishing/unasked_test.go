@@ -22,7 +22,7 @@ func TestAnIdentifierIsNotUnknownWhileASiteDoesNotAnswer(t *testing.T) {
 	f.expect(f.here[0], id, "one")
 }
 
-func TestAfterAPowerCutThatOneMachineDoesNotSurviveNamesWaitForGiveUp(t *testing.T) {
+func TestAfterAPowerCutThatAVoterDoesNotSurviveNamesWaitForGiveUp(t *testing.T) {
 	f := start(t, 3, 0)
 	lost := without(f.here, f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), f.here)...)[0]
 	for _, n := range f.here {
@@ -36,7 +36,7 @@ func TestAfterAPowerCutThatOneMachineDoesNotSurviveNamesWaitForGiveUp(t *testing
 		n.Boot()
 	}
 	f.Await("status names the machine and the step", func() bool {
-		_, warning, _ := strings.Cut(left[1].Status(), "does not answer for published names")
+		_, warning, _ := strings.Cut(left[1].Status(), "published names wait for their voters")
 		return strings.Contains(warning, lost.Listen) && strings.Contains(warning, "kettle give-up")
 	})
 	if said := f.expect(left[1], "team/policy", "one"); !strings.Contains(said, "Site here did not answer") {

@@ -202,7 +202,8 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		return reply, nil
 	case r.Keep != nil:
 		state, err := s.copies.keep(*r.Keep)
-		reply.Copy, reply.Crowded = state, err != nil && s.copies.hasProposals()
+		reply.Copy = state
+		_, reply.Crowded = errors.AsType[crowdedError](err)
 		return reply, err
 	case r.Trim != nil:
 		return reply, s.copies.trim(ctx, *r.Trim)

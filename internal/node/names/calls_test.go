@@ -13,7 +13,7 @@ func TestAConnectionThatLeadsBackToThePublisherMakesNoSecondCopy(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
 		publisher, meant := site[1], site[2]
-		meant.room *= 2
+		meant.config.Rack = "apart"
 		publisher.forwarded = map[wire.Addr]*machine{meant.config.Self: publisher}
 		f.boot(site...)
 		f.mustPublish(publisher, "v1")

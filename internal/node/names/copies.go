@@ -62,6 +62,11 @@ type keptCopy struct {
 	problem error
 }
 
+// crowdedError is a lack of room on a node that holds some for another publish, which may yet fail.
+type crowdedError struct{ error }
+
+func (e crowdedError) Unwrap() error { return e.error }
+
 func newCopies(s *Service, promises map[uint64]published.Promise, drained bool) *copies {
 	c := &copies{
 		service: s, wake: s.table.changed, rechecks: make(chan struct{}, maxRechecks),
@@ -223,6 +228,9 @@ func (c *copies) fill(key uint64, k *keptCopy, unasked bool) {
 		c.service.cfg.Log.Warn("cannot keep a copy of a published release", "name", binding, "error", err)
 		if !k.relied && c.byKey[key] == k {
 			delete(c.byKey, key)
+			if errcode.Is(err, errcode.NoSpace) && slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), (*keptCopy).isProposal) {
+				err = crowdedError{err}
+			}
 			c.refused[key] = failure{time.Now(), err}
 		}
 	})
@@ -495,13 +503,6 @@ func (c *copies) report() wire.Keeper {
 	}
 	slices.SortStableFunc(node.Copies, func(a, b wire.Copy) int { return cmp.Compare(a.Key, b.Key) })
 	return node
-}
-
-// hasProposals reports whether the node holds room for a publish that has yet to be bound.
-func (c *copies) hasProposals() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), (*keptCopy).isProposal)
 }
 
 // asKeeper returns where this node is.

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -29,8 +32,16 @@ type machine struct {
 	*Service // nil while it is off
 	fleet    *fleet
 	config   Config
-	room     int64
-	secure   func(ctx context.Context, files []source.Entry, moved func()) error
+	voter    *replica.Service
+	// hidden keeps it out of the coordinator's list of lasting machines.
+	hidden bool
+	// roster and side are what it was last told: the members, and those of them that are present.
+	roster, side []*machine
+	// sent counts its messages on ForNames links.
+	sent atomic.Int64
+	// onKeep, if set, sees each request of its to keep a copy.
+	onKeep func(wire.KeepCopy)
+	secure func(ctx context.Context, files []source.Entry, moved func()) error
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
 	// searchTime is how long it takes to look for a list of files.
@@ -44,7 +55,7 @@ type machine struct {
 	// mute is set if it cannot call, and can only be called.
 	mute bool
 	// met are the members of every roster that its present run has had.
-	met []wire.Addr
+	met []*machine
 	// beforeSend, if set, is called before it sends anything.
 	beforeSend func()
 	// forwarded has where its connections to some addresses really lead.
@@ -52,6 +63,9 @@ type machine struct {
 	links     []*wireEnd
 	off       func()
 }
+
+// missing is the path of a file that no cache has.
+const missing = "missing"
 
 func newFleet(t *testing.T) *fleet {
 	f := &fleet{t: t}
@@ -76,7 +90,7 @@ func (f *fleet) addSite(name string, size int) (site []*machine) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for range size {
-		m := &machine{fleet: f, room: 1 << 30, config: Config{
+		m := &machine{fleet: f, config: Config{
 			Data: f.t.TempDir(), Site: name, Self: wiretest.Addr(len(f.machines) + 1), Namespaces: []string{"team"},
 			Seeds: func() []wire.Addr { return nil }, Remotes: remotes, Grace: 10 * time.Second, Log: slog.New(slog.DiscardHandler),
 		}}
@@ -88,17 +102,25 @@ func (f *fleet) addSite(name string, size int) (site []*machine) {
 // start switches machines on. They have no coordinator yet.
 func (f *fleet) start(machines ...*machine) {
 	for _, m := range machines {
-		s, err := Open(m.config, m)
+		c, table := m.config, NewTable()
+		voter, err := replica.Open(replica.Config{
+			Data: c.Data, Site: c.Site, Rack: c.Rack, Self: c.Self, Spot: c.Spot, BootstrapExpect: c.BootstrapExpect, Log: c.Log,
+			Seeds: func() []wire.Addr { return m.config.Seeds() },
+		}, table, m)
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		m.met = slices.Clone(m.config.Roster)
+		s, err := Open(c, m, table, voter)
+		if err != nil {
+			f.t.Fatal(err)
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
-		running.Go(func() { s.Run(ctx) })
 		f.mu.Lock()
-		m.Service, m.off = s, func() { cancel(); running.Wait() }
+		m.Service, m.voter, m.met, m.off = s, voter, nil, func() { cancel(); running.Wait() }
 		f.mu.Unlock()
+		running.Go(func() { s.Run(ctx) })
+		running.Go(func() { voter.Run(ctx) })
 	}
 }
 
@@ -110,37 +132,37 @@ func (f *fleet) boot(site ...*machine) {
 
 // agree tells some machines that the first of them coordinates a majority of a roster, and lets them settle.
 func (f *fleet) agree(roster []*machine, side ...*machine) {
-	var addrs []wire.Addr
-	for _, m := range roster {
-		addrs = append(addrs, m.config.Self)
-	}
-	var away wire.Away
+	away := false
 	for _, m := range side {
-		m.met = append(m.met, addrs...)
-		for _, addr := range m.met {
-			moved := slices.ContainsFunc(roster, func(other *machine) bool { return other.config.Former == addr })
-			if !slices.Contains(addrs, addr) && !moved {
-				away.Add(wire.Absentee{Addr: addr, Vanished: true})
-			}
-		}
+		m.met = append(m.met, roster...)
+		away = away || slices.ContainsFunc(m.met, func(other *machine) bool { return !slices.Contains(roster, other) })
 	}
-	for _, m := range side {
-		m.Observe(Site{Coordinator: side[0].config.Self, Majority: true, Roster: addrs, Peak: f.size(m.config.Site), Away: away})
-	}
+	f.observe(roster, side, away)
 	time.Sleep(callTimeout)
 }
 
-func (f *fleet) size(site string) int {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return m.config.Site != site }))
+// observe plays the membership. Away says that a machine which is not in the roster has yet to be given up.
+func (f *fleet) observe(roster, side []*machine, away bool) {
+	for _, m := range side {
+		f.mu.Lock()
+		m.roster, m.side = roster, side
+		f.mu.Unlock()
+		coordinator := side[0].config.Self
+		m.Observe(Site{Coordinator: coordinator, Majority: true, Members: addrsOf(roster), Away: away})
+		m.voter.Observe(corenames.Site{Coordinator: coordinator, Members: addrsOf(side), Majority: true, Whole: !away && len(side) == len(roster)})
+	}
 }
+
+// forget has a machine forget those that have left its roster.
+func (f *fleet) forget(m *machine) { m.met = nil }
+
+func (m *machine) giveUp() { m.voter.GiveUp(m.fleet.t.Context()) }
 
 func (f *fleet) kill(machines ...*machine) {
 	for _, m := range machines {
 		f.mu.Lock()
 		links, off := m.links, m.off
-		m.Service, m.links, m.off = nil, nil, nil
+		m.Service, m.voter, m.links, m.off = nil, nil, nil, nil
 		f.mu.Unlock()
 		for _, link := range links {
 			link.Close()
@@ -155,7 +177,7 @@ func (f *fleet) kill(machines ...*machine) {
 func (f *fleet) stop(machines ...*machine) {
 	var leaving sync.WaitGroup
 	for _, m := range machines {
-		leaving.Go(func() { m.Leave(); f.kill(m) })
+		leaving.Go(func() { m.voter.Leave(); f.kill(m) })
 	}
 	leaving.Wait()
 }
@@ -192,6 +214,34 @@ func (f *fleet) mustPublish(m *machine, tag string) {
 	}
 }
 
+// publishTo is mustPublish with a given second keeper.
+func (f *fleet) publishTo(m, keeper *machine, tag string) {
+	f.t.Helper()
+	hide := func(hidden bool) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, other := range f.machines {
+			other.hidden = hidden && other != m && other != keeper
+		}
+	}
+	hide(true)
+	defer hide(false)
+	f.mustPublish(m, tag)
+}
+
+func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool, _ error) {
+	m.fleet.mu.Lock()
+	defer m.fleet.mu.Unlock()
+	allSpot := !slices.ContainsFunc(m.roster, func(other *machine) bool { return !other.config.Spot })
+	for _, other := range m.side {
+		present := other.Service != nil && other.zone == m.zone
+		if absent = absent || !present; present && !other.hidden && (allSpot || !other.config.Spot) {
+			machines = append(machines, wire.Keeper{Addr: other.config.Self, Rack: other.config.Rack})
+		}
+	}
+	return machines, absent || len(m.side) < len(m.roster), nil
+}
+
 func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()) (_ func() bool, err error) {
 	if m.secure != nil {
 		err = m.secure(ctx, files, moved)
@@ -201,7 +251,9 @@ func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()
 	}
 	return func() bool { return true }, nil
 }
-func (m *machine) Has([]source.Entry) bool { return m.cache != nil }
+func (m *machine) Has(some []source.Entry) bool {
+	return m.cache != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
+}
 func (m *machine) Files(wire.Binding) []source.Entry {
 	if m.onSearch != nil {
 		m.onSearch()
@@ -211,15 +263,15 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 }
 func (*machine) Discard(context.Context, wire.Binding)     {}
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
-func (m *machine) Capacity() int64                         { return m.room }
 
-func (m *machine) Dial(to wire.Addr, _ string, _ wire.Purpose) wire.Link {
+func (m *machine) Dial(to wire.Addr, _ string, purpose wire.Purpose) wire.Link {
 	f := m.fleet
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	other := f.machines[slices.IndexFunc(f.machines, func(m *machine) bool { return m.config.Self == to })]
 	other = cmp.Or(m.forwarded[to], other)
-	near, far := &wireEnd{at: m, service: m.Service}, &wireEnd{at: other, service: other.Service}
+	near := &wireEnd{at: m, peer: to, purpose: purpose, service: m.Service, voter: m.voter}
+	far := &wireEnd{at: other, peer: m.config.Self, purpose: purpose, service: other.Service, voter: other.voter}
 	near.other, far.other = far, near
 	if other.closed || m.mute {
 		far.service = nil
@@ -228,45 +280,87 @@ func (m *machine) Dial(to wire.Addr, _ string, _ wire.Purpose) wire.Link {
 	return near
 }
 
-// wireEnd is one end of a link, which belongs to one run of a machine's service.
+// wireEnd is one end of a link, which belongs to one run of a machine. A message that cannot arrive is lost, as are all after it.
 type wireEnd struct {
 	wire.Link
 	at      *machine
+	peer    wire.Addr
+	purpose wire.Purpose
 	service *Service
+	voter   *replica.Service
 	other   *wireEnd
+
+	// These are guarded by the fleet's mu. Done is closed once the last event for this end has been handled.
+	done          chan struct{}
+	broken, ended bool
 }
 
-func (e *wireEnd) Peer() wire.Addr { return e.other.at.config.Self }
+func (e *wireEnd) Peer() wire.Addr { return e.peer }
 func (e *wireEnd) Site() string    { return e.other.at.config.Site }
 
 func (e *wireEnd) Send(m wire.Message) {
-	if e.at.beforeSend != nil {
-		e.at.beforeSend()
-	}
-	switch connected, running := e.state(); {
-	case connected && running:
-		go e.other.service.Received(e.other, m)
-	case connected && e.service != nil:
-		cause := wire.Refused
-		if e.other.at.closed || e.at.mute {
-			cause = wire.Broken
+	if e.purpose == wire.ForNames {
+		e.at.sent.Add(1)
+		if e.at.beforeSend != nil {
+			e.at.beforeSend()
 		}
-		go e.service.Closed(e, cause)
+		if r, ok := m.(*wire.NameRequest); ok && r.Keep != nil && e.at.onKeep != nil {
+			e.at.onKeep(*r.Keep)
+		}
+	}
+	e.at.fleet.mu.Lock()
+	defer e.at.fleet.mu.Unlock()
+	switch far := e.other; {
+	case e.ended:
+	case e.broken || e.at.zone != far.at.zone:
+		e.breakOff()
+	case far.service != nil && far.service == far.at.Service && e.purpose == wire.ForNames:
+		far.post(func() { far.service.Received(far, m) })
+	case far.service != nil && far.service == far.at.Service:
+		far.post(func() { far.voter.Received(far, m) })
+	case far.at.closed || e.at.mute:
+		e.end(wire.Broken)
+	default:
+		e.end(wire.Refused)
+	}
+}
+
+// breakOff ends a link that has lost a message, after as long as TCP might take to notice.
+func (e *wireEnd) breakOff() {
+	if !e.broken {
+		e.broken = true
+		time.AfterFunc(callTimeout, e.Close)
 	}
 }
 
 func (e *wireEnd) Close() {
-	if connected, running := e.state(); connected && running {
-		go e.other.service.Closed(e.other, wire.Broken)
+	e.at.fleet.mu.Lock()
+	defer e.at.fleet.mu.Unlock()
+	if e.end(wire.Broken); e.at.zone == e.other.at.zone {
+		e.other.end(wire.Broken)
 	}
 }
 
-// state says whether anything reaches the other machine, and whether the service that was dialled still runs there.
-func (e *wireEnd) state() (connected, running bool) {
-	e.at.fleet.mu.Lock()
-	defer e.at.fleet.mu.Unlock()
-	far := e.other
-	return e.at.zone == far.at.zone, far.service != nil && far.service == far.at.Service
+func (e *wireEnd) end(cause wire.Cause) {
+	switch {
+	case e.ended || e.service == nil:
+	case e.purpose == wire.ForNames:
+		e.post(func() { e.service.Closed(e) })
+	default:
+		e.post(func() { e.voter.Closed(e, cause) })
+	}
+	e.ended = true
 }
 
-func (*machine) CouldKeep(context.Context, []source.Key) error { return nil }
+// post has an event handled after those before it, on another goroutine.
+func (e *wireEnd) post(event func()) {
+	last, done := e.done, make(chan struct{})
+	e.done = done
+	go func() {
+		defer close(done)
+		if last != nil {
+			<-last
+		}
+		event()
+	}()
+}

@@ -20,6 +20,7 @@ import (
 )
 
 // crowded returns a site in which only the first two machines and the last can take a copy, and the last looks worst.
+// The first two keep v1.
 func crowded(t *testing.T, size int, delay time.Duration) (f *fleet, first, second, spare *machine) {
 	f = newFleet(t)
 	site := f.addSite("here", size)
@@ -29,16 +30,15 @@ func crowded(t *testing.T, size int, delay time.Duration) (f *fleet, first, seco
 			return errcode.New(errcode.NoSpace, "the disk is full of held files")
 		}
 	}
-	site[1].room *= 2
-	site[size-1].room /= 2
+	site[0].config.Rack, site[size-1].config.Rack = "shared", "shared"
 	f.boot(site...)
+	f.publishTo(site[0], site[1], "v1")
 	return f, site[0], site[1], site[size-1]
 }
 
 func TestALostCopyIsReplacedHoweverManyBetterMachinesRefuseIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, first, second, spare := crowded(t, 25, time.Second)
-		f.mustPublish(first, "v1")
+		f, _, second, spare := crowded(t, 25, time.Second)
 		f.kill(second)
 		time.Sleep(2 * time.Minute)
 		if !spare.copies.has(registry.Key(release)) {
@@ -49,8 +49,7 @@ func TestALostCopyIsReplacedHoweverManyBetterMachinesRefuseIt(t *testing.T) {
 
 func TestADrainFindsTheOneMachineThatDoesNotRefuse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, first, _, _ := crowded(t, 8, refusalTime/2)
-		f.mustPublish(first, "v1")
+		_, first, _, _ := crowded(t, 8, refusalTime/2)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		if _, err := first.Drain(ctx, false, func(string) {}); err != nil {
@@ -75,7 +74,7 @@ func TestAKeepersRebootLeavesTheCopiesInTwoRacks(t *testing.T) {
 		f.start(site[1])
 		f.agree(site, site...)
 		time.Sleep(time.Minute)
-		kept := func(m *machine) int { return len(m.copies.report(nil).Copies) }
+		kept := func(m *machine) int { return len(m.copies.report().Copies) }
 		if kept(alone) != tags || kept(site[1])+kept(site[2]) != tags {
 			t.Errorf("one rack keeps %d releases, and the other %d and %d", kept(alone), kept(site[1]), kept(site[2]))
 		}
@@ -208,8 +207,7 @@ func TestAMachineThatCannotKeepAReleaseIsStillItsSource(t *testing.T) {
 			f := newFleet(t)
 			site := f.addSite("here", 7)
 			holder, keepers := site[1], site[5:]
-			holder.cache, holder.room = files, 1
-			keepers[0].room *= 2
+			holder.cache = files
 			if !drained {
 				holder.secure = noRoom
 			}
@@ -217,7 +215,7 @@ func TestAMachineThatCannotKeepAReleaseIsStillItsSource(t *testing.T) {
 			if _, err := holder.Drain(t.Context(), !drained, func(string) {}); err != nil {
 				t.Fatal(err)
 			}
-			f.mustPublish(keepers[1], "v1")
+			f.publishTo(keepers[1], keepers[0], "v1")
 			f.kill(keepers...)
 			time.Sleep(time.Minute)
 			if kept := slices.DeleteFunc(site[:5], func(m *machine) bool { return !m.copies.has(registry.Key(release)) }); len(kept) != 2 {
@@ -233,8 +231,7 @@ func noRoom(context.Context, []source.Entry, func()) error {
 
 func TestALostCopyIsReplacedHoweverManyBetterMachinesStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, first, second, spare := crowded(t, 10, time.Hour)
-		f.mustPublish(first, "v1")
+		f, _, second, spare := crowded(t, 10, time.Hour)
 		f.kill(second)
 		for range 12 {
 			time.Sleep(stallTime)
@@ -252,7 +249,6 @@ func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 8)
-		site[1].room *= 2
 		for _, m := range site[2:] {
 			m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
 				pause(ctx, 10*stallTime, nil)
@@ -260,10 +256,10 @@ func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
 			}
 		}
 		f.boot(site...)
-		f.mustPublish(site[0], "v1")
+		f.publishTo(site[0], site[1], "v1")
 		f.kill(site[1])
-		if time.Sleep(12 * stallTime); len(site[0].Warnings()) > 0 {
-			t.Errorf("the warnings are %q", site[0].Warnings())
+		if time.Sleep(12 * stallTime); len(site[0].warnings()) > 0 {
+			t.Errorf("the warnings are %q", site[0].warnings())
 		}
 	})
 }
@@ -356,7 +352,7 @@ func TestRepeatedLooksAtTheCacheRestHoweverQuickTheyAre(t *testing.T) {
 			m.learn(b)
 			keys = append(keys, registry.Key(b))
 		}
-		m.finds.among(keys)
+		m.finds.want(keys)
 		var last time.Time
 		for i := range 2 * releases { // The first round has no rests.
 			at := <-looks
@@ -364,6 +360,69 @@ func TestRepeatedLooksAtTheCacheRestHoweverQuickTheyAre(t *testing.T) {
 				t.Fatalf("look %d came %v after the one before", i, at.Sub(last))
 			}
 			last = at
+		}
+	})
+}
+
+func TestALostCopyIsReplacedWithoutTheVoters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 9)
+		f.boot(site...)
+		status, _ := site[0].Status()
+		rest := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(status.Voters, m.config.Self) })
+		f.publishTo(rest[0], rest[1], "v1")
+		f.kill(slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(rest[1:], m) })...)
+		f.agree(site, rest[1:]...)
+		time.Sleep(time.Minute)
+		if f.wantLatest(rest[1], ""); len(keepersOf(site)) != 2 {
+			t.Errorf("the keepers are %v", addrsOf(keepersOf(site)))
+		}
+	})
+}
+
+func TestAKeeperThatIsMarkedAsSpotHandsItsCopyOver(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		marked := keepersOf(site)[1]
+		f.kill(marked)
+		marked.config.Spot = true
+		f.start(marked)
+		f.agree(site, site...)
+		time.Sleep(time.Minute)
+		if keepers := keepersOf(site); len(keepers) != 2 || slices.Contains(keepers, marked) {
+			f.t.Errorf("the keepers are %v", addrsOf(keepers))
+		}
+	})
+}
+
+func TestEveryMemberWarnsOfALostKeeperUntilItIsReplaced(t *testing.T) {
+	onSite(t, 7, func(f *fleet, site []*machine) {
+		time.Sleep(time.Minute)
+		f.move(1, keepersOf(site)[1])
+		for i, wait := range []time.Duration{reportLife + beatPause + time.Second, time.Minute} {
+			time.Sleep(wait)
+			for _, m := range site {
+				if m.zone == 0 && (len(m.warnings()) > 0) != (i == 0) {
+					f.t.Fatalf("after %s, the warnings on %s are %q", wait, m.config.Self, m.warnings())
+				}
+			}
+		}
+	})
+}
+
+func TestAKeeperScrubsItsCopy(t *testing.T) {
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		time.Sleep(time.Minute)
+		damaged := decay(site[0])
+		if time.Sleep(10 * time.Minute); damaged() != 1 {
+			f.t.Fatal("the copy was hashed before that was due")
+		}
+		c := site[0].copies
+		c.mu.Lock()
+		c.byKey[registry.Key(release)].hashed = time.Now().Add(-scrubPause) // A simulated week would take minutes.
+		c.mu.Unlock()
+		if time.Sleep(time.Minute); damaged() != 0 {
+			f.t.Error("the copy is still damaged")
 		}
 	})
 }

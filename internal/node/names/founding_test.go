@@ -1,0 +1,217 @@
+package names
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// isolateTwoWiped publishes v2, and then has two machines start by themselves with empty disks. The first few are seeds.
+func (f *fleet) isolateTwoWiped(site []*machine, seeds int) {
+	f.mustPublish(site[2], "v2")
+	f.wipe(site[:2]...)
+	giveSeeds(site[:2], site[:seeds])
+	f.move(1, site[:2]...)
+	f.boot(site[:2]...)
+}
+
+// onSeededSite is onSite for five machines with some settings. The first few are the seeds.
+func onSeededSite(t *testing.T, seeds, expect int, test func(f *fleet, site []*machine)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		giveSeeds(site, site[:seeds])
+		for _, m := range site {
+			m.config.BootstrapExpect = expect
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		test(f, site)
+	})
+}
+
+func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 1)
+		f.wantLatest(site[0], "")
+		if _, err := site[1].Unpublish(f.t.Context(), target, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("an unpublish ended with %v", err)
+		}
+	})
+}
+
+func TestAFirstPublishDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		giveSeeds(site, site)
+		f.boot(site[:2]...)
+		f.mustPublish(site[0], "v1")
+	})
+}
+
+func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.kill(site...)
+		first := site[2:4]
+		f.wipe(first...)
+		giveSeeds(site, site[:3])
+		f.boot(first...)
+		f.wantNoVoice(first[1])
+	})
+}
+
+func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 3)
+		f.wantNoVoice(site[1])
+		if said := strings.Join(site[1].warnings(), "\n"); !strings.Contains(said, site[2].config.Self.String()) {
+			f.t.Errorf("the warnings are: %s", said)
+		}
+		site[1].giveUp()
+		f.mustPublish(site[0], "v3")
+	})
+}
+
+func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 3)
+		f.move(0, site...)
+		time.Sleep(time.Minute)
+		if got := f.lookUp(site[0], source.DefaultRevision); got != "" && got != "v2" {
+			f.t.Errorf("the latest tag is %q", got)
+		}
+		f.agree(site, site...)
+		f.wantLatest(site[0], "v2")
+	})
+}
+
+func TestWipedMachinesThatIncludeEverySeedBindNoTakenTag(t *testing.T) {
+	var bug error
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 1)
+		if f.publish(site[0], "v1") == nil {
+			bug = fmt.Errorf("v1 is bound again, and the latest tag is %q", f.lookUp(site[0], source.DefaultRevision))
+		}
+	})
+	knownissue.Expect(t, bug)
+}
+
+func TestWipedMachinesThatAreAsManyAsExpectedDenyNoTag(t *testing.T) {
+	var bug error
+	onSeededSite(t, 1, 2, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 1)
+		if f.lookUp(site[1], "v2") == "none" {
+			bug = errors.New("v2 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
+}
+
+func TestWipedSeedsThatHavePublishedDenyNoNameThatTheyHaveLost(t *testing.T) {
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 1)
+		f.mustPublish(site[0], "v3")
+		f.agree(site, site[2:]...)
+		f.mustPublish(site[2], "v4")
+		if tag := f.lookUp(site[1], "v2"); tag != "" {
+			f.t.Errorf("v2 is %q", tag)
+		}
+		listing, err := site[1].Resolve(f.t.Context(), source.Target{Repo: target.Repo, Revision: "latest"}, func(string) {})
+		if err != nil || !strings.Contains(listing.Published.Caveat, "--bootstrap-expect") {
+			f.t.Errorf("the latest tag is %+v: %v", listing.Published, err)
+		}
+	})
+}
+
+func TestWipedMachinesWithFewOfTheSeedsFoundNoTable(t *testing.T) {
+	onSeededSite(t, 3, 3, func(f *fleet, site []*machine) {
+		f.kill(site...) // To the wiped machines, a firewall that rejects looks the same.
+		f.wipe(site[2:]...)
+		f.boot(site[2:]...)
+		f.wantNoVoice(site[3])
+	})
+}
+
+func TestASiteThatHasShrunkBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.config.BootstrapExpect = 4 // The membership applies it, and only as a site starts.
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+	})
+}
+
+func TestASiteThatHasShrunkBelowItsFirstSizeLetsPullsGoToTheHub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.config.BootstrapExpect, m.config.Namespaces = 4, nil
+		}
+		f.boot(site...)
+		for _, m := range site {
+			if !m.informed() {
+				t.Errorf("%s is still waiting to learn the namespaces", m.config.Self)
+			}
+		}
+	})
+}
+
+func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
+	for _, expect := range []int{0, 3} {
+		onSite(t, 3, func(f *fleet, site []*machine) {
+			f.wipe(site[0])
+			f.move(1, site[0])
+			site[0].config.BootstrapExpect = expect
+			f.boot(site[0])
+			f.wantNoVoice(site[0])
+		})
+	}
+}
+
+func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 5), f.addSite("there", 1)
+		f.start(there...)
+		f.boot(here...)
+		f.agree(there, there...)
+		f.move(1, here[2:]...)
+		f.agree(here, here[2:]...)
+		f.mustPublish(here[2], "v2")
+		f.wipe(here[:2]...)
+		f.boot(here[:2]...)
+		f.wantNoVoice(here[1])
+		f.wantLatest(there[0], "")
+	})
+}
+
+func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.config.Seeds, m.config.BootstrapExpect = func() []wire.Addr { return addrsOf(site) }, 1
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		f.kill(site[:2]...)
+		f.agree(site[2:], site[2])
+		site[2].giveUp()
+		time.Sleep(callTimeout)
+		f.wantLatest(site[2], "v1")
+	})
+}

@@ -1,0 +1,59 @@
+package names
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestEveryMemberLearnsOfANewNamespace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 8)
+		for _, m := range site {
+			m.config.Namespaces = nil
+		}
+		f.boot(site...)
+		f.move(1, site[6])
+		f.kill(site[7])
+		site[7].config.Namespaces = []string{"team"}
+		f.start(site[7])
+		f.agree(site, site...)
+		f.move(0, site[6])
+		time.Sleep(callTimeout)
+		for _, m := range site {
+			if !m.Owns(target.Repo) {
+				t.Errorf("%s does not know the namespace", m.config.Self)
+			}
+		}
+	})
+}
+
+func TestOnlyKeepersCallOrAreCalledInASiteAtRest(t *testing.T) {
+	onSite(t, 20, func(f *fleet, site []*machine) {
+		time.Sleep(time.Minute)
+		var before []int64
+		for _, m := range site {
+			before = append(before, m.sent.Load())
+		}
+		time.Sleep(5 * time.Minute)
+		for i, m := range site {
+			if sent := m.sent.Load() - before[i]; sent > 0 && !slices.Contains(keepersOf(site), m) {
+				f.t.Errorf("%s has sent %d messages", m.config.Self, sent)
+			}
+		}
+	})
+}
+
+func TestANamespaceLastsWhileAnyMemberListsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[0].config.Namespaces, site[1].config.Namespaces = nil, nil
+		f.boot(site...)
+		if time.Sleep(namespaceLife + time.Minute); !site[1].Owns(target.Repo) {
+			t.Error("the namespace has lapsed")
+		}
+	})
+}
