@@ -86,8 +86,9 @@ type TablePing struct {
 	Unfollowed bool `cbor:"3,keyasint,omitzero"`
 	// Promise is an epoch that the coordinator is about to start.
 	Promise Epoch `cbor:"4,keyasint,omitzero"`
-	// Candidates are the coordinator's best members for the leader to make voters.
-	Candidates []Addr `cbor:"5,keyasint,omitempty"`
+	// Nominates is set if Candidates are the coordinator's best members to be voters, even if there are none.
+	Nominates  bool   `cbor:"5,keyasint,omitzero"`
+	Candidates []Addr `cbor:"6,keyasint,omitempty"`
 }
 
 // TableRaft carries a message of etcd's Raft library, in that library's encoding.

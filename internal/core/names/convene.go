@@ -29,16 +29,15 @@ type convener struct {
 		term    uint64
 		namedAt ticks
 	}
-	ledAt   ticks
-	trouble string
+	// ledAt is when the site last had a leader, and foundedAt when this machine last started an epoch.
+	ledAt, foundedAt ticks
+	trouble          string
 	// pull fetches the table of a member that has more than this machine.
 	pull struct {
 		addr           wire.Addr
 		serial, digest uint64
 		sentAt         ticks
 	}
-	// pulled has the digest of each member's table when it was last fetched.
-	pulled map[wire.Addr]uint64
 	// proposed is the epoch that is being promised, since proposedAt.
 	proposed    wire.Epoch
 	proposedAt  ticks
@@ -97,12 +96,12 @@ func (r *Replica) tickConvener() {
 	if r.now%second == 0 {
 		r.callMembers()
 	}
+	if r.now%pingTime == 0 {
+		r.nominate()
+	}
 	if !r.led() {
 		c.trouble = cmp.Or(r.convene(), "the voters on published names have no leader; run `kettle doctor` on them")
 		return
-	}
-	if r.now-c.ledAt > 1 || r.now%pingTime == 0 {
-		r.nominate()
 	}
 	if r.now-c.ledAt > 1 {
 		r.repeatRequests(0)
@@ -121,21 +120,22 @@ func (r *Replica) callMembers() {
 	}
 }
 
-// nominate tells the leader of the best members to be voters.
+// nominate tells the voters of the best members to be voters. Those that have yet to follow come last.
 func (r *Replica) nominate() {
-	var machines []wire.Standing
+	machines := []wire.Standing{r.standing()}
+	var unheard []wire.Addr
 	for _, addr := range r.site.Members {
-		if p := r.peers[addr]; addr == r.cfg.Self {
-			machines = append(machines, r.standing())
-		} else if p != nil && p.follow != nil {
+		if p := r.peers[addr]; p != nil && p.follow != nil {
 			machines = append(machines, p.standing)
+		} else if addr != r.cfg.Self {
+			unheard = append(unheard, addr)
 		}
 	}
-	candidates := addrs(rank(machines, maxVoters+spareCandidates, r.site.Seeds, r.position.Voters))
-	if r.leads() {
-		r.group.lead.candidates = candidates
-	} else {
-		r.ping(r.upstreamLeader(), wire.TablePing{Candidates: candidates})
+	const count = maxVoters + spareCandidates
+	candidates := append(addrs(rank(machines, count, r.site.Seeds, r.position.Voters)), unheard...)
+	r.candidates, r.nominatedAt = candidates[:min(len(candidates), count)], r.now
+	for _, addr := range addrs(r.position.Voters, r.position.Outgoing) {
+		r.ping(addr, wire.TablePing{Nominates: true, Candidates: r.candidates})
 	}
 }
 
@@ -145,7 +145,7 @@ func (r *Replica) hasTableOf(p *peer) bool {
 		return false
 	}
 	_, had := r.marks[p.follow.Digest]
-	return had || p.follow.Digest == 0 || p.follow.Digest == r.convener.pulled[p.addr]
+	return had || p.follow.Digest == 0 || p.follow.Digest == p.pulled
 }
 
 // compare takes what a follower has and this machine lacks, as after a split or an upgrade. From here it reaches all others.
@@ -178,10 +178,7 @@ func (r *Replica) takePulled(m *wire.TableRows) {
 		r.pullFrom(m.Cursor)
 		return
 	}
-	if c.pulled == nil {
-		c.pulled = map[wire.Addr]uint64{}
-	}
-	c.pull.serial, c.pulled[c.pull.addr] = 0, c.pull.digest
+	c.pull.serial, r.peer(c.pull.addr).pulled = 0, c.pull.digest
 }
 
 // census is what the coordinator has heard.
@@ -226,7 +223,7 @@ func (r *Replica) convene() (trouble string) {
 	}
 	old, trouble := r.findVoters(n)
 	voters := selves(old)
-	switch givenUp := r.now < c.giveUpUntil && r.now-c.ledAt > giveUpTime; {
+	switch givenUp := r.now < c.giveUpUntil && r.now-max(c.ledAt, c.foundedAt) > giveUpTime; {
 	case givenUp && (trouble != "" || n.latest.Index == 0):
 		voters = r.chooseFirstVoters(n)
 	case n.latest.Index == 0:
@@ -353,7 +350,8 @@ func (r *Replica) found(n census, voters, old []wire.Incarnation) {
 	outbid := c.proposed.Number <= n.latest.Epoch.Number
 	for _, s := range n.heard {
 		highest = max(highest, s.Floor, s.Promised.Number)
-		if !slices.Contains(voters, s.Self) && !slices.Contains(old, s.Self) {
+		// One that votes in yet another epoch has been on the other side of a split.
+		if !slices.Contains(voters, s.Self) && !slices.Contains(old, s.Self) && !listed(s.Position, s.Self.Run) {
 			continue
 		}
 		outbid = outbid || s.Promised != c.proposed && max(s.Floor, s.Promised.Number) >= c.proposed.Number
@@ -371,6 +369,7 @@ func (r *Replica) found(n census, voters, old []wire.Incarnation) {
 		}
 	}
 	if len(awaited) == 0 && (len(n.unheard) == 0 || r.now-c.proposedAt > stragglerTime) {
+		c.foundedAt = r.now
 		r.reach(wire.Position{Epoch: c.proposed, Index: 1, Term: 1, Voters: voters})
 	}
 }

@@ -33,12 +33,6 @@ type call struct {
 	tag, content string
 }
 
-// binding is the state of one tag.
-type binding struct {
-	content string
-	live    bool
-}
-
 // outcome is nil in a history if the caller never heard it.
 type outcome struct {
 	accepted bool
@@ -122,7 +116,7 @@ func (t *trial) call(m *machine, c call) {
 	case unpublish:
 		m.unpublish(c.tag, func() { done(outcome{}) })
 	case resolve:
-		m.resolve(c.tag, func(bound string, live bool) { done(outcome{binding: binding{bound, live}}) })
+		m.resolve(c.tag, func(b binding) { done(outcome{binding: b}) })
 	}
 }
 
@@ -137,9 +131,7 @@ func (t *trial) fault() {
 	}
 	switch kind := t.random.IntN(24); {
 	case kind < 2:
-		for _, m := range t.machines {
-			m.side = t.random.IntN(2)
-		}
+		t.split()
 	case kind < 6:
 		t.mend()
 	case kind < 7:
@@ -175,6 +167,26 @@ func (t *trial) stopAll() {
 			}
 		})
 		t.after(spread+t.upTo(3*time.Second), func() { t.restart(m) })
+	}
+}
+
+// sawWrite may set a fault on the heels of a change of voters, or of a promise.
+func (t *trial) sawWrite(m *machine, w names.Write) {
+	p := w.Note.Position
+	t.lists = append(t.lists, p.Voters, p.Outgoing)
+	if delicate := w.Note.Floor != m.disk.Note.Floor || !slices.Equal(p.Voters, m.disk.Note.Position.Voters) ||
+		len(p.Outgoing) != len(m.disk.Note.Position.Outgoing); delicate && t.random.IntN(20) == 0 {
+		t.after(t.upTo(10*time.Millisecond+m.slow), func() {
+			if t.stormy {
+				[]func(){t.fault, t.stopAll, t.split}[t.random.IntN(3)]()
+			}
+		})
+	}
+}
+
+func (t *trial) split() {
+	for _, m := range t.machines {
+		m.side = t.random.IntN(2)
 	}
 }
 
@@ -222,6 +234,9 @@ func (t *trial) mend() {
 func (t *trial) round() {
 	t.stormy, t.bad, t.lists = true, map[wire.Addr]bool{}, [][]wire.Incarnation{t.machines[0].Position().Voters}
 	gap := []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}[t.random.IntN(3)]
+	for _, m := range t.machines {
+		m.slow = time.Duration(t.random.IntN(3)/2) * t.upTo(2*time.Second)
+	}
 	for range 20 {
 		t.fault()
 		t.run(t.upTo(2 * gap))
@@ -229,6 +244,9 @@ func (t *trial) round() {
 		t.images[m] = append(t.images[m], m.disk)
 	}
 	t.stormy = false
+	for _, m := range t.machines {
+		m.slow = 0
+	}
 	for range 5 { // Machines that are leaving end meanwhile.
 		t.mend()
 		t.run(time.Second)
@@ -240,7 +258,7 @@ func (t *trial) round() {
 func runTrial(t *testing.T, seed uint64) *trial {
 	size := 2 + int(seed%7)
 	tr := &trial{site: newSite(t, seed, size, 1+int(seed/7%3)), images: map[*machine][]names.Stored{}}
-	tr.onWrite = func(w names.Write) { tr.lists = append(tr.lists, w.Note.Position.Voters, w.Note.Position.Outgoing) }
+	tr.onWrite = tr.sawWrite
 	for i, m := range tr.machines {
 		m.cfg.Rack, m.cfg.BootstrapExpect = fmt.Sprint(i%3), size/2+1
 		m.start()

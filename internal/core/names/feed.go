@@ -53,6 +53,8 @@ type follower struct {
 	queued bool
 	owed   int
 	fedAt  ticks
+	// pulled is the digest that its table had when this machine last fetched that.
+	pulled uint64
 	// isListed is set while it is in parked or waiting.
 	isListed bool
 }
@@ -92,9 +94,9 @@ func (r *Replica) follow() {
 	}
 }
 
-// differs reports whether two standings of one run differ in what a coordinator acts on.
+// differs reports whether two standings differ in what a coordinator acts on.
 func differs(a, b wire.Standing) bool {
-	return a.Retiring != b.Retiring || a.Failing != b.Failing || a.Promised != b.Promised || a.Floor != b.Floor ||
+	return a.Self != b.Self || a.Retiring != b.Retiring || a.Failing != b.Failing || a.Promised != b.Promised || a.Floor != b.Floor ||
 		a.Leader != b.Leader || a.Term != b.Term || !slices.Equal(a.Position.Voters, b.Position.Voters)
 }
 
@@ -113,6 +115,9 @@ func (r *Replica) takeRows(m *wire.TableRows) {
 	up := &r.upstream
 	if m.Serial != up.serial {
 		return
+	}
+	if r.group != nil && m.Position.Epoch == r.position.Epoch {
+		r.release(m.Position.Index) // Otherwise their records would be saved twice.
 	}
 	r.Learn(m.Records...)
 	r.reach(m.Position)

@@ -16,10 +16,8 @@ type lead struct {
 	term  uint64
 	since ticks
 	// durable is the last index that most voters have saved.
-	durable uint64
-	// candidates are the machines that the coordinator has put forward.
-	candidates []wire.Addr
-	pingedAt   ticks
+	durable  uint64
+	pingedAt ticks
 
 	// commands wait to be decided, and reads for the next round in which the voters confirm the leader.
 	commands, reads []*task

@@ -26,6 +26,7 @@ package names
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -80,6 +81,11 @@ type Replica struct {
 	// active is set once names are known to be in use. Until then the replica sends nothing.
 	active   bool
 	retiring bool
+	// retiredAt is when retiring was set, and courtedAt when a leader last asked for this machine's standing.
+	retiredAt, courtedAt ticks
+	// candidates are the machines that a coordinator put forward as voters, at nominatedAt.
+	candidates  []wire.Addr
+	nominatedAt ticks
 	// promised is the epoch before which this run takes part in none.
 	promised wire.Epoch
 
@@ -94,7 +100,7 @@ type Replica struct {
 
 // New returns a replica whose table, which must be empty, has what the disk had. Random must differ at each start.
 func New(cfg Config, table Table, stored Stored, host Host, random *rand.Rand) *Replica {
-	r := &Replica{cfg: cfg, host: host, random: random, links: newLinks(), requests: map[uint64]*request{}}
+	r := &Replica{cfg: cfg, host: host, random: random, links: newLinks(), requests: map[uint64]*request{}, courtedAt: -freshTime}
 	r.load(table, stored)
 	r.self = wire.Incarnation{Addr: cfg.Self, Run: r.draw(), Disk: r.disk}
 	r.serial = r.draw()
@@ -112,7 +118,26 @@ func (r *Replica) Use() { r.active = true }
 func (r *Replica) Active() bool { return r.active }
 
 // SetRetiring says whether the machine is stopping or drained, so that another should have its vote.
-func (r *Replica) SetRetiring(retiring bool) { r.retiring = retiring }
+func (r *Replica) SetRetiring(retiring bool) {
+	if retiring && !r.retiring {
+		r.retiredAt = r.now
+	}
+	r.retiring = retiring
+}
+
+// Paused says that the process has not run for some time, while the replica was not idle. After a long pause the operator may
+// have given the machine up, and voters that wake together must not answer for the site. So it goes on as a new run.
+func (r *Replica) Paused(d time.Duration) {
+	if ticks(d/TickTime) < longPause {
+		return
+	}
+	r.leaveGroup()
+	r.self.Run, r.promised = r.draw(), wire.Epoch{}
+	for _, q := range r.requests {
+		again := *q.message
+		again.From, q.message = r.self, &again
+	}
+}
 
 // Observe takes the membership's view. The replica keeps its lists.
 func (r *Replica) Observe(site Site) {
@@ -145,7 +170,8 @@ func (r *Replica) Tick() {
 // Idle reports whether Tick may be left out until something else happens.
 func (r *Replica) Idle() bool {
 	following := r.convener == nil && r.upstream.answered && len(r.used) == 1
-	return !r.active || following && !r.votes() && !r.leader().IsValid() && r.failure == nil && len(r.requests) == 0
+	bystander := !r.votes() && !r.leader().IsValid() && !r.courted()
+	return !r.active || following && bystander && r.failure == nil && len(r.requests) == 0
 }
 
 // Receive takes a message from a ForTable link.
@@ -256,8 +282,11 @@ func (r *Replica) pinged(from *peer, m *wire.TablePing) {
 	if m.Unfollowed && from.addr == r.upstream.addr {
 		r.upstream.serial = 0
 	}
-	if r.leads() && m.Candidates != nil {
-		r.group.lead.candidates = m.Candidates
+	if m.Nominates {
+		r.candidates, r.nominatedAt = m.Candidates, r.now
+	}
+	if m.Standing.Leader == from.addr {
+		r.courtedAt = r.now
 	}
 	if m.Ask {
 		r.pingPeer(from, wire.TablePing{})

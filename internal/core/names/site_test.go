@@ -27,7 +27,9 @@ type site struct {
 	// sent counts messages, and largest is the size of the largest.
 	sent, largest int
 	// onWrite, if set, sees each write as it starts.
-	onWrite func(names.Write)
+	onWrite func(*machine, names.Write)
+	// brisk makes links and disks very fast.
+	brisk bool
 	// unheardSites keeps the machines from hearing that there are no other sites.
 	unheardSites bool
 }
@@ -38,6 +40,8 @@ type machine struct {
 	disk names.Stored
 	// full makes writes fail.
 	full bool
+	// slow is the longest that a write may take beyond the usual.
+	slow time.Duration
 	// off is set while it has no power, so that it does not even refuse connections.
 	off bool
 	// Machines with different sides cannot reach each other.
@@ -51,6 +55,7 @@ type daemon struct {
 	table   *table
 	ends    []*end
 	paused  bool
+	ranAt   time.Duration
 	backlog []func()
 	answers map[uint64]func(answer []byte)
 	writing *names.Write
@@ -82,7 +87,7 @@ func (e *events) Pop() any {
 func newSite(t *testing.T, seed uint64, size, seeds int) *site {
 	s := &site{T: t, random: rand.New(rand.NewPCG(seed, 0))}
 	for i := range size {
-		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)
+		addr := address(i)
 		s.machines = append(s.machines, &machine{site: s, cfg: names.Config{Self: addr, Site: "here"}})
 		if i < seeds {
 			s.seeds = append(s.seeds, addr)
@@ -90,6 +95,21 @@ func newSite(t *testing.T, seed uint64, size, seeds int) *site {
 	}
 	s.after(0, s.elect)
 	return s
+}
+
+func address(i int) wire.Addr {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)
+}
+
+// delay returns how long a message or a write takes. One in some number is held up.
+func (s *site) delay(usual time.Duration, oneIn int) time.Duration {
+	switch {
+	case s.brisk:
+		return s.upTo(usual / 50)
+	case s.random.IntN(oneIn) == 0:
+		return s.upTo(200 * time.Millisecond)
+	}
+	return s.upTo(usual)
 }
 
 func (s *site) after(d time.Duration, run func()) {
@@ -170,7 +190,7 @@ func (m *machine) start() {
 }
 
 func (m *machine) boot() {
-	d := &daemon{machine: m, table: newTable(), answers: map[uint64]func([]byte){}}
+	d := &daemon{machine: m, table: &table{}, ranAt: m.now, answers: map[uint64]func([]byte){}}
 	d.Replica = names.New(m.cfg, d.table, m.disk, d, rand.New(rand.NewPCG(m.random.Uint64(), 0)))
 	m.daemon, m.off = d, false
 	if !m.unheardSites {
@@ -195,6 +215,8 @@ func (d *daemon) do(f func()) {
 	case d.paused:
 		d.backlog = append(d.backlog, f)
 	default:
+		d.Paused(d.machine.now - d.ranAt)
+		d.ranAt = d.machine.now
 		f()
 		d.Flush()
 	}
@@ -262,13 +284,9 @@ func (d *daemon) Save(w names.Write) {
 		m.Fatal("two writes are under way")
 	}
 	if d.writing = &w; m.onWrite != nil {
-		m.onWrite(w)
+		m.onWrite(m, w)
 	}
-	delay := m.upTo(5 * time.Millisecond)
-	if m.random.IntN(10) == 0 {
-		delay = m.upTo(200 * time.Millisecond)
-	}
-	m.after(delay, func() {
+	m.after(m.delay(5*time.Millisecond+m.slow, 10), func() {
 		d.do(func() {
 			if d.writing = nil; m.full {
 				d.Saved(errors.New("no space left"))
@@ -343,11 +361,7 @@ func (e *end) fail(cause wire.Cause) {
 func (e *end) pump() {
 	if s := e.owner.machine.site; !e.busy && len(e.outbox) > 0 {
 		e.busy = true
-		delay := s.upTo(2 * time.Millisecond)
-		if s.random.IntN(200) == 0 {
-			delay = s.upTo(300 * time.Millisecond)
-		}
-		s.after(delay, e.deliver)
+		s.after(s.delay(2*time.Millisecond, 200), e.deliver)
 	}
 }
 

@@ -1,95 +1,71 @@
 package names_test
 
 import (
+	"bytes"
 	"fmt"
-	"hash/fnv"
 	"iter"
 	"slices"
-	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// table is a small table of tags. A record is "TAG CONTENT NONCE" for a publish, and the same after "-" for its end.
-type table struct {
-	records []string
-	has     map[string]bool
-	byTag   map[string][]string
-	digest  uint64
-}
+// table is the daemon's table of published names, with a clock that stands still.
+type table struct{ registry.Table }
 
-func newTable() *table { return &table{has: map[string]bool{}, byTag: map[string][]string{}} }
-
-func (t *table) Merge(record []byte) bool {
-	text := string(record)
-	if t.has[text] {
-		return false
-	}
-	t.has[text], t.records = true, append(t.records, text)
-	tag, _, _ := strings.Cut(text, " ")
-	t.byTag[tag] = append(t.byTag[tag], text)
-	h := fnv.New64a()
-	h.Write(record)
-	t.digest += h.Sum64() * (h.Sum64() | 1)
-	return true
-}
+func (t *table) Merge(record []byte) bool { return t.MergeRecord(record) }
 
 func (t *table) Records() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for _, text := range t.records {
-			if !yield([]byte(text)) {
-				return
-			}
-		}
-	}
+	return slices.Values(slices.SortedFunc(t.Table.Records(), bytes.Compare))
 }
 
-func (t *table) Digest() uint64 { return t.digest }
-
-// Decide takes records on lines. It refuses a publish of a tag that has had other content.
 func (t *table) Decide(command []byte) (records [][]byte, answer []byte) {
-	for line := range strings.SplitSeq(string(command), "\n") {
-		fields := strings.Fields(line)
-		if bound, _ := t.resolve(fields[0]); line[0] != '-' && bound != "" && bound != fields[1] {
-			return nil, []byte("refused")
-		}
-		records = append(records, []byte(line))
-	}
-	return records, nil
+	return t.Table.Decide(command, time.Time{})
 }
 
-// resolve returns the contents to which a tag has been bound, and its publishes that have not ended.
-func (t *table) resolve(tag string) (bound string, live []string) {
-	var contents []string
-	for _, text := range t.byTag[tag] {
-		contents = append(contents, strings.Fields(text)[1])
-		if !t.has["-"+text] {
-			live = append(live, text)
-		}
+// binding is the state of one tag. After a conflict it has several contents.
+type binding struct {
+	content string
+	live    bool
+}
+
+// nameOf spreads tags over a few names, which are the subjects of their commands.
+func nameOf(tag string) string { return fmt.Sprint("team/model", tag[len(tag)-1]%4) }
+
+func proposal(tag, content string) wire.Binding {
+	var id manifest.Hash
+	copy(id[:], content)
+	return wire.Binding{Name: nameOf(tag), Tag: tag, ID: id, Sum: id}
+}
+
+func (t *table) binding(tag string) (state binding) {
+	for _, b := range t.Tagged(nameOf(tag), tag) {
+		state = binding{state.content + string(bytes.TrimRight(b.ID[:], "\x00")), state.live || b.Live()}
 	}
-	slices.Sort(contents)
-	return strings.Join(slices.Compact(contents), "+"), live
+	return state
 }
 
 func (d *daemon) publish(tag, content string, then func(ok bool)) {
+	b := d.table.Propose(proposal(tag, content))
+	b.Nonce = d.machine.random.Uint32()
 	d.do(func() {
-		id := d.Propose(tag, fmt.Appendf(nil, "%s %s %d", tag, content, d.machine.random.Uint32()))
-		d.answers[id] = func(answer []byte) { then(len(answer) == 0) }
-	})
-}
-
-func (d *daemon) resolve(tag string, then func(bound string, live bool)) {
-	d.do(func() {
-		d.answers[d.Read()] = func([]byte) {
-			bound, live := d.table.resolve(tag)
-			then(bound, len(live) > 0)
+		d.answers[d.Propose(b.Name, registry.Change{Bind: &b}.Encode())] = func(answer []byte) {
+			_, err := registry.ReadVerdict(answer)
+			then(err == nil)
 		}
 	})
 }
 
-// unpublish ends the publishes that it sees.
+func (d *daemon) resolve(tag string, then func(binding)) {
+	d.do(func() { d.answers[d.Read()] = func([]byte) { then(d.table.binding(tag)) } })
+}
+
 func (d *daemon) unpublish(tag string, then func()) {
-	d.resolve(tag, func(string, bool) {
-		if _, live := d.table.resolve(tag); len(live) > 0 {
-			d.answers[d.Propose(tag, []byte("-"+strings.Join(live, "\n-")))] = func([]byte) { then() }
+	d.resolve(tag, func(binding) {
+		if ended := d.table.Unpublish(nameOf(tag), tag); len(ended) > 0 {
+			d.answers[d.Propose(nameOf(tag), registry.Change{Commit: ended}.Encode())] = func([]byte) { then() }
 		} else {
 			then()
 		}

@@ -27,7 +27,9 @@ const (
 	// stragglerTime is how long a new epoch waits for the copies of members that it does not need.
 	stragglerTime = 2 * second
 	// giveUpTime is how long there must have been no leader before the operator's give-up takes effect.
-	giveUpTime = 3 * second
+	giveUpTime = 5 * second
+	// longPause is the shortest pause in which that can happen, less the time for which the site may have been electing.
+	longPause = giveUpTime - electionTime
 	// idleTime is how long a link is kept that nobody uses or follows.
 	idleTime = 10 * second
 )

@@ -83,7 +83,7 @@ func choose(machines []wire.Standing, seeds []wire.Addr, sitting []wire.Incarnat
 // acquaintances returns the machines from which the leader chooses voters.
 func (r *Replica) acquaintances() []wire.Addr {
 	g := r.group
-	return distinct(slices.Concat(addrs(g.applied.Voters, g.applied.Outgoing), g.lead.candidates))
+	return distinct(slices.Concat(addrs(g.applied.Voters, g.applied.Outgoing), r.candidates))
 }
 
 // wantedVoters chooses among the acquaintances that answer and have caught up with this epoch.
@@ -176,13 +176,16 @@ func (r *Replica) handOver(heirs []wire.Incarnation) bool {
 	return false
 }
 
+// courted reports whether a leader may be thinking of this machine as a voter.
+func (r *Replica) courted() bool { return r.now-r.courtedAt < freshTime }
+
 // HoldsVote reports whether this machine is a voter, and may yet be relieved. A machine that is stopping waits for that.
 func (r *Replica) HoldsVote() bool {
 	switch {
 	case r.group == nil || !listed(r.position, r.self.Run) && !r.votes():
-		return false
-	case r.leads():
-		return len(r.wantedVoters()) > 0 || r.now-r.group.lead.since <= pingTime
+		return r.courted() && r.now-r.retiredAt <= pingTime // The leader may choose it until its next ping.
+	case r.retiring && r.nominatedAt > r.retiredAt && len(r.candidates) == 0:
+		return false // The whole site is stopping.
 	}
-	return r.group.silence < troubleTime
+	return r.leads() || r.group.silence < troubleTime
 }

@@ -22,7 +22,7 @@ const (
 	// leaveTime is how long a voter that is stopping waits to be relieved.
 	leaveTime = 4 * time.Second
 	// giveUpTime is how long GiveUp waits for a leader.
-	giveUpTime = 15 * time.Second
+	giveUpTime = 20 * time.Second
 )
 
 var errStopped = errcode.New(errcode.Unavailable, "the daemon is stopping; try again when it is back")
@@ -56,6 +56,8 @@ type Service struct {
 	replica          *names.Replica
 	answers          map[uint64]chan []byte
 	leaving, drained bool
+	// busyAt is when the replica was last called, unless it was idle then. Otherwise ticks follow.
+	busyAt time.Time
 	// changed, unless it is nil, is closed after the next tick or write.
 	changed chan struct{}
 	said    Status
@@ -93,12 +95,17 @@ func Open(cfg Config, table names.Table, dialer wire.Dialer) (*Service, error) {
 func (s *Service) do(f func(*names.Replica)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now()
+	if !s.busyAt.IsZero() { // Only the wall clock runs while the machine is suspended.
+		s.replica.Paused(max(now.Sub(s.busyAt), now.Round(0).Sub(s.busyAt)))
+	}
 	f(s.replica)
 	if !s.cfg.Self.IsValid() {
 		return
 	}
 	s.replica.Flush()
-	if !s.replica.Idle() {
+	if s.busyAt = (time.Time{}); !s.replica.Idle() {
+		s.busyAt = now
 		select {
 		case s.wake <- struct{}{}:
 		default:

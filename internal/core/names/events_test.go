@@ -1,0 +1,429 @@
+package names_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// running returns a site that has its voters, and has published v1.
+func running(t *testing.T, size, seeds int) *site {
+	s := newSite(t, 1, size, seeds)
+	each(s.machines, (*machine).start)
+	s.settle(s.machines...)
+	s.mustPublish(s.machines[0], "v1")
+	s.settle(s.machines...)
+	return s
+}
+
+func each(machines []*machine, do func(*machine)) {
+	for _, m := range machines {
+		do(m)
+	}
+}
+
+func cutOff(m *machine) { m.side = 1 }
+func wipe(m *machine)   { m.disk = names.Stored{} }
+
+func (s *site) stop(m *machine) {
+	m.leave()
+	s.await("the machine has stopped", func() bool { return m.daemon == nil })
+}
+
+func (s *site) mustPublish(m *machine, tag string) {
+	s.Helper()
+	accepted := false
+	m.publish(tag, "good", func(ok bool) { accepted = ok })
+	s.await(tag+" is published", func() bool { return accepted })
+}
+
+func (s *site) mustResolve(m *machine, tags ...string) {
+	s.Helper()
+	for _, tag := range tags {
+		var got *binding
+		m.resolve(tag, func(b binding) { got = &b })
+		if s.await(tag+" is resolved", func() bool { return got != nil }); *got != (binding{"good", true}) {
+			s.Fatalf("%s is %+v, %v", tag, *got, s)
+		}
+	}
+}
+
+// mustWait wants a machine to answer no read, and to say why.
+func (s *site) mustWait(m *machine, why ...string) {
+	s.Helper()
+	m.resolve("v1", func(binding) { s.Errorf("%v has answered, %v", m.cfg.Self, s) })
+	s.run(time.Minute)
+	clear(m.answers)
+	for _, words := range why {
+		if trouble := m.Status().Trouble; !strings.Contains(trouble, words) {
+			s.Errorf("the trouble is %q, and lacks %q", trouble, words)
+		}
+	}
+}
+
+func (s *site) giveUp(m *machine) {
+	s.Helper()
+	done := false
+	m.do(func() { m.answers[m.GiveUp()] = func([]byte) { done = true } })
+	s.await("the give-up has worked", func() bool { return done })
+}
+
+// voters returns the machines that vote, and the others.
+func (s *site) voters(asked *machine) (voters, others []*machine) {
+	for _, m := range s.machines {
+		if slices.Contains(asked.Status().Voters, m.cfg.Self) {
+			voters = append(voters, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return voters, others
+}
+
+func bound(tag string) [][]byte {
+	b := proposal(tag, "good")
+	b.Sequence = 1
+	return registry.Records(b)
+}
+
+func TestNothingIsSentUntilNamesAreInUse(t *testing.T) {
+	s := newSite(t, 1, 6, 1)
+	each(s.machines, (*machine).boot)
+	if s.run(time.Minute); s.sent > 0 {
+		t.Fatalf("%d messages were sent", s.sent)
+	}
+	s.machines[5].do(s.machines[5].Use)
+	s.settle(s.machines...)
+}
+
+func TestVotersAreTheSeedsAndThenLastingMachinesOfEveryRack(t *testing.T) {
+	s := newSite(t, 1, 12, 0)
+	for i, m := range s.machines {
+		m.cfg.Rack, m.cfg.Spot = fmt.Sprint(i/3), i%3 == 0
+	}
+	s.seeds = []wire.Addr{s.machines[10].cfg.Self, s.machines[11].cfg.Self}
+	each(s.machines, (*machine).start)
+	s.run(10 * time.Second)
+	m := s.machines
+	if voters, _ := s.voters(m[0]); !slices.Equal(voters, []*machine{m[1], m[4], m[7], m[10], m[11]}) {
+		t.Errorf("the wrong machines vote, %v", s)
+	}
+}
+
+func TestSpotMachinesVoteIfAllAreSpot(t *testing.T) {
+	s := newSite(t, 1, 3, 1)
+	each(s.machines, func(m *machine) { m.cfg.Spot = true })
+	each(s.machines, (*machine).start)
+	s.settle(s.machines...)
+}
+
+func TestASiteOutlastsLosingOneVoterAfterAnother(t *testing.T) {
+	for name, lose := range map[string]func(*machine){
+		"crash": (*machine).kill, "power": (*machine).cutPower, "split": cutOff, "pause": func(m *machine) { m.paused = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := running(t, 8, 2)
+			for left := s.machines; len(left) > 2; {
+				leader := s.at(left[0].Status().Leader)
+				lose(leader)
+				left = slices.DeleteFunc(slices.Clone(left), func(m *machine) bool { return m == leader })
+				s.mustPublish(left[0], fmt.Sprint("t", len(left)))
+				s.settle(left...)
+				s.mustResolve(left[1], "v1")
+			}
+		})
+	}
+}
+
+func TestGoodbyesLeaveTheLastMachineInCharge(t *testing.T) {
+	s := running(t, 7, 1)
+	last := s.machines[6]
+	each(s.machines[:6], s.stop)
+	s.mustPublish(last, "v2")
+	s.stop(last)
+	each(s.machines[:6], (*machine).start)
+	s.mustWait(s.machines[0], last.cfg.Self.String(), "kettle give-up")
+	last.start()
+	s.mustResolve(s.machines[0], "v1", "v2")
+}
+
+func TestMostOfASiteMayLeaveAtOnce(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newSite(t, seed, 12, 1)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		for _, m := range s.machines[:10] {
+			s.after(s.upTo(time.Duration(seed+1)*10*time.Millisecond), m.leave)
+		}
+		s.run(5 * time.Second)
+		s.settle(s.machines[10:]...)
+	}
+}
+
+func TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes(t *testing.T) {
+	s := running(t, 3, 3)
+	s.machines[0].do(func() { s.machines[0].SetRetiring(true) })
+	s.settle(s.machines[1:]...)
+	s.machines[1].full = true
+	s.mustPublish(s.machines[1], "v2")
+	s.settle(s.machines[2])
+	s.machines[1].full = false
+	s.settle(s.machines[1:]...)
+}
+
+func TestAfterAPowerCutOnlyTheVotersMatter(t *testing.T) {
+	s := running(t, 8, 1)
+	voters, _ := s.voters(s.machines[0])
+	each(s.machines, (*machine).cutPower)
+	each(voters[1:], (*machine).start)
+	s.mustWait(voters[1], voters[0].cfg.Self.String(), "kettle give-up")
+	voters[0].start()
+	s.mustResolve(voters[1], "v1")
+}
+
+func TestAVoterMayMoveDuringAPowerCut(t *testing.T) {
+	s := running(t, 3, 1)
+	each(s.machines, (*machine).cutPower)
+	s.machines[2].cfg.Self = address(99)
+	each(s.machines, (*machine).start)
+	s.mustResolve(s.machines[2], "v1")
+	s.settle(s.machines...)
+}
+
+// The tag is on the disks of the first two. The second is restored from before that.
+func TestAnOldDiskMakesNoMajorityWithAVoterThatHasMissedATag(t *testing.T) {
+	for name, restore := range map[string]func(m *machine, old names.Stored){
+		"wiped":       func(m *machine, _ names.Stored) { wipe(m) },
+		"rolled back": func(m *machine, old names.Stored) { m.disk = old },
+		"cloned":      func(m *machine, old names.Stored) { m.disk, m.cfg.Self = old, address(99) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := running(t, 3, 1)
+			m, old := s.machines, s.machines[1].disk
+			m[2].cutPower()
+			s.mustPublish(m[0], "v2")
+			each(m[:2], (*machine).cutPower)
+			restore(m[1], old)
+			each(m[1:], (*machine).start)
+			s.mustWait(m[1], m[0].cfg.Self.String())
+			m[0].start()
+			s.mustResolve(m[2], "v1", "v2")
+		})
+	}
+}
+
+func TestAColdBackupOfTheLastMachineWaitsForTheExpectedSize(t *testing.T) {
+	s := running(t, 3, 1)
+	m := s.machines
+	each(m, s.stop)
+	backup := m[2].disk
+	each(m, (*machine).start)
+	s.settle(m...)
+	s.mustPublish(m[0], "v2")
+	each(m, (*machine).kill)
+	m[2].disk, m[2].cfg.BootstrapExpect = backup, 2
+	m[2].start()
+	s.mustWait(m[2], "--bootstrap-expect")
+	m[0].start()
+	s.mustWait(m[2], m[1].cfg.Self.String())
+	m[1].start()
+	s.mustResolve(m[2], "v2")
+}
+
+func TestTheTableIsRebuiltFromEveryCopyWhenTheVotersDisksAreGone(t *testing.T) {
+	s := running(t, 8, 1)
+	voters, others := s.voters(s.machines[0])
+	each(others[1:], (*machine).kill)
+	s.mustPublish(others[0], "v2")
+	s.run(time.Second)
+	each(append(voters, others[0]), (*machine).kill)
+	each(voters, wipe)
+	each(slices.Concat(voters, others[1:]), (*machine).start)
+	s.mustWait(voters[0], "lost their disks", "kettle give-up")
+	others[0].start()
+	s.mustResolve(voters[0], "v1", "v2")
+}
+
+func TestGiveUpGoesOnWithTheCopiesThatAreLeft(t *testing.T) {
+	s := running(t, 7, 1)
+	voters, others := s.voters(s.machines[0])
+	each(voters, (*machine).cutPower)
+	s.mustWait(others[1], "kettle give-up")
+	s.giveUp(others[1])
+	s.mustResolve(others[0], "v1")
+	s.mustPublish(others[0], "v2")
+
+	each(voters, (*machine).start)
+	s.settle(s.machines...)
+	s.mustResolve(voters[0], "v1", "v2")
+}
+
+func TestGiveUpDuringAnElectionKeepsTheEpoch(t *testing.T) {
+	s := running(t, 3, 1)
+	epoch, leader := s.machines[0].Position().Epoch, s.at(s.machines[0].Status().Leader)
+	left := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == leader })
+	leader.cutPower()
+	s.giveUp(left[0])
+	if s.run(time.Minute); left[0].Position().Epoch != epoch {
+		t.Errorf("the epoch has changed, %v", s)
+	}
+}
+
+func TestAMajorityThatHungAndWasGivenUpGivesNoOldAnswer(t *testing.T) {
+	s := running(t, 3, 1)
+	hung, rest := s.machines[:2], s.machines[2]
+	each(hung, func(m *machine) { m.paused = true })
+	s.giveUp(rest)
+	s.mustPublish(rest, "v2")
+	each(hung, cutOff)
+	each(hung, func(m *machine) { m.resume() })
+	s.mustWait(hung[0], rest.cfg.Self.String())
+	each(hung, func(m *machine) { m.side = 0 })
+	s.mustResolve(hung[0], "v2")
+}
+
+func TestSidesThatHaveGoneOnApartMergeTheirTables(t *testing.T) {
+	s := running(t, 5, 1)
+	each(s.machines[:2], cutOff)
+	s.giveUp(s.machines[0])
+	s.mustPublish(s.machines[0], "v2")
+	s.mustPublish(s.machines[4], "v3")
+	each(s.machines, func(m *machine) { m.side = 0 })
+	s.settle(s.machines...)
+	each(s.machines, func(m *machine) { s.mustResolve(m, "v2", "v3") })
+}
+
+func TestEmptyDisksStartNoEpochInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(s *site) (started []*machine)
+		why     string
+	}{
+		"alone":      {func(s *site) []*machine { s.machines = s.machines[:1]; return s.machines }, "--bootstrap-expect 1"},
+		"a minority": {func(s *site) []*machine { return s.machines[:2] }, "most of its machines"},
+		"few seeds":  {func(s *site) []*machine { return s.machines[2:] }, "start its seed"},
+		"a silent seed": {func(s *site) []*machine {
+			s.machines[0].off = true
+			return s.machines[1:]
+		}, "start its seed 10.0.0.0:7400"},
+		"other sites not asked": {func(s *site) []*machine { s.unheardSites = true; return s.machines }, "other sites"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 5, 3)
+			started := c.prepare(s)
+			each(started, (*machine).start)
+			s.mustWait(started[0], c.why)
+			s.giveUp(started[0])
+			s.mustPublish(started[0], "v1")
+		})
+	}
+}
+
+func TestAFirstEpochDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
+	s := newSite(t, 1, 5, 3)
+	each(s.machines[1:], (*machine).start)
+	s.mustPublish(s.machines[1], "v1")
+}
+
+func TestAnotherSiteTellsWipedMachinesOfTheirVoters(t *testing.T) {
+	s := running(t, 3, 1)
+	recalled, wiped := s.machines[0].Position(), s.machines[:2]
+	each(s.machines, (*machine).cutPower)
+	each(wiped, wipe)
+	for _, m := range wiped {
+		m.start()
+		m.HeardSites(true, recalled)
+	}
+	s.mustWait(wiped[0], s.machines[2].cfg.Self.String())
+	s.machines[2].start()
+	s.mustResolve(wiped[0], "v1")
+}
+
+func TestAnUpgradeStartsFromAMajoritysTablesAndLaterOnesMergeIn(t *testing.T) {
+	s := newSite(t, 1, 5, 1)
+	for i, m := range s.machines {
+		m.disk.Records = bound(fmt.Sprint("v", i))
+	}
+	each(s.machines[3:], (*machine).boot)
+	s.mustWait(s.machines[3], "most of its machines")
+	s.machines[2].boot()
+	s.mustResolve(s.machines[3], "v2", "v3", "v4")
+	each(s.machines[:2], (*machine).boot)
+	s.settle(s.machines...)
+	s.mustResolve(s.machines[3], "v0", "v1")
+}
+
+func TestWhatIsLearntSpreadsWithoutALeader(t *testing.T) {
+	s := running(t, 7, 1)
+	voters, others := s.voters(s.machines[0])
+	each(voters, (*machine).kill)
+	others[1].do(func() { others[1].Learn(bound("v2")...) })
+	s.await("the other has saved it", func() bool { return len(others[0].disk.Records) == 2 })
+}
+
+func TestATagIsOnEveryMachineOfALargeSiteWithinASecond(t *testing.T) {
+	const size = 1000
+	s := running(t, size, 3)
+	s.run(20 * time.Second)
+	before := s.sent
+	if s.run(10 * time.Second); s.sent-before > 2000 {
+		t.Errorf("an idle site has sent %d messages in ten seconds", s.sent-before)
+	}
+	before = s.sent
+	s.mustPublish(s.machines[size-1], "v2")
+	s.run(time.Second)
+	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return !m.table.binding("v2").live }); i >= 0 {
+		t.Errorf("machine %d lacks the tag", i)
+	}
+	if s.sent-before > 3*size {
+		t.Errorf("one tag has cost %d messages", s.sent-before)
+	}
+}
+
+func TestALargeTableTravelsInBoundedMessages(t *testing.T) {
+	s := running(t, 4, 1)
+	late := s.machines[3]
+	late.kill()
+	for i := range 100 {
+		late.disk.Records = append(late.disk.Records, fmt.Appendf(nil, "%d%s", i, bytes.Repeat([]byte("x"), 60<<10)))
+	}
+	late.start()
+	s.settle(s.machines...)
+	if got := len(s.machines[0].disk.Records); got != 101 || s.largest > 400<<10 {
+		t.Errorf("%d records have come, in messages of up to %d bytes", got, s.largest)
+	}
+}
+
+// The voter that is cut off falls behind what the others keep of the log, and is then needed.
+func TestLogsAreCompactedAndAVoterThatIsBehindCatchesUp(t *testing.T) {
+	s := running(t, 3, 1)
+	leader := s.at(s.machines[0].Status().Leader)
+	others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == leader })
+	s.brisk = true
+	cutOff(others[0])
+	count := 0
+	command := registry.Change{Commit: leader.table.Tagged(nameOf("v1"), "v1")}.Encode()
+	var again func([]byte)
+	again = func([]byte) {
+		if count++; count < 3000 {
+			leader.answers[leader.Propose("", command)] = again
+		}
+	}
+	leader.do(func() { again(nil) })
+	s.await("all are done", func() bool { return count == 3000 })
+	if lines := leader.disk.Lines; lines > 1100 {
+		t.Errorf("the disk has %d lines for one tag", lines)
+	}
+	if !slices.Contains(leader.Status().Voters, others[0].cfg.Self) {
+		t.Fatalf("the voter has been replaced, %v", s)
+	}
+	others[0].side = 0
+	others[1].cutPower()
+	s.mustPublish(leader, "v2")
+}
