@@ -2,8 +2,10 @@ package registry
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -17,18 +19,24 @@ import (
 const name = "team/policy"
 
 func publish(t *Table, tag string, content byte) (wire.Binding, error) {
-	b, err := t.Bind(t.Propose(wire.Binding{Name: name, Tag: tag, ID: manifest.Hash{content}, Sum: manifest.Hash{content}}))
-	if err == nil {
-		t.Merge(b)
+	proposal := t.Propose(wire.Binding{Name: name, Tag: tag, ID: manifest.Hash{content}, Sum: manifest.Hash{content}})
+	return decide(t, Change{Bind: &proposal}.Encode(), time.Time{})
+}
+
+// decide does what the voters do with a command.
+func decide(t *Table, command []byte, now time.Time) (wire.Binding, error) {
+	records, answer := t.Decide(command, now)
+	for _, record := range records {
+		t.MergeRecord(record)
 	}
-	return b, err
+	return ReadVerdict(answer)
 }
 
 // exchange makes two tables equal as nodes do, a few bindings at a time.
 func exchange(a, b *Table) {
 	for a.Digest() != b.Digest() {
-		for _, binding := range a.Differing(b.Buckets(), 2) {
-			b.Merge(binding)
+		for _, record := range a.Differing(b.Buckets(), 2) {
+			b.MergeRecord(record)
 		}
 		a, b = b, a
 	}
@@ -115,13 +123,55 @@ func TestLatestAfterASplit(t *testing.T) {
 	}
 }
 
+func TestAClockThatGoesBackDoesNotKeepATagFromBeingTheLatest(t *testing.T) {
+	var table Table
+	for tag, year := range []int{2030, 2020} {
+		proposal := wire.Binding{Name: name, Tag: strconv.Itoa(tag), ID: manifest.Hash{1}}
+		if _, err := decide(&table, Change{Bind: &proposal}.Encode(), time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if b, err := table.Resolve(source.Target{Repo: name, Revision: source.DefaultRevision}); b.Tag != "1" {
+		t.Errorf("the latest is %s: %v", b, err)
+	}
+}
+
+func TestWhatALaterReleaseAddsIsKeptAndPassedOnAndNeverDecided(t *testing.T) {
+	var here, there Table
+	later := []byte(`{"order":{"target":"org/model"}}`)
+	if _, err := decide(&here, later, time.Time{}); !errcode.Is(err, errcode.Invalid) || here.Digest() != 0 {
+		t.Errorf("an unknown command gives %v", err)
+	}
+	if !here.MergeRecord(later) || here.MergeRecord(later) {
+		t.Error("an unknown record is not news exactly once")
+	}
+	exchange(&here, &there)
+	if got := slices.Collect(there.Records()); len(got) != 1 || string(got[0]) != string(later) {
+		t.Errorf("the other table has %q", got)
+	}
+}
+
+func TestAPublishThatAnUpgradeCutShortDoesNotSpoilAConfirmedTag(t *testing.T) {
+	var table Table
+	confirmed, _ := publish(&table, "a", 1)
+	table.Merge(wire.Binding{Name: name, Tag: "a", ID: manifest.Hash{2}, Sequence: 9, Generation: 2, Tentative: true})
+	if b, err := table.Resolve(source.Target{Repo: name, Revision: "a"}); b != confirmed {
+		t.Errorf("the tag is %s: %v", b.ID, err)
+	}
+}
+
 const key = 7
 
 func node(n int, site, rack string, state wire.CopyState) wire.Keeper {
-	k := wire.Keeper{Addr: wiretest.Addr(n), Site: site, Rack: rack, Room: int64(100 - n)}
+	k := wire.Keeper{Addr: wiretest.Addr(n), Site: site, Rack: rack, Bytes: int64(n)}
 	if state != wire.CopyNone {
 		k.Copies = []wire.Copy{{Key: key, State: state}}
 	}
+	return k
+}
+
+func spot(k wire.Keeper) wire.Keeper {
+	k.Spot = true
 	return k
 }
 
@@ -132,16 +182,19 @@ func TestRecruit(t *testing.T) {
 		nodes []wire.Keeper
 		want  int // for site a, or zero for nobody
 	}{
-		"another rack":            {[]wire.Keeper{whole, near, apart, far}, 3},
-		"the same site":           {[]wire.Keeper{whole, near, far}, 2},
-		"another site at need":    {[]wire.Keeper{whole, far}, 4},
-		"one report counted once": {[]wire.Keeper{whole, whole, near}, 2},
-		"one is on its way":       {[]wire.Keeper{whole, near, node(3, "a", "", wire.CopyFilling)}, 0},
-		"one has stalled":         {[]wire.Keeper{whole, near, node(3, "a", "", wire.CopyStalled)}, 2},
-		"one has refused":         {[]wire.Keeper{whole, node(3, "a", "", wire.CopyRefused)}, 0},
-		"another site's business": {[]wire.Keeper{near, node(4, "b", "", wire.CopyWhole)}, 0},
-		"a cached copy is left":   {[]wire.Keeper{near, node(3, "a", "", wire.CopyCached)}, 3},
-		"nothing is left":         {[]wire.Keeper{near, far}, 0},
+		"another rack":               {[]wire.Keeper{whole, near, apart, far}, 3},
+		"the same site":              {[]wire.Keeper{whole, near, far}, 2},
+		"another site at need":       {[]wire.Keeper{whole, far}, 4},
+		"one report counted once":    {[]wire.Keeper{whole, whole, near}, 2},
+		"one is on its way":          {[]wire.Keeper{whole, near, node(3, "a", "", wire.CopyFilling)}, 0},
+		"one has stalled":            {[]wire.Keeper{whole, near, node(3, "a", "", wire.CopyStalled)}, 2},
+		"one has refused":            {[]wire.Keeper{whole, node(3, "a", "", wire.CopyRefused)}, 0},
+		"another site's business":    {[]wire.Keeper{near, node(4, "b", "", wire.CopyWhole)}, 0},
+		"a cached copy is left":      {[]wire.Keeper{near, node(3, "a", "", wire.CopyCached)}, 3},
+		"no spot machine":            {[]wire.Keeper{whole, near, spot(apart)}, 2},
+		"a spot copy does not count": {[]wire.Keeper{whole, near, spot(node(3, "a", "r2", wire.CopyWhole))}, 2},
+		"only a spot copy is left":   {[]wire.Keeper{spot(whole), near}, 2},
+		"nothing is left":            {[]wire.Keeper{near, far}, 0},
 	} {
 		if got, ok := NewCopyIndex(c.nodes).Recruit(key, "a", nil); ok != (c.want != 0) || ok && got.Addr != wiretest.Addr(c.want) {
 			t.Errorf("%s: got %v, %v", name, got.Addr, ok)
@@ -149,7 +202,7 @@ func TestRecruit(t *testing.T) {
 	}
 }
 
-func TestRegistrarsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
+func TestCoordinatorsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var nodes []wire.Keeper
 		for n := range rapid.IntRange(2, 6).Draw(t, "keepers") {

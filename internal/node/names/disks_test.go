@@ -106,6 +106,7 @@ func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
 		if f.boot(append(clones, site[0])...); f.lookUp(site[0], "v2") == "none" {
 			bug = errors.New("v2 is denied")
 		}
+		f.t.Log("XX", f.lookUp(site[0], "v2"), site[0].warnings())
 	})
 	knownissue.Expect(t, bug)
 }

@@ -192,8 +192,8 @@ func TestAVoterThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
 	})
 }
 
-// Two of three were paused and given up. When they wake together, each finds a majority in the other.
-func TestAMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
+// Two of three are cut off, and go on running.
+func TestARunningMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
 	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		hung, rest := site[:2], slices.Concat(site[2:], f.addSite("here", 1))
@@ -204,7 +204,6 @@ func TestAMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
 		f.start(rest[1])
 		f.agree(rest, rest...)
 		f.mustPublish(rest[0], "v2")
-		// The third machine is out of reach, which stands for an answer that comes after the second's.
 		if f.lookUp(hung[0], source.DefaultRevision) == "v1" {
 			bug = errors.New("the latest tag is v1, with no warning")
 		}
@@ -336,7 +335,6 @@ func TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost(t *testing.T) {
 				f.stop(site[:4]...)
 			}
 			f.boot(site[:4]...)
-			f.t.Log("in the order", order, site[1].warnings())
 			f.wantLatest(site[1], "v1")
 			f.mustPublish(site[1], "v2")
 		})
