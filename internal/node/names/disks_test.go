@@ -103,10 +103,9 @@ func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
 		f.missOne(site)
 		f.kill(site...)
 		f.move(0, site[0])
-		if f.boot(append(clones, site[0])...); f.lookUp(site[0], "v2") == "none" {
+		if f.startWithout(append(clones, site[0]), 3); f.lookUp(site[0], "v2") == "none" {
 			bug = errors.New("v2 is denied")
 		}
-		f.t.Log("XX", f.lookUp(site[0], "v2"), site[0].warnings())
 	})
 	knownissue.Expect(t, bug)
 }
