@@ -208,7 +208,7 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 	case r.Trim != nil:
 		return reply, s.copies.trim(ctx, *r.Trim)
 	case r.Notice != nil:
-		s.takeNotice(*r.Notice)
+		s.takeNotice(*r.Notice, nil)
 		reply.Report = s.report()
 		return reply, nil
 	case r.Report == nil && r.Place == nil && r.Refer == nil:

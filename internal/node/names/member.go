@@ -96,15 +96,16 @@ func (s *Service) report() *wire.NameReport {
 	return &wire.NameReport{Keeper: keeper, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
 }
 
-// takeNotice takes in what a coordinator has said.
-func (s *Service) takeNotice(notice wire.NameNotice) {
+// takeNotice takes in what a coordinator has said, unasked or in answer to a report.
+func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) {
 	s.learnNamespaces(notice.Namespaces)
 	if notice.Informed {
 		s.greet()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if notice.Version != s.notice.Version {
+	overtaken := answered != nil && answered.Notice != s.notice.Version
+	if notice.Version != s.notice.Version && !overtaken {
 		s.notice = notice
 		s.finds.want(notice.Wanted)
 	}
@@ -127,19 +128,19 @@ func (s *Service) follow() {
 		}
 		report := s.report()
 		keeps := len(report.Keeper.Copies) > 0
-		urgent := !report.Informed || keeps && saidIn != term || !slices.Equal(said, report.Keeper.Copies)
-		if !addr.IsValid() || report.Informed && len(report.Namespaces) == 0 {
+		switch wait = time.Until(due); {
+		case !addr.IsValid(), report.Informed && len(report.Namespaces) == 0:
 			wait = namespaceLife
 			continue
-		}
-		if wait = time.Until(due); wait > 0 && !urgent {
+		case !report.Informed, keeps && saidIn != term, !slices.Equal(said, report.Keeper.Copies):
+		case wait > 0:
 			continue
 		}
 		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
 		reply, err := s.askCoordinator(brief, wire.NameRequest{Report: report})
 		cancel()
 		if err == nil && reply.Notice != nil {
-			s.takeNotice(*reply.Notice)
+			s.takeNotice(*reply.Notice, report)
 			said, saidIn = report.Keeper.Copies, term
 		}
 		switch {

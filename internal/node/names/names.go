@@ -203,6 +203,7 @@ func (s *Service) Observe(site Site) {
 	if site.Coordinator.IsValid() && site.Coordinator == s.cfg.Self && s.ctx.Err() == nil {
 		s.own = newCoordinator(s)
 		s.workers.Go(s.own.run)
+		s.workers.Go(s.own.inform)
 		s.workers.Go(s.own.announce)
 	}
 	signal(s.wake)

@@ -13,15 +13,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// serveReport takes a member's report, and returns the notice for it.
+// serveReport takes a member's report, and returns the notice for it. It first waits a while to learn the namespaces.
 func (c *coordinator) serveReport(ctx context.Context, from wire.NameReport, link wire.Link) *wire.NameNotice {
 	c.hear(from, link)
-	if !c.informed() {
-		_, _, _ = c.searches.Do("namespaces", func() (any, error) {
-			c.inform(ctx)
-			return nil, nil
-		})
-	}
+	pause(ctx, siteTimeout, c.greeted)
 	notice := c.noticeNow()
 	if notice.Version == from.Notice {
 		notice.Wanted, notice.Warnings = nil, nil
@@ -34,18 +29,22 @@ func (c *coordinator) serveReport(ctx context.Context, from wire.NameReport, lin
 
 // inform learns the namespaces as a site starts, from a few members and the other sites. Only a site that has formed can
 // settle them: a seed with an empty disk that asks itself learns nothing.
-func (c *coordinator) inform(ctx context.Context) {
-	site := c.observed()
-	if site.Isolated {
+func (c *coordinator) inform() {
+	for c.observed().Isolated && !c.informed() {
+		if !pause(c.ctx, retryPause/5, c.greeted) {
+			return
+		}
+	}
+	if c.informed() {
 		return
 	}
+	members := c.observed().Members
 	var asking sync.WaitGroup
-	for _, addr := range site.Members[:min(len(site.Members), maxSample)] {
-		asking.Go(func() { c.tell(ctx, addr) })
+	for _, addr := range members[:min(len(members), maxSample)] {
+		asking.Go(func() { c.tell(c.ctx, addr) })
 	}
-	c.pollSites(ctx)
-	asking.Wait()
-	if ctx.Err() == nil && c.ctx.Err() == nil {
+	c.pollSites(c.ctx)
+	if asking.Wait(); c.ctx.Err() == nil {
 		c.greet()
 	}
 }

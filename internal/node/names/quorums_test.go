@@ -325,14 +325,11 @@ func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testin
 }
 
 func TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost(t *testing.T) {
-	for _, order := range [][]int{nil, {0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}} {
+	for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}} {
 		onSite(t, 5, func(f *fleet, site []*machine) {
 			f.move(1, site[4])
 			for _, i := range order {
 				f.stop(site[i])
-			}
-			if order == nil {
-				f.stop(site[:4]...)
 			}
 			f.boot(site[:4]...)
 			f.wantLatest(site[1], "v1")

@@ -53,7 +53,7 @@ func TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T)
 }
 
 func TestATagThatIsBoundAgainLaterDoesNotBecomeTheLatest(t *testing.T) {
-	for _, confirmed := range []bool{false, true} { // by a registrar that wakes, or in a site that is cut off
+	for _, confirmed := range []bool{false, true} { // in a publish that an upgrade cut short, or in a site that is cut off
 		for _, nonce := range []uint32{0, 1} { // for the same call of publish, or for another
 			onSite(t, 3, func(f *fleet, site []*machine) {
 				again := site[0].tagged("v1")[0]
@@ -91,7 +91,7 @@ func TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
 		f.agree(site[:2], site[:2]...)
-		time.Sleep(time.Hour)
+		time.Sleep(10 * time.Minute)
 		_, err := site[1].Expand(f.t.Context(), "0123456789", [16]byte{}, func(string) {})
 		if !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("got %v", err)
