@@ -130,7 +130,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 
 func TestEveryMessageIsDocumented(t *testing.T) {
 	var doc []byte
-	for _, page := range []string{"protocol", "listings", "names"} {
+	for _, page := range []string{"protocol", "listings", "names", "voters"} {
 		text, err := os.ReadFile("../../docs/reference/" + page + ".md")
 		if err != nil {
 			t.Fatal(err)

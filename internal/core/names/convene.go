@@ -276,13 +276,13 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 		}
 		wiped = wiped || gone >= majority(len(voters))
 	}
-	switch {
+	switch unheard := distinct(append(r.missingSeeds(), n.unheard...)); {
 	case len(missing) > 0:
 		return found, fmt.Sprintf("published names wait for their voters; bring back %s, or run `kettle give-up` if that is lost for good",
 			list(addrs(missing)))
-	case wiped && len(n.unheard) > 0:
+	case wiped && len(unheard) > 0:
 		return found, fmt.Sprintf("most voters on published names have lost their disks, and %s may know more; "+
-			"bring it back, or run `kettle give-up`", list(n.unheard))
+			"bring it back, or run `kettle give-up`", list(unheard))
 	case wiped && !r.site.Whole:
 		return found, "most voters on published names have lost their disks, and a machine that is away may know more; " +
 			"bring back those that `kettle nodes` lacks, or run `kettle give-up`"
@@ -329,17 +329,19 @@ func (r *Replica) doubtFirstEpoch(n census) (trouble string) {
 	}
 	// Most seeds must answer, and so must any that is silent, unless the site's size is known. One that refuses connections
 	// counts as not started yet.
-	var missing []wire.Addr
-	silent := false
-	for _, seed := range r.site.Seeds {
-		if p := r.peer(seed); seed != r.cfg.Self && p.standing.Self.Run == 0 {
-			missing, silent = append(missing, seed), silent || !p.refused
-		}
-	}
+	missing := r.missingSeeds()
+	silent := slices.ContainsFunc(missing, func(seed wire.Addr) bool { return !r.peer(seed).refused })
 	if len(missing) > 0 && 2*len(missing) >= len(r.site.Seeds) || silent && r.cfg.BootstrapExpect < len(r.site.Seeds) {
 		return doubt + "start its seed " + missing[0].String() + orGiveUp
 	}
 	return ""
+}
+
+// missingSeeds returns those that have not told of their position. A seed may be another address of some member.
+func (r *Replica) missingSeeds() []wire.Addr {
+	return slices.DeleteFunc(slices.Clone(r.site.Seeds), func(seed wire.Addr) bool {
+		return seed == r.cfg.Self || r.peer(seed).standing.Self.Run != 0
+	})
 }
 
 // found has the old voters and the new promise an epoch, and starts it once they have.

@@ -9,6 +9,8 @@ import (
 
 // Note is what a disk says besides its records.
 type Note struct {
+	// Site is the one to which the rest applies.
+	Site string `json:"site"`
 	// Owner is the address under which the disk votes, and Disk its number there.
 	Owner wire.Addr `json:"owner"`
 	Disk  uint64    `json:"disk"`
@@ -59,6 +61,9 @@ type tableCopy struct {
 }
 
 func (r *Replica) load(table Table, stored Stored) {
+	if stored.Note.Site != r.cfg.Site { // The machine has moved to another site, and brings only its records.
+		stored.Note = Note{}
+	}
 	r.tableCopy = tableCopy{
 		table: table, position: stored.Note.Position, journalID: r.draw(), marks: map[uint64]int{},
 		owner: cmp.Or(stored.Note.Owner, r.cfg.Self), disk: cmp.Or(stored.Note.Disk, r.draw()), floor: stored.Note.Floor,
@@ -122,7 +127,7 @@ func (r *Replica) committed() wire.Position {
 
 // save starts a write if the disk is behind.
 func (r *Replica) save() {
-	note := Note{Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: r.committed()}
+	note := Note{Site: r.cfg.Site, Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: r.committed()}
 	behind := len(r.unsaved) > 0 || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position)
 	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
 		return

@@ -197,6 +197,20 @@ func TestAVoterMayMoveDuringAPowerCut(t *testing.T) {
 	s.settle(s.machines...)
 }
 
+func TestAMachineFromAnotherSiteBringsItsRecordsAndNotItsVoters(t *testing.T) {
+	s := running(t, 3, 1)
+	m := s.machines[2]
+	s.stop(m)
+	m.disk.Records = bound("v2")
+	m.disk.Note.Site = "there"
+	m.disk.Note.Position = wire.Position{
+		Epoch: wire.Epoch{Number: 9}, Index: 1, Term: 1, Voters: []wire.Incarnation{{Addr: address(99), Run: 1}},
+	}
+	m.start()
+	s.settle(s.machines...)
+	s.mustResolve(s.machines[0], "v1", "v2")
+}
+
 // The tag is on the disks of the first two. The second is restored from before that.
 func TestAnOldDiskMakesNoMajorityWithAVoterThatHasMissedATag(t *testing.T) {
 	for name, restore := range map[string]func(m *machine, old names.Stored){
@@ -249,6 +263,17 @@ func TestTheTableIsRebuiltFromEveryCopyWhenTheVotersDisksAreGone(t *testing.T) {
 	s.mustWait(voters[0], "lost their disks", "kettle give-up")
 	others[0].start()
 	s.mustResolve(voters[0], "v1", "v2")
+}
+
+// The seed had left in good order, so the membership does not wait for it. It may have come back since, and voted.
+func TestARebuildWaitsForEverySeed(t *testing.T) {
+	s := running(t, 3, 1)
+	seed, last := s.machines[0], s.machines[2]
+	each(s.machines, s.stop)
+	wipe(last)
+	s.machines = s.machines[1:]
+	each(s.machines, (*machine).start)
+	s.mustWait(last, "lost their disks", seed.cfg.Self.String())
 }
 
 func TestGiveUpGoesOnWithTheCopiesThatAreLeft(t *testing.T) {
