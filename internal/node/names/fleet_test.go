@@ -145,7 +145,7 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 func (f *fleet) observe(roster, side []*machine, away bool) {
 	for _, m := range side {
 		f.mu.Lock()
-		m.roster, m.side = roster, side
+		m.roster, m.side = slices.Clone(roster), slices.Clone(side)
 		f.mu.Unlock()
 		coordinator := side[0].config.Self
 		m.Observe(Site{Coordinator: coordinator, Majority: true, Members: addrsOf(roster), Away: away})

@@ -52,7 +52,7 @@ func (f *fleet) lookUp(m *machine, revision string) string {
 func (f *fleet) wantLatest(m *machine, want string) {
 	f.t.Helper()
 	if got := f.lookUp(m, source.DefaultRevision); got != want {
-		f.t.Fatalf("the latest tag is %q, not %q", got, want)
+		f.t.Fatalf("the latest tag is %q, not %q, with the warnings %q", got, want, m.warnings())
 	}
 }
 
