@@ -254,6 +254,7 @@ func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()
 func (m *machine) Has(some []source.Entry) bool {
 	return m.cache != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
+
 func (m *machine) Files(wire.Binding) []source.Entry {
 	if m.onSearch != nil {
 		m.onSearch()

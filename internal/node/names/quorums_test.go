@@ -330,6 +330,9 @@ func TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost(t *testing.T) {
 			f.move(1, site[4])
 			for _, i := range order {
 				f.stop(site[i])
+				if left := slices.DeleteFunc(slices.Clone(site[:4]), func(m *machine) bool { return m.Service == nil }); len(left) > 0 {
+					f.observe(append(left, site[4]), left, false)
+				}
 			}
 			f.boot(site[:4]...)
 			f.wantLatest(site[1], "v1")
