@@ -247,6 +247,9 @@ func signal(c chan<- struct{}) {
 
 // pause waits for d, or until wake is signalled, and reports false if ctx ends first.
 func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	if d <= 0 { // Under the race detector, a timer that is due already can crash testing/synctest.
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 	case <-wake:
