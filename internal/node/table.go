@@ -39,7 +39,7 @@ func (n *Node) tellTable(node *core.Node) {
 		return
 	}
 	n.tableSite = tableSite{coordinator, time.Now()}
-	site := names.Site{Coordinator: coordinator}
+	site := names.Site{Coordinator: coordinator, Size: len(n.roster.listed)}
 	if coordinates {
 		for _, machine := range node.Lasting() {
 			site.Members = append(site.Members, machine.Addr)

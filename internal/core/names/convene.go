@@ -93,9 +93,7 @@ func (r *Replica) tickConvener() {
 		r.hangUp(c.pull.addr) // It is compared again when it follows again.
 		c.pull.serial = 0
 	}
-	if r.now%second == 0 {
-		r.callMembers()
-	}
+	r.callMembers()
 	if r.now%pingTime == 0 {
 		r.nominate()
 	}
@@ -111,12 +109,22 @@ func (r *Replica) tickConvener() {
 
 // callMembers tells the members that do not follow to do so, and looks at those that do.
 func (r *Replica) callMembers() {
+	var uncalled []wire.Addr
+	calls := 0
 	for _, addr := range r.site.Members {
-		if p := r.peer(addr); p.follow != nil {
+		switch p := r.peer(addr); {
+		case p.follow != nil:
 			r.compare(p)
-		} else if p.overdue == 0 {
-			r.ping(addr, wire.TablePing{Ask: true})
+		case p.overdue > r.now:
+			calls++
+		case p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime:
+			uncalled = append(uncalled, addr)
 		}
+	}
+	// Members that cannot be dialled must not always come first.
+	r.random.Shuffle(len(uncalled), func(i, j int) { uncalled[i], uncalled[j] = uncalled[j], uncalled[i] })
+	for _, addr := range uncalled[:min(len(uncalled), max(maxCalls-calls, 0))] {
+		r.ping(addr, wire.TablePing{Ask: true})
 	}
 }
 

@@ -44,6 +44,8 @@ type upstream struct {
 	lostAt   ticks
 	leader   wire.Addr
 	trouble  string
+	// dialAt is when this machine stops waiting to be called.
+	dialAt ticks
 }
 
 // follower is a peer that follows this machine.
@@ -77,6 +79,10 @@ func (r *Replica) follow() {
 	if !addr.IsValid() || addr == r.cfg.Self {
 		return
 	}
+	if r.awaitsCall() {
+		up.lostAt = r.now
+		return
+	}
 	standing, digest := r.standing(), r.table.Digest()
 	if up.serial != 0 && digest == up.digest && !differs(standing, up.standing) {
 		return
@@ -94,6 +100,15 @@ func (r *Replica) follow() {
 	}
 }
 
+// awaitsCall reports whether this machine leaves it to the coordinator to make their link. If all members of a large site
+// dialled at once, their handshakes would delay its heartbeats, and they would all turn to the next coordinator.
+func (r *Replica) awaitsCall() bool {
+	if r.peer(r.upstream.addr).link != nil || r.now >= r.upstream.dialAt || r.convener != nil || len(r.requests) > 0 {
+		return false
+	}
+	return !slices.Contains(r.site.Seeds, r.cfg.Self) && !slices.Contains(addrs(r.position.Voters), r.cfg.Self)
+}
+
 // differs reports whether two standings differ in what a coordinator acts on.
 func differs(a, b wire.Standing) bool {
 	return a.Self != b.Self || a.Retiring != b.Retiring || a.Failing != b.Failing || a.Promised != b.Promised || a.Floor != b.Floor ||
@@ -106,6 +121,8 @@ func (r *Replica) loseUpstream() {
 		up.lostAt = r.now
 	}
 	up.serial, up.answered = 0, false
+	patience := int64(r.site.Size / dialsPerTick)
+	up.dialAt = r.now + ticks(patience+r.random.Int64N(patience+1))
 }
 
 func (r *Replica) takeRows(m *wire.TableRows) {

@@ -40,11 +40,13 @@ type Config struct {
 	BootstrapExpect int
 }
 
-// Site is what the membership knows. All but Coordinator and Seeds matter only on the coordinator.
+// Site is what the membership knows. All after Size matter only on the coordinator.
 type Site struct {
 	// Coordinator is unset while there is none.
 	Coordinator wire.Addr
 	Seeds       []wire.Addr
+	// Size is about how many machines the site has.
+	Size int
 	// Members are the machines that the coordinator hears, itself included.
 	Members []wire.Addr
 	// Majority is set if they are most of the site, without counting out any machine that was merely silent.

@@ -24,8 +24,8 @@ type site struct {
 	serial   int
 	machines []*machine
 	seeds    []wire.Addr
-	// sent counts messages, and largest is the size of the largest.
-	sent, largest int
+	// dialled counts links, sent counts messages, and largest is the size of the largest.
+	dialled, sent, largest int
 	// onWrite, if set, sees each write as it starts.
 	onWrite func(*machine, names.Write)
 	// brisk makes links and disks very fast.
@@ -165,7 +165,7 @@ func (s *site) elect() {
 		if !m.awake() {
 			continue
 		}
-		view, chosen := names.Site{Seeds: s.seeds}, coordinators[m.side]
+		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines)}, coordinators[m.side]
 		if m.coordinator != chosen && s.random.IntN(3) == 0 {
 			if m.coordinator != nil {
 				chosen = nil // It searches first.
@@ -321,6 +321,7 @@ type end struct {
 func (d *daemon) Dial(peer wire.Addr, _ string, _ wire.Purpose) wire.Link {
 	e := &end{owner: d, remote: d.machine.at(peer), peer: peer, dialledAt: d.machine.now}
 	d.ends = append(d.ends, e)
+	d.machine.dialled++
 	return e
 }
 
