@@ -154,13 +154,19 @@ func TestADrainFailsForAPinnedPartOfAReleaseWhoseKeepersAreLost(t *testing.T) {
 	f.refused(invalid, leaving, "drain", "team/policy")
 }
 
-func TestADrainOfAPinnedReleaseHasItsKeepersCheckTheirCopies(t *testing.T) {
+func TestADrainOfAPinnedReleaseHasItsKeepersCheckTheirCopies(t *testing.T) { drainBesideRot(t, true) }
+
+func TestADrainOfAPulledReleaseHasItsKeepersCheckTheirCopies(t *testing.T) { drainBesideRot(t, false) }
+
+func drainBesideRot(t *testing.T, pinned bool) {
 	f := start(t, 3, 0, patient...)
 	id := f.publish(f.here[2], "one", "team/policy@v1")
 	keepers := f.awaitTwo(id, f.here)
 	leaving := without(f.here, keepers...)[0]
 	f.expect(leaving, "team/policy", "one")
-	f.kettle(0, leaving, "pin", "team/policy")
+	if pinned {
+		f.kettle(0, leaving, "pin", "team/policy")
+	}
 	for _, n := range keepers {
 		stored, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*-2097152.sealed"))
 		vfstest.Forge(t, stored[0])
