@@ -104,6 +104,7 @@ func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.noticedIn = s.term
 	overtaken := answered != nil && answered.Notice != s.notice.Version
 	if notice.Version != s.notice.Version && !overtaken {
 		s.notice = notice
@@ -112,28 +113,31 @@ func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) 
 }
 
 // follow reports to the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are
-// any, it also reports to each new coordinator, and often enough that they do not lapse. Only a keeper sends heartbeats.
+// any, it also reports often enough that they do not lapse, and to a new coordinator that seems not to know of them. Only a
+// keeper sends heartbeats.
 func (s *Service) follow() {
 	var (
-		said     []wire.Copy     // what the coordinator last heard
-		saidIn   context.Context // the term in which it did
-		due      time.Time       // when to report, even if nothing has changed
-		lastTerm context.Context
+		said  []wire.Copy // what the coordinator has heard
+		due   time.Time   // when to report, even if nothing has changed
+		last  context.Context
+		check time.Time // when a new coordinator should have sent its notice
 	)
 	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
 		addr, _, term := s.findCoordinator()
-		if term != lastTerm { // Members that are no keepers take turns.
-			lastTerm = term
-			due = time.Now().Add(rand.N(callSpacing * time.Duration(len(s.observed().Members)+1)))
+		spread := callSpacing * time.Duration(len(s.observed().Members)+1)
+		if term != last {
+			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
+		}
+		next := due
+		if !s.noticed() && check.Before(due) {
+			next = check
 		}
 		report := s.report()
-		keeps := len(report.Keeper.Copies) > 0
-		switch wait = time.Until(due); {
+		switch wait = time.Until(next); {
 		case !addr.IsValid(), report.Informed && len(report.Namespaces) == 0:
-			wait = namespaceLife
+			said, wait = nil, namespaceLife
 			continue
-		case !report.Informed, keeps && saidIn != term, !slices.Equal(said, report.Keeper.Copies):
-		case wait > 0:
+		case wait > 0 && report.Informed && slices.Equal(said, report.Keeper.Copies):
 			continue
 		}
 		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
@@ -141,19 +145,28 @@ func (s *Service) follow() {
 		cancel()
 		if err == nil && reply.Notice != nil {
 			s.takeNotice(*reply.Notice, report)
-			said, saidIn = report.Keeper.Copies, term
+			said = report.Keeper.Copies
 		}
 		switch {
-		case err != nil || !s.informed():
-			wait = retryPatience + rand.N(retryPatience)
-		case keeps:
+		case len(report.Keeper.Copies) > 0 && err != nil:
+			wait = retryPatience
+		case len(report.Keeper.Copies) > 0:
 			wait = beatPause
+		case err != nil || !s.informed():
+			wait = retryPatience + rand.N(spread)
 		default:
 			wait = namespaceLife/5 + rand.N(namespaceLife/10)
 			s.calls.hangUp(peer{addr: addr, site: s.cfg.Site})
 		}
 		due = time.Now().Add(wait)
 	}
+}
+
+// noticed reports whether the present coordinator has sent a notice.
+func (s *Service) noticed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.noticedIn == s.term
 }
 
 // reportTimeout is longer for the first report, since a coordinator that has just started asks the other sites first.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 )
 
 func TestEveryMemberLearnsOfANewNamespace(t *testing.T) {
@@ -54,6 +56,34 @@ func TestANamespaceLastsWhileAnyMemberListsIt(t *testing.T) {
 		f.boot(site...)
 		if time.Sleep(namespaceLife + time.Minute); !site[1].Owns(target.Repo) {
 			t.Error("the namespace has lapsed")
+		}
+	})
+}
+
+func TestAMomentWithoutTheCoordinatorCausesNoCalls(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		time.Sleep(time.Minute)
+		m := site[slices.IndexFunc(site, func(m *machine) bool { return !m.copies.has(registry.Key(release)) })]
+		before := m.sent.Load()
+		m.Observe(Site{})
+		f.agree(site, site...)
+		if time.Sleep(time.Minute); m.sent.Load() != before {
+			f.t.Error("it has called, or has been called")
+		}
+	})
+}
+
+func TestANewCoordinatorLearnsANamespaceFromAnyMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[0].config.Namespaces, site[1].config.Namespaces = nil, nil
+		f.move(1, site[2])
+		f.boot(site[:2]...)
+		f.boot(site[2])
+		f.move(0, site[2])
+		if f.agree(site, site...); !site[1].Owns(target.Repo) {
+			t.Error("the other side of the split has not heard of the namespace")
 		}
 	})
 }

@@ -115,11 +115,15 @@ type Service struct {
 	// listed has when a node that lists each namespace was last heard to.
 	listed map[string]time.Time
 	site   Site
-	// term ends when the coordinator changes.
+	// term ends when another machine coordinates than termOf, or when this one begins or ceases to. It outlasts a moment
+	// without a coordinator, since members that all dialled again would make a busy one busier.
 	term    context.Context
+	termOf  wire.Addr
 	endTerm context.CancelFunc
 	own     *coordinator // nil unless this node has that role
 	notice  wire.NameNotice
+	// noticedIn is the term in which that was last confirmed.
+	noticedIn context.Context
 	// recalled has the latest position of each other site.
 	recalled map[string]wire.Position
 	// short and lost count the releases with too few keepers, and with none. Only a coordinator knows them.
@@ -197,16 +201,22 @@ func (s *Service) Observe(site Site) {
 	if was.Coordinator == site.Coordinator {
 		return
 	}
+	defer signal(s.wake)
+	if s.own == nil && (!site.Coordinator.IsValid() || site.Coordinator == s.termOf) {
+		return
+	}
 	s.endTerm()
 	s.term, s.endTerm = context.WithCancel(s.ctx)
+	s.termOf = wire.Addr{}
 	s.own, s.short, s.lost = nil, 0, 0
 	if site.Coordinator.IsValid() && site.Coordinator == s.cfg.Self && s.ctx.Err() == nil {
 		s.own = newCoordinator(s)
 		s.workers.Go(s.own.run)
 		s.workers.Go(s.own.inform)
 		s.workers.Go(s.own.announce)
+	} else {
+		s.termOf = site.Coordinator
 	}
-	signal(s.wake)
 }
 
 // observed returns the last that Observe was told.
