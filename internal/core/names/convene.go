@@ -42,6 +42,8 @@ type convener struct {
 	proposed    wire.Epoch
 	proposedAt  ticks
 	giveUpUntil ticks
+	// busyUntil is a second after many members have last joined together. They come first.
+	busyUntil ticks
 }
 
 // otherSites is what they have said of this one.
@@ -117,7 +119,7 @@ func (r *Replica) callMembers() {
 			r.compare(p)
 		case p.overdue > r.now:
 			calls++
-		case p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime:
+		case p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime && r.now >= r.convener.busyUntil:
 			uncalled = append(uncalled, addr)
 		}
 	}

@@ -167,6 +167,30 @@ func TestMostOfASiteMayLeaveAtOnce(t *testing.T) {
 	}
 }
 
+func TestTheOneMachineThatStaysInheritsTheVote(t *testing.T) {
+	for seed := range uint64(24) {
+		s := newSite(t, seed, 12, 1)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		stays := s.machines[seed%12]
+		each(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == stays }), (*machine).leave)
+		s.run(5 * time.Second)
+		s.settle(stays)
+	}
+}
+
+func TestGoodbyesJustAfterALossLeaveNoVoteWithTheLostMachine(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSite(t, seed, 5, 1)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		s.random.Shuffle(5, func(i, j int) { s.machines[i], s.machines[j] = s.machines[j], s.machines[i] })
+		s.machines[0].cutPower()
+		each(s.machines[1:4], s.stop)
+		s.settle(s.machines[4])
+	}
+}
+
 func TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes(t *testing.T) {
 	s := running(t, 3, 3)
 	s.machines[0].do(func() { s.machines[0].SetRetiring(true) })
@@ -432,9 +456,11 @@ func TestALargeTableTravelsInBoundedMessages(t *testing.T) {
 		late.disk.Records = append(late.disk.Records, fmt.Appendf(nil, "%d%s", i, bytes.Repeat([]byte("x"), 60<<10)))
 	}
 	late.start()
-	s.settle(s.machines...)
-	if got := len(s.machines[0].disk.Records); got != 101 || s.largest > 400<<10 {
-		t.Errorf("%d records have come, in messages of up to %d bytes", got, s.largest)
+	s.await("every machine has saved it", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return len(m.disk.Records) < 101 })
+	})
+	if s.largest > 400<<10 {
+		t.Errorf("a message had %d bytes", s.largest)
 	}
 }
 

@@ -317,7 +317,7 @@ func (s *site) settle(machines ...*machine) {
 			return m.Position().After(first) || first.After(m.disk.Note.Position) || !m.Status().Leader.IsValid() ||
 				m.table.Digest() != machines[0].table.Digest()
 		}) && !slices.ContainsFunc(first.Voters, func(v wire.Incarnation) bool {
-			return !slices.Contains(machines, s.at(v.Addr)) || !s.at(v.Addr).HoldsVote()
+			return !slices.Contains(machines, s.at(v.Addr)) || !s.at(v.Addr).Runs(v)
 		})
 	})
 }

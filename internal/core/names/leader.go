@@ -16,7 +16,10 @@ type lead struct {
 	term  uint64
 	since ticks
 	// durable is the last index that most voters have saved.
-	durable  uint64
+	durable uint64
+	// roll, unless it is nil, has the machines that have spoken since the roll was called at rollAt.
+	roll     map[wire.Addr]bool
+	rollAt   ticks
 	pingedAt ticks
 
 	// commands wait to be decided, and reads for the next round in which the voters confirm the leader.

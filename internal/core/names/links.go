@@ -119,7 +119,7 @@ func (r *Replica) tendLinks() {
 		used, open := r.used[link]
 		p := r.peers[link.Peer()]
 		current := p != nil && p.link == link
-		needed := current && (p.follow != nil || p.addr == r.upstream.addr)
+		needed := current && (p.follow != nil || p.addr == r.upstream.addr || p.addr == r.lastCoordinator)
 		silent := current && p.established && (p.overdue != 0 && r.now > p.overdue || p.unacknowledged(r.now))
 		if open && (silent || !needed && r.now-used > idleTime) {
 			r.close(link)

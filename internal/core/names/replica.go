@@ -80,6 +80,8 @@ type Replica struct {
 	self   wire.Incarnation
 	site   Site
 	now    ticks
+	// lastCoordinator is the last that was set.
+	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
 	active   bool
 	retiring bool
@@ -143,12 +145,19 @@ func (r *Replica) Paused(d time.Duration) {
 
 // Observe takes the membership's view. The replica keeps its lists.
 func (r *Replica) Observe(site Site) {
-	if old := r.site.Coordinator; old != site.Coordinator {
-		r.hangUp(old) // After an outage, TCP may wait long before it tries again.
+	if site.Coordinator != r.site.Coordinator {
+		r.loseUpstream() // If it is the same one again, its link must show that it still works.
 		r.convener = nil
 		if site.Coordinator == r.cfg.Self {
 			r.convener = &convener{ledAt: r.now}
 		}
+	}
+	if site.Coordinator.IsValid() && site.Coordinator != r.lastCoordinator {
+		r.hangUp(r.lastCoordinator)
+		r.lastCoordinator = site.Coordinator
+	}
+	if r.convener != nil && len(site.Members) > max(len(r.site.Members), maxCalls)+dialsPerTick {
+		r.convener.busyUntil = r.now + second
 	}
 	r.site = site
 }
@@ -297,6 +306,9 @@ func (r *Replica) pinged(from *peer, m *wire.TablePing) {
 
 func (r *Replica) noteStanding(from *peer, s wire.Standing) {
 	from.standing, from.heardAt = s, r.now
+	if r.leads() && r.group.lead.roll != nil {
+		r.group.lead.roll[from.addr] = true
+	}
 	if r.convener != nil {
 		r.convener.noteLeader(s, r.now)
 	}

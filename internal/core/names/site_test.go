@@ -261,7 +261,7 @@ func (m *machine) leave() {
 		if m.daemon != d {
 			return
 		}
-		if d.do(func() { d.SetRetiring(true) }); (d.HoldsVote() || d.writing != nil) && m.now < deadline {
+		if d.do(func() { d.SetRetiring(true) }); (d.Needed() || d.writing != nil) && m.now < deadline {
 			m.after(20*time.Millisecond, check)
 		} else {
 			m.kill()

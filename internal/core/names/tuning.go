@@ -16,6 +16,8 @@ const (
 	// pingTime spaces the pings of a leader, and those of a coordinator that has none. A standing counts for freshTime.
 	pingTime  = 3 * second / 10
 	freshTime = 3 * second / 2
+	// rollTime is how long a leader waits for answers before it changes the voters.
+	rollTime = second / 2
 	// lostTime is how long a voter may be silent before it is replaced, and a link before it is dialled anew.
 	lostTime = 5 * second
 	// redialTime spaces calls to a machine whose link has ended.

@@ -86,30 +86,34 @@ func (r *Replica) acquaintances() []wire.Addr {
 	return distinct(slices.Concat(addrs(g.applied.Voters, g.applied.Outgoing), r.candidates))
 }
 
-// wantedVoters chooses among the acquaintances that answer and have caught up with this epoch.
-func (r *Replica) wantedVoters() []wire.Incarnation {
-	applied := r.group.applied
+// choice is what the leader makes of some machines' standings.
+type choice struct {
+	// wanted is empty unless the voters should change.
+	wanted []wire.Incarnation
+	// awaited is set if a machine that has just spoken is not among those standings.
+	awaited bool
+}
+
+// weigh chooses voters among the acquaintances that count, and have caught up with this epoch. A voter that has only just fallen
+// silent is waited for, unless another must go: the group might not outlast the loss of both.
+func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
+	g := r.group
 	var machines []wire.Standing
 	for _, addr := range r.acquaintances() {
-		if s, ok := r.fresh(addr); ok && s.Position.Epoch == applied.Epoch && s.Promised.Compare(applied.Epoch) <= 0 {
+		switch s, ok := r.fresh(addr); {
+		case ok && addr != r.cfg.Self && !counts(addr):
+			c.awaited = true
+		case ok && s.Position.Epoch == g.applied.Epoch && s.Promised.Compare(g.applied.Epoch) <= 0:
 			machines = append(machines, s)
 		}
 	}
-	return choose(machines, r.site.Seeds, applied.Voters)
-}
-
-// mayChangeVoters reports whether it is time to judge the voters. One that has only just fallen silent is waited for, unless
-// another must go: the group could not outlast the loss of both.
-func (r *Replica) mayChangeVoters() bool {
-	g := r.group
 	var answering, undecided, going int
 	for _, v := range g.applied.Voters {
+		i := slices.IndexFunc(machines, func(s wire.Standing) bool { return s.Self == v })
 		s, ok := r.fresh(v.Addr)
-		p := r.peer(v.Addr)
-		switch {
-		case ok && s.Self == v && s.Position.Epoch == g.applied.Epoch:
-			answering++
-			if !fit(s) {
+		switch p := r.peer(v.Addr); {
+		case i >= 0:
+			if answering++; !fit(s) {
 				going++
 			}
 		case ok && s.Self != v, p.refused:
@@ -118,7 +122,42 @@ func (r *Replica) mayChangeVoters() bool {
 			undecided++
 		}
 	}
-	return answering >= majority(len(g.applied.Voters)) && (undecided == 0 || going > 0 && r.now-g.lead.since > pingTime)
+	wanted := choose(machines, r.site.Seeds, g.applied.Voters)
+	same := len(wanted) == len(g.applied.Voters) && len(changesFor(raftpb.ConfChangeAddNode, wanted, g.applied.Voters)) == 0
+	if !same && answering >= majority(len(g.applied.Voters)) && (undecided == 0 || going > 0) {
+		c.wanted = wanted
+	}
+	return c
+}
+
+// nextVoters returns the voters to change to, if it is time. It first calls the roll, because a machine that spoke a second ago
+// may be gone, and a change that needs it would never end.
+func (r *Replica) nextVoters() []wire.Incarnation {
+	l := r.group.lead
+	if l.roll == nil {
+		if len(r.weigh(func(wire.Addr) bool { return true }).wanted) == 0 {
+			return nil
+		}
+		l.roll, l.rollAt = map[wire.Addr]bool{}, r.now
+		for _, addr := range r.acquaintances() {
+			r.ping(addr, wire.TablePing{Ask: true})
+		}
+	}
+	c := r.weigh(func(addr wire.Addr) bool { return l.roll[addr] })
+	if c.awaited && r.now-l.rollAt < rollTime || r.now-l.since < pingTime && r.hasUnheardVoter() {
+		return nil
+	}
+	if l.roll = nil; r.now-l.rollAt > 2*rollTime { // It had no majority meanwhile.
+		return nil
+	}
+	return c.wanted
+}
+
+func (r *Replica) hasUnheardVoter() bool {
+	return slices.ContainsFunc(r.group.applied.Voters, func(v wire.Incarnation) bool {
+		_, ok := r.fresh(v.Addr)
+		return !ok
+	})
 }
 
 // changeVoters takes the next step towards the wanted voters, and reports whether it has taken one.
@@ -137,19 +176,16 @@ func (r *Replica) changeVoters() bool {
 		check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{}))
 		return true
 	}
-	if !r.mayChangeVoters() {
+	wanted := r.nextVoters()
+	if len(wanted) == 0 {
 		return false
 	}
-	wanted := r.wantedVoters()
 	if !slices.Contains(wanted, r.self) && r.handOver(wanted) {
 		return true
 	}
 	changes := slices.Concat(
 		changesFor(raftpb.ConfChangeAddNode, wanted, g.applied.Voters),
 		changesFor(raftpb.ConfChangeRemoveNode, g.applied.Voters, wanted))
-	if len(wanted) == 0 || len(changes) == 0 {
-		return false
-	}
 	check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{
 		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: encode(wanted),
 	}))
@@ -179,13 +215,21 @@ func (r *Replica) handOver(heirs []wire.Incarnation) bool {
 // courted reports whether a leader may be thinking of this machine as a voter.
 func (r *Replica) courted() bool { return r.now-r.courtedAt < freshTime }
 
-// HoldsVote reports whether this machine is a voter, and may yet be relieved. A machine that is stopping waits for that.
-func (r *Replica) HoldsVote() bool {
+// Needed reports whether a machine that is retiring should not stop yet, because the voters have yet to be changed.
+func (r *Replica) Needed() bool {
+	justRetired := r.now-r.retiredAt <= pingTime
 	switch {
-	case r.group == nil || !listed(r.position, r.self.Run) && !r.votes():
-		return r.courted() && r.now-r.retiredAt <= pingTime // The leader may choose it until its next ping.
-	case r.retiring && r.nominatedAt > r.retiredAt && len(r.candidates) == 0:
+	case !r.active:
+		return false
+	case r.nominatedAt > r.retiredAt && len(r.candidates) == 0:
 		return false // The whole site is stopping.
+	case r.group != nil && (listed(r.position, r.self.Run) || r.votes()):
+		return r.leads() || r.group.silence < troubleTime
+	case r.convener != nil && r.now-r.convener.ledAt < troubleTime: // Voters that are stopping too need its candidates.
+		return justRetired || slices.ContainsFunc(addrs(r.position.Voters, r.position.Outgoing), func(addr wire.Addr) bool {
+			s, ok := r.fresh(addr)
+			return ok && s.Retiring
+		})
 	}
-	return r.leads() || r.group.silence < troubleTime
+	return r.courted() && justRetired // The leader may have chosen it a moment ago.
 }

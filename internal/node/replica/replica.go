@@ -283,7 +283,7 @@ func (s *Service) Leave() {
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTime)
 	defer cancel()
-	_, _ = s.await(ctx, nil, func(r *names.Replica) (bool, error) { return !r.HoldsVote(), nil })
+	_, _ = s.await(ctx, nil, func(r *names.Replica) (bool, error) { return !r.Needed(), nil })
 }
 
 // SetDrained says whether the machine is being retired, and so should not vote.

@@ -1,0 +1,6 @@
+package names
+
+import "github.com/kettle-swarm/kettle/internal/wire"
+
+// Runs reports whether a voter is this run.
+func (r *Replica) Runs(voter wire.Incarnation) bool { return r.self == voter }
