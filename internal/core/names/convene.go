@@ -82,7 +82,7 @@ func (r *Replica) led() bool {
 func (r *Replica) promise(epoch wire.Epoch) {
 	if epoch.Number > max(r.floor, r.position.Epoch.Number) {
 		r.leaveGroup()
-		r.promised, r.floor = epoch, epoch.Number
+		r.promised, r.promisedAt, r.floor = epoch, r.now, epoch.Number
 	}
 }
 

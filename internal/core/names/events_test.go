@@ -325,6 +325,14 @@ func TestGiveUpDuringAnElectionKeepsTheEpoch(t *testing.T) {
 	}
 }
 
+func TestAMachineThatPromisedAnEpochThatNeverCameVotesAgain(t *testing.T) {
+	s := running(t, 3, 1)
+	m := s.machines[2]
+	m.do(func() { m.Promise(wire.Epoch{Number: 5, Founder: 1}) })
+	s.settle(s.machines[:2]...)
+	s.settle(s.machines...)
+}
+
 func TestAMajorityThatHungAndWasGivenUpGivesNoOldAnswer(t *testing.T) {
 	s := running(t, 3, 1)
 	hung, rest := s.machines[:2], s.machines[2]

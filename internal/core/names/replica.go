@@ -91,7 +91,8 @@ type Replica struct {
 	candidates  []wire.Addr
 	nominatedAt ticks
 	// promised is the epoch before which this run takes part in none.
-	promised wire.Epoch
+	promised   wire.Epoch
+	promisedAt ticks
 
 	links
 	tableCopy
@@ -132,9 +133,13 @@ func (r *Replica) SetRetiring(retiring bool) {
 // Paused says that the process has not run for some time, while the replica was not idle. After a long pause the operator may
 // have given the machine up, and voters that wake together must not answer for the site. So it goes on as a new run.
 func (r *Replica) Paused(d time.Duration) {
-	if ticks(d/TickTime) < longPause {
-		return
+	if ticks(d/TickTime) >= longPause {
+		r.runAnew()
 	}
+}
+
+// runAnew does to this machine's vote what a restart would.
+func (r *Replica) runAnew() {
 	r.leaveGroup()
 	r.self.Run, r.promised = r.draw(), wire.Epoch{}
 	for _, q := range r.requests {
@@ -170,6 +175,9 @@ func (r *Replica) Tick() {
 	r.now++
 	r.tendLinks()
 	r.repeatRequests(retryTime)
+	if leader, _ := r.outlook(); leader.IsValid() && r.promised.Compare(r.position.Epoch) > 0 && r.now-r.promisedAt > lostTime {
+		r.runAnew() // The promised epoch has not come, and this run can never vote in the one that goes on.
+	}
 	if r.group != nil {
 		r.tickGroup()
 	}
@@ -181,7 +189,7 @@ func (r *Replica) Tick() {
 // Idle reports whether Tick may be left out until something else happens.
 func (r *Replica) Idle() bool {
 	following := r.convener == nil && r.upstream.answered && len(r.used) == 1
-	bystander := !r.votes() && !r.leader().IsValid() && !r.courted()
+	bystander := !r.votes() && !r.leader().IsValid() && !r.courted() && r.promised.Compare(r.position.Epoch) <= 0
 	return !r.active || following && bystander && r.failure == nil && len(r.requests) == 0
 }
 
