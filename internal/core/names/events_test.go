@@ -333,6 +333,31 @@ func TestAMachineThatPromisedAnEpochThatNeverCameVotesAgain(t *testing.T) {
 	s.settle(s.machines...)
 }
 
+func hang(m *machine) { m.slow = 1000 * time.Hour }
+
+// Otherwise a power cut would leave the old voters with disks on which they are still in charge.
+func TestNewVotersConfirmNothingUntilTheOldHaveSavedTheChange(t *testing.T) {
+	s := running(t, 10, 1)
+	old, others := s.voters(s.machines[0])
+	each(old, hang)
+	each(old, func(m *machine) { m.do(func() { m.SetRetiring(true) }) })
+	s.run(10 * time.Second)
+	others[0].publish("v2", "good", func(bool) { t.Errorf("the publish was confirmed, %v", s) })
+	s.run(time.Minute)
+}
+
+// Otherwise the next epoch after another power cut might get the same number.
+func TestNoEpochStartsBeforeItsVotersHaveSavedTheirPromise(t *testing.T) {
+	s := running(t, 3, 1)
+	epoch := s.machines[0].Position().Epoch
+	each(s.machines, (*machine).kill)
+	hang(s.machines[2])
+	each(s.machines, (*machine).start)
+	if s.run(time.Minute); s.machines[0].Position().Epoch != epoch {
+		t.Errorf("an epoch has started, %v", s)
+	}
+}
+
 func TestAMajorityThatHungAndWasGivenUpGivesNoOldAnswer(t *testing.T) {
 	s := running(t, 3, 1)
 	hung, rest := s.machines[:2], s.machines[2]

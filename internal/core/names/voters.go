@@ -116,7 +116,7 @@ func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
 			if answering++; !fit(s) {
 				going++
 			}
-		case ok && s.Self != v, p.refused:
+		case ok && (s.Self != v || s.Promised.Compare(g.applied.Epoch) > 0), p.refused:
 			going++
 		case r.now-max(g.lead.since, p.heardAt, p.endedAt) < lostTime:
 			undecided++
