@@ -142,6 +142,25 @@ func TestASiteOutlastsLosingOneVoterAfterAnother(t *testing.T) {
 	}
 }
 
+func TestALeaderThatTheCoordinatorCannotReachIsRelieved(t *testing.T) {
+	s := newSite(t, 1, 7, 1)
+	coordinator := s.machines[0]
+	coordinator.cfg.Spot = true // So it does not lead.
+	each(s.machines, (*machine).start)
+	s.mustPublish(coordinator, "v1")
+	s.run(time.Second)
+	s.at(coordinator.Status().Leader).shunned = coordinator
+	s.mustPublish(coordinator, "v2")
+}
+
+func TestACoordinatorThatCannotDialIsCalled(t *testing.T) {
+	s := newSite(t, 1, 7, 1)
+	s.machines[0].mute = true
+	each(s.machines, (*machine).start)
+	s.mustPublish(s.machines[0], "v1")
+	s.mustResolve(s.machines[6], "v1")
+}
+
 func TestGoodbyesLeaveTheLastMachineInCharge(t *testing.T) {
 	s := running(t, 7, 1)
 	last := s.machines[6]

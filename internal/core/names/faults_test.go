@@ -129,7 +129,11 @@ func (t *trial) fault() {
 	case aim == 1 && m.daemon != nil && m.coordinator != nil:
 		m = m.coordinator
 	}
-	switch kind := t.random.IntN(24); {
+	switch kind := t.random.IntN(27); {
+	case kind == 26:
+		m.mute = true
+	case kind >= 24:
+		m.shunned = t.any()
 	case kind < 2:
 		t.split()
 	case kind < 6:
@@ -223,7 +227,7 @@ func (t *trial) restart(m *machine) {
 
 func (t *trial) mend() {
 	for _, m := range t.machines {
-		if m.side, m.full = 0, false; m.daemon != nil {
+		if m.side, m.shunned, m.mute, m.full = 0, nil, false, false; m.daemon != nil {
 			m.resume()
 		}
 		t.restart(m)
@@ -277,7 +281,7 @@ func runTrial(t *testing.T, seed uint64) *trial {
 	return tr
 }
 
-// The faults are crashes, power cuts, goodbyes, splits, pauses, full disks, and wiped or rolled-back minorities of the voters.
+// The faults are crashes, power cuts, goodbyes, splits, firewalls, pauses, full disks, and wiped or rolled-back minorities of the voters.
 func TestHistoriesAreLinearizableUnderFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -123,6 +123,9 @@ func (r *Replica) tickGroup() {
 		r.pingVoters()
 		return
 	}
+	if r.now%(2*electionTime) == 0 && r.servesNobody() {
+		g.node.TransferLeader(r.self.Run)
+	}
 	if g.silence++; g.silence >= electionTime {
 		_ = g.node.ForgetLeader() // It never fails.
 	}
@@ -130,6 +133,13 @@ func (r *Replica) tickGroup() {
 		_ = g.node.Campaign() // Nor does this.
 		g.campaignAt = g.silence + pingTime + ticks(r.random.Int64N(int64(electionTime)))
 	}
+}
+
+// servesNobody reports whether this voter has a leader that its coordinator cannot reach, and so should take the lead.
+func (r *Replica) servesNobody() bool {
+	_, trouble := r.outlook()
+	inTouch := r.convener != nil && r.site.Majority || r.convener == nil && r.upstream.answered
+	return trouble != "" && inTouch && r.leader().IsValid() && r.votes() && fit(r.standing())
 }
 
 // step hands a message to the Raft node. A voter that has yet to hear of being one answers too, or an election might wait for it.

@@ -45,7 +45,10 @@ type machine struct {
 	// off is set while it has no power, so that it does not even refuse connections.
 	off bool
 	// Machines with different sides cannot reach each other.
-	side    int
+	side int
+	// Nothing passes between it and shunned. If it is mute, it cannot dial.
+	shunned *machine
+	mute    bool
 	*daemon // nil unless one runs
 }
 
@@ -141,6 +144,9 @@ func (s *site) run(d time.Duration) {
 }
 
 func (s *site) at(addr wire.Addr) *machine {
+	if i := int(addr.Addr().As4()[2])<<8 | int(addr.Addr().As4()[3]); i < len(s.machines) && s.machines[i].cfg.Self == addr {
+		return s.machines[i]
+	}
 	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.cfg.Self == addr }); i >= 0 {
 		return s.machines[i]
 	}
@@ -148,6 +154,10 @@ func (s *site) at(addr wire.Addr) *machine {
 }
 
 func (m *machine) awake() bool { return m.daemon != nil && !m.paused }
+
+func (m *machine) reaches(other *machine) bool {
+	return m.side == other.side && m.shunned != other && other.shunned != m || m == other
+}
 
 // elect stands in for the membership. Each side gets a coordinator, and each machine hears of it a while later.
 func (s *site) elect() {
@@ -166,6 +176,9 @@ func (s *site) elect() {
 			continue
 		}
 		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines)}, coordinators[m.side]
+		if !m.reaches(chosen) {
+			chosen = m
+		}
 		if m.coordinator != chosen && s.random.IntN(3) == 0 {
 			if m.coordinator != nil {
 				chosen = nil // It searches first.
@@ -176,7 +189,9 @@ func (s *site) elect() {
 			view.Coordinator = m.coordinator.cfg.Self
 		}
 		if m.coordinator == m {
-			view.Members = members[m.side]
+			view.Members = slices.DeleteFunc(slices.Clone(members[m.side]), func(addr wire.Addr) bool {
+				return addr != m.cfg.Self && (coordinators[m.side] != m || !m.reaches(s.at(addr)))
+			})
 			view.Majority, view.Whole = 2*len(view.Members) > len(s.machines), len(view.Members) == len(s.machines)
 		}
 		m.do(func() { m.Observe(view) })
@@ -368,7 +383,7 @@ func (e *end) pump() {
 
 func (e *end) deliver() {
 	local := e.owner.machine
-	blocked := e.remote.off || e.remote.side != local.side || e.other == nil && e.remote.daemon != nil && e.remote.paused
+	blocked := e.remote.off || !local.reaches(e.remote) || e.other == nil && (local.mute || e.remote.daemon != nil && e.remote.paused)
 	switch {
 	case len(e.outbox) == 0 || local.off || blocked && e.closed && local.random.IntN(4) == 0:
 		return

@@ -94,16 +94,18 @@ type choice struct {
 	awaited bool
 }
 
-// weigh chooses voters among the acquaintances that count, and have caught up with this epoch. A voter that has only just fallen
+// weigh chooses voters among the acquaintances that count, and have caught up with the log. A voter that has only just fallen
 // silent is waited for, unless another must go: the group might not outlast the loss of both.
 func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
 	g := r.group
+	first, _ := g.log.FirstIndex()
 	var machines []wire.Standing
 	for _, addr := range r.acquaintances() {
 		switch s, ok := r.fresh(addr); {
 		case ok && addr != r.cfg.Self && !counts(addr):
 			c.awaited = true
-		case ok && s.Position.Epoch == g.applied.Epoch && s.Promised.Compare(g.applied.Epoch) <= 0:
+		case ok && s.Position.Epoch == g.applied.Epoch && s.Promised.Compare(g.applied.Epoch) <= 0 &&
+			(s.Position.Index+1 >= first || slices.Contains(g.applied.Voters, s.Self)):
 			machines = append(machines, s)
 		}
 	}
