@@ -251,6 +251,7 @@ func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()
 	}
 	return func() bool { return true }, nil
 }
+
 func (m *machine) Has(some []source.Entry) bool {
 	return m.cache != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
