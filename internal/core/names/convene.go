@@ -279,7 +279,7 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 				missing = append(missing, v)
 				continue
 			}
-			if s.Self.Disk != v.Disk {
+			if s.Self.Disk != v.Disk || s.Self.Addr != v.Addr { // A disk that seems to have moved may be a copy.
 				gone++
 			}
 			found = append(found, s)
@@ -291,10 +291,10 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 		return found, fmt.Sprintf("published names wait for their voters; bring back %s, or run `kettle give-up` if that is lost for good",
 			list(addrs(missing)))
 	case wiped && len(unheard) > 0:
-		return found, fmt.Sprintf("most voters on published names have lost their disks, and %s may know more; "+
+		return found, fmt.Sprintf("most voters on published names have lost their disks or moved, and %s may know more; "+
 			"bring it back, or run `kettle give-up`", list(unheard))
 	case wiped && !r.site.Whole:
-		return found, "most voters on published names have lost their disks, and a machine that is away may know more; " +
+		return found, "most voters on published names have lost their disks or moved, and a machine that is away may know more; " +
 			"bring back those that `kettle nodes` lacks, or run `kettle give-up`"
 	case len(n.latest.Voters) < majority(maxVoters) && len(n.heard) < r.cfg.BootstrapExpect:
 		// The last machines of a shutdown vote alone. A minority that is restored from that time looks the same.

@@ -240,6 +240,16 @@ func TestAVoterMayMoveDuringAPowerCut(t *testing.T) {
 	s.settle(s.machines...)
 }
 
+func TestCopiesOfMostVotersDisksWaitForTheSeeds(t *testing.T) {
+	s := running(t, 3, 3)
+	each(s.machines, (*machine).cutPower)
+	s.machines[1].cfg.Self, s.machines[2].cfg.Self = address(98), address(99)
+	each(s.machines, (*machine).start)
+	s.mustWait(s.machines[0], "10.0.0.1:7400, 10.0.0.2:7400")
+	s.seeds = []wire.Addr{address(0), address(98), address(99)}
+	s.mustResolve(s.machines[0], "v1")
+}
+
 func TestAMachineFromAnotherSiteBringsItsRecordsAndNotItsVoters(t *testing.T) {
 	s := running(t, 3, 1)
 	m := s.machines[2]

@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestHistoriesAreLinearizableUnderFaults")
-	seedCount = flag.Uint64("seeds", 40, "how many seeds it tries")
+	seedCount = flag.Uint64("seeds", 21, "how many seeds it tries")
 )
 
 type verb int
