@@ -375,7 +375,15 @@ func TestACoordinatorThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+// Both machines that fail may be among the three voters. The site then needs the lost one back, if only with an empty disk, unless
+// it has had the time to replace it.
 func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {
+	t.Parallel()
+	t.Run("at once, and the lost machine returns", func(t *testing.T) { publishThroughFaults(t, true) })
+	t.Run("in turn, and it stays off", func(t *testing.T) { publishThroughFaults(t, false) })
+}
+
+func publishThroughFaults(t *testing.T, atOnce bool) {
 	f := start(t, 4, 0, "--upload-rate", "512KiB")
 	publisher := f.here[3]
 	receiver := func(among []*cluster.Node) (found *cluster.Node) {
@@ -394,7 +402,16 @@ func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {
 	f.wipe(lost)
 	others := without(f.here, publisher, lost)
 	receiver(others)
-	publisher.Restart()
+	if atOnce {
+		publisher.Restart()
+		lost.Boot()
+	} else {
+		f.Await("it has no vote", func() bool {
+			voters := f.voters(publisher)
+			return len(voters) == 3 && !slices.Contains(voters, lost)
+		})
+		publisher.Restart()
+	}
 	if r := publishing(); r.Code != 0 {
 		t.Fatalf("%+v", r)
 	}
