@@ -20,6 +20,8 @@ type CopyIndex struct {
 	copies map[uint64][]holder
 	// uncounted has the spot machines that keep each release. To the rest of the index their copies are only cached.
 	uncounted map[uint64][]wire.Keeper
+	// racks has those of each site's lasting machines.
+	racks map[string]map[string]bool
 	// busy counts the copies that each node is getting.
 	busy map[wire.Addr]int
 }
@@ -31,7 +33,10 @@ type holder struct {
 
 // NewCopyIndex indexes the reports of some nodes. It counts an address once.
 func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
-	c := &CopyIndex{copies: map[uint64][]holder{}, uncounted: map[uint64][]wire.Keeper{}, busy: map[wire.Addr]int{}}
+	c := &CopyIndex{
+		copies: map[uint64][]holder{}, uncounted: map[uint64][]wire.Keeper{},
+		racks: map[string]map[string]bool{}, busy: map[wire.Addr]int{},
+	}
 	for _, node := range nodes {
 		if _, seen := c.busy[node.Addr]; seen {
 			continue
@@ -40,9 +45,15 @@ func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
 		for _, held := range node.Copies {
 			c.Note(held.Key, node, held.State)
 		}
-		if node.Copies = nil; !node.Spot {
-			c.nodes = append(c.nodes, node)
+		if node.Spot {
+			continue
 		}
+		node.Copies = nil
+		c.nodes = append(c.nodes, node)
+		if c.racks[node.Site] == nil {
+			c.racks[node.Site] = map[string]bool{}
+		}
+		c.racks[node.Site][node.Rack] = true
 	}
 	return c
 }
@@ -167,6 +178,25 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 		}
 	}
 	return wire.Keeper{}, false
+}
+
+// InOneRack reports whether a binding's only two copies are in one rack of a site that has another.
+func (c *CopyIndex) InOneRack(key uint64, site string) bool {
+	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+	return len(keepers) == Copies && keepers[0].Site == site && sameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1
+}
+
+// Apart returns a machine in another rack for a binding that is InOneRack. Once that has a copy, one of the first two is surplus.
+// Asked is as in Recruit.
+func (c *CopyIndex) Apart(key uint64, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
+	first := c.Having(key, wire.CopyWhole)[0]
+	candidates := slices.DeleteFunc(c.Candidates(key, first), func(node wire.Keeper) bool {
+		return node.Site != first.Site || sameRack(node, first)
+	})
+	if len(candidates) == 0 {
+		return wire.Keeper{}, false
+	}
+	return slices.MinFunc(candidates, func(a, b wire.Keeper) int { return cmp.Compare(asked[a.Addr], asked[b.Addr]) }), true
 }
 
 // Obstacle returns a stalled node that should give up its copy, if the stalled ones leave no place for another to try. It is the one

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,14 +20,29 @@ type order struct {
 	request wire.NameRequest
 }
 
-// lack is a binding that has too few whole copies.
+// lack is a binding that has too few whole copies, or both in one rack.
 type lack struct {
 	since time.Time
 	// asked has, for each node that was told to keep it, how many had been told by then.
 	asked  map[wire.Addr]int
 	orders int
+	// ordered is when the last of them was told.
+	ordered time.Time
 	// yielded counts how often each has been told to give way since then.
 	yielded map[wire.Addr]int
+}
+
+func newLack() *lack {
+	return &lack{since: time.Now(), asked: map[wire.Addr]int{}, yielded: map[wire.Addr]int{}}
+}
+
+// keepOrder returns the order for a node to keep a release, and notes that it is given.
+func (l *lack) keepOrder(index *registry.CopyIndex, b wire.Binding, node wire.Keeper) order {
+	l.orders++
+	l.asked[node.Addr], l.ordered = l.orders, time.Now()
+	delete(l.yielded, node.Addr)
+	index.Note(registry.Key(b), node, wire.CopyFilling)
+	return order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}}
 }
 
 // repair makes one round of keeping every published release at two copies. It counts only the nodes that answer. It
@@ -56,12 +72,13 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		if whole >= registry.Copies {
 			fresh[key] = time.Time{}
 			orders = append(orders, c.trimOrders(index, key)...)
+			if index.InOneRack(key, c.cfg.Site) {
+				lacking[key] = cmp.Or(c.lacking[key], newLack())
+				orders = c.spread(index, b, lacking[key], orders)
+			}
 			continue
 		}
-		short := c.lacking[key]
-		if short == nil {
-			short = &lack{since: time.Now(), asked: map[wire.Addr]int{}, yielded: map[wire.Addr]int{}}
-		}
+		short := cmp.Or(c.lacking[key], newLack())
 		lacking[key] = short
 		if time.Now().After(until) {
 			if whole == 0 {
@@ -82,12 +99,8 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 			if short.asked[node.Addr] == 0 { // If it refuses at once, the next need not wait for a tick.
 				signal(c.wake)
 			}
-			short.orders++
-			short.asked[node.Addr] = short.orders
-			delete(short.yielded, node.Addr)
 			c.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
-			index.Note(key, node, wire.CopyFilling)
-			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})
+			orders = append(orders, short.keepOrder(index, b, node))
 		} else if node, ok := index.Obstacle(key, c.cfg.Site, short.asked, short.yielded); ok {
 			short.yielded[node.Addr]++
 			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Stalled: true}}})
@@ -101,6 +114,18 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 	c.mu.Unlock()
 	c.post(notice.Wanted, abridge(notice.Warnings))
 	c.give(orders[:min(len(orders), maxOrders)])
+}
+
+// spread adds the order for a copy in a second rack, as when that was down during the publish. The other racks may stay full for
+// long, so it tries seldom.
+func (c *coordinator) spread(index *registry.CopyIndex, b wire.Binding, l *lack, orders []order) []order {
+	if len(orders) >= maxOrders || time.Since(l.since) < c.cfg.Grace || time.Since(l.ordered) < refusalTime {
+		return orders
+	}
+	if node, ok := index.Apart(registry.Key(b), l.asked); ok {
+		return append(orders, l.keepOrder(index, b, node))
+	}
+	return orders
 }
 
 // trimOrders returns the orders for the surplus keepers that are in this site.

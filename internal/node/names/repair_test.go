@@ -426,3 +426,20 @@ func TestAKeeperScrubsItsCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		for _, m := range site[2:] {
+			m.config.Rack, m.secure = "apart", noRoom
+		}
+		site[4].secure = nil
+		f.boot(site...)
+		f.publishTo(site[0], site[1], "v1")
+		time.Sleep(3 * time.Minute)
+		if keepers := keepersOf(site); len(keepers) != 2 || keepers[1] != site[4] {
+			t.Errorf("the keepers are %v", addrsOf(keepers))
+		}
+	})
+}
