@@ -127,6 +127,7 @@ func TestSpotMachinesVoteIfAllAreSpot(t *testing.T) {
 func TestASiteOutlastsLosingOneVoterAfterAnother(t *testing.T) {
 	for name, lose := range map[string]func(*machine){
 		"crash": (*machine).kill, "power": (*machine).cutPower, "split": cutOff, "pause": func(m *machine) { m.paused = true },
+		"no route": func(m *machine) { m.side, m.unroutable = 1, true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := running(t, 8, 2)
@@ -140,6 +141,21 @@ func TestASiteOutlastsLosingOneVoterAfterAnother(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAVoterThatCrashesIsReplacedAtOnce(t *testing.T) {
+	s := running(t, 4, 1)
+	s.brisk = true
+	s.run(time.Second)
+	leader := s.at(s.machines[0].Status().Leader)
+	voters, _ := s.voters(leader)
+	for _, m := range voters {
+		if m != leader {
+			m.kill()
+			s.run(50 * time.Millisecond)
+		}
+	}
+	s.mustPublish(leader, "v2")
 }
 
 func TestALeaderThatTheCoordinatorCannotReachIsRelieved(t *testing.T) {

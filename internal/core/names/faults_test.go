@@ -239,6 +239,7 @@ func (t *trial) round() {
 	t.stormy, t.bad, t.lists = true, map[wire.Addr]bool{}, [][]wire.Incarnation{t.machines[0].Position().Voters}
 	gap := []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}[t.random.IntN(3)]
 	for _, m := range t.machines {
+		m.unroutable = t.random.IntN(4) == 0
 		m.slow = time.Duration(t.random.IntN(3)/2) * t.upTo(2*time.Second)
 	}
 	for range 20 {

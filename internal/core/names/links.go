@@ -28,7 +28,7 @@ type peer struct {
 	endedAt ticks
 	refused bool
 
-	// standing is zero unless it has spoken since then.
+	// standing is zero unless it has spoken since then. It last did at heardAt.
 	standing wire.Standing
 	heardAt  ticks
 	follower
@@ -91,7 +91,12 @@ func (r *Replica) Closed(link wire.Link, cause wire.Cause) {
 		return
 	}
 	r.dropFollower(p)
-	*p = peer{addr: addr, endedAt: r.now, refused: cause == wire.Refused}
+	urgent := p.established && r.leads() && slices.Contains(addrs(r.group.applied.Voters), addr)
+	*p = peer{addr: addr, heardAt: p.heardAt, endedAt: r.now, refused: cause == wire.Refused}
+	if urgent { // A voter that has crashed should be replaced before the next one does.
+		p.endedAt -= redialTime
+		r.pingPeer(p, wire.TablePing{Ask: true})
+	}
 	if addr == r.leader() {
 		r.group.suspectLeader(r.random)
 	}
@@ -106,7 +111,7 @@ func (r *Replica) close(link wire.Link) {
 func (r *Replica) hangUp(addr wire.Addr) {
 	if p := r.peers[addr]; p != nil && p.link != nil {
 		r.close(p.link)
-		p.endedAt -= redialTime
+		p.endedAt = r.now - redialTime
 	}
 }
 

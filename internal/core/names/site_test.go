@@ -44,6 +44,8 @@ type machine struct {
 	slow time.Duration
 	// off is set while it has no power, so that it does not even refuse connections.
 	off bool
+	// unroutable makes what cannot reach it fail at once.
+	unroutable bool
 	// Machines with different sides cannot reach each other.
 	side int
 	// Nothing passes between it and shunned. If it is mute, it cannot dial.
@@ -387,7 +389,7 @@ func (e *end) deliver() {
 	switch {
 	case len(e.outbox) == 0 || local.off || blocked && e.closed && local.random.IntN(4) == 0:
 		return
-	case blocked && e.other == nil && local.now > e.dialledAt+10*time.Second:
+	case blocked && (e.remote.unroutable || e.other == nil && local.now > e.dialledAt+10*time.Second):
 		e.fail(wire.Broken)
 	case blocked:
 		local.after(local.upTo(2*time.Second), e.deliver)

@@ -120,7 +120,7 @@ func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
 			}
 		case ok && (s.Self != v || s.Promised.Compare(g.applied.Epoch) > 0), p.refused:
 			going++
-		case r.now-max(g.lead.since, p.heardAt, p.endedAt) < lostTime:
+		case r.now-max(g.lead.since, p.heardAt) < lostTime:
 			undecided++
 		}
 	}
