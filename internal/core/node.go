@@ -114,7 +114,7 @@ type Node struct {
 	lentUnsaved bool
 	lentSaved   time.Time
 
-	added bool // as in wire.Report
+	added, keeps bool // as in wire.Report
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
@@ -259,7 +259,7 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names,
+			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}

@@ -51,7 +51,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.coordinator = coordinator
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
-			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Away: r.edition.Away.Any(),
+			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Away: r.edition.Away.Any() || node.Seceded(),
 		})
 	}
 }

@@ -112,7 +112,7 @@ func TestStatusWarnsBeforeAKeeperIsReplaced(t *testing.T) {
 	}
 }
 
-func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinned(t *testing.T) {
+func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinnedOrAdded(t *testing.T) {
 	f := start(t, 3, 0, patient...)
 	leaving := f.here[2]
 	f.publish(leaving, "one", "team/policy@v1")
@@ -125,6 +125,9 @@ func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinned(t *testing.T) {
 	f.kettle(0, leaving, "unpin", "org/model")
 	f.refused(invalid, leaving, "drain", added[:12])
 	f.kettle(0, leaving, "unpin", added)
+	f.refused(invalid, leaving, "drain", added[:12], "kettle rm")
+	f.kettle(0, leaving, "rm", added)
+	f.kettle(0, leaving, "add", f.write(checkpoint("one"))) // Its keepers answer for that.
 	f.kettle(0, leaving, "drain")
 }
 

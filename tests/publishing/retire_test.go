@@ -15,7 +15,7 @@ func TestOnlyADrainedMachineWithNoAdditionIsForgotten(t *testing.T) {
 	asker := f.here[0]
 	id := strings.TrimSpace(f.kettle(0, adder, "add", f.write(checkpoint("one"))).Stdout)
 	f.kettle(0, plain, "drain")
-	f.kettle(0, adder, "drain")
+	f.kettle(invalid, adder, "drain")
 	plain.Stop()
 	adder.Stop()
 	f.Await("both have left the roster", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 2 })

@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -20,10 +21,10 @@ const MaxAdditions = 1 << 15
 // Recorder is a Node that keeps notes on what its callers have pulled.
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
-	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
-	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
-	MakeRoomForCopies(ctx context.Context, target source.Target, l source.Listing, files, copies []source.Entry, token string,
-		update func(status.File)) error
+	NoteDelivery(uid int, folder string, files []source.Entry)
+	// ReserveDelivery makes room for some files until ctx ends. Placed are those that go to the node's own disk, and
+	// copies those of them that will not be links.
+	ReserveDelivery(ctx context.Context, files, placed, copies []source.Entry) error
 	// Root returns the root of a file that is stored and sealed, or zero.
 	Root(key source.Key) manifest.Hash
 	// WillCopy reports whether a delivery of a file would get no hard link just now.
@@ -88,11 +89,15 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return x.node.Fetch(ctx, target, listing, want, token, update, sealed)
 	}
 	recorder, records := x.node.(Recorder)
+	placed, err := chosen(r.Copies, listing)
+	if err != nil {
+		return err
+	}
 	makeRoom := func(copies []source.Entry) error {
 		if !records {
 			return nil
 		}
-		return recorder.MakeRoomForCopies(ctx, target, listing, want, copies, token, update)
+		return recorder.ReserveDelivery(ctx, want, placed, copies)
 	}
 	if r.Hold != nil {
 		return x.hold(ctx, listing, want, *r.Hold, makeRoom, fetch)
@@ -107,16 +112,14 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return nil
 	}
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
-		recorder.NoteDelivery(ctx, uid, r.Folder, slices.Concat(have, want))
+		recorder.NoteDelivery(uid, r.Folder, slices.Concat(have, want))
 	}
 	var links *handoff
 	if !r.NoLinks {
 		links = newHandoff(x.data, r.Folder)
 		defer links.close()
 	}
-	if copies, err := x.unlinked(listing, r.Copies, links); err != nil {
-		return err
-	} else if err := makeRoom(copies); err != nil {
+	if err := makeRoom(x.unlinked(placed, links)); err != nil {
 		return err
 	}
 	var sent atomic.Int64
@@ -136,13 +139,12 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	})
 }
 
-// unlinked returns those files at some indexes of a listing that will not be links.
-func (x *exchange) unlinked(l source.Listing, indexes []int, links *handoff) ([]source.Entry, error) {
-	files, err := chosen(indexes, l)
+// unlinked returns those of some files that will not be links.
+func (x *exchange) unlinked(files []source.Entry, links *handoff) []source.Entry {
 	recorder, records := x.node.(Recorder)
-	return slices.DeleteFunc(files, func(e source.Entry) bool {
+	return slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool {
 		return records && links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
-	}), err
+	})
 }
 
 // withRoots adds to a listing the roots of the stored files whose keys do not fix their content. A copy that the caller has
@@ -194,13 +196,29 @@ func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links 
 }
 
 func (x *exchange) add(ctx context.Context, r addRequest) error {
+	uid, err := x.user()
+	if err != nil {
+		return err
+	}
+	by := inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: func() error { return x.confirmStored(ctx) }}
 	return x.withAdditions(ctx, r, func(files []Addition) error {
-		id, err := x.node.Add(ctx, files, r.Folder)
+		id, err := x.node.Add(ctx, files, r.Folder, by)
 		if err != nil {
 			return err
 		}
 		return x.send(reply{ID: id}, nil)
 	})
+}
+
+// confirmStored asks the caller whether the files that have been stored are to be kept.
+func (x *exchange) confirmStored(ctx context.Context) error {
+	x.tell(reply{Stored: true})
+	answer, err := x.next(ctx)
+	closeIfAny(answer.file)
+	if err == nil && !answer.Keep {
+		err = errUnexpected
+	}
+	return err
 }
 
 // withAdditions receives the files that a request has announced, and calls use while they can be read.

@@ -34,6 +34,7 @@ type step struct {
 var steps = []step{
 	{"its additions", 2, markAdditions},
 	{"its published names", 3, convertBindings},
+	{"its pins and additions", 3, keepPinsAndAdditions},
 	{"its holds", 3, convertHolds},
 	{"what its endpoint has sent", 3, removeServed},
 }
@@ -49,7 +50,7 @@ func Run(f Folder) error {
 		if from >= s.before {
 			continue
 		}
-		if err := s.run(f); err != nil {
+		if err := runWithRoom(f, s); err != nil {
 			return fmt.Errorf("cannot convert %s from format %d, at %s; nothing is lost, so mend the cause and start again: %w",
 				f.Data, from, s.what, vfs.Problem(err))
 		}

@@ -52,8 +52,10 @@ type Config struct {
 	NoLending bool
 	// DeadAfter is how long the site waits for another that has fallen silent with pieces that this one lent it.
 	DeadAfter time.Duration
-	Rand      *rand.Rand
-	Send      func(wire.Addr, wire.Message)
+	// GiveUpAfter is how long a holder may supply nothing before all its pieces are fetched again.
+	GiveUpAfter time.Duration
+	Rand        *rand.Rand
+	Send        func(wire.Addr, wire.Message)
 }
 
 // Table is a site's leases.
@@ -90,6 +92,10 @@ type Table struct {
 // Its times measure a wait, so it lasts only while some member wants the file. Otherwise whoever asked next would find
 // that the pieces had long failed to spread, and the site would fetch them again beside an idle holder.
 type watch struct {
+	// began is when the file was first planned.
+	began time.Time
+	// exhaustedSince is since when no fetcher has had any allowance left, or zero.
+	exhaustedSince time.Time
 	// strandedSince is since when the site has lacked some piece that it has already fetched once, or the time of the
 	// last round if it lacks none.
 	strandedSince time.Time
