@@ -31,8 +31,8 @@ func newAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add PATH",
 		Short: "Offer a file or folder that you already have to the swarm",
-		Long: `Hash a file or folder that was got some other way, offer it to the swarm, and
-print its identifier.
+		Long: `Copy a file or folder that was got some other way into the store, offer it to
+the swarm, and print its identifier. This machine keeps it until kettle rm.
 
 Any user in the fleet can then pull it by that identifier, unless you give
 --private or the node knows one of the files from a private repository. Files from
@@ -86,11 +86,9 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	display := progress.ForPeople(cmd.ErrOrStderr())
 	var id manifest.Hash
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
-		display.Waiting("the node is hashing " + path)
-		if id, err = node.Add(ctx, files, folder); err != nil {
-			return err
-		}
-		return checkUnchanged(ctx, path, entries)
+		display.Waiting("the node is storing and hashing " + path)
+		id, err = node.Add(ctx, files, folder, func() error { return checkUnchanged(ctx, path, entries) })
+		return err
 	})
 	if lacking := display.Close(); err != nil {
 		return explainEnd(ctx, err, opts.timeout, lacking)

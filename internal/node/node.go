@@ -127,7 +127,6 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	windows   windows
-	overlaps  overlaps
 	listings  *listings.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
@@ -139,6 +138,8 @@ type Node struct {
 	table     *replica.Service
 	tableSite tableSite
 	roster    *rosterFile
+	// keptChanged wakes watchKeeps.
+	keptChanged chan struct{}
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
@@ -206,7 +207,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New(), origin: client, catalog: remembered}
+	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -267,14 +268,14 @@ func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 // openCollector makes the collector, and tells the other parts what may not be removed.
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
-	files.Kept = n.names.Keeps
+	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: n.names, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
-	n.wants.onHold = n.collector.Holds().Has
+	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
@@ -287,7 +288,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
@@ -319,6 +320,8 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
+	n.core.SetKeeps(n.keepsFiles())
+	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -44,8 +44,8 @@ func (n *Node) tellTable(node *core.Node) {
 		for _, machine := range node.Lasting() {
 			site.Members = append(site.Members, machine.Addr)
 		}
-		site.Majority = node.Majority() && !isolated
-		site.Whole = site.Majority && len(site.Members) >= len(n.roster.members) &&
+		site.Majority = node.Majority() && !isolated && !node.Seceded()
+		site.Whole = site.Majority && node.Absent() == 0 &&
 			!slices.ContainsFunc(n.roster.edition.Away.List(), func(m wire.Absentee) bool { return !m.Retired })
 	}
 	n.table.Observe(site)

@@ -87,6 +87,10 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	gauge("warnings", "Warnings in kettle status.", int64(len(s.Warnings)))
 	gauge("holding_up", "Machines that are waiting for this one, which is slow to pass pieces on.", holdingUp(s))
 	gauge("site_holdups", "Machines of the site that others are waiting for; kettle status names them.", int64(len(s.Holdups)))
+	if s.Names != nil {
+		gauge("releases_lacking_copies", "Published releases with fewer than two keepers; only the coordinator counts them.", int64(s.Names.Short))
+		gauge("releases_without_copies", "Those of them with no keeper at all.", int64(s.Names.Lost))
+	}
 	gauge("leases", "Leases that the node is working on.", int64(s.Leases))
 	gauge("helping_files", "Files that the node is fetching or holding only for others.", int64(s.Helping))
 	gauge("neighbours", "Links on which the node trades pieces.", int64(s.Neighbours))
