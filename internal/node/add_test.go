@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -153,6 +154,37 @@ func TestFilesThatAreStoredAlreadyNeedNoMoreRoom(t *testing.T) {
 	}
 	if _, err := n.addAs(operator, "other", size); !errcode.Is(err, errcode.NoSpace) {
 		t.Errorf("another file of that size ended with %v", err)
+	}
+}
+
+func TestAddingAgainRepairsAnAdditionThatFillsTheQuota(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	for name, lose := range map[string]string{"a bad piece": "", "and no ledgers": "*.ledger", "no data": "*.sealed"} {
+		t.Run(name, func(t *testing.T) {
+			n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = size }).nodes[0]
+			id := must(n.addAs(operator, "a", size))
+			n.stop()
+			stored := func(pattern string) []string {
+				return must(filepath.Glob(filepath.Join(n.cfg.Data, "store", "content", pattern)))
+			}
+			vfstest.Forge(t, stored("sha256-*.sealed")[0])
+			for _, path := range stored(lose) {
+				_ = os.Remove(path) // With no pattern it is the folder, which stays.
+			}
+			n.start()
+			damaged := func() []string {
+				return must(n.Manage(t.Context(), inventory.Request{Action: inventory.Verify}, operator)).Damaged
+			}
+			if len(damaged()) == 0 {
+				t.Error("verify has missed the damage")
+			}
+			must(n.addAs(operator, "a", size))
+			if left := damaged(); len(left) > 0 {
+				t.Errorf("%q are still damaged", left)
+			}
+			n.wantAdded(id, "a", size)
+		})
 	}
 }
 

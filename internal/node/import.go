@@ -138,9 +138,9 @@ func (p *importPlan) withoutStored(ctx context.Context) (storage.Need, error) {
 				return need, fmt.Errorf("%s: %w", p.files[i].Path, err)
 			}
 		}
-		if key, stored := store.StoredAs(p.keys[i]); stored {
+		if key, sealed := store.StoredAs(p.keys[i]); sealed || store.Has(key) { // One that is damaged is repaired from a copy.
 			need.Files = append(need.Files, key)
-			need.Imports[i].Stored, need.Imports[i].Copy = true, in.Copy && store.Overwritable(key)
+			need.Imports[i].Stored, need.Imports[i].Copy = true, in.Copy && (!sealed || store.Overwritable(key))
 		}
 	}
 	return need, nil
