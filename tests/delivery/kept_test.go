@@ -125,3 +125,14 @@ func TestAPinHasExactlyTheFilesThatItsVerifyAnswersFor(t *testing.T) {
 	m.node.Boot()
 	root.Run(8, "kettle", "verify")
 }
+
+func TestAnAdditionThatIsReflinkedNeedsNoRoomAndOutlivesItsOriginal(t *testing.T) {
+	c := cluster.New(t, 0)
+	root := c.Me()
+	mountXFS(c, root)
+	root = root.With("KETTLE_DATA=" + root.Serve().Data)
+	root.Run(0, "sh", "-c", "head -c 160M /dev/urandom >weights") // That is over half of the disk.
+	id := root.Run(0, "kettle", "add", "weights").Stdout
+	root.Run(0, "sh", "-c", "echo spoilt | dd of=weights conv=notrunc")
+	root.Run(0, "kettle", "verify", id)
+}
