@@ -112,7 +112,7 @@ func TestStatusWarnsBeforeAKeeperIsReplaced(t *testing.T) {
 	}
 }
 
-func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinned(t *testing.T) {
+func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinnedOrAdded(t *testing.T) {
 	f := start(t, 3, 0, patient...)
 	leaving := f.here[2]
 	f.publish(leaving, "one", "team/policy@v1")
@@ -125,6 +125,9 @@ func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinned(t *testing.T) {
 	f.kettle(0, leaving, "unpin", "org/model")
 	f.refused(invalid, leaving, "drain", added[:12])
 	f.kettle(0, leaving, "unpin", added)
+	f.refused(invalid, leaving, "drain", added[:12], "kettle rm")
+	f.kettle(0, leaving, "rm", added)
+	f.kettle(0, leaving, "add", f.write(checkpoint("one"))) // Its keepers answer for that.
 	f.kettle(0, leaving, "drain")
 }
 
@@ -154,13 +157,19 @@ func TestADrainFailsForAPinnedPartOfAReleaseWhoseKeepersAreLost(t *testing.T) {
 	f.refused(invalid, leaving, "drain", "team/policy")
 }
 
-func TestADrainOfAPinnedReleaseHasItsKeepersCheckTheirCopies(t *testing.T) {
+func TestADrainOfAPinnedReleaseHasItsKeepersCheckTheirCopies(t *testing.T) { drainBesideRot(t, true) }
+
+func TestADrainOfAPulledReleaseHasItsKeepersCheckTheirCopies(t *testing.T) { drainBesideRot(t, false) }
+
+func drainBesideRot(t *testing.T, pinned bool) {
 	f := start(t, 3, 0, patient...)
 	id := f.publish(f.here[2], "one", "team/policy@v1")
 	keepers := f.awaitTwo(id, f.here)
 	leaving := without(f.here, keepers...)[0]
 	f.expect(leaving, "team/policy", "one")
-	f.kettle(0, leaving, "pin", "team/policy")
+	if pinned {
+		f.kettle(0, leaving, "pin", "team/policy")
+	}
 	for _, n := range keepers {
 		stored, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*-2097152.sealed"))
 		vfstest.Forge(t, stored[0])

@@ -1,0 +1,237 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func majority(voters int) int { return voters/2 + 1 }
+
+// listed reports whether a run is among a position's voters.
+func listed(p wire.Position, run uint64) bool {
+	is := func(v wire.Incarnation) bool { return v.Run == run }
+	return slices.ContainsFunc(p.Voters, is) || slices.ContainsFunc(p.Outgoing, is)
+}
+
+func runs(voters []wire.Incarnation) (runs []uint64) {
+	for _, v := range voters {
+		runs = append(runs, v.Run)
+	}
+	return runs
+}
+
+func addrs(lists ...[]wire.Incarnation) (addrs []wire.Addr) {
+	for _, v := range slices.Concat(lists...) {
+		addrs = append(addrs, v.Addr)
+	}
+	return distinct(addrs)
+}
+
+// distinct sorts addresses in place, and drops those that are repeated or unset.
+func distinct(addrs []wire.Addr) []wire.Addr {
+	slices.SortFunc(addrs, wire.Addr.Compare)
+	return slices.DeleteFunc(slices.Compact(addrs), func(a wire.Addr) bool { return !a.IsValid() })
+}
+
+func fit(s wire.Standing) bool { return !s.Retiring && !s.Failing }
+
+// rank returns the best few of some machines to be voters, the best first. Spot machines count only if all are that.
+func rank(machines []wire.Standing, count int, seeds []wire.Addr, sitting []wire.Incarnation) (best []wire.Incarnation) {
+	machines = slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return !fit(s) })
+	if slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
+		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Spot })
+	}
+	inRack := map[string]int{}
+	for len(best) < count && len(machines) > 0 {
+		next := slices.MinFunc(machines, func(a, b wire.Standing) int {
+			return cmp.Or(
+				trueFirst(slices.Contains(seeds, a.Self.Addr), slices.Contains(seeds, b.Self.Addr)),
+				cmp.Compare(inRack[a.Rack], inRack[b.Rack]),
+				trueFirst(slices.Contains(sitting, a.Self), slices.Contains(sitting, b.Self)),
+				a.Self.Addr.Compare(b.Self.Addr))
+		})
+		best = append(best, next.Self)
+		inRack[next.Rack]++
+		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Self == next.Self })
+	}
+	return best
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// choose returns the voters for some machines. Four would outlast no more failures than three.
+func choose(machines []wire.Standing, seeds []wire.Addr, sitting []wire.Incarnation) []wire.Incarnation {
+	voters := rank(machines, maxVoters, seeds, sitting)
+	if len(voters) == 4 {
+		return voters[:3]
+	}
+	return voters
+}
+
+// acquaintances returns the machines from which the leader chooses voters.
+func (r *Replica) acquaintances() []wire.Addr {
+	g := r.group
+	return distinct(slices.Concat(addrs(g.applied.Voters, g.applied.Outgoing), r.candidates))
+}
+
+// choice is what the leader makes of some machines' standings.
+type choice struct {
+	// wanted is empty unless the voters should change.
+	wanted []wire.Incarnation
+	// awaited is set if a machine that has just spoken is not among those standings.
+	awaited bool
+}
+
+// weigh chooses voters among the acquaintances that count, and have caught up with the log. A voter that has only just fallen
+// silent is waited for, unless another must go: the group might not outlast the loss of both.
+func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
+	g := r.group
+	first, _ := g.log.FirstIndex()
+	var machines []wire.Standing
+	for _, addr := range r.acquaintances() {
+		switch s, ok := r.fresh(addr); {
+		case ok && addr != r.cfg.Self && !counts(addr):
+			c.awaited = true
+		case ok && s.Position.Epoch == g.applied.Epoch && s.Promised.Compare(g.applied.Epoch) <= 0 &&
+			(s.Position.Index+1 >= first || slices.Contains(g.applied.Voters, s.Self)):
+			machines = append(machines, s)
+		}
+	}
+	var answering, undecided, going int
+	for _, v := range g.applied.Voters {
+		i := slices.IndexFunc(machines, func(s wire.Standing) bool { return s.Self == v })
+		s, ok := r.fresh(v.Addr)
+		switch p := r.peer(v.Addr); {
+		case i >= 0:
+			if answering++; !fit(s) {
+				going++
+			}
+		case ok && (s.Self != v || s.Promised.Compare(g.applied.Epoch) > 0), p.refused:
+			going++
+		case r.now-max(g.lead.since, p.heardAt) < lostTime:
+			undecided++
+		}
+	}
+	wanted := choose(machines, r.site.Seeds, g.applied.Voters)
+	same := len(wanted) == len(g.applied.Voters) && len(changesFor(raftpb.ConfChangeAddNode, wanted, g.applied.Voters)) == 0
+	if !same && answering >= majority(len(g.applied.Voters)) && (undecided == 0 || going > 0) {
+		c.wanted = wanted
+	}
+	return c
+}
+
+// nextVoters returns the voters to change to, if it is time. It first calls the roll, because a machine that spoke a second ago
+// may be gone, and a change that needs it would never end.
+func (r *Replica) nextVoters() []wire.Incarnation {
+	l := r.group.lead
+	if l.roll == nil {
+		if len(r.weigh(func(wire.Addr) bool { return true }).wanted) == 0 {
+			return nil
+		}
+		l.roll, l.rollAt = map[wire.Addr]bool{}, r.now
+		for _, addr := range r.acquaintances() {
+			r.ping(addr, wire.TablePing{Ask: true})
+		}
+	}
+	c := r.weigh(func(addr wire.Addr) bool { return l.roll[addr] })
+	if c.awaited && r.now-l.rollAt < rollTime || r.now-l.since < pingTime && r.hasUnheardVoter() {
+		return nil
+	}
+	if l.roll = nil; r.now-l.rollAt > 2*rollTime { // It had no majority meanwhile.
+		return nil
+	}
+	return c.wanted
+}
+
+func (r *Replica) hasUnheardVoter() bool {
+	return slices.ContainsFunc(r.group.applied.Voters, func(v wire.Incarnation) bool {
+		_, ok := r.fresh(v.Addr)
+		return !ok
+	})
+}
+
+// changeVoters takes the next step towards the wanted voters, and reports whether it has taken one.
+//
+// A change ends only once its start is durable among the former voters too. So after a power cut, the disks of any list of
+// voters lead to the next.
+func (r *Replica) changeVoters() bool {
+	g := r.group
+	if len(g.applied.Outgoing) > 0 {
+		if !slices.Contains(g.applied.Voters, r.self) {
+			return r.handOver(g.applied.Voters)
+		}
+		if g.lead.durable < g.applied.Index {
+			return false
+		}
+		check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{}))
+		return true
+	}
+	wanted := r.nextVoters()
+	if len(wanted) == 0 {
+		return false
+	}
+	if !slices.Contains(wanted, r.self) && r.handOver(wanted) {
+		return true
+	}
+	changes := slices.Concat(
+		changesFor(raftpb.ConfChangeAddNode, wanted, g.applied.Voters),
+		changesFor(raftpb.ConfChangeRemoveNode, g.applied.Voters, wanted))
+	check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: encode(wanted),
+	}))
+	return true
+}
+
+func changesFor(kind raftpb.ConfChangeType, voters, except []wire.Incarnation) (changes []*raftpb.ConfChangeSingle) {
+	for _, v := range voters {
+		if !slices.Contains(except, v) {
+			changes = append(changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(v.Run)})
+		}
+	}
+	return changes
+}
+
+// handOver passes the lead to one of some machines that is a voter and answers. It reports false if none is.
+func (r *Replica) handOver(heirs []wire.Incarnation) bool {
+	for _, v := range heirs {
+		if s, _ := r.fresh(v.Addr); s.Self == v && slices.Contains(r.group.applied.Voters, v) {
+			r.group.node.TransferLeader(v.Run)
+			return true
+		}
+	}
+	return false
+}
+
+// courted reports whether a leader may be thinking of this machine as a voter.
+func (r *Replica) courted() bool { return r.now-r.courtedAt < freshTime }
+
+// Needed reports whether a machine that is retiring should not stop yet, because the voters have yet to be changed.
+func (r *Replica) Needed() bool {
+	justRetired := r.now-r.retiredAt <= pingTime
+	switch {
+	case !r.active:
+		return false
+	case r.nominatedAt > r.retiredAt && len(r.candidates) == 0:
+		return false // The whole site is stopping.
+	case r.group != nil && (listed(r.position, r.self.Run) || r.votes()):
+		return r.leads() || r.group.silence < troubleTime
+	case r.convener != nil && r.now-r.convener.ledAt < troubleTime: // Voters that are stopping too need its candidates.
+		return justRetired || slices.ContainsFunc(addrs(r.position.Voters, r.position.Outgoing), func(addr wire.Addr) bool {
+			s, ok := r.fresh(addr)
+			return ok && s.Retiring
+		})
+	}
+	return r.courted() && justRetired // The leader may have chosen it a moment ago.
+}
