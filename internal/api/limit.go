@@ -2,14 +2,14 @@ package api
 
 import (
 	"context"
-	"math"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 )
 
 // maxHeaderBytes is far more than any client's request has.
@@ -46,9 +46,7 @@ type share struct {
 }
 
 func limit(listener net.Listener) *limited {
-	descriptors := unix.Rlimit{Cur: 1024}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors)
-	each := int(min(max(min(descriptors.Cur, math.MaxInt32)/16, 64), 1024))
+	each := descriptors.PerCaller()
 	return &limited{Listener: listener, each: each, all: 4 * each, open: map[caller]*share{}}
 }
 

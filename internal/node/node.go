@@ -51,6 +51,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -287,7 +288,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
-		MaxOpenFiles: maxOpenFiles(),
+		MaxOpenFiles: descriptors.StoredFiles(),
 		ProofReplied: n.listings.ProofReplied, Sample: n.listings.SampleForOthers, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,

@@ -1,6 +1,10 @@
 package node
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
+)
 
 const (
 	// maxUnderWay is how many files all of a node's pulls have under way together. Each costs descriptors here, and
@@ -19,7 +23,7 @@ type windows struct {
 
 // resize is told how many files a pull has under way, and how many it would like to have. It returns how many it may.
 func (w *windows) resize(p *pull, has, wished int) int {
-	limit := max(pullWindow(), min(maxOpenFiles()/2, maxUnderWay))
+	limit := max(pullWindow(), min(descriptors.StoredFiles()/2, maxUnderWay))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.taken == nil {

@@ -15,15 +15,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxHandshakes bounds the connections that have not yet proven the fleet key, and maxAccepted those that have.
-	maxHandshakes = 2048
-	maxAccepted   = 8192
+	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key.
+	maxAccepted = 8192
 )
 
 // Handler is given what links receive. Each link calls it from a goroutine of its own, in order, and reads no further
@@ -89,7 +89,7 @@ type Transport struct {
 // Listen binds the node's address.
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
-		cfg: cfg, handshakes: newStreamSet(maxHandshakes), accepted: newStreamSet(maxAccepted),
+		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes()), accepted: newStreamSet(maxAccepted),
 		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS},
 	}
 	t.SetRates(cfg.UploadRate, cfg.DownloadRate)

@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 )
 
 // Every user of the machine may call the socket, so each has a share of what the daemon can run out of. That includes
@@ -28,11 +28,8 @@ type shares struct {
 }
 
 func usualShares() shares {
-	limit := unix.Rlimit{Cur: 1024}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	descriptors := int64(min(limit.Cur, math.MaxInt32))
 	return shares{
-		connections: min(max(descriptors/16, 64), 1024), files: min(descriptors/4, 2*MaxAdditions),
+		connections: int64(descriptors.PerCaller()), files: int64(min(descriptors.PassedFiles(), 2*MaxAdditions)),
 		requestBytes: 64 << 20, listingBytes: 256 << 20, keptBytes: 512 << 20, additions: 32, closings: 4,
 	}
 }

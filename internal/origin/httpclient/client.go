@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 )
 
 const (
@@ -63,8 +64,9 @@ func New(config Config) *Client {
 			ResponseHeaderTimeout:  answerTimeout,
 			MaxResponseHeaderBytes: 256 << 10,
 			DisableCompression:     true,
+			MaxConnsPerHost:        descriptors.PerOrigin(),
 			MaxIdleConnsPerHost:    idleConnections,
-			MaxIdleConns:           4 * idleConnections,
+			MaxIdleConns:           min(4*idleConnections, 2*descriptors.PerOrigin()),
 			IdleConnTimeout:        90 * time.Second,
 			ReadBufferSize:         256 << 10,
 		},
