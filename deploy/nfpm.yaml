@@ -2,7 +2,6 @@
 name: kettle
 arch: ${ARCH}
 version: ${VERSION}
-version_schema: none
 section: net
 priority: optional
 maintainer: The Kettle authors <kettle-swarm@users.noreply.github.com>
@@ -19,7 +18,10 @@ contents:
   - { src: deploy/systemd/kettle.service, dst: /usr/lib/systemd/system/kettle.service, packager: rpm }
   - { src: deploy/systemd/kettle.socket, dst: /lib/systemd/system/kettle.socket, packager: deb }
   - { src: deploy/systemd/kettle.socket, dst: /usr/lib/systemd/system/kettle.socket, packager: rpm }
-  - { src: deploy/systemd/kettle.toml, dst: /etc/kettle/kettle.toml, type: config|noreplace }
+  # dpkg stops to ask about a conffile that both the operator and the package have changed, so postinst copies this one.
+  - { src: deploy/systemd/kettle.toml, dst: /usr/share/kettle/kettle.toml }
+  - { dst: /etc/kettle, type: dir, file_info: { mode: 0o755 } }
+  - { src: deploy/systemd/kettle.toml, dst: /etc/kettle/kettle.toml, type: config|noreplace, packager: rpm }
   - { src: dist/completion.bash, dst: /usr/share/bash-completion/completions/kettle }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_kettle, packager: deb }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/site-functions/_kettle, packager: rpm }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,19 +31,48 @@ var errEndpointTaken = errors.New("another program has the endpoint's address, "
 // several nodes share a machine. Such a node works, but is not ready.
 func (d *daemon) listenEndpoint(address string) (net.Listener, error) {
 	listener, err := d.endpoint.listen(cmp.Or(address, config.DefaultEndpoint))
-	d.endpointTaken.Store(err != nil)
-	if err != nil && address != "" {
-		return nil, errcode.New(errcode.Invalid, "cannot serve --endpoint: %v; choose another address", err)
+	if err == nil {
+		d.endpointFault.Store(nil)
+	} else if d.endpointFault.Store(&errEndpointTaken); address != "" {
+		return nil, endpointProblem(err)
 	}
 	return listener, nil
 }
 
+func endpointProblem(err error) error {
+	return errcode.New(errcode.Invalid, "cannot serve --endpoint: %v; choose another address", err)
+}
+
 // fault is node.Config.Fault.
 func (d *daemon) fault() error {
-	if d.endpointTaken.Load() {
-		return errEndpointTaken
+	if fault := d.endpointFault.Load(); fault != nil {
+		return *fault
 	}
 	return nil
+}
+
+// listenBesides calls serve with a listener for each address of --endpoint that systemd's socket lacks, as the machine gets
+// them, until ctx ends. While one cannot be bound, the node is not ready.
+func (d *daemon) listenBesides(ctx context.Context, inherited netip.AddrPort, serve func(net.Listener)) {
+	p, served := &d.endpoint, map[netip.AddrPort]bool{}
+	for {
+		var fault error
+		for _, addr := range p.otherAddresses(inherited) {
+			if served[addr] {
+				continue
+			}
+			p.others[addr] = cmp.Or(p.others[addr], new(port))
+			if listener, err := p.others[addr].listen(addr.String()); err != nil {
+				fault = endpointProblem(err)
+			} else {
+				served[addr] = true
+				serve(listener)
+			}
+		}
+		if d.endpointFault.Store(&fault); sleep(ctx, troublePause) != nil {
+			return
+		}
+	}
 }
 
 // endpointService returns the service that answers on the listener, and on the connections that commands get through
@@ -73,16 +103,22 @@ func (d *daemon) endpointService(listener, handed net.Listener, settings config.
 		}
 		notifySystemd("READY=1")
 		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", localURL(listener.Addr()))
-		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
-			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
+		at := listener.Addr().(*net.TCPAddr).AddrPort()
+		if widest := cmp.Or(d.endpoint.besides, at); !widest.Addr().IsLoopback() {
+			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", widest)
 		}
-		server := api.New(listener, settings.EndpointNames...)
-		server.Handle("/", hub)
-		metrics.Mount(server, n)
 		live := ui.Handler(n)
-		server.Handle("GET /{$}", live)
-		server.Handle("GET "+ui.Prefix, live)
-		servers.Go(func() error { return server.Serve(serving) })
+		serve := func(listener net.Listener) {
+			server := api.New(listener, settings.EndpointNames...)
+			server.Handle("/", hub)
+			metrics.Mount(server, n)
+			server.Handle("GET /{$}", live)
+			server.Handle("GET "+ui.Prefix, live)
+			servers.Go(func() error { return server.Serve(serving) })
+		}
+		if serve(listener); d.endpoint.besides.IsValid() {
+			d.listenBesides(serving, at, serve)
+		}
 		return servers.Wait()
 	}
 }

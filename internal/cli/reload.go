@@ -37,7 +37,8 @@ type daemon struct {
 	dns     config.LastKnown
 
 	endpoint, metrics port
-	endpointTaken     atomic.Bool
+	// endpointFault is why the endpoint cannot be bound, or nil.
+	endpointFault atomic.Pointer[error]
 
 	settings config.Settings
 	cfg      node.Config

@@ -18,6 +18,9 @@ import (
 type port struct {
 	mu     sync.Mutex
 	socket *os.File
+	// besides is --endpoint, if the socket came from systemd and has another address. Others are the ports that serve it.
+	besides netip.AddrPort
+	others  map[netip.AddrPort]*port
 }
 
 // listen returns a listener of the caller's own on the socket, which it binds if need be.
@@ -43,6 +46,9 @@ func (p *port) close() {
 	if p.socket != nil {
 		_ = p.socket.Close() // It was only listened on.
 	}
+	for _, other := range p.others {
+		other.close()
+	}
 }
 
 // inheritEndpoint takes the socket that a service manager keeps open between daemons, if it has passed one.
@@ -65,7 +71,12 @@ func (p *port) inheritEndpoint(settings config.Settings) error {
 	if !isTCP || os.Getenv("LISTEN_FDS") != "1" {
 		return errcode.New(errcode.Invalid, "systemd has passed other sockets than the endpoint's; %s", advice)
 	}
-	if wanted, err := netip.ParseAddrPort(settings.Endpoint); err == nil && !sameAddress(wanted, given.AddrPort()) {
+	wanted, err := netip.ParseAddrPort(settings.Endpoint)
+	switch {
+	case err != nil, sameAddress(wanted, given.AddrPort()):
+	case given.IP.IsLoopback(): // The package's socket is there whatever the settings say.
+		p.besides, p.others = wanted, map[netip.AddrPort]*port{}
+	default: // It would open the endpoint to more callers than the settings do.
 		return errcode.New(errcode.Invalid, "--endpoint is %s, but systemd listens on %s; %s", wanted, given, advice)
 	}
 	return nil
@@ -74,4 +85,20 @@ func (p *port) inheritEndpoint(settings config.Settings) error {
 func sameAddress(a, b netip.AddrPort) bool {
 	ipA, ipB := a.Addr().Unmap(), b.Addr().Unmap()
 	return a.Port() == b.Port() && (ipA == ipB || ipA.IsUnspecified() && ipB.IsUnspecified())
+}
+
+// otherAddresses returns what must be bound for the port to answer at --endpoint too. A wildcard cannot be bound while systemd
+// has one address of that port, so it is then each of the machine's others.
+func (p *port) otherAddresses(inherited netip.AddrPort) (addrs []netip.AddrPort) {
+	if !p.besides.Addr().IsUnspecified() || p.besides.Port() != inherited.Port() {
+		return []netip.AddrPort{p.besides}
+	}
+	own, _ := net.InterfaceAddrs() // The caller looks again soon.
+	for _, addr := range own {
+		prefix, _ := netip.ParsePrefix(addr.String())
+		if ip := prefix.Addr(); ip != inherited.Addr().Unmap() && !ip.IsLinkLocalUnicast() && config.IsLocal(ip) {
+			addrs = append(addrs, netip.AddrPortFrom(ip, p.besides.Port()))
+		}
+	}
+	return addrs
 }

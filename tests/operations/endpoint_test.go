@@ -3,6 +3,8 @@
 package operations
 
 import (
+	"cmp"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -32,31 +34,67 @@ func TestANodeIsNotReadyWhileAnotherProgramHasItsEndpoint(t *testing.T) {
 	s.get(config.DefaultEndpoint, "/healthz", http.StatusOK)
 }
 
-func TestTheEndpointsSocketCanComeFromSystemd(t *testing.T) {
-	s := newSite(t, 0, nil)
-	n := s.addNode()
-	listener, err := net.Listen("tcp", n.http)
+// activator returns a function that starts the node's daemon as systemd does, with a socket that listens on an address.
+func (n *node) activator(address string) func(endpoint string) *process {
+	s := n.site
+	listener, err := net.Listen("tcp", address)
 	s.check(err)
-	defer listener.Close()
 	socket, err := listener.(*net.TCPListener).File()
-	s.check(err)
-	defer socket.Close()
+	s.check(errors.Join(err, listener.Close()))
+	s.Cleanup(func() { socket.Close() })
 	self, err := os.Executable()
 	s.check(err)
 	s.check(os.Symlink(self, n.dir+"/kettle"))
-	activate := func(endpoint string) *process {
+	return func(endpoint string) *process {
 		cmd := n.command("-c", `PATH=. LISTEN_FDS=1 LISTEN_PID=$$ exec kettle "$@"`, "sh",
-			"serve", "--site", siteName, "--listen", n.listen, "--key-file", "key", "--endpoint", endpoint)
+			"serve", "--site", siteName, "--listen", n.listen, "--key-file", "key", "--hub", s.hub.URL(siteName), "--endpoint", endpoint)
 		cmd.Path, cmd.ExtraFiles = "/bin/sh", []*os.File{socket}
-		return s.launch(cmd)
+		n.daemon = s.launch(cmd)
+		return n.daemon
 	}
-	s.contains(activate("127.0.0.1:9").expect(2), "systemctl edit kettle.socket")
-	for _, endpoint := range []string{n.http, ""} {
-		n.daemon = activate(endpoint)
-		s.await("the daemon answers", func() bool { return n.status().Listen != "" })
-		s.awaitReady(n)
+}
+
+func (s *site) awaitEndpoint(address string) {
+	s.Helper()
+	s.await("the endpoint answers at "+address, func() bool {
+		response, err := http.Get("http://" + address + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}
+
+func TestTheEndpointsSocketCanComeFromSystemd(t *testing.T) {
+	s := newSite(t, 0, nil)
+	n, elsewhere := s.addNode(), s.addNode().http
+	activate := n.activator(n.http)
+	for _, endpoint := range []string{n.http, "", elsewhere} {
+		activate(endpoint)
+		s.awaitEndpoint(n.http)
+		s.awaitEndpoint(cmp.Or(endpoint, n.http))
 		n.stop()
 	}
+}
+
+func TestAnEndpointOnEveryAddressWorksBesideThePackagesSocket(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	ip(t, "address add 10.9.0.1/32 dev lo")
+	s := newSite(t, 0, nil)
+	n := s.addNode()
+	n.http = config.DefaultEndpoint
+	squatter, err := net.Listen("tcp", "10.9.0.1:7480")
+	s.check(err)
+	n.activator(n.http)("0.0.0.0:7480")
+	s.await("the taken address is named", func() bool { ready, why := n.readiness(); return !ready && strings.Contains(why, "10.9.0.1:7480") })
+	s.check(squatter.Close())
+	ip(t, "address add 10.9.0.2/32 dev lo")
+	for _, address := range []string{n.http, "10.9.0.1:7480", "10.9.0.2:7480"} {
+		s.awaitEndpoint(address)
+	}
+	n.stop()
+
+	wide := s.addNode()
+	s.contains(wide.activator("0.0.0.0:7481")("127.0.0.1:7481").expect(2), "systemctl edit kettle.socket")
 }
 
 func TestAReloadWithAnAddressThatCannotBeUsedChangesNothing(t *testing.T) {
