@@ -8,8 +8,9 @@ PACKAGES ?= ./...
 FUZZTIME ?= 30s
 TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
-# The newest version in the changelog.
-VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
+# The newest version in the changelog. Only the commit with its tag is that release: any other gets a version of its own, which sorts before it.
+LATEST := $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
+VERSION ?= $(LATEST)$(shell git tag --points-at HEAD 2>/dev/null | grep -qxF v$(LATEST) || git log -1 --abbrev=7 --format=-dev.%ct+%h 2>/dev/null)
 # A release depends on the commit and the Go version alone, so that anyone can check its checksums.
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false

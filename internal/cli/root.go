@@ -101,7 +101,7 @@ func clientSettings(cmd *cobra.Command, given *pflag.FlagSet) (config.Settings, 
 }
 
 // latestRelease is the newest version in the changelog.
-const latestRelease = "0.1.0"
+const latestRelease = "0.2.0"
 
 // release is set by the linker when packages are built.
 var release string
@@ -114,9 +114,9 @@ func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
-				return fmt.Sprintf("%s+%.7s", latestRelease, setting.Value)
+				return fmt.Sprintf("%s-dev+%.7s", latestRelease, setting.Value)
 			}
 		}
 	}
-	return latestRelease + "+dev"
+	return latestRelease + "-dev"
 }
