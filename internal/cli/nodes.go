@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // addSelectionFlags adds the flags by which a command chooses machines.
@@ -83,7 +84,7 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 	// The request itself may take long, so check first that the daemon is not frozen.
 	ctx, cancel := context.WithTimeout(cmd.Context(), request.Patience)
 	defer cancel()
-	_, err = daemon.Status(ctx)
+	own, err := daemon.Status(ctx)
 	switch {
 	case errors.Is(err, local.ErrUnreachable):
 		return fleet.Report{}, errcode.New(errcode.Unavailable,
@@ -96,7 +97,21 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 	if err != nil {
 		return report, explainEnd(cmd.Context(), err, 0, "")
 	}
+	addProtocols(report.Machines, own)
 	return report, nil
+}
+
+// addProtocols fills in what the local daemon knows. A machine that has answered speaks its protocol. One with another cannot
+// answer, and its site remembers only the build that it ran before.
+func addProtocols(machines []fleet.Machine, own status.Node) {
+	for i := range machines {
+		m := &machines[i]
+		if m.State == fleet.Up {
+			m.Protocol = own.Protocol
+		} else if j := slices.IndexFunc(own.OtherProtocols, func(p status.Peer) bool { return p.Addr == m.Addr.String() }); j >= 0 {
+			m.Build, m.Protocol = own.OtherProtocols[j].Version, own.OtherProtocols[j].Protocol
+		}
+	}
 }
 
 // unlistedSites returns an error that names the sites whose machines may be missing from a report, or nil.
@@ -131,7 +146,7 @@ func describeMachines(machines []fleet.Machine) string {
 			health += ", coordinator"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Site, cmp.Or(m.Name, "-"), m.Addr, health, free, stored,
-			cmp.Or(shortBuild(m.Build), "-"), strings.Join(m.Labels, ","))
+			describeBuild(m), strings.Join(m.Labels, ","))
 		if m.Problem != nil {
 			fmt.Fprintf(&notes, "%s is not ready: %s\n", machineName(m), m.Problem.Message)
 		}
@@ -161,12 +176,11 @@ func healthOf(m fleet.Machine) string {
 	}
 }
 
-// shortBuild reduces the version that Go gives an untagged build, v0.0.0-DATE-COMMIT, to its commit.
-func shortBuild(build string) string {
-	if parts := strings.Split(build, "-"); len(parts) == 3 && parts[0] == "v0.0.0" {
-		return parts[2]
+func describeBuild(m fleet.Machine) string {
+	if m.Protocol == 0 {
+		return cmp.Or(m.Build, "-")
 	}
-	return build
+	return fmt.Sprintf("%s, protocol %d", m.Build, m.Protocol)
 }
 
 func machineName(m fleet.Machine) string { return hostName(m.Name, m.Addr.String()) }

@@ -26,7 +26,8 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err := cmp.Or(checkAddress(n.cfg.Listen.Addr()), n.fault()); err != nil {
 		return err
 	}
-	if isolated != "" {
+	// The first machines with a new protocol have no majority, and get one only if the rollout goes on.
+	if isolated != "" && !n.transport.AheadOfSite() {
 		return errors.New(isolated)
 	}
 	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.

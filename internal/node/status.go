@@ -20,6 +20,7 @@ import (
 // read it, so a private file shows only its size.
 func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
+	s.Protocol, s.OtherProtocols = wire.Version, n.transport.OtherProtocols()
 	s.Sent, s.Control = n.transport.Sent()
 	err := n.loop.CallWithin(ctx, func() {
 		view := n.core.View()

@@ -95,8 +95,14 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 		return hello, err
 	}
 	theirs, ok := m.(*wire.Hello)
-	if !ok || theirs.Version != wire.Version || !theirs.From.IsValid() {
+	if !ok || !theirs.From.IsValid() {
 		return hello, errVersion
+	}
+	if isProbe := purpose == 0 && theirs.Purpose == 0; !isProbe {
+		t.noteProtocol(theirs)
+	}
+	if theirs.Version != wire.Version {
+		return *theirs, errVersion
 	}
 	if theirs.Site != t.cfg.Site {
 		tolerateLoss(s.socket)

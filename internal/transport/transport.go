@@ -22,8 +22,9 @@ import (
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key.
-	maxAccepted = 8192
+	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has two
+	// for each member.
+	maxAccepted = 1 << 15
 )
 
 // Handler is given what links receive. Each link calls it from a goroutine of its own, in order, and reads no further
@@ -80,6 +81,7 @@ type Transport struct {
 	uploadLimit, downloadLimit atomic.Pointer[throttle]
 	uploadWait                 atomic.Int64 // nanoseconds, summed over links
 	credentials                credentials
+	others                     *otherProtocols
 
 	sentData, sentControl atomic.Int64
 	// siteWriters counts the links inside the site that have something to send.
@@ -90,7 +92,7 @@ type Transport struct {
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes()), accepted: newStreamSet(maxAccepted),
-		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS},
+		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS}, others: newOtherProtocols(),
 	}
 	t.SetRates(cfg.UploadRate, cfg.DownloadRate)
 	t.ctx, t.stop = context.WithCancel(context.Background())

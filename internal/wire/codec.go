@@ -20,6 +20,8 @@ const (
 	HeaderLength = 5
 	// DataFrame is the type of the frames that carry a piece's bytes.
 	DataFrame = 0
+	// PaddingFrame is a type that no release gives a message, so every one skips it.
+	PaddingFrame = 199
 	// MaxData bounds a data frame, and so how long a message waits behind one.
 	MaxData = 256 << 10
 	// MinData divides the length of every data frame but the last of a piece.

@@ -50,3 +50,9 @@ func (n *Node) Upgrade() {
 	n.program = ""
 	n.Boot()
 }
+
+// UpgradeTo is Upgrade to some other build of kettle.
+func (n *Node) UpgradeTo(program string) {
+	n.program = program
+	n.Boot()
+}

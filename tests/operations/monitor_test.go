@@ -6,12 +6,14 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 func (s *site) get(address, path string, code int) string {
@@ -115,4 +117,24 @@ func TestDoctorNamesAStoppedMachineDuringAKeyRotation(t *testing.T) {
 func TestAMistakeInAPullsFlagsIsAnEventToo(t *testing.T) {
 	s := newSite(t, 0, nil)
 	s.contains(s.addNode().run(2, "pull", "org/model", "--no-such-flag", "--json"), `"event":"error"`, `"exit":2`)
+}
+
+func TestDoctorFindsAPathThatDropsLargePackets(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		cluster.Missing(t, "nft")
+	}
+	if !isolated(t) {
+		return
+	}
+	ip(t, "link set lo mtu 9000")
+	s := newSite(t, 3, nil)
+	narrow := s.nodes[2].listen
+	host, _, _ := strings.Cut(narrow, ":")
+	rules := "add table ip test; add chain ip test port { type filter hook input priority 0; }; " +
+		"add rule ip test port ip daddr " + host + " meta length > 1500 drop"
+	if output, err := exec.Command("nft", rules).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	s.await("both others are known", func() bool { return len(state.ReadRoster(s.nodes[0].data(), siteName).Listed()) == 3 })
+	s.contains(s.nodes[0].run(0, "doctor"), "1 of 2 reached", narrow+": small packets reach it and large ones do not")
 }

@@ -22,16 +22,24 @@ const (
 
 // probe is the result of one handshake.
 type probe struct {
-	addr    wire.Addr
-	version string
+	addr wire.Addr
+	// release is empty if the peer has not said.
+	release string
 	err     error
+}
+
+func release(version string, protocol int) string {
+	return fmt.Sprintf("%s with protocol %d", version, protocol)
 }
 
 func (e *exam) probe(ctx context.Context, addr wire.Addr, site string) probe {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	hello, err := transport.Probe(ctx, e.self, addr, site)
-	return probe{addr, cmp.Or(hello.Build, "unknown"), err}
+	if hello.Version == 0 {
+		return probe{addr, "", err}
+	}
+	return probe{addr, release(cmp.Or(hello.Build, "unknown"), hello.Version), err}
 }
 
 // checkPeers shakes hands with the seeds, every remembered member, and the seeds
@@ -99,21 +107,22 @@ func summarise(check string, probes []probe, vital bool) Finding {
 }
 
 func (e *exam) checkVersions(probes []probe) Finding {
+	own := release(e.version, wire.Version)
 	if e.daemon != nil && e.daemon.Version != e.version {
-		return find("version", Warning, "this command is %s and the daemon %s; restart the daemon to finish the upgrade", e.version, e.daemon.Version)
+		return find("version", Warning, "this command is %s and the daemon %s; restart the daemon to finish the upgrade", own, e.daemon.Version)
 	}
 	others := map[string][]wire.Addr{}
 	for _, p := range probes {
-		if p.answered() && p.version != e.version && !slices.Contains(others[p.version], p.addr) {
-			others[p.version] = append(others[p.version], p.addr)
+		if p.release != "" && p.release != own && !slices.Contains(others[p.release], p.addr) {
+			others[p.release] = append(others[p.release], p.addr)
 		}
 	}
 	if len(others) == 0 {
-		return find("version", OK, "%s, here and on every node reached", e.version)
+		return find("version", OK, "%s, here and on every node reached", own)
 	}
-	f := find("version", Warning, "%s here; other versions work with it, but finish the upgrade", e.version)
-	for _, version := range slices.Sorted(maps.Keys(others)) {
-		f.Message += fmt.Sprintf("\n%s: %s", name(others[version]), version)
+	f := find("version", Warning, "%s here. Only releases with the same protocol work together, so finish the upgrade", own)
+	for _, other := range slices.Sorted(maps.Keys(others)) {
+		f.Message += fmt.Sprintf("\n%s: %s", name(others[other]), other)
 	}
 	return f
 }

@@ -76,13 +76,15 @@ const (
 
 // Machine is one machine's part of a Report.
 type Machine struct {
-	Site        string      `json:"site"`
-	Name        string      `json:"name"`
-	Addr        wire.Addr   `json:"addr"`
-	Labels      wire.Labels `json:"labels"`
-	Build       string      `json:"build"`
-	Coordinator bool        `json:"coordinator"`
-	State       State       `json:"state"`
+	Site   string      `json:"site"`
+	Name   string      `json:"name"`
+	Addr   wire.Addr   `json:"addr"`
+	Labels wire.Labels `json:"labels"`
+	Build  string      `json:"build"`
+	// Protocol is zero if it is not known.
+	Protocol    int   `json:"protocol,omitzero"`
+	Coordinator bool  `json:"coordinator"`
+	State       State `json:"state"`
 	// Holdup says why other machines are waiting for this one, if they are.
 	Holdup string `json:"holdup,omitempty"`
 	Answer

@@ -13,6 +13,9 @@ type Node struct {
 	Listen string `json:"listen"`
 	// Version is the daemon's release of Kettle.
 	Version string `json:"version"`
+	// Protocol is the version of the protocol that it speaks, and OtherProtocols the machines of its site that speak another.
+	Protocol       int    `json:"protocol"`
+	OtherProtocols []Peer `json:"other_protocols,omitempty"`
 	// Members counts the live nodes of the site, this one included.
 	Members int `json:"members"`
 	// Coordinator is the coordinator's listen address, or empty while there is none.
@@ -41,6 +44,13 @@ type Node struct {
 	Counts    Counts `json:"counts"`
 	// Holdups are the machines of the site that others are waiting for.
 	Holdups []Holdup `json:"holdups,omitempty"`
+}
+
+// Peer is another machine's release.
+type Peer struct {
+	Addr     string `json:"addr"`
+	Version  string `json:"version"`
+	Protocol int    `json:"protocol"`
 }
 
 // Holdup is a machine that so many others are waiting for, and why.
