@@ -40,6 +40,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -123,6 +124,7 @@ type Node struct {
 	leases    *leases
 	coded     *codedLinks
 	counters  counters
+	meter     *meter.Meter
 
 	openFiles *openFiles
 	wants     *wants
@@ -174,7 +176,8 @@ type jobEndpoints struct {
 // Open locks the data folder and binds the node's address. The caller must then call Run.
 func Open(cfg Config) (_ *Node, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins})
+	meters := meter.New()
+	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins, Answered: meters.Answered})
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +207,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New(), origin: client, catalog: remembered}
+	n := &Node{cfg: cfg, loop: loop.New(), origin: client, catalog: remembered, meter: meters}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {

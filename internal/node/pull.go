@@ -38,7 +38,9 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 // fetchPart is Fetch for a caller that asks for one file at a time, if expected, the effort of them all, is not zero.
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
 	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
-) error {
+) (err error) {
+	sealed, end := n.meterPull(len(entries), sealed)
+	defer func() { end(err) }()
 	permit := n.listings.NewPermit(target, listing, token)
 	allowed, err := permit.Begin(ctx, func(reason string) {
 		for _, e := range entries[:min(len(entries), 1)] {

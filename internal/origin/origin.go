@@ -62,9 +62,10 @@ const DefaultHub = "https://huggingface.co"
 type Config struct {
 	// Hub is the hub's base URL. Empty means DefaultHub.
 	Hub string
-	// LocalIP and Origins are as in [httpclient.Config].
-	LocalIP netip.Addr
-	Origins source.Origins
+	// LocalIP, Origins and Answered are as in [httpclient.Config].
+	LocalIP  netip.Addr
+	Origins  source.Origins
+	Answered func(status int)
 }
 
 // Client is every kind of origin at once: it passes each call to the kind that the target or location names.
@@ -84,7 +85,7 @@ func New(config Config) (*Client, error) {
 		return nil, errcode.New(errcode.Invalid,
 			"the hub's address must look like %s, without a password or query; correct --hub", DefaultHub)
 	}
-	shared := httpclient.New(httpclient.Config{Hub: hub, LocalIP: config.LocalIP, Origins: config.Origins})
+	shared := httpclient.New(httpclient.Config{Hub: hub, LocalIP: config.LocalIP, Origins: config.Origins, Answered: config.Answered})
 	c := &Client{Hub: hf.New(shared, hub), Files: httpfile.New(shared), http: shared}
 	c.kinds = map[source.OriginKind]Origin{
 		source.HubOrigin:  c.Hub,

@@ -24,6 +24,7 @@ type Node interface {
 	// Ready says why the node could not take part in a release, or returns nil.
 	Ready(ctx context.Context) error
 	Usage() (inventory.Usage, error)
+	WriteMeters(w io.Writer)
 }
 
 // Mux is where the handlers go.
@@ -35,9 +36,9 @@ type Mux interface {
 //
 //	/metrics   in Prometheus's text format
 //	/healthz   200 while the node's loop answers: if not, restart it
-//	/readyz    200 while it is also with a majority of its site, and its address and disk work: if not, the body says why
+//	/readyz    200 while it is also with a majority of its site, or ahead of it in an upgrade, and its address and disk work: if not, the body says why
 func Mount(mux Mux, node Node) {
-	mux.Handle("GET /healthz", handler(node, func(http.ResponseWriter, status.Node) error { return nil }))
+	mux.Handle("GET /healthz", handler(node, func(context.Context, http.ResponseWriter, status.Node) {}))
 	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
@@ -45,26 +46,25 @@ func Mount(mux Mux, node Node) {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
-	mux.Handle("GET /metrics", handler(node, func(w http.ResponseWriter, s status.Node) error {
+	mux.Handle("GET /metrics", handler(node, func(ctx context.Context, w http.ResponseWriter, s status.Node) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		usage, err := node.Usage()
 		writeMetrics(w, s, usage, err)
+		family(w, "gauge", "ready", "Whether /readyz answers 200.")("", float64(one(node.Ready(ctx) == nil)))
+		node.WriteMeters(w)
 		metrics.WriteProcMetrics(w)
 		metrics.WriteFDMetrics(w)
-		return nil
 	}))
 }
 
-func handler(node Node, answer func(http.ResponseWriter, status.Node) error) http.Handler {
+func handler(node Node, answer func(context.Context, http.ResponseWriter, status.Node)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
-		s, err := node.Status(ctx)
-		if err == nil {
-			err = answer(w, s)
-		}
-		if err != nil {
+		if s, err := node.Status(ctx); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			answer(ctx, w, s)
 		}
 	})
 }
@@ -79,7 +79,9 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	gauge := func(name, help string, value int64) { family(w, "gauge", name, help)("", float64(value)) }
 	counter := func(name, help string, value int64) { family(w, "counter", name, help)("", float64(value)) }
 
-	family(w, "gauge", "info", "The node's site and version.")(fmt.Sprintf("{site=%q,version=%q}", s.Site, s.Version), 1)
+	info := fmt.Sprintf(`{site=%q,version=%q,protocol="%d"}`, s.Site, s.Version, s.Protocol)
+	family(w, "gauge", "info", "The node's site, release and protocol.")(info, 1)
+	gauge("other_protocol_machines", "Machines of the site that the node has lately found to speak another protocol.", int64(len(s.OtherProtocols)))
 	gauge("members", "Live nodes of the site, as this node sees it.", int64(s.Members))
 	gauge("has_coordinator", "Whether the node follows a coordinator, or is one.", one(s.Coordinator != ""))
 	gauge("has_quorum", "Whether the node is in touch with a majority of its site.", one(s.Quorum))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -21,6 +22,8 @@ func (n node) Status(context.Context) (status.Node, error) { return n.status, ni
 func (node) Ready(context.Context) error { return nil }
 
 func (node) Usage() (inventory.Usage, error) { return inventory.Usage{}, nil }
+
+func (node) WriteMeters(io.Writer) {}
 
 func TestEveryCountInStatusIsAMetricOfTheSameName(t *testing.T) {
 	var counts map[string]float64

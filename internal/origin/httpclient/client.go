@@ -5,6 +5,7 @@ package httpclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -33,6 +34,8 @@ type Config struct {
 	LocalIP netip.Addr
 	// Origins are the servers that confined targets and locations may lead to.
 	Origins source.Origins
+	// Answered, if set, is given the status of each answer, or zero for a request that failed without one.
+	Answered func(status int)
 }
 
 // Client sends requests to origins. It is safe for concurrent use.
@@ -41,6 +44,7 @@ type Client struct {
 	transport *http.Transport
 	slow      *slowServers
 	origins   source.Origins
+	answered  func(status int)
 }
 
 // New returns a client. It honours HTTPS_PROXY, HTTP_PROXY, NO_PROXY,
@@ -53,8 +57,9 @@ func New(config Config) *Client {
 	protocols.SetHTTP1(true)
 
 	c := &Client{
-		hub:     config.Hub,
-		origins: config.Origins,
+		hub:      config.Hub,
+		origins:  config.Origins,
+		answered: config.Answered,
 		transport: &http.Transport{
 			Protocols:              &protocols,
 			Proxy:                  http.ProxyFromEnvironment,
@@ -73,6 +78,17 @@ func New(config Config) *Client {
 	}
 	c.slow = newSlowServers(c.transport)
 	return c
+}
+
+// count reports how a request went, unless its caller gave it up.
+func (c *Client) count(hop *http.Request, resp *http.Response) {
+	switch {
+	case c.answered == nil:
+	case resp != nil:
+		c.answered(resp.StatusCode)
+	case !errors.Is(hop.Context().Err(), context.Canceled):
+		c.answered(0)
+	}
 }
 
 // Allows reports whether confined requests may go to a URL's server.

@@ -45,7 +45,8 @@ func newSlowServers(usual *http.Transport) *slowServers {
 }
 
 // roundTrip sends one hop, with the patience that its server is known to need.
-func (c *Client) roundTrip(hop *http.Request) (*http.Response, error) {
+func (c *Client) roundTrip(hop *http.Request) (answer *http.Response, _ error) {
+	defer func() { c.count(hop, answer) }()
 	if c.slow.known.Has(hop.URL.Host) {
 		resp, late, err := c.awaitSlow(hop)
 		if late {

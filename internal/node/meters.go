@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"github.com/kettle-swarm/kettle/internal/node/meter"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// WriteMeters writes what the node's users have waited for, in Prometheus's text format.
+func (n *Node) WriteMeters(w io.Writer) { n.meter.WritePrometheus(w) }
+
+// Resolve is listings.Service.Resolve, metered.
+func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	end := n.meter.Begin(meter.Lookup)
+	if listing, remembered, err = n.resolver.Resolve(ctx, target, token, waiting); err == nil && remembered {
+		end(meter.Remembered)
+	}
+	end(meter.ResultOf(err))
+	return listing, remembered, err
+}
+
+type sealedFunc = func(source.Entry, storage.Record, string) error
+
+// meterPull begins the wait for some files. That ends as the last is handed over, since a caller may then keep the pull open
+// for as long as it reads. The pull must call end in any case.
+func (n *Node) meterPull(files int, sealed sealedFunc) (_ sealedFunc, end func(error)) {
+	ended := n.meter.Begin(meter.Pull)
+	return func(e source.Entry, r storage.Record, path string) error {
+		if files--; files == 0 {
+			ended(meter.OK)
+		}
+		return sealed(e, r, path)
+	}, func(err error) { ended(meter.ResultOf(err)) }
+}
