@@ -1,6 +1,7 @@
 package source
 
 import (
+	"crypto/sha1"
 	"slices"
 	"strings"
 
@@ -12,9 +13,6 @@ const MinShortID = 7
 
 // LatestTag means the same as no tag, in a published name.
 const LatestTag = "latest"
-
-// MayKnowMore is in the error for a name that is not found, if that is temporary because some site did not answer.
-const MayKnowMore = "did not answer and may know more"
 
 // Publication says how a published name was resolved.
 type Publication struct {
@@ -32,7 +30,7 @@ type Publication struct {
 // IsShortID reports whether text could be the start of an identifier, and is not a whole one.
 func IsShortID(text string) bool {
 	const wholeID = 64
-	return len(text) >= MinShortID && len(text) < wholeID && consistsOf(text, "0123456789abcdef")
+	return len(text) >= MinShortID && len(text) < wholeID && consistsOf(text, hexDigits)
 }
 
 // Namespace returns the organisation of a repository's name, or nothing if it has none. It is in lower case, because
@@ -60,7 +58,8 @@ func CheckNamespace(namespace string) error {
 
 // MeansLatest reports whether a revision of a published name stands for its latest tag.
 func MeansLatest(revision string) bool {
-	return revision == DefaultRevision || revision == LatestTag || revision == "HEAD"
+	short := ShortRevision(revision)
+	return short == DefaultRevision || short == LatestTag
 }
 
 // ParsePublished reads NAMESPACE/NAME@TAG. The tag becomes the target's revision.
@@ -74,7 +73,7 @@ func ParsePublished(text string) (Target, error) {
 	case MeansLatest(tag):
 		return Target{}, errcode.New(errcode.Invalid,
 			"%q always means the tag that was published last; give a tag of its own, such as step-900", tag)
-	case target.NamesCommit():
+	case target.NamesCommit() && len(tag) == 2*sha1.Size: // A published commit has that length.
 		return Target{}, errcode.New(errcode.Invalid,
 			"hub clients would take a tag of 40 hexadecimal digits for a commit; shorten it, or add a prefix such as git-")
 	}
