@@ -39,6 +39,12 @@ So a reader that only sends a HEAD and then seeks is refused after a push, until
 The listed versions are kept by each endpoint, not in the ledger. The first idea was to mark the ledger's entries. But two jobs that hold different
 commits list at their starts, before there is an entry, and the older would then stop the newer at every file that it reached first.
 
+## What was given up
+
+`aria2c -c` asks for the whole file, hangs up, and then asks for the ranges that it lacks. That frees its own stale part, and it exits 0 with two
+versions, as at the hub. 1e4ae05 refused it by name, and for the same reason refused a new download by aria2c after a break. A start could count only as far
+as it was really sent, but socket buffers blur that by megabytes, and it would tie a redirect to its response again, which is what the passes were.
+
 ## A full disk
 
 The ledger used to be synced before each answer. It now decides from memory, and is saved at once in the background, at most once a second.

@@ -116,7 +116,7 @@ func (j *Job) route(x *exchange, p place) error {
 	var pinned *Release
 	var ofRepo []Release
 	for i, held := range j.releases {
-		if !strings.EqualFold(held.Listing.Repo, p.repo) {
+		if !source.SameRepo(held.Listing.Repo, p.repo) {
 			continue
 		}
 		ofRepo = append(ofRepo, held)
@@ -183,8 +183,7 @@ func (held Release) hideCommit(resp *http.Response) error {
 
 func (held Release) isCalled(p place) bool {
 	revision, _ := p.revision()
-	short := strings.TrimPrefix(strings.TrimPrefix(revision, "refs/heads/"), "refs/tags/")
-	return slices.Contains(held.Revisions, short) || revision == held.Listing.Commit || slices.Contains(held.Revisions, revision)
+	return source.MeansCommit(revision, held.Listing.Commit, held.Revisions)
 }
 
 // pathOf returns the path of a request, with the held commit for its revision.

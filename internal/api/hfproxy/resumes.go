@@ -78,7 +78,7 @@ func (t *transfer) admit() error {
 	if t.listing.Private { // Any user can ask the ledger about a name, and must not learn which private files were sent.
 		secret = cmp.Or(t.listing.Realm, t.token())
 	}
-	branch := strings.TrimPrefix(strings.TrimPrefix(t.target.Revision, "refs/heads/"), "refs/tags/")
+	branch := source.ShortRevision(t.target.Revision)
 	s := sending{
 		Name:    sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret)),
 		Version: versionOf(t.listing, t.entry.Path, hfcache.BlobName(t.entry)),
