@@ -70,8 +70,10 @@ type Config struct {
 	Hub       string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
-	Remotes map[string][]wire.Addr
-	WANRate int64
+	// AccessGrace is as in listings.Config. Nil means the default.
+	AccessGrace *time.Duration
+	Remotes     map[string][]wire.Addr
+	WANRate     int64
 	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
 	Quota, KeepFree int64
 	// UploadRate and DownloadRate limit this node, and OriginRate its site, in bytes a second. Zero means none.
@@ -129,7 +131,6 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	windows   windows
-	overlaps  overlaps
 	listings  *listings.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
@@ -139,6 +140,8 @@ type Node struct {
 	fleet     *fleetEnds
 	names     *names.Service
 	roster    *rosterFile
+	// keptChanged wakes watchKeeps.
+	keptChanged chan struct{}
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
@@ -207,7 +210,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New(), origin: client, catalog: remembered, meter: meters}
+	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered, meter: meters}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -216,8 +219,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
 	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins,
-		Origin: client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
+		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, OriginRate: cfg.OriginRate,
+		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
+		Origin:      client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
 	}, listingsHost{n})
 	if err != nil {
 		return nil, err
@@ -268,14 +272,14 @@ func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 // openCollector makes the collector, and tells the other parts what may not be removed.
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
-	files.Kept = n.names.Keeps
+	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: n.names, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
-	n.wants.onHold = n.collector.Holds().Has
+	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
@@ -288,11 +292,11 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: descriptors.StoredFiles(),
-		ProofReplied: n.listings.ProofReplied, Sample: n.listings.SampleForOthers, Checkpointed: n.checkpoints.deliver,
+		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,
 		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
@@ -318,6 +322,8 @@ func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
+	n.core.SetKeeps(n.keepsFiles())
+	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

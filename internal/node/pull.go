@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -63,7 +65,6 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
 	}
-	p.supplied = !n.mayBeLost(target)
 	p.lent = expected > 0
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
@@ -156,8 +157,6 @@ type pull struct {
 	delivered map[string]listings.Delivered // by path
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
-	// supplied is false while the pull may evict no last copy.
-	supplied bool
 	// stuckSince is since when some file has been waiting, or zero.
 	stuckSince time.Time
 }
@@ -172,16 +171,13 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.permit.Question()),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
-		x.unsupplied = !p.supplied && p.node.needsPeers(p.listing, p.queue[0])
 		x.pinned = p.permit.Pinned()
 		if !p.lent { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()
 		}
 		p.later -= uint64(wire.Effort(x.location.Key.Size))
-		x.source = p.node.listings.OwnerOf(x.location, p.token)
-		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.
-			x.owner = p.permit.Owner()
-		}
+		x.source = p.permit.Source()
+		x.owner = p.reader()
 		x.location.Confined = p.target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
@@ -203,6 +199,15 @@ func (p *pull) want() {
 			p.node.openFiles.want(x)
 		}
 	})
+}
+
+// reader returns the private repository that has let the caller in, or zero. A bucket is none, since it may let a caller
+// read some of its objects and not others.
+func (p *pull) reader() access.Owner {
+	if p.listing.Private && p.listing.Origin() == source.HubOrigin {
+		return p.permit.Source()
+	}
+	return access.Owner{}
 }
 
 func (p *pull) drop(wants []*want) {
@@ -254,14 +259,12 @@ func (p *pull) show() error {
 
 func (p *pull) tell(f status.File) {
 	p.note.Update(p.node.openFiles.shownTo(access.Owner{}, f)) // Anyone may read the live page.
-	p.update(p.node.openFiles.shownTo(p.permit.Owner(), f))
+	p.update(p.node.openFiles.shownTo(p.reader(), f))
 }
 
 func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
-	if g.problem != nil && g.problem.Unsupplied {
-		return p.regroup(ctx)
-	} else if g.problem != nil {
+	if g.problem != nil {
 		var own *errcode.Error
 		if p.node.loop.Call(func() { own = g.want.route.problem }) == nil {
 			p.permit.NoteRefusal(ctx, own)
@@ -297,7 +300,13 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 // checkAccess returns nil if the caller may have a sealed file now.
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	x := g.want
-	file := listings.File{Location: x.location, Record: g.record, Path: g.path, Fetched: func() bool { return len(x.route.brought) > 0 }}
+	file := listings.File{Location: x.location, Record: g.record, Pieces: func() ([]manifest.Hash, *bitset.BitSet, error) {
+		sl, layer, err := p.node.sealedLayer(g.record)
+		if err != nil {
+			return nil, nil, err
+		}
+		return layer, sl.provenance.servedBy(x.source, layer), nil
+	}}
 	return p.permit.Check(ctx, file, func(reason string) {
 		p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Held: g.progress.Held, Waiting: reason})
 	})

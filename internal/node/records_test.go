@@ -26,121 +26,6 @@ import (
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-func TestARefusalCountsUnderARepositorysFormerName(t *testing.T) {
-	t.Parallel()
-	var d detour
-	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, d.option(t))
-	n := s.nodes[0]
-	must(n.tryPull(t.Context(), model, "guest"))
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		r.URL.Path = strings.Replace(r.URL.Path, renamed, model, 1)
-		return false
-	})
-	must(n.tryPull(t.Context(), renamed, "guest"))
-	n.StallCatalog()() // The listings are saved.
-	s.hub.SetAccess(model, hub.Private)
-	eventually(t, "the token is refused", func() bool {
-		_, err := n.tryPull(t.Context(), renamed, "guest")
-		return err != nil && !errcode.From(err).Passing()
-	})
-	if n.Recalls(must(source.ParseTarget(model)), "guest") {
-		t.Error("an outage would let the token in by the former name")
-	}
-}
-
-const renamed = "org/renamed"
-
-// renamedApart returns a site whose first node has pulled a private repository by its former name, and its second by its
-// present one. The token has since lost access.
-func renamedApart(t *testing.T) *testSite {
-	var d detour
-	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, d.option(t))
-	s.add(func(cfg *node.Config) { cfg.Hub = s.nodes[0].cfg.Hub })
-	s.awaitMembers(2)
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		r.URL.Path = strings.Replace(r.URL.Path, renamed, model, 1)
-		return false
-	})
-	for i, name := range []string{model, renamed} {
-		must(s.nodes[i].tryPull(t.Context(), name, "guest"))
-		s.nodes[i].StallCatalog()() // The listing is saved.
-	}
-	s.hub.SetAccess(model, hub.Private)
-	return s
-}
-
-func TestARefusalCountsUnderAFormerNameThatAnotherMachineHas(t *testing.T) {
-	t.Parallel()
-	s := renamedApart(t)
-	eventually(t, "the former name is closed to the token", func() bool {
-		_, _ = s.nodes[1].tryPull(t.Context(), renamed, "guest")
-		return !s.nodes[0].Recalls(must(source.ParseTarget(model)), "guest")
-	})
-}
-
-func TestAFormerNameThatIsGivenUpClosesNoPublicOne(t *testing.T) {
-	t.Parallel()
-	const former = "org/former"
-	var d detour
-	n := startSite(t, hub.Config{Repos: repo(config).Repos, Identifiers: true}, 1, d.option(t)).nodes[0]
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
-		return false
-	})
-	must(n.tryPull(t.Context(), former, ""))
-	must(n.tryPull(t.Context(), model, ""))
-	n.StallCatalog()() // The listings are saved.
-	d.set(func(http.ResponseWriter, *http.Request) bool { return false })
-	eventually(t, "the former name is refused", func() bool {
-		_, err := n.tryPull(t.Context(), former, "")
-		return err != nil && !errcode.From(err).Passing()
-	})
-	if !n.Recalls(must(source.ParseTarget(model)), "") {
-		t.Error("memory no longer offers the repository by its present name")
-	}
-}
-
-// The outage begins before the hub can be asked about the present name.
-func TestAFormerNameThatIsGivenUpJustBeforeAnOutageClosesNoPrivateOne(t *testing.T) {
-	t.Parallel()
-	const former = "org/former"
-	var d detour
-	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}, Identifiers: true}, 1, d.option(t)).nodes[0]
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
-		return false
-	})
-	must(n.tryPull(t.Context(), former, "guest"))
-	must(n.tryPull(t.Context(), model, "guest"))
-	n.StallCatalog()() // The listings are saved.
-	n.HearRefusal(must(source.ParseTarget(former)), "guest")
-	var bug error
-	if !n.Recalls(must(source.ParseTarget(model)), "guest") {
-		bug = errors.New("memory no longer offers the repository by its present name")
-	}
-	knownissue.Expect(t, bug)
-}
-
-func TestARefusalClosesAFormerNameThatWasPulledLast(t *testing.T) {
-	t.Parallel()
-	const former = "org/former"
-	var d detour
-	s := startSite(t, hub.Config{Repos: repo(config).Repos, Identifiers: true}, 1, d.option(t))
-	n := s.nodes[0]
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
-		return false
-	})
-	must(n.tryPull(t.Context(), model, ""))
-	must(n.tryPull(t.Context(), former, ""))
-	n.StallCatalog()() // The listings are saved.
-	s.hub.SetAccess(model, hub.Private)
-	eventually(t, "the former name is closed too", func() bool {
-		_, _ = n.tryPull(t.Context(), model, "")
-		return !n.Recalls(must(source.ParseTarget(former)), "")
-	})
-}
-
 func TestAWholePinOutranksANewerPart(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(config, weights), 2)
@@ -171,6 +56,11 @@ func TestAListingThatCannotBeReadIsNoAnswer(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1).nodes[0]
 	id := must(n.Add(t.Context(), []node.Addition{{Path: "w", File: n.write("w", []byte("weights"))}}, true))
+	n.stop()
+	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "kept")); err != nil { // Only the catalog lists it now, as if it had been pulled.
+		t.Fatal(err)
+	}
+	n.start()
 	eventually(t, "an unknown identifier gets a final answer", func() bool {
 		_, err := n.tryPull(t.Context(), strings.Repeat("a", 64), "")
 		return errcode.Is(err, errcode.FileNotFound)

@@ -105,7 +105,7 @@ func (f *File) seal(ctx context.Context) error {
 		if err := f.leaveReadOnly(); err != nil {
 			return err
 		}
-		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, f.store.Pinned(f.key)); twin != "" {
+		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, f.mayTakeInodeOf); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -15,13 +14,18 @@ import (
 // there always are some, and a mistyped identifier must end.
 const unknownPatience = 2 * time.Minute
 
-// findID returns some node's listing for an identifier.
+// findID returns some node's listing for an identifier. Stranger is as in wire.Memory.
 func (s *Service) findID(ctx context.Context, target source.Target, token string, waiting func(reason string),
-) (source.Listing, error) {
-	return awaitKnown(ctx, waiting, func(ctx context.Context, waiting func(string)) (source.Listing, error) {
-		listing, _, err := s.lookUp(ctx, s.question(target, token), token, waiting)
-		return listing, err
+) (_ source.Listing, stranger bool, _ error) {
+	listing, err := awaitKnown(ctx, waiting, func(ctx context.Context, waiting func(string)) (source.Listing, error) {
+		answer, err := s.ask(ctx, s.question(target, token), token, freshness{since: time.Now()}, waiting)
+		if err != nil {
+			return source.Listing{}, err
+		}
+		stranger = answer.Stranger
+		return s.listingIn(answer)
 	})
+	return listing, stranger, err
 }
 
 // awaitKnown runs a lookup, and ends it with a temporary failure once nobody who answers has known for too long.
@@ -43,21 +47,4 @@ func awaitKnown(ctx context.Context, waiting func(string), lookUp func(context.C
 		err = errcode.New(errcode.Unavailable, "%s", said)
 	}
 	return listing, err
-}
-
-// WholeInFleet returns the roots of those of an identifier's files that some machine has whole just now.
-func (s *Service) WholeInFleet(ctx context.Context, target source.Target, token string, waiting func(reason string)) map[manifest.Hash]bool {
-	for since := time.Now(); ; {
-		answer, err := s.awaitAnswer(ctx, s.question(target, token), token, waiting)
-		if err != nil || answer.Listing == nil {
-			return nil
-		} else if lead(answer, since) > 0 {
-			continue
-		}
-		whole := map[manifest.Hash]bool{}
-		for _, e := range answer.Lacks.Rest(answer.Listing.Files) {
-			whole[e.Root] = true
-		}
-		return whole
-	}
 }
