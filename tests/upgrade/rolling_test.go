@@ -136,11 +136,15 @@ func TestARolloutThatWaitsForReadinessCrossesABreakInTheProtocol(t *testing.T) {
 			continue
 		}
 		c.Await("it has met both others", func() bool { return len(statusOf(c, n).OtherProtocols) == 2 })
-		_, metrics := get(c, n.URL+"/metrics")
+		var metrics string
+		c.Await("the metrics call it ready", func() bool { // That takes a synced write within two seconds, which a busy disk can miss.
+			_, metrics = get(c, n.URL+"/metrics")
+			return strings.Contains(metrics, "kettle_ready 1\n")
+		})
 		doctor := n.Start("kettle", "doctor", "--data", n.Data)().Stdout
 		nodes := n.Start("kettle", "nodes", "--data", n.Data)().Stdout
 		for text, want := range map[string][]string{
-			metrics: {"kettle_other_protocol_machines 2\n", fmt.Sprintf(`protocol="%d"`, wire.Version), "kettle_ready 1\n"},
+			metrics: {"kettle_other_protocol_machines 2\n", fmt.Sprintf(`protocol="%d"`, wire.Version)},
 			doctor:  {"warn  version", "with protocol 3"},
 			nodes:   {", protocol 3"},
 		} {
