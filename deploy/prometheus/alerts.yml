@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer, so pulls there wait. Run kettle doctor on it."
 
-      - alert: KettleNodeNotReady
+      - alert: KettleNodeAdrift
         expr: kettle_ready == 0
         for: 5m
         labels: { severity: ticket }

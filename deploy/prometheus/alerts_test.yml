@@ -74,7 +74,7 @@ tests:
           - { labels: '{site="full",alertname="KettleDiskFull"}', value: 1 }
           - { labels: '{site="full",alertname="KettleLastCopiesEvicted"}', value: 1 }
           - { labels: '{site="split",alertname="KettleSiteSplit"}', value: 1 }
-          - { labels: '{site="split",alertname="KettleNodeNotReady"}', value: 1 }
+          - { labels: '{site="split",alertname="KettleNodeAdrift"}', value: 1 }
           - { labels: '{site="split",alertname="KettleWarnings"}', value: 1 }
           - { labels: '{site="upgrading",alertname="KettleProtocolSkew"}', value: 1 }
           - { labels: '{site="flaky",alertname="KettleWrongPieces"}', value: 1 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -59,7 +60,11 @@ func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy
 
 // ReserveDelivery is [gc.Collector.ReserveDelivery].
 func (n *Node) ReserveDelivery(ctx context.Context, files, placed, copies []source.Entry) error {
-	return n.collector.ReserveDelivery(ctx, files, placed, copies)
+	err := n.collector.ReserveDelivery(ctx, files, placed, copies)
+	if err != nil { // The pull ends before it has asked for any file.
+		n.meter.Begin(meter.Pull)(meter.ResultOf(err))
+	}
+	return err
 }
 
 // NoteDelivery is [gc.Collector.NoteDelivery].

@@ -6,7 +6,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -120,6 +122,10 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 
 	gauge("store_files", "Stored files.", int64(usage.Files))
 	gauge("store_bytes", "Stored files at their full size, as the quota counts them.", usage.Bytes)
+	kept := family(w, "gauge", "kept_bytes", "Stored files that are never evicted, by the reason.")
+	for _, reason := range slices.Sorted(maps.Keys(s.Kept)) {
+		kept(fmt.Sprintf("{reason=%q}", reason), float64(s.Kept[reason]))
+	}
 	gauge("store_quota_bytes", "The --quota, or zero.", usage.Quota)
 	if diskErr == nil {
 		gauge("disk_free_bytes", "Free disk space, less what downloads have yet to write.", usage.Free)
