@@ -16,8 +16,9 @@ func (n *Node) keepsFiles() bool {
 		}
 	}
 	pins, pinErr := n.collector.Pins()
+	additions, _ := n.collector.Additions() // It fails only if Pins does.
 	published, err := n.names.Kept()
-	return len(pins)+len(published) > 0 || pinErr != nil || err != nil
+	return len(pins)+len(additions)+len(published) > 0 || pinErr != nil || err != nil
 }
 
 // noteKept tells the site at once that something has become kept. It is safe for concurrent use.

@@ -95,6 +95,7 @@ type listed struct {
 	Revisions         []string
 	Listed, Sealed    struct{ Files int }
 	Pinned, Published bool
+	Adders            []int
 	InUse             bool `json:"in_use"`
 	Holds             []struct{ Running bool }
 }
@@ -107,10 +108,7 @@ func (f *fleet) list(ctx context.Context, i int) (s store, err error) {
 
 // overfull says by how much a store is over its quota.
 func (f *fleet) overfull(ctx context.Context, i int) string {
-	f.mu.Lock()
-	added := f.called(span{0, forever}, func(c *call) bool { return c.on == i && (c.Do == "add" || c.Do == "publish") })
-	f.mu.Unlock()
-	if f.Machines[i].Quota == 0 || added { // Only what is fetched is held to it.
+	if f.Machines[i].Quota == 0 {
 		return ""
 	}
 	if store, _ := f.list(ctx, i); store.Usage.Bytes > f.Machines[i].Quota*mib {
@@ -176,7 +174,7 @@ func (f *fleet) collect(ctx context.Context, i int) {
 	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
 }
 
-// overreach empties a machine's cache, and says what is gone that was pinned.
+// overreach empties a machine's cache, and says what is gone that was pinned or added.
 func (f *fleet) overreach(ctx context.Context, i int) string {
 	before, _ := f.list(ctx, i)
 	f.collect(ctx, i)
@@ -186,17 +184,23 @@ func (f *fleet) overreach(ctx context.Context, i int) string {
 		left[r.Name+r.Version] = r.Sealed.Files
 	}
 	for _, r := range before.Releases {
-		if err == nil && r.Pinned && left[r.Name+r.Version] < r.Sealed.Files {
+		if err == nil && (r.Pinned || len(r.Adders) > 0) && left[r.Name+r.Version] < r.Sealed.Files {
 			return fmt.Sprintf("gc has left %d files of %+v", left[r.Name+r.Version], r)
 		}
 	}
 	return ""
 }
 
-// leftovers ends the holds that "path" made and empties the cache. It says what a daemon then still keeps for callers
-// who have all gone.
+// leftovers ends the additions and the holds that "path" made, and empties the cache. It says what a daemon then still
+// keeps for callers who have all gone.
 func (f *fleet) leftovers(ctx context.Context, i int) string {
 	m := f.lab.Machines[i]
+	before, _ := f.list(ctx, i)
+	for _, r := range before.Releases {
+		if len(r.Adders) > 0 {
+			_, _ = m.Run(ctx, []string{f.kettle, "rm", r.Version, "--data", m.Node.Data}) // What it leaves is judged below.
+		}
+	}
 	f.collect(ctx, i)
 	store, err := f.list(ctx, i)
 	// After damage, ls may refuse as gc does, and a keeper goes on wanting what has been lost of a published release.
