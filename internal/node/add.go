@@ -3,9 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
-	"io"
 	"os"
 	"slices"
 
@@ -75,17 +72,6 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 	}
 	n.noteKept()
 	return in.id, nil
-}
-
-func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {
-	h := sha256.New()
-	for err == nil && ctx.Err() == nil {
-		_, err = io.CopyN(h, r, 16<<20)
-	}
-	if !errors.Is(err, io.EOF) {
-		return sum, cmp.Or(ctx.Err(), vfs.Problem(err))
-	}
-	return manifest.Hash(h.Sum(nil)), nil
 }
 
 // keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -104,7 +105,7 @@ func TestAFolderOnAFullDiskIsConverted(t *testing.T) {
 			t.Fatal("the disk is not full")
 		}
 
-		c.Hub.Close()
+		c.Inject(hub.Fault{Kind: hub.Outage})
 		n.Upgrade()
 		c.Holds(me.Run(0, "kettle", "pull", "org/pinned").Stdout, "org/pinned")
 		me.Run(0, "kettle", "pull", id, "--to", "got")

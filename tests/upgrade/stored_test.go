@@ -45,7 +45,7 @@ func TestWhatAnEarlierReleaseStoredOpensWhole(t *testing.T) {
 		c.Must(os.RemoveAll(filepath.Join(n.Home, "first")))
 		c.Must(os.Remove(added))
 
-		c.Hub.Close()
+		c.Inject(hub.Fault{Kind: hub.Outage})
 		n.Upgrade()
 		for _, name := range []string{"org/cached", "org/pinned", "org/held"} {
 			kettle(n, 0, "pull", name, "--to", name)
