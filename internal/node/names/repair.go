@@ -1,40 +1,56 @@
 package names
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // maxWarnings is how many releases are named as short of copies.
 const maxWarnings = 5
 
-// order is a request that a registrar has for a keeper.
+// order is a request that a coordinator has for a keeper.
 type order struct {
 	to      wire.Keeper
 	request wire.NameRequest
 }
 
-// lack is a binding that has too few whole copies.
+// lack is a binding that has too few whole copies, or both in one rack.
 type lack struct {
 	since time.Time
 	// asked has, for each node that was told to keep it, how many had been told by then.
 	asked  map[wire.Addr]int
 	orders int
+	// ordered is when the last of them was told.
+	ordered time.Time
 	// yielded counts how often each has been told to give way since then.
 	yielded map[wire.Addr]int
+}
+
+func newLack() *lack {
+	return &lack{since: time.Now(), asked: map[wire.Addr]int{}, yielded: map[wire.Addr]int{}}
+}
+
+// keepOrder returns the order for a node to keep a release, and notes that it is given.
+func (l *lack) keepOrder(index *registry.CopyIndex, b wire.Binding, node wire.Keeper) order {
+	l.orders++
+	l.asked[node.Addr], l.ordered = l.orders, time.Now()
+	delete(l.yielded, node.Addr)
+	index.Note(registry.Key(b), node, wire.CopyFilling)
+	return order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}}
 }
 
 // repair makes one round of keeping every published release at two copies. It counts only the nodes that answer. It
 // warns at once, and acts when a release has been short for the grace period. Acting too early costs a spare copy, which
 // is trimmed later.
-func (r *registrar) repair(index *registry.CopyIndex) {
+func (c *coordinator) repair(index *registry.CopyIndex) {
 	live := map[uint64]wire.Binding{}
-	r.read(func(t *registry.Table) {
+	c.read(func(t *registry.Table) {
 		for key, b := range t.All() {
 			if b.Live() {
 				live[key] = b
@@ -42,30 +58,35 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 		}
 	})
 	var orders []order
-	var notice wire.NamePoll
+	lost := 0
+	var notice wire.NameNotice
 	lacking := map[uint64]*lack{}
 	fresh := map[uint64]time.Time{}
 	for key, b := range live {
-		until, seen := r.fresh[key]
-		if !seen && r.fresh != nil { // Its keepers may not have been polled since the tag was bound.
-			until = time.Now().Add(2 * pollPause)
+		until, seen := c.fresh[key]
+		if !seen { // Its keepers may not have reported since the tag was bound, or to this coordinator.
+			until = time.Now().Add(beatPause)
 		}
 		fresh[key] = until
 		whole := len(index.Having(key, wire.CopyWhole))
 		if whole >= registry.Copies {
 			fresh[key] = time.Time{}
-			orders = append(orders, r.trimOrders(index, key)...)
+			orders = append(orders, c.trimOrders(index, key)...)
+			if index.InOneRack(key, c.cfg.Site) {
+				lacking[key] = cmp.Or(c.lacking[key], newLack())
+				orders = c.spread(index, b, lacking[key], orders)
+			}
 			continue
 		}
-		short := r.lacking[key]
-		if short == nil {
-			short = &lack{since: time.Now(), asked: map[wire.Addr]int{}, yielded: map[wire.Addr]int{}}
-		}
+		short := cmp.Or(c.lacking[key], newLack())
 		lacking[key] = short
 		if time.Now().After(until) {
+			if whole == 0 {
+				lost++
+			}
 			notice.Warnings = append(notice.Warnings, shortage(b, whole, len(index.Having(key, wire.CopyCached)) > 0))
 		}
-		if time.Since(short.since) < r.cfg.Grace {
+		if time.Now().Before(until) || time.Since(short.since) < c.cfg.Grace {
 			continue
 		}
 		if whole == 0 {
@@ -74,60 +95,45 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 		if len(orders) >= maxOrders {
 			continue
 		}
-		if node, ok := index.Recruit(key, r.cfg.Site, short.asked); ok {
+		if node, ok := index.Recruit(key, c.cfg.Site, short.asked); ok {
 			if short.asked[node.Addr] == 0 { // If it refuses at once, the next need not wait for a tick.
-				signal(r.wake)
+				signal(c.wake)
 			}
-			short.orders++
-			short.asked[node.Addr] = short.orders
-			delete(short.yielded, node.Addr)
-			r.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
-			index.Note(key, node, wire.CopyFilling)
-			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})
-		} else if node, ok := index.Obstacle(key, r.cfg.Site, short.asked, short.yielded); ok {
+			c.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
+			orders = append(orders, short.keepOrder(index, b, node))
+		} else if node, ok := index.Obstacle(key, c.cfg.Site, short.asked, short.yielded); ok {
 			short.yielded[node.Addr]++
 			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Stalled: true}}})
 		}
 	}
-	r.lacking, r.fresh = lacking, fresh
-	r.announce(notice)
-	r.give(orders[:min(len(orders), maxOrders)])
+	c.lacking, c.fresh = lacking, fresh
+	c.mu.Lock()
+	if c.own == c {
+		c.short, c.lost = len(notice.Warnings), lost
+	}
+	c.mu.Unlock()
+	c.post(notice.Wanted, abridge(notice.Warnings))
+	c.give(orders[:min(len(orders), maxOrders)])
 }
 
-// endBeaten unpublishes the bindings that have lost their tags, in case their publishers have died. One of them may have been
-// confirmed in a site that has yet to say so. So every site must first hear of the winner, and answer.
-func (r *registrar) endBeaten() {
-	beaten := func() (bindings []wire.Binding) {
-		r.read(func(t *registry.Table) {
-			for _, b := range t.All() {
-				if b.Tentative && b.Live() && t.Beaten(b) {
-					bindings = append(bindings, b)
-				}
-			}
-		})
-		return bindings
+// spread adds the order for a copy in a second rack, as when that was down during the publish. The other racks may stay full for
+// long, so it tries seldom.
+func (c *coordinator) spread(index *registry.CopyIndex, b wire.Binding, l *lack, orders []order) []order {
+	if len(orders) >= maxOrders || time.Since(l.since) < c.cfg.Grace || time.Since(l.ordered) < refusalTime {
+		return orders
 	}
-	before := beaten()
-	if len(before) == 0 {
-		return
+	if node, ok := index.Apart(registry.Key(b), l.asked); ok {
+		return append(orders, l.keepOrder(index, b, node))
 	}
-	heard := r.refresh(r.ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true})
-	if len(heard.Unanswered)+len(heard.MissingSeeds) > 0 || r.ctx.Err() != nil {
-		return
-	}
-	for _, b := range beaten() {
-		if slices.Contains(before, b) {
-			r.learn(registry.Unpublished(b))
-		}
-	}
+	return orders
 }
 
 // trimOrders returns the orders for the surplus keepers that are in this site.
-func (r *registrar) trimOrders(index *registry.CopyIndex, key uint64) (orders []order) {
+func (c *coordinator) trimOrders(index *registry.CopyIndex, key uint64) (orders []order) {
 	surplus, enough := index.Surplus(key)
 	for _, node := range surplus {
-		if node.Site == r.cfg.Site {
-			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough}}})
+		if node.Site == c.cfg.Site {
+			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough, Spot: node.Spot}}})
 		}
 	}
 	return orders
@@ -144,48 +150,29 @@ func shortage(b wire.Binding, whole int, cached bool) string {
 	return fmt.Sprintf("%s has only one whole copy; a second is made as soon as a machine with room answers", b)
 }
 
-// announce sets what the members are told with each poll. New warnings do not wait for the next.
-func (r *registrar) announce(notice wire.NamePoll) {
-	slices.Sort(notice.Warnings)
-	if more := len(notice.Warnings) - maxWarnings; more > 0 {
-		notice.Warnings = append(notice.Warnings[:maxWarnings],
-			fmt.Sprintf("%d more published releases are short of copies", more))
+// abridge sorts warnings, and counts all but the first few.
+func abridge(warnings []string) []string {
+	slices.Sort(warnings)
+	if more := len(warnings) - maxWarnings; more > 0 {
+		return append(warnings[:maxWarnings], fmt.Sprintf("%d more published releases are short of copies", more))
 	}
-	if trouble := r.lastCount().trouble; trouble != "" {
-		notice.Warnings = append(notice.Warnings, trouble)
-	}
-	if trouble := r.closedPorts(); trouble != "" {
-		notice.Warnings = append(notice.Warnings, trouble)
-	}
-	r.notePoll(notice.Warnings)
-	r.pollers.Lock()
-	defer r.pollers.Unlock()
-	if !slices.Equal(r.notice.Warnings, notice.Warnings) {
-		for _, p := range r.members {
-			signal(p.wake)
-		}
-	}
-	r.notice = notice
+	return warnings
 }
 
-// give sends orders, and then polls their receivers, so that the next round does not count on what they had before.
-func (r *registrar) give(orders []order) {
+// give sends orders. It then asks their receivers to report, so that the next round does not count on what they had before.
+func (c *coordinator) give(orders []order) {
 	var sending sync.WaitGroup
-	var receivers []*poller
-	r.pollers.Lock()
 	for _, o := range orders {
-		if p := r.members[o.to.Addr]; p != nil {
-			receivers = append(receivers, p)
-		} else if p := r.sites[o.to.Site]; p != nil {
-			receivers = append(receivers, p)
-		}
 		sending.Go(func() {
-			if _, err := r.ask(r.ctx, peerOf(o.to), o.request, siteTimeout); err != nil {
-				r.cfg.Log.Debug("a keeper did not follow an order", "keeper", o.to.Addr, "error", err)
+			if _, err := c.ask(c.ctx, peerOf(o.to), o.request, siteTimeout); err != nil {
+				c.cfg.Log.Debug("a keeper did not follow an order", "keeper", o.to.Addr, "error", err)
+			}
+			if o.to.Site == c.cfg.Site {
+				c.tell(c.ctx, o.to.Addr)
+			} else {
+				c.pollSites(c.ctx)
 			}
 		})
 	}
-	r.pollers.Unlock()
 	sending.Wait()
-	r.await(r.ctx, receivers, true)
 }

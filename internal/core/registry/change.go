@@ -1,0 +1,120 @@
+package registry
+
+import (
+	"encoding/json"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// record is one member of the table, as the voters and every disk have it. It sets one field.
+//
+// A new fact is a new kind of record, and never a new field of an old one, since an earlier release would drop that. It
+// keeps and passes on the records that it does not know.
+type record struct {
+	Publish *wire.Binding `json:"publish,omitempty"`
+}
+
+// Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, does no more than deciding
+// it once.
+type Change struct {
+	// Bind is a proposal, for [Table.Bind].
+	Bind *wire.Binding `json:"bind,omitempty"`
+	// Commit has publishes that need no decision, only the voters' disks: those that another site has bound, and tombstones.
+	Commit []wire.Binding `json:"commit,omitempty"`
+}
+
+// Verdict is the answer to a Change.
+type Verdict struct {
+	Bound   wire.Binding   `json:"bound,omitzero"`
+	Problem *errcode.Error `json:"problem,omitempty"`
+}
+
+func encode(value any) []byte {
+	text, _ := json.Marshal(value) // It is plain data.
+	return text
+}
+
+// Encode returns the change as a command for [Table.Decide].
+func (c Change) Encode() []byte { return encode(c) }
+
+// ReadVerdict returns the binding or the error in an answer of [Table.Decide].
+func ReadVerdict(answer []byte) (wire.Binding, error) {
+	var v Verdict
+	if err := json.Unmarshal(answer, &v); err != nil {
+		return v.Bound, errcode.New(errcode.Corrupt, "the voters' answer cannot be read: %w", err)
+	}
+	if v.Problem != nil {
+		return v.Bound, v.Problem
+	}
+	return v.Bound, nil
+}
+
+// Records returns the records of some publishes.
+func Records(publishes ...wire.Binding) (records [][]byte) {
+	for _, b := range publishes {
+		records = append(records, encode(record{Publish: &b}))
+	}
+	return records
+}
+
+// Decide returns the records that carry out a command, and the verdict for its sender. It does not change the table.
+func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer []byte) {
+	var c Change
+	switch err := json.Unmarshal(command, &c); {
+	case err == nil && c.Bind != nil && c.Bind.Valid():
+		c.Bind.Sequence = uint64(max(now.UnixMilli(), 0))
+		bound, err := t.Bind(*c.Bind)
+		if err != nil {
+			return nil, encode(Verdict{Problem: errcode.From(err)})
+		}
+		return Records(bound), encode(Verdict{Bound: bound})
+	case err == nil && len(c.Commit) > 0:
+		return Records(c.Commit...), encode(Verdict{})
+	}
+	return nil, encode(Verdict{Problem: errcode.New(errcode.Invalid, "the voters' leader does not know this change; upgrade the voters")})
+}
+
+// MergeRecord takes in a record, and reports whether that was news.
+func (t *Table) MergeRecord(text []byte) (changed bool) {
+	var r record
+	if json.Unmarshal(text, &r) == nil && r.Publish != nil && r.Publish.Valid() && r.Publish.Sequence > 0 {
+		_, changed = t.Merge(*r.Publish)
+		return changed
+	}
+	key := hash(string(text))
+	in := &t.buckets[key%wire.NameBuckets]
+	if in.unknown[key] != nil || len(text) == 0 {
+		return false
+	}
+	if in.unknown == nil {
+		in.unknown = map[uint64][]byte{}
+	}
+	in.unknown[key] = text
+	in.digest ^= key
+	return true
+}
+
+// Records yields the records from which MergeRecord would rebuild the table.
+func (t *Table) Records() iter.Seq[[]byte] {
+	return slices.Values(t.Differing(new(Table).Buckets(), math.MaxInt))
+}
+
+// Differing returns the records in the parts that differ from those of another table, given its Buckets. It stops after the
+// part with which it reaches limit.
+func (t *Table) Differing(theirs []uint64, limit int) (records [][]byte) {
+	for i, digest := range theirs {
+		if in := &t.buckets[i]; digest != in.digest && len(records) < limit {
+			for _, publishes := range in.publishes {
+				records = append(records, Records(publishes...)...)
+			}
+			records = slices.AppendSeq(records, maps.Values(in.unknown))
+		}
+	}
+	return records
+}
