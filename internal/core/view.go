@@ -44,8 +44,7 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
 
-// Seceded reports whether the site has gone on without a majority, and the operator has not given the missing machines up since.
-// They may be going on as a site too.
+// Seceded is [membership.Election.Seceded].
 func (n *Node) Seceded() bool { return n.election.Seceded() }
 
 // Present is [membership.Election.Present].

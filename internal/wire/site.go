@@ -46,11 +46,19 @@ type Edition struct {
 	// Number rises whenever a majority changes the roster. It is zero until one has agreed on it.
 	Number uint64 `cbor:"1,keyasint,omitzero"`
 	// Peak is the most members that the site has had.
-	Peak int      `cbor:"2,keyasint,omitzero"`
-	Away Away     `cbor:"3,keyasint,omitzero"`
-	Size SiteSize `cbor:"4,keyasint,omitzero"`
-	// Seceded is set once the site has gone on without a majority, until the operator gives the missing machines up.
-	Seceded bool `cbor:"5,keyasint,omitzero"`
+	Peak      int       `cbor:"2,keyasint,omitzero"`
+	Away      Away      `cbor:"3,keyasint,omitzero"`
+	Size      SiteSize  `cbor:"4,keyasint,omitzero"`
+	Secession Secession `cbor:"5,keyasint,omitzero"`
+}
+
+// Secession says that a site has gone on without most of its former machines, which may be going on too. It is zero again once enough
+// of them are back, or the operator has given them up.
+type Secession struct {
+	// ID tells it from that of another side.
+	ID uint64 `cbor:"1,keyasint,omitzero"`
+	// Awaited is how many of those machines must yet return.
+	Awaited int `cbor:"2,keyasint,omitzero"`
 }
 
 // SiteSize is how large a site is, as a majority has agreed.
@@ -66,6 +74,8 @@ type Tenure struct {
 	// Member is set if it was in that site, and has kept its disk since. Seed is set if it was one of SiteSize.Seeds.
 	Member bool `cbor:"1,keyasint,omitzero"`
 	Seed   bool `cbor:"2,keyasint,omitzero"`
+	// Secession is the ID of that of its roster.
+	Secession uint64 `cbor:"4,keyasint,omitzero"`
 	// Largest is the largest size that it has heard in the last hour.
 	Largest SiteSize `cbor:"3,keyasint,omitzero"`
 }

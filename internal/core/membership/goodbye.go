@@ -276,7 +276,7 @@ func (r *Roster) GiveUp(now time.Time) {
 	}
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.vanished)
-	r.edition.Away, r.edition.Seceded = wire.Away{}, false
+	r.edition.Away, r.edition.Secession = wire.Away{}, wire.Secession{}
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }

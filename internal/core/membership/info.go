@@ -50,8 +50,8 @@ func (e *Election) Majority() bool {
 	return e.search == nil && !e.session.heartbeat.Doubtful
 }
 
-// Seceded is as in wire.Edition.
-func (e *Election) Seceded() bool { return e.knownEdition().Seceded }
+// Seceded reports whether the roster has a [wire.Secession].
+func (e *Election) Seceded() bool { return e.knownEdition().Secession.Awaited > 0 }
 
 // Absent returns how many members the coordinator did not hear from, as last heard.
 func (e *Election) Absent() int { return e.session.heartbeat.Absent }

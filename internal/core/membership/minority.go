@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -154,6 +155,7 @@ func (r *Roster) noteReturn(now time.Time, m *Entry) {
 
 // goOn makes the group a site of its own.
 func (r *Roster) goOn(now time.Time, lost []*Entry) {
+	r.secede(now, lost)
 	for _, m := range lost {
 		if m.Paused() { // What it holds stays paid; see isDormant.
 			r.addToLine(m, voteless)
@@ -166,8 +168,34 @@ func (r *Roster) goOn(now time.Time, lost []*Entry) {
 		r.addToLine(m, voter)
 	}
 	r.line.confirm(func(voteChange) bool { return true })
-	r.edition.Seceded = true
 	r.review(now)
+}
+
+// secede notes how many former machines the group lacks for a majority of them. It may lack none, if they have all said goodbye and
+// come back. Even so it awaits one, unless the missing are known to have stopped.
+func (r *Roster) secede(now time.Time, lost []*Entry) {
+	g := r.group()
+	awaited := max(r.siteSize(now).Voters/2+1-(g.lasting-g.newcomers), r.edition.Secession.Awaited)
+	if slices.ContainsFunc(lost, func(m *Entry) bool { return m.hasVote() && !m.exited() }) {
+		awaited = max(awaited, 1)
+	}
+	if awaited > 0 {
+		r.edition.Secession = wire.Secession{ID: Rank(r.cfg.Self) ^ r.edition.Number, Awaited: awaited}
+	}
+}
+
+// noteReunion counts a lasting machine that joins from a site which does not know of this one's secession. m is its entry, or nil.
+func (r *Roster) noteReunion(m *Entry, join *wire.Join) {
+	s := &r.edition.Secession
+	if s.Awaited == 0 || !join.Tenure.Member || join.Tenure.Secession == s.ID || (m != nil && m.role != voteless) {
+		return
+	}
+	if join.Spot && r.tally.presentSpotVoters == 0 {
+		return
+	}
+	if s.Awaited--; s.Awaited == 0 {
+		*s = wire.Secession{}
+	}
 }
 
 // minorityAdvice says what a group without a majority is waiting for.

@@ -241,3 +241,36 @@ func TestAMachineBehindACutIsForgottenOnlyOnceItsSiteHasStoppedCountingOnItsRepo
 		t.Error("an addition would wait for ever")
 	}
 }
+
+func TestASecessionEndsOnceMostOfTheFormerMachinesAreBack(t *testing.T) {
+	net := fleet{size: 9, seeds: []int{0}}.settled()
+	net.kill(upTo(0, 6)...)
+	net.pass(giveUpAfter + settle)
+	for range 2 { // One of its own that dies and returns is no such machine.
+		net.kill(8)
+		net.pass(grace + settle)
+		net.start(8)
+		net.pass(settle)
+	}
+	for back, seceded := range []bool{true, true, false} {
+		for _, n := range net.nodes[6:] {
+			if !n.Majority() || n.Seceded() != seceded {
+				t.Fatalf("with %d back, that it has a majority is %t, and that it has seceded %t", back, n.Majority(), n.Seceded())
+			}
+		}
+		net.start(1 + back)
+		net.pass(settle)
+	}
+}
+
+// So it is in an upgrade to another protocol, where the last machine to be upgraded has been left with the only vote.
+func TestMostOfASiteDoesNotSecedeFromMachinesThatHaveStopped(t *testing.T) {
+	net := fleet{size: 5, seeds: []int{0}}.settled()
+	net.stop(t, 10, 1, 2, 3, 4)
+	net.kill(0)
+	net.start(1, 2, 3, 4)
+	net.pass(grace + settle)
+	if net.wantSite(t, "after the grace", 1, 2, 3, 4); net.nodes[1].Seceded() {
+		t.Error("it has seceded")
+	}
+}

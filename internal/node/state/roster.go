@@ -42,7 +42,7 @@ const (
 	absentLine    = "absent %s %d vanished=%t retired=%t restored=%t doubtful=%t"
 	movedLine     = "moved %s %d stopped=%t copied=%t"
 	stopped       = "stopped"
-	sizeLine      = "size %d %d %d largest %d %d %d seed=%t seceded=%t"
+	sizeLine      = "size %d %d %d largest %d %d %d seed=%t secession %d %d"
 	keeps         = "keeps "
 	spareLine     = "spare "
 	inode         = "inode "
@@ -111,7 +111,7 @@ func readEntry(entry string, record *membership.Record) {
 	}
 	size, largest := &record.Edition.Size, &record.Largest
 	if _, err := fmt.Sscanf(entry, sizeLine, &size.Voters, &size.Seeds, &size.Machines, &largest.Voters, &largest.Seeds, &largest.Machines,
-		&record.Seed, &record.Edition.Seceded); err == nil {
+		&record.Seed, &record.Edition.Secession.ID, &record.Edition.Secession.Awaited); err == nil {
 		return
 	}
 	entry, isSpare := strings.CutPrefix(entry, spareLine)
@@ -233,7 +233,7 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	write(keeps, record.Keepers)
 	size, largest := record.Edition.Size, record.Largest
 	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
-		record.Seed, record.Edition.Seceded))
+		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
 	for _, machine := range record.Edition.Away.List() {
 		entry := fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored, machine.Doubtful)
 		if machine.Spare {
