@@ -27,6 +27,20 @@ So nothing after that point is new, and two such sites merge by the code that ha
 
 Thirty machines behind a firewall still take no byte, whether it drops or rejects, and for four times `--give-up-after`.
 
+## Losing 90%
+
+Real daemons on eight cores of a busy machine, one run each. Nine in ten fall silent in mid-release, and are replaced. The floor is 16 s. With `--spot` the three seeds stay; without, one does, and the coordinator goes.
+
+| Daemons | Release | Survivors' worst wait | With `--spot` | Copies | With `--spot` |
+|---|---|---|---|---|---|
+| 50 | 48 MiB, in two files | 29.3 s | 19.1 s | 1.10 | 1.10 |
+| 500 | 4 MiB, in two files | 41.5 s | **78.0 s** | 1.19 | 1.25 |
+
+The 78 s was not expected. Each file has a slack of two pieces, and all of it was spent, so the site seems to have waited `--dead-after` for the rest: to a majority, a silent machine is alive for a minute. A group that goes on by itself
+drops the missing sooner. Treating silent spot machines likewise would let a short cut cost a copy, so it was left.
+
+`restless-site` kept its bound, at 1.035 copies. On eight cores it missed its time limit of 52 s both before and after, with 60.6 and 61.8 s. A third run, with no idle core, took 85.7 s.
+
 ## Choices, and wrong guesses
 
 - **Machines that come back are not newcomers.** Three of five can say goodbye, and restart behind a cut. They are over half of the size, so the plain rule would
@@ -39,6 +53,7 @@ Thirty machines behind a firewall still take no byte, whether it drops or reject
 - **Spot machines first counted toward the size while they voted.** The simulation found that at once: a spot seed votes for a second at the first boot, and the site was then too large for an hour. The size now has lasting voters only.
 - **Only the last 16 dead were probed**, and after a long split with churn all of them may really be dead. Now 256 take turns.
 - **The allowance first left out lone askers.** The first of three simultaneous pulls is alone for some milliseconds, in which a fast origin can send half of a file. That is the likely cause of one run that still failed. It now applies for a file's first 250 ms.
+- **A secession first lasted until `give-up`.** A site that has seceded starts no table of names, and an upgrade to a new protocol, made machine by machine, secedes on the way. So names then waited for ever. It now ends once most of the former machines are present.
 - **Row 4 still only waives.** A finite `--split-wait` could use the same code, but each of 600 isolated machines would then speak for a site, and could call the hub down.
 
 The checker in `lab/sim/sides.go` counts each side's machines itself, and fails a lease that comes too early as well as a side that has not gone on.
