@@ -112,7 +112,7 @@ func (m *memory) load(now time.Time, record Record) {
 	m.line.setKeeps(true, record.Keepers...)
 	m.edition, m.self = record.Edition, record.Self
 	m.tenure, m.agreedAt = wire.Tenure{Seed: record.Seed}, now
-	m.sizes.note(now, record.Largest) // No clock says how long the node was down, so the hour starts again.
+	m.sizes.note(now, record.Largest)                                                     // No clock says how long the node was down, so the hour starts again.
 	if n := m.line.size(); m.edition.Number != 0 && record.Largest == (wire.SiteSize{}) { // It does not say, so all may be lasting.
 		m.sizes.note(now, wire.SiteSize{Voters: n, Machines: n})
 	}
