@@ -46,7 +46,8 @@ The library draws election timeouts from `crypto/rand`. So only the leader is ti
 ## The checks
 
 A simulation runs the real table on 2 to 8 machines, with crashes, power cuts, goodbyes, splits, firewalls, pauses, slow and full disks, and wiped or rolled-back minorities. Porcupine checks
-each history of publish, unpublish and resolve, and the site must heal after every round with no operator. SEEDS
+each history of publish, unpublish and resolve, and the site must heal after every round with no operator.
+The last searches ran 4,000 seeds without a failure, 1,000 of them after the last fix: `go test ./internal/core/names -run Histories -seeds 1000 -first-seed 3041`.
 
 It passed on its first run, which proved little, so I broke the code on purpose. Histories that were not linearizable, of 150:
 
@@ -70,6 +71,7 @@ The last two rows have tests of their own. No search found a wrong answer in the
 | The old design's tests | The coordinator stopped along with the voters, and nobody named the one machine that stayed | It waits for them |
 | Seed 1480 | A machine that had promised an epoch which never came could never vote again | It becomes a new run |
 | Reading | A leader that only the coordinator could not reach served nobody | Another voter takes the lead |
+| Reading | A voter whose address had no route was never replaced, since each failed dial restarted its timeout | Only its own word does |
 
 ## At 1,000 machines
 
