@@ -82,10 +82,13 @@ Real daemons on 8 cores of a busy machine, with disks in memory. Seconds until a
 | The old design | 35 | |
 | Members dial the coordinator | **172** | 17 |
 | The coordinator dials, 32 at a time | 62 | |
-| It also lets joins go first, and a link outlasts a member's search for the same coordinator | 30, 20, 12, 16 | 8, 12, 13 |
+| It also lets joins go first, and a link outlasts a member's search for the same coordinator | 30, 20, 12, 16, 29 | 8, 12, 13 |
 
 I had guessed that one more handshake for each member would not matter. It made heartbeats late, so members left their coordinator, 18 times each, and
 every return cost another handshake. In a profile of the last row, the coordinator's time goes to recounting the roster and to handshakes.
 
-A publish of 100 kB took 0.11 to 0.22 s. In all 15, every machine had written the tag to its file before the command exited, because the push overtakes the keepers' last step.
+A publish of 100 kB took 0.11 to 0.61 s. In all 20, every machine had written the tag to its file before the command exited, because the push overtakes the keepers' last step.
 An idle coordinator used 13% of a core, which is within the noise of one without names.
+
+The first publish after the coordinator's silent loss took 24, 12 and 10 s. In the second run, the publisher's log shows 8 s until it had a new coordinator. In a last run, while other work
+shared the cores, the publisher was still out of touch with its site when the run's four minutes ended. I did not find the cause, and ran no control without names.
