@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -95,4 +96,28 @@ func upgradeNames(c *cluster.Cluster, commit string, off int) {
 		}
 		return kept == 2*len(tags)
 	})
+}
+
+// The upgraded side goes on by itself before the rest have joined it. That must not keep it from starting its voters.
+func TestNamesComeThroughASlowRollingUpgrade(t *testing.T) {
+	const grace = 2 * time.Second
+	c := cluster.New(t, 0)
+	for range 5 {
+		c.Me().Running(cluster.Format2).Serve("--namespace", "team", "--restart-grace", grace.String())
+	}
+	c.Settle()
+	if r := publish(c, c.Nodes[0], "old", "team/policy@old"); r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	for _, n := range c.Nodes {
+		n.Stop()
+		n.Upgrade()
+		time.Sleep(2 * grace) // It is the pace of the rollout.
+	}
+	if r := publish(c, c.Nodes[1], "new", "team/policy@new"); r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	if word, _ := pulled(c, c.Nodes[4], "team/policy@old"); word != "old" {
+		t.Errorf("the old tag gives %q", word)
+	}
 }
