@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -138,12 +139,21 @@ func TestWhatARepositoryHasServedIsNotAskedOfItAgain(t *testing.T) {
 	t.Parallel()
 	var d detour
 	s := startBehind(t, &d, sharing(hub.Private, true), 2)
-	d.withhold(tuned)
 	for _, n := range s.nodes { // That leaves the other repository's mark on a file of which it has served nothing.
-		if _, err := n.tryPull(t.Context(), tuned, "tuner"); err == nil {
-			t.Fatal("a repository that serves nothing was pulled")
+		ctx, giveUp := context.WithCancel(t.Context())
+		d.set(func(w http.ResponseWriter, r *http.Request) bool {
+			download := strings.Contains(r.URL.Path, tuned+"/resolve/")
+			if download {
+				giveUp()
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return download
+		})
+		if _, err := n.tryPull(ctx, tuned, "tuner"); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the pull of a repository that serves nothing ended with %v", err)
 		}
 	}
+	d.withhold(tuned)
 	pullAll(s.nodes, model, "owner")
 	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
 	if _, err := s.nodes[1].tryPull(t.Context(), tuned, "tuner"); !errcode.Is(err, errcode.Denied) {

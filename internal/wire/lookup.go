@@ -98,8 +98,6 @@ type Answer struct {
 	Handed bool `cbor:"60,keyasint,omitzero"`
 	// Dropped is set, with a temporary problem, if the coordinator has no room for the question. The member asks again.
 	Dropped bool `cbor:"8,keyasint,omitzero"`
-	// Lacks has those of an identifier's files that no node which has answered has whole.
-	Lacks Lacks `cbor:"62,keyasint,omitempty"`
 	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Store is set by an agent whose signed request to an object store has failed for now. It is the address, with no secret.
@@ -133,8 +131,8 @@ type Memory struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Partial is set in a reply to another site if some members did not answer, and by a member that could not read its records.
 	Partial bool `cbor:"4,keyasint,omitzero"`
-	// Lacks has those of an identifier's files that the sender does not have whole.
-	Lacks Lacks `cbor:"62,keyasint,omitempty"`
+	// Lacks is set if the listing is for an identifier or a pin, and the sender does not have all its files whole.
+	Lacks bool `cbor:"9,keyasint,omitzero"`
 	// PinHeard is set in reply to a refusal, if the sender has ever heard that a release of that name was pinned.
 	PinHeard bool `cbor:"6,keyasint,omitzero"`
 	// Aliases are set in reply to a refusal or to the news of a pin. They are the sender's names for pinned commits.

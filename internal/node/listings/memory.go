@@ -50,7 +50,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 			g.log.Warn("cannot read all listings and pins, so a search of the fleet has no final answer; check the disk")
 		}
 	} else if q.OfMemory() {
-		memory.Lacks = wire.LacksOf(memory.Listing.Files, func(e source.Entry) bool {
+		memory.Lacks = slices.ContainsFunc(memory.Listing.Files, func(e source.Entry) bool {
 			return g.lacks(e) || g.store.Vanished(e.Key)
 		})
 	}

@@ -506,7 +506,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // The hub has just said that it is public no longer.
 		case l != nil:
 			answer.Listing = l
-			answer.Remembered, answer.Lacks, answer.Stranger = !byID, found.Lacks, found.Stranger
+			answer.Remembered, answer.Stranger = !byID, found.Stranger
 		case found.PinHeard && !everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound, wire.PinAway+"%s", b.nameSilent())
 			answer.Problem.Inconclusive = true

@@ -30,7 +30,7 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	if m.Listing == nil || !m.Listing.Answers(target) {
 		return memory{}, false
 	}
-	offered := memory{listing: m.Listing, remote: remote, pinned: m.Pinned, partial: m.Pinned && m.Lacks.Any()}
+	offered := memory{listing: m.Listing, remote: remote, pinned: m.Pinned, partial: m.Pinned && m.Lacks}
 	if m.Listing.Taken.Before(b.site.WallTime(now).Add(clockSlack)) {
 		offered.taken = m.Listing.Taken
 	}

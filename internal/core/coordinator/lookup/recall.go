@@ -27,7 +27,6 @@ type recall struct {
 	access    access
 	match     source.Match // of the one offer, if the question is an identifier
 	lacking   bool         // its sender lacks some of the files
-	lacks     wire.Lacks   // the files that all who know the identifier lack
 	stranger  bool         // as in wire.Memory, for that offer
 	ownership wire.Ownership
 	owned     bool // The question's file is among those that are owned.
@@ -125,14 +124,10 @@ func (r *recall) identify(m *wire.Memory, match source.Match) {
 	if match == source.Disproven {
 		return
 	}
-	if r.match == source.Disproven {
-		r.lacks = m.Lacks
-	}
-	r.lacks = r.lacks.And(m.Lacks)
 	// A listing that is offered to a stranger is the last resort, since only a hub that answers can let that have it.
-	if match > r.match || match == r.match && !m.Stranger && (r.stranger || r.lacking && !m.Lacks.Any()) {
+	if match > r.match || match == r.match && !m.Stranger && (r.stranger || r.lacking && !m.Lacks) {
 		r.offers.public = memory{listing: m.Listing}
-		r.match, r.stranger, r.lacking = match, m.Stranger, m.Lacks.Any() || m.Stranger
+		r.match, r.stranger, r.lacking = match, m.Stranger, m.Lacks || m.Stranger
 	}
 }
 
@@ -154,7 +149,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 		if r.question.Kind == wire.FindOwners {
 			found.Ownership = &r.ownership
 		}
-		found.Lacks, found.PinHeard, found.Aliases = r.lacks, r.pinHeard, r.aliases
+		found.Lacks, found.PinHeard, found.Aliases = r.lacking || best.partial, r.pinHeard, r.aliases
 		r.done(now, r, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
 	}
 }
