@@ -53,3 +53,5 @@ origin served a piece is kept only while the file is open, so a machine that res
 - A new file's mark needed no sync, since a lost one only made the file private. That cost a sample then, and would cost a copy now.
 - The coordinator's own table of recent grants looked redundant, and was. But the same function also ended the reuse of answers to an invalid token, on a
   path that no unit test took. A black-box check found that.
+- A search for a file's owners that timed out was taken to have found none. A recorded run under heavy load showed 1.68 copies of a file within one
+  repository. Silence is now asked again before a copy is spent.

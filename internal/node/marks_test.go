@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,4 +90,16 @@ func TestAFolderWithoutMarksCostsTheOriginNothing(t *testing.T) {
 	s.awaitMembers(2)
 	late.pull(model, 1)
 	s.wantOriginBytes(mib + s.excused("model.bin", 1))
+}
+
+func TestAFileThatHasGoneLeavesNoMark(t *testing.T) {
+	t.Parallel()
+	content := hub.Config{Repos: []hub.Repo{privateRepo(model), {Name: tuned, Files: []hub.File{{Path: "other.bin", Size: mib}}}}}
+	n := startSite(t, content, 1, func(cfg *node.Config) { cfg.Quota = mib }).nodes[0]
+	for _, name := range []string{model, tuned, model} { // Each evicts the last.
+		must(n.tryPull(t.Context(), name, "guest"))
+	}
+	if marks := must(filepath.Glob(filepath.Join(n.cfg.Data, "marks", "sha256-*"))); len(marks) != 1 || strings.HasSuffix(marks[0], "public") {
+		t.Errorf("the marks of one private file are %q", marks)
+	}
 }

@@ -19,7 +19,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -111,6 +113,26 @@ func TestAReaderOfBothBorrowsAFileAndGivesItToNobody(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANodeThatIsLateToSayWhoOwnsAFileCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Private, true), 2)
+	pullAll(s.nodes[:1], model, "owner")
+	first, resume := s.hub.Sent(siteName), sync.OnceFunc(s.nodes[0].StallCatalog())
+	defer resume()
+	listing, _, err := s.nodes[1].Resolve(t.Context(), must(source.ParseTarget(tuned)), "both", func(string) {})
+	if err == nil {
+		err = s.nodes[1].Fetch(t.Context(), listing.Target(), listing, listing.Files, "both", func(f status.File) {
+			if strings.Contains(f.Waiting, "have answered") {
+				resume()
+			}
+		}, func(source.Entry, storage.Record, string) error { return nil })
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	s.wantOriginBytes(first)
 }
 
 // Other users could read the delivery of a public repository.

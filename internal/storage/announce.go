@@ -31,3 +31,12 @@ func (s *Store) announceNew(key source.Key) {
 		s.OnNew(key)
 	}
 }
+
+// giveUp is erase for a key under which nothing new is about to be stored.
+func (s *Store) giveUp(key source.Key) error {
+	err := s.erase(key)
+	if err == nil && s.OnGone != nil {
+		s.OnGone(key)
+	}
+	return err
+}

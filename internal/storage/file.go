@@ -252,7 +252,7 @@ func (f *File) close() error {
 
 	var err error
 	if empty && (f.stamp.Allocated == 0 || !f.store.irreplaceable(f.key)) {
-		err = f.store.erase(f.key)
+		err = f.store.giveUp(f.key)
 	} else if errors.Is(f.Err(), ErrClosed) {
 		err = f.flush()
 	}

@@ -76,6 +76,8 @@ type Store struct {
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
 	// opened.
 	OnNew func(source.Key)
+	// OnGone, if set, is called once nothing is stored under a key any more.
+	OnGone func(source.Key)
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin func(key, twin source.Key) error
@@ -203,7 +205,7 @@ func (s *Store) Remove(key source.Key) error {
 	if s.Reserved(key) {
 		return ErrOpen
 	}
-	if err := s.erase(key); err != nil {
+	if err := s.giveUp(key); err != nil {
 		return vfs.Problem(err)
 	}
 	return vfs.Problem(s.fs.SyncDir(s.content))

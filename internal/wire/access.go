@@ -57,6 +57,8 @@ type Ownership struct {
 	Owned []source.Key `cbor:"1,keyasint,omitempty"`
 	// Sources are private repositories that the question's file has come from.
 	Sources []FileSource `cbor:"2,keyasint,omitempty"`
+	// Partial is set if some who were asked have not replied in time.
+	Partial bool `cbor:"3,keyasint,omitzero"`
 }
 
 // FileSource is a repository that lists a private file.

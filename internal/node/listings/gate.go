@@ -51,7 +51,7 @@ func openGate(cfg Config) (*gate, error) {
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
 		announced: ttlcache.New(ttlcache.WithCapacity[access.Owner, time.Time](maxAnnounced)),
 	}
-	cfg.Store.OnTwin, cfg.Store.OnNew = g.markTwin, ledger.MarkNew
+	cfg.Store.OnTwin, cfg.Store.OnNew, cfg.Store.OnGone = g.markTwin, ledger.MarkNew, ledger.Unmark
 	return g, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -23,9 +24,26 @@ import (
 //
 // A public source never borrows in the second way, since other users can read what is delivered under it.
 
-// borrowPatience is how long the hub may fail to say whether a caller may read another repository. It is longer than
-// memory takes to stand in.
-const borrowPatience = 8 * time.Second
+const (
+	// borrowPatience is how long the hub may fail to say whether a caller may read another repository. It is longer than
+	// memory takes to stand in.
+	borrowPatience = 8 * time.Second
+	// ownersPatience is how long the coordinator has to say who owns a file.
+	ownersPatience = 5 * time.Second
+	// maxDoubts is how often in a row some nodes or the hub may leave that open, before a copy is spent all the same.
+	maxDoubts = 3
+)
+
+// finding is what the fleet and the hub say of a file that is private elsewhere. Of two, the later one here counts.
+type finding int
+
+const (
+	foreign    finding = iota // The caller may have it only from its own source.
+	doubtful                  // It seems so, but not all have answered.
+	unanswered                // The coordinator has not.
+	borrowed                  // The caller may read it elsewhere.
+	owned                     // It belongs to the permit's source.
+)
 
 // privateElsewhere reports whether, for all that this node knows, the readers of a listing may not have a sealed file.
 func (g *gate) privateElsewhere(l source.Listing, e source.Entry, record storage.Record) bool {
@@ -40,7 +58,7 @@ func (g *gate) privateElsewhere(l source.Listing, e source.Entry, record storage
 func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason string)) error {
 	g, key := p.service.gate, f.Location.Key
 	if g.privateElsewhere(p.listing, f.Location.Entry, f.Record) {
-		if owned, err := p.settle(ctx, f, waiting); err != nil || !owned {
+		if found, err := p.settle(ctx, f, waiting); err != nil || found == borrowed {
 			return err
 		}
 		g.warn(g.ledger.Belong([]source.Key{key}, p.source))
@@ -52,21 +70,32 @@ func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason s
 	return nil
 }
 
-// settle returns once a file that is private elsewhere may be delivered. Owned is false if it is only borrowed.
-func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)) (owned bool, _ error) {
+// settle returns once a file that is private elsewhere is owned or borrowed.
+func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)) (found finding, _ error) {
 	layer, served, err := f.Pieces()
 	if err != nil || served.All() || p.owned[f.Location.Key] {
-		return true, err
+		return owned, err
 	}
-	spared := func() (ok bool) {
-		owned, ok = p.find(ctx, f.Location.Key)
-		return ok
+	// Silence is no word that the file is foreign, and taking it so would cost a whole copy.
+	spared := func() bool {
+		for doubts := 0; doubts < maxDoubts; {
+			if found = p.find(ctx, f.Location.Key); found != doubtful && found != unanswered {
+				break
+			} else if found == doubtful {
+				doubts++
+			}
+			waiting("the file is private elsewhere, and not all who may know whether this caller can have it have answered")
+			if loop.Sleep(ctx, progressPause) != nil {
+				break
+			}
+		}
+		return found == owned || found == borrowed
 	}
-	if spared() {
-		return owned, nil
+	if spared() || ctx.Err() != nil {
+		return found, ctx.Err()
 	}
 	if !f.Location.HasOrigin() {
-		return false, errcode.New(errcode.Denied, "the file is private elsewhere; pull it by the name of a repository that has it")
+		return found, errcode.New(errcode.Denied, "the file is private elsewhere; pull it by the name of a repository that has it")
 	}
 	err = p.service.compare(ctx, comparison{
 		loc: f.Location, token: p.token, source: p.source, layer: layer, served: served, spared: spared,
@@ -78,36 +107,47 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 	why := errcode.From(err)
 	switch {
 	case errors.Is(err, errSpared):
-		return owned, nil
+		return found, nil
 	case err == nil:
-		return true, nil
+		return owned, nil
 	case ctx.Err() != nil, why.Kind == errcode.RevisionNotFound, why.Kind == errcode.Changed && f.Location.Key.ByAddress():
-		return false, err // That takes no access away, and the pull can start over.
+		return found, err // That takes no access away, and the pull can start over.
 	}
 	p.NoteRefusal(ctx, why)
-	return false, errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
+	return found, errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
 		"serve it (%v); pull it from a repository that has it, with a token that may read it", err)
 }
 
-// find asks the fleet about a file. It reports whether that belongs to the permit's source, and whether the caller may have it.
-func (p *Permit) find(ctx context.Context, key source.Key) (owned, ok bool) {
-	if owned, ok = p.borrow(ctx, key, nil); ok {
-		return owned, true
+// find asks the fleet to whom a file belongs, and the hub whether the caller may read those.
+func (p *Permit) find(ctx context.Context, key source.Key) finding {
+	if found := p.borrow(ctx, key, nil); found != foreign {
+		return found
 	}
 	q := wire.Question{Kind: wire.FindOwners, Target: p.listing.Target(), Key: key, Owner: p.source}
-	brief, cancel := context.WithTimeout(ctx, PinSearchTime)
-	defer cancel()
-	found := p.service.gate.ownership(q)
-	if answer, err := p.service.ask(brief, q, "", freshness{since: time.Now()}, func(string) {}); err == nil && answer.Ownership != nil {
-		found.Owned, found.Sources = answer.Ownership.Owned, append(found.Sources, answer.Ownership.Sources...)
+	known, least := p.service.gate.ownership(q), foreign
+	if len(known.Owned) == 0 {
+		brief, cancel := context.WithTimeout(ctx, ownersPatience)
+		defer cancel()
+		answer, err := p.service.ask(brief, q, "", freshness{since: time.Now()}, func(string) {})
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			least = unanswered
+		case err != nil, answer.Ownership == nil:
+			least = doubtful
+		default:
+			known.Owned, known.Sources = answer.Ownership.Owned, append(known.Sources, answer.Ownership.Sources...)
+			if answer.Ownership.Partial {
+				least = doubtful
+			}
+		}
 	}
-	for _, key := range found.Owned {
+	for _, key := range known.Owned {
 		p.owned[key] = true
 	}
 	if p.owned[key] {
-		return true, true
+		return owned
 	}
-	return p.borrow(ctx, key, found.Sources)
+	return max(least, p.borrow(ctx, key, known.Sources))
 }
 
 // lender is another repository's listing, as the hub has given it to the permit's caller. It is empty after a refusal.
@@ -119,11 +159,14 @@ type lender struct {
 
 // borrow is find for a file that the caller may read elsewhere. That is in a source to which it belongs, or in every one
 // that any of its bytes may have come from.
-func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.FileSource) (owned, ok bool) {
+func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.FileSource) finding {
 	if !p.listing.Private || len(p.listing.Commits()) == 0 {
-		return false, false
+		return foreign
 	}
-	p.askLenders(ctx, key, sources)
+	found := foreign
+	if !p.askLenders(ctx, key, sources) {
+		found = doubtful
+	}
 	g := p.service.gate
 	options := [][]access.Owner{g.ledger.Owners(key)}
 	for _, s := range sources {
@@ -136,20 +179,25 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 		return owner != p.source && (!l.files[key] || age(l.asked) > AccessLife)
 	}
 	// With no identifiers, a commit that the hub still has under the same name is of the same repository.
-	foreign := func(owner access.Owner) bool {
+	other := func(owner access.Owner) bool {
 		l := p.lenders[owner]
 		return owner != p.source && (l.realm != "" || p.listing.Realm != "" || !source.SameRepo(l.repo, p.listing.Repo))
 	}
 	for _, owners := range options {
-		if !slices.ContainsFunc(owners, unread) {
-			owned, ok = owned || !slices.ContainsFunc(owners, foreign), true
+		switch {
+		case slices.ContainsFunc(owners, unread):
+		case slices.ContainsFunc(owners, other):
+			found = borrowed
+		default:
+			return owned
 		}
 	}
-	return owned, ok
+	return found
 }
 
-// askLenders asks the hub whether the caller may read some sources, unless it has lately said.
-func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.FileSource) {
+// askLenders asks the hub whether the caller may read some sources, unless it has lately said. It reports whether
+// the hub has answered for all.
+func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.FileSource) (answered bool) {
 	due := map[access.Owner]source.Target{}
 	for _, s := range sources {
 		l, known := p.lenders[s.Owner]
@@ -158,6 +206,7 @@ func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.
 		}
 	}
 	var mu sync.Mutex
+	var heard int
 	var asking sync.WaitGroup
 	for owner, commit := range due {
 		asking.Go(func() {
@@ -165,10 +214,12 @@ func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.
 				mu.Lock()
 				defer mu.Unlock()
 				p.lenders[owner] = l
+				heard++
 			}
 		})
 	}
 	asking.Wait()
+	return heard == len(due)
 }
 
 // askLender tells the caller nothing, since it may not even know the other repository's name.

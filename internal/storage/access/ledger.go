@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -21,9 +20,6 @@ import (
 
 // ErrExposed says that a private file still has a mark that says less, so a restart could make it public.
 var ErrExposed = errcode.New(errcode.Disk, "cannot record that a file is private; check the disk of the data folder")
-
-// pruneAfter is how many files are marked before the marks of those that have gone are removed.
-const pruneAfter = 1 << 12
 
 // compactAfter is how many bytes are appended to the log before it is rewritten.
 const compactAfter = 1 << 20
@@ -46,9 +42,6 @@ type Ledger struct {
 	// stale has the marks that have yet to be renamed, and unsynced is set if some have been.
 	stale    map[source.Key]string
 	unsynced bool
-	// created counts the new marks, and latest has the files of the last few, which may not be stored yet.
-	created int
-	latest  [64]source.Key
 
 	mu sync.RWMutex
 	// The slices in these maps are never changed in place.
@@ -86,20 +79,18 @@ func (l *Ledger) encode() (text []byte) {
 func (l *Ledger) MarkNew(key source.Key) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if l.created++; l.created%pruneAfter == 0 {
-		names, _ := l.marks.list()
-		for _, name := range names {
-			if key, _, ok := parseMark(name); ok && !l.stored(key) && !slices.Contains(l.latest[:], key) {
-				_ = l.marks.remove(name)
-			}
-		}
-	}
 	if key.Size > 0 {
-		l.latest[l.created%len(l.latest)] = key
 		if l.marks.create(markName(key, l.owners[key])) == nil && !key.Tiny() {
 			_ = l.marks.sync()
 		}
 	}
+}
+
+// Unmark frees the inode of a file's mark, once the file has gone. Its owners stay, since a pull may be about to fetch it again.
+func (l *Ledger) Unmark(key source.Key) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	_ = l.marks.remove(markName(key, l.owners[key])) // The next start tries again.
 }
 
 // change applies a change in memory, and then writes whatever has not been written yet.

@@ -14,6 +14,7 @@ func (r *recall) addOwnership(m *wire.Ownership) {
 	if r.owned {
 		return
 	}
+	r.ownership.Partial = r.ownership.Partial || m.Partial
 	for _, news := range m.Sources {
 		known := r.ownership.Sources
 		if i := slices.IndexFunc(known, func(s wire.FileSource) bool { return s.Owner == news.Owner }); i >= 0 {

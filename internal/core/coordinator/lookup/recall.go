@@ -148,6 +148,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 		found.Access = r.access.message(b.site.WallTime(now))
 		if r.question.Kind == wire.FindOwners {
 			found.Ownership = &r.ownership
+			r.ownership.Partial = r.ownership.Partial || r.pending > 0
 		}
 		found.Lacks, found.PinHeard, found.Aliases = r.lacking || best.partial, r.pinHeard, r.aliases
 		r.done(now, r, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
