@@ -20,6 +20,8 @@ const (
 	HeaderLength = 5
 	// DataFrame is the type of the frames that carry a piece's bytes.
 	DataFrame = 0
+	// PaddingFrame is a type that no release gives a message, so every one skips it.
+	PaddingFrame = 199
 	// MaxData bounds a data frame, and so how long a message waits behind one.
 	MaxData = 256 << 10
 	// MinData divides the length of every data frame but the last of a piece.
@@ -58,6 +60,8 @@ var frames = [...]Message{
 	101: Coding{}, // 100 is CodedFrame.
 
 	128: MachineQuery{}, 129: MachineList{}, 130: Command{}, 131: CommandResult{}, 132: Holdups{},
+
+	140: TablePing{}, 141: TableRaft{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
 
 	115: NameRequest{}, 116: NameReply{},
 }

@@ -1,0 +1,178 @@
+package names
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Namespaces are not in the voters' table, because every pull from the hub has to know them, and must not need the voters.
+
+// Greeted is closed once the node has asked the fleet for its namespaces. Until then a false from Owns means nothing.
+func (s *Service) Greeted() <-chan struct{} { return s.greeted }
+
+func (s *Service) informed() bool {
+	select {
+	case <-s.greeted:
+		return true
+	default:
+		return false
+	}
+}
+
+// Owns reports whether a repository's name is in one of the fleet's namespaces, so that the hub must not be asked about
+// it. A namespace in which anything was ever published stays the fleet's for good.
+func (s *Service) Owns(repo string) bool {
+	namespace := source.Namespace(repo)
+	return slices.ContainsFunc(s.namespaces(), func(n wire.Namespace) bool { return n.Name == namespace })
+}
+
+// inUse reports whether the fleet is known to have any namespace.
+func (s *Service) inUse() bool { return len(s.namespaces()) > 0 }
+
+// tick returns d, or a long time in a fleet without namespaces, so that an idle node is not woken for nothing.
+func (s *Service) tick(d time.Duration) time.Duration {
+	if s.inUse() {
+		return d
+	}
+	return namespaceLife
+}
+
+func (s *Service) namespaces() []wire.Namespace {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.namespacesLocked()
+}
+
+// namespacesLocked returns the namespaces that some node is known to list, or to have published in.
+func (s *Service) namespacesLocked() (namespaces []wire.Namespace) {
+	now := time.Now()
+	names := slices.Clone(s.cfg.Namespaces)
+	s.read(func(t *registry.Table) { names = slices.AppendSeq(names, t.Namespaces()) })
+	for _, name := range names {
+		s.listed[strings.ToLower(name)] = now
+	}
+	maps.DeleteFunc(s.listed, func(_ string, heard time.Time) bool { return now.Sub(heard) > namespaceLife })
+	for _, name := range slices.Sorted(maps.Keys(s.listed)) {
+		// Add the longest time that a call can take. Otherwise two nodes could keep a removed namespace alive by repeating
+		// it to each other.
+		namespaces = append(namespaces, wire.Namespace{Name: name, Age: now.Sub(s.listed[name]) + callTimeout})
+	}
+	return namespaces
+}
+
+func (s *Service) learnNamespaces(namespaces []wire.Namespace) {
+	if len(namespaces) > 0 {
+		s.replica.SetInUse()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, namespace := range namespaces {
+		if s.listed[namespace.Name].IsZero() {
+			signal(s.wake)
+			signal(s.copies.wake)
+			if s.own != nil {
+				signal(s.own.wake)
+			}
+		}
+		if heard := time.Now().Add(-namespace.Age); heard.After(s.listed[namespace.Name]) {
+			s.listed[namespace.Name] = heard
+		}
+	}
+}
+
+// report returns what this node has to tell its coordinator.
+func (s *Service) report() *wire.NameReport {
+	keeper := s.copies.report()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &wire.NameReport{Keeper: keeper, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
+}
+
+// takeNotice takes in what a coordinator has said, unasked or in answer to a report.
+func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) {
+	s.learnNamespaces(notice.Namespaces)
+	if notice.Informed {
+		s.greet()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noticedIn = s.term
+	overtaken := answered != nil && answered.Notice != s.notice.Version
+	if notice.Version != s.notice.Version && !overtaken {
+		s.notice = notice
+		s.finds.want(notice.Wanted)
+	}
+}
+
+// follow reports to the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are
+// any, it also reports often enough that they do not lapse, and to a new coordinator that seems not to know of them. Only a
+// keeper sends heartbeats.
+func (s *Service) follow() {
+	var (
+		said  []wire.Copy // what the coordinator has heard
+		due   time.Time   // when to report, even if nothing has changed
+		last  context.Context
+		check time.Time // when a new coordinator should have sent its notice
+	)
+	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
+		addr, _, term := s.findCoordinator()
+		spread := callSpacing * time.Duration(len(s.observed().Members)+1)
+		if term != last {
+			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
+		}
+		next := due
+		if !s.noticed() && check.Before(due) {
+			next = check
+		}
+		report := s.report()
+		switch wait = time.Until(next); {
+		case !addr.IsValid(), report.Informed && len(report.Namespaces) == 0:
+			said, wait = nil, namespaceLife
+			continue
+		case wait > 0 && report.Informed && slices.Equal(said, report.Keeper.Copies):
+			continue
+		}
+		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
+		reply, err := s.askCoordinator(brief, wire.NameRequest{Report: report})
+		cancel()
+		if err == nil && reply.Notice != nil {
+			s.takeNotice(*reply.Notice, report)
+			said = report.Keeper.Copies
+		}
+		switch {
+		case len(report.Keeper.Copies) > 0 && err != nil:
+			wait = retryPatience
+		case len(report.Keeper.Copies) > 0:
+			wait = beatPause
+		case err != nil || !s.informed():
+			wait = retryPatience + rand.N(spread)
+		default:
+			wait = namespaceLife/5 + rand.N(namespaceLife/10)
+			s.calls.hangUp(peer{addr: addr, site: s.cfg.Site})
+		}
+		due = time.Now().Add(wait)
+	}
+}
+
+// noticed reports whether the present coordinator has sent a notice.
+func (s *Service) noticed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.noticedIn == s.term
+}
+
+// reportTimeout is longer for the first report, since a coordinator that has just started asks the other sites first.
+func (s *Service) reportTimeout() time.Duration {
+	if s.informed() {
+		return memberTimeout
+	}
+	return callTimeout
+}
