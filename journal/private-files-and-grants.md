@@ -55,3 +55,6 @@ origin served a piece is kept only while the file is open, so a machine that res
   path that no unit test took. A black-box check found that.
 - A search for a file's owners that timed out was taken to have found none. A recorded run under heavy load showed 1.68 copies of a file within one
   repository. Silence is now asked again before a copy is spent.
+- Four owners for a file looked like plenty, and fit in the name of its mark. With no `_id`, a repository that was pushed to during a slow download had
+  more, and each commit then read the file again: 3.73 copies in a recorded run. A file now has up to 64, its mark counts those that it cannot name, and pieces
+  that came under any commit which the caller can still read count as served.

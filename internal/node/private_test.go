@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -133,6 +134,23 @@ func TestANodeThatIsLateToSayWhoOwnsAFileCostsNoCopy(t *testing.T) {
 		t.Error(err)
 	}
 	s.wantOriginBytes(first)
+}
+
+func TestAFileThatIsFetchedUnderManyCommitsCostsOneCopyWithoutIdentifiers(t *testing.T) {
+	t.Parallel()
+	content := sharing(hub.Private, false)
+	s := startSite(t, content, 2, func(cfg *node.Config) { cfg.OriginRate = mib })
+	var commits []string
+	for i := range 8 {
+		files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: fmt.Sprint("empty", i)})
+		commits = append(commits, must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit)
+	}
+	var pulls sync.WaitGroup
+	for i, commit := range commits {
+		pulls.Go(func() { pullAll(s.nodes[i%2:][:1], model+"@"+commit, "owner") })
+	}
+	pulls.Wait()
+	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
 }
 
 // Other users could read the delivery of a public repository.

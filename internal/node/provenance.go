@@ -3,8 +3,6 @@ package node
 import (
 	"sync"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -44,11 +42,11 @@ func (p *provenance) of(piece int, hash manifest.Hash) source.Owner {
 	return source.Owner{}
 }
 
-// servedBy returns the pieces of a layer that one source has served.
-func (p *provenance) servedBy(from source.Owner, layer []manifest.Hash) *bitset.BitSet {
-	served := bitset.New(uint(len(layer)))
+// all is of for each piece of a layer.
+func (p *provenance) all(layer []manifest.Hash) []source.Owner {
+	from := make([]source.Owner, len(layer))
 	for piece, hash := range layer {
-		served.SetTo(uint(piece), from != source.Owner{} && p.of(piece, hash) == from)
+		from[piece] = p.of(piece, hash)
 	}
-	return served
+	return from
 }

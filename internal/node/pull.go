@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -300,12 +298,12 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 // checkAccess returns nil if the caller may have a sealed file now.
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	x := g.want
-	file := listings.File{Location: x.location, Record: g.record, Pieces: func() ([]manifest.Hash, *bitset.BitSet, error) {
+	file := listings.File{Location: x.location, Record: g.record, Pieces: func() ([]manifest.Hash, []source.Owner, error) {
 		sl, layer, err := p.node.sealedLayer(g.record)
 		if err != nil {
 			return nil, nil, err
 		}
-		return layer, sl.provenance.servedBy(x.source, layer), nil
+		return layer, sl.provenance.all(layer), nil
 	}}
 	return p.permit.Check(ctx, file, func(reason string) {
 		p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Held: g.progress.Held, Waiting: reason})

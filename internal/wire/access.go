@@ -49,7 +49,7 @@ type Grant struct {
 const MaxGrants = 64
 
 // MaxOwners bounds Piece.Owners and Ownership.Sources.
-const MaxOwners = 8
+const MaxOwners = 64
 
 // Ownership answers FindOwners.
 type Ownership struct {

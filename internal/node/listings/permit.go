@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -36,8 +34,8 @@ type Permit struct {
 type File struct {
 	Location source.Location
 	Record   storage.Record
-	// Pieces returns the hashes of its pieces, and which of them the permit's source is known to have served.
-	Pieces func() (layer []manifest.Hash, served *bitset.BitSet, _ error)
+	// Pieces returns the hashes of its pieces, and the source that has served each, or zero.
+	Pieces func() (layer []manifest.Hash, from []access.Owner, _ error)
 }
 
 // NewPermit returns a permit for a listing that Resolve has given the token.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -72,8 +74,8 @@ func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason s
 
 // settle returns once a file that is private elsewhere is owned or borrowed.
 func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)) (found finding, _ error) {
-	layer, served, err := f.Pieces()
-	if err != nil || served.All() || p.owned[f.Location.Key] {
+	layer, from, err := f.Pieces()
+	if err != nil || p.served(from).All() || p.owned[f.Location.Key] {
 		return owned, err
 	}
 	// Silence is no word that the file is foreign, and taking it so would cost a whole copy.
@@ -94,7 +96,10 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 	if spared() || ctx.Err() != nil {
 		return found, ctx.Err()
 	}
-	if !f.Location.HasOrigin() {
+	served := p.served(from)
+	if served.All() {
+		return owned, nil
+	} else if !f.Location.HasOrigin() {
 		return found, errcode.New(errcode.Denied, "the file is private elsewhere; pull it by the name of a repository that has it")
 	}
 	err = p.service.compare(ctx, comparison{
@@ -116,6 +121,22 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 	p.NoteRefusal(ctx, why)
 	return found, errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
 		"serve it (%v); pull it from a repository that has it, with a token that may read it", err)
+}
+
+// served returns the pieces that the permit's own repository has served, given the source of each.
+func (p *Permit) served(from []access.Owner) *bitset.BitSet {
+	served := bitset.New(uint(len(from)))
+	for piece, owner := range from {
+		served.SetTo(uint(piece), owner != access.Owner{} && p.isOwn(owner))
+	}
+	return served
+}
+
+// isOwn reports whether an owner is the permit's source. With no identifiers, so is any commit that the hub has shown
+// the caller under the same name.
+func (p *Permit) isOwn(owner access.Owner) bool {
+	l := p.lenders[owner]
+	return owner == p.source || l.files != nil && l.realm == "" && p.listing.Realm == "" && source.SameRepo(l.repo, p.listing.Repo)
 }
 
 // find asks the fleet to whom a file belongs, and the hub whether the caller may read those.
@@ -146,6 +167,12 @@ func (p *Permit) find(ctx context.Context, key source.Key) finding {
 	}
 	if p.owned[key] {
 		return owned
+	}
+	// One source that the file belongs to usually settles it, so the hub is not asked about all at once.
+	if i := slices.IndexFunc(known.Sources, func(s wire.FileSource) bool { return s.Whole }); i >= 0 && len(known.Sources) > 1 {
+		if found := p.borrow(ctx, key, known.Sources[i:i+1]); found >= borrowed {
+			return found
+		}
 	}
 	return max(least, p.borrow(ctx, key, known.Sources))
 }
@@ -178,11 +205,7 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 		l := p.lenders[owner]
 		return owner != p.source && (!l.files[key] || age(l.asked) > AccessLife)
 	}
-	// With no identifiers, a commit that the hub still has under the same name is of the same repository.
-	other := func(owner access.Owner) bool {
-		l := p.lenders[owner]
-		return owner != p.source && (l.realm != "" || p.listing.Realm != "" || !source.SameRepo(l.repo, p.listing.Repo))
-	}
+	other := func(owner access.Owner) bool { return !p.isOwn(owner) }
 	for _, owners := range options {
 		switch {
 		case slices.ContainsFunc(owners, unread):

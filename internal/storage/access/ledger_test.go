@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -133,11 +134,21 @@ func TestAFileThatIsClosedAgainBelongsToAnyoneNoLonger(t *testing.T) {
 	}
 }
 
-func TestBeingFirstToClaimAFileIsNotOwningIt(t *testing.T) {
-	l := open(t, t.TempDir())
-	must(t, l.MarkPrivate([]source.Key{kept}, thief, source.OwnerOf("thief/second"), source.OwnerOf("thief/third"), source.OwnerOf("thief/fourth"), owner))
-	if !l.PrivateElsewhere(kept, thief) || !slices.Contains(l.Owners(kept), access.Unknown) {
-		t.Errorf("the owners %x leave out one, and do not say so", l.Owners(kept))
+func TestAListOfOwnersThatLeavesOutSomeSaysSo(t *testing.T) {
+	for count, unknown := range map[int]bool{10: false, 100: true} {
+		data := t.TempDir()
+		l := open(t, data)
+		l.MarkNew(kept)
+		for i := range count {
+			must(t, l.MarkPrivate([]source.Key{kept}, source.OwnerOf(strconv.Itoa(i))))
+		}
+		if owners := reopen(t, data).Owners(kept); slices.Contains(owners, access.Unknown) != unknown {
+			t.Errorf("of %d owners, it has %x", count, owners)
+		}
+		must(t, os.Remove(filepath.Join(data, "access")))
+		if owners := reopen(t, data).Owners(kept); !slices.Contains(owners, access.Unknown) {
+			t.Errorf("with the log lost, of %d owners it has %x", count, owners)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,7 @@ import (
 //
 //	KEY.public          the file was not known as private when it was first stored, nor has been since
 //	KEY.OWNER[.OWNER]   these keep it private
+//	KEY.OWNER[...].N    likewise, and it has N owners in all, of which the log has the rest
 //	serial.N            the log is out of date unless it has reached serial N
 //
 // A missing mark opens nothing, but may cost a download, so that of a large file is synced. Only
@@ -27,12 +29,17 @@ type marks struct{ dir string }
 const (
 	publicMark = "public"
 	serialMark = "serial"
+	// maxNamed is how many owners fit in a name.
+	maxNamed = 3
 )
 
 func markName(key source.Key, owners []Owner) string {
 	name := key.String()
-	for _, owner := range owners {
+	for _, owner := range owners[:min(len(owners), maxNamed)] {
 		name += fmt.Sprintf(".%x", owner)
+	}
+	if len(owners) > maxNamed {
+		name += fmt.Sprint(".", len(owners))
 	}
 	if len(owners) == 0 {
 		name += "." + publicMark
@@ -42,16 +49,19 @@ func markName(key source.Key, owners []Owner) string {
 
 func serialName(serial uint64) string { return fmt.Sprint(serialMark, ".", serial) }
 
-// parseMark is the inverse of markName.
-func parseMark(name string) (key source.Key, owners []Owner, ok bool) {
+// parseMark is the inverse of markName. Count is how many owners the file has, named or not.
+func parseMark(name string) (key source.Key, named []Owner, count int, ok bool) {
 	parts := strings.Split(name, ".")
 	key, err := source.ParseKey(parts[0])
 	for _, part := range parts[1:] {
 		if owner, ok := parseHex(part); ok {
-			owners = append(owners, owner)
+			named = append(named, owner)
+		} else if n, err := strconv.ParseUint(part, 10, 8); err == nil {
+			count = int(n)
 		}
 	}
-	return key, owners, err == nil && name == markName(key, owners)
+	count = max(count, len(named))
+	return key, named, count, err == nil && name == markName(key, slices.Concat(named, make([]Owner, count-len(named))))
 }
 
 func parseSerial(name string) (serial uint64, ok bool) {

@@ -83,10 +83,12 @@ func (l *Ledger) checkSerial(names []string, remembers func() bool) {
 func (l *Ledger) reconcile(files []source.Key, names []string) {
 	marked := map[source.Key][]string{}
 	for _, name := range names {
-		key, owners, ok := parseMark(name)
+		key, owners, count, ok := parseMark(name)
 		if ok && l.stored(key) {
 			marked[key] = append(marked[key], name)
-			l.addOwners(key, owners)
+			if l.addOwners(key, owners); len(l.owners[key]) < count {
+				l.addOwners(key, []Owner{Unknown})
+			}
 		} else if name != l.serialMark {
 			_ = l.marks.remove(name)
 		}

@@ -27,8 +27,9 @@ var (
 )
 
 const (
-	// maxOwners is as many as fit in the name of a mark. The last place is for Unknown, which stands for the rest.
-	maxOwners = 4
+	// maxOwners bounds a file's owners. The last place is for Unknown, which stands for the rest. On a hub with no
+	// identifiers, each commit that is pulled while the file is on its way is one.
+	maxOwners = 64
 	// maxBelongs bounds the sources that a file is known to belong to. Beyond it the earliest are forgotten.
 	maxBelongs = 32
 )
