@@ -138,19 +138,31 @@ func TestANodeThatIsLateToSayWhoOwnsAFileCostsNoCopy(t *testing.T) {
 
 func TestAFileThatIsFetchedUnderManyCommitsCostsOneCopyWithoutIdentifiers(t *testing.T) {
 	t.Parallel()
+	const commits = 6
 	content := sharing(hub.Private, false)
-	s := startSite(t, content, 2, func(cfg *node.Config) { cfg.OriginRate = mib })
-	var commits []string
-	for i := range 8 {
+	s := startSite(t, content, 1, func(cfg *node.Config) { cfg.OriginRate = mib / 2 })
+	n := s.nodes[0]
+	for i := range commits { // Each but the last brings a little of the file, and is then given up.
 		files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: fmt.Sprint("empty", i)})
-		commits = append(commits, must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit)
+		target := model + "@" + must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit
+		ctx, giveUp := context.WithCancel(t.Context())
+		before, outcome := n.status().Received.Origin, make(chan error, 1)
+		go func() {
+			_, err := n.tryPull(ctx, target, "owner")
+			outcome <- err
+		}()
+		if i < commits-1 {
+			eventually(t, "a piece has come", func() bool { return n.status().Received.Origin > min(before, sharedSize-1) })
+			giveUp()
+		}
+		if err := <-outcome; err != nil && ctx.Err() == nil {
+			t.Error(err)
+		}
+		giveUp()
 	}
-	var pulls sync.WaitGroup
-	for i, commit := range commits {
-		pulls.Go(func() { pullAll(s.nodes[i%2:][:1], model+"@"+commit, "owner") })
+	if got := n.status().Received.Origin; got != sharedSize {
+		t.Errorf("%d bytes were taken from the origin", got)
 	}
-	pulls.Wait()
-	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
 }
 
 // Other users could read the delivery of a public repository.
