@@ -57,7 +57,7 @@ func (f *PublicFile) Valid() bool {
 type CompareReply struct {
 	ID    uint64       `cbor:"1,keyasint"`
 	State CompareState `cbor:"2,keyasint,omitzero"`
-	// Progress is set when a turn begins.
+	// Progress is set in reply to a member that waits, which repeats it when it asks again.
 	Progress CompareProgress `cbor:"3,keyasint,omitzero"`
 }
 

@@ -60,7 +60,7 @@ func (c *Coordinator) regrouping(now time.Time) bool {
 
 // routeOf returns how a member that has to compare a file can be helped to the hub.
 func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.Compare) compare.Route {
-	return compare.Route{Blocked: c.roster.Blocked(now) != "", CutOff: !c.hub.Reaches(member), Help: func() bool {
+	return compare.Route{Blocked: c.roster.Blocked(now) != "" || c.regrouping(now), CutOff: !c.hub.Reaches(member), Help: func() bool {
 		helper, found := c.lookups.HelperFor(member)
 		if found {
 			c.send(helper, query)

@@ -119,6 +119,8 @@ type reader struct {
 	replies  chan *wire.CompareReply
 	unranged bool
 	looked   time.Time // when spared last returned
+	// heard is how far others have got, by the last reply that said.
+	heard wire.CompareProgress
 
 	mu      sync.Mutex // guards what follows during a turn
 	read    *bitset.BitSet
@@ -146,7 +148,9 @@ func (r *reader) resume(from wire.CompareProgress) {
 // tell sends the coordinator a state, and returns why the site may not use the origin, if so.
 func (r *reader) tell(state wire.CompareState) (isolated string) {
 	m := r.about
-	if m.State = state; state != wire.CompareWaiting && r.got == nil {
+	if m.State = state; state == wire.CompareWaiting {
+		m.Progress = r.heard
+	} else if r.got == nil {
 		r.mu.Lock()
 		m.Progress = wire.CompareProgress{Read: wire.Pack(r.read), Differs: r.differs}
 		r.mu.Unlock()
@@ -160,7 +164,7 @@ func (r *reader) tell(state wire.CompareState) (isolated string) {
 
 // awaitTurn returns once the site has a result, or this member is to read.
 func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
-	heard := time.Now()
+	answered := time.Now()
 	for pause := minComparePoll; ; pause = min(2*pause, maxComparePoll) {
 		if r.spared != nil && age(r.looked) > spareAgain {
 			if r.spared() {
@@ -179,12 +183,17 @@ func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
 		case <-time.After(comparePause):
 		case reply := <-r.replies:
 			if reply.State != wire.CompareWaiting {
+				r.heard = wire.CompareProgress{}
 				return reply, nil
-			} else if isolated == "" {
-				heard = time.Now()
+			}
+			if reply.Progress.Read != nil {
+				r.heard = reply.Progress
+			}
+			if isolated == "" {
+				answered = time.Now()
 			}
 		}
-		if r.waiting == nil && age(heard) > siteSilence {
+		if r.waiting == nil && age(answered) > siteSilence {
 			return &wire.CompareReply{State: wire.CompareReading}, nil
 		} else if r.waiting != nil && isolated != "" {
 			r.waiting(isolated)

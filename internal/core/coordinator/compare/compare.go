@@ -46,7 +46,7 @@ type entry struct {
 
 // Route is what the coordinator can do about a sender's way to the hub.
 type Route struct {
-	// Blocked is set while the site may not use the origin, as on the smaller side of a split.
+	// Blocked is set while the site may not use the origin, as on the smaller side of a split, or may be about to hear of a reader.
 	Blocked bool
 	// CutOff is set if the sender is thought to have none.
 	CutOff bool
@@ -95,7 +95,10 @@ func (t *Table) entry(now time.Time, s subject) *entry {
 }
 
 func (e *entry) ask(now time.Time, m *wire.Compare, route Route) *wire.CompareReply {
-	reply := &wire.CompareReply{ID: m.ID}
+	if e.state == wire.CompareWaiting && e.progress.Read == nil { // It may have heard more from an earlier coordinator.
+		e.progress = m.Progress
+	}
+	reply := &wire.CompareReply{ID: m.ID, Progress: e.progress}
 	switch {
 	case e.state == wire.CompareSame, e.state == wire.CompareDifferent:
 		reply.State = e.state
@@ -107,23 +110,29 @@ func (e *entry) ask(now time.Time, m *wire.Compare, route Route) *wire.CompareRe
 		e.helped = m.Public != nil && !e.helped && (route.CutOff || inVain) && route.Help()
 		e.state, e.turn, e.ends = wire.CompareReading, m.ID, now.Add(turnLength)
 		if !e.helped {
-			reply.State, reply.Progress = wire.CompareReading, e.progress
+			reply.State = wire.CompareReading
 		}
 	}
 	return reply
 }
 
-// renew takes a reader's progress, and returns whether it may go on. A new coordinator has given nobody the turn.
+// renew takes a reader's progress, and returns whether it may go on. Of two readers, as after a change of coordinator,
+// the one that has got further does.
 func (e *entry) renew(now time.Time, m *wire.Compare) wire.CompareState {
 	switch {
 	case e.state == wire.CompareSame, e.state == wire.CompareDifferent:
 		return e.state
-	case e.state == wire.CompareReading && e.turn != m.ID:
+	case e.state == wire.CompareReading && e.turn != m.ID && piecesRead(m.Key, m.Progress) <= piecesRead(m.Key, e.progress):
 		return wire.CompareWaiting
 	}
+	e.helped = e.helped && e.turn == m.ID
 	e.state, e.turn, e.ends = wire.CompareReading, m.ID, now.Add(turnLength)
 	if !e.helped {
 		e.progress = m.Progress
 	}
 	return wire.CompareReading
+}
+
+func piecesRead(key source.Key, p wire.CompareProgress) uint {
+	return p.Read.Unpack(key.Layout().Pieces()).Count()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
 type site struct {
@@ -17,7 +18,7 @@ type site struct {
 func newSite() *site { return &site{now: time.Unix(1e9, 0)} }
 
 func (s *site) send(id uint64, state wire.CompareState, read ...uint64) *wire.CompareReply {
-	m := &wire.Compare{ID: id, State: state, Progress: wire.CompareProgress{Read: read, Differs: read != nil}}
+	m := &wire.Compare{ID: id, Key: wiretest.Key(1, 16), State: state, Progress: wire.CompareProgress{Read: read, Differs: read != nil}}
 	if s.route.Help != nil {
 		m.Public = &wire.PublicFile{}
 	}
@@ -54,7 +55,7 @@ func TestTheNextMemberGoesOnWhereASilentOneStopped(t *testing.T) {
 	if p := s.wants(t, 2, wire.CompareReading).Progress; !slices.Equal(p.Read, wire.Bits{7}) || !p.Differs {
 		t.Errorf("it begins with %+v", p)
 	}
-	if s.send(1, wire.CompareReading, 15).State != wire.CompareWaiting {
+	if s.send(1, wire.CompareReading, 7).State != wire.CompareWaiting {
 		t.Error("two members are reading")
 	}
 }
@@ -63,6 +64,23 @@ func TestANewCoordinatorKeepsTheMemberThatIsReading(t *testing.T) {
 	s := newSite()
 	s.send(1, wire.CompareReading, 7)
 	s.wants(t, 2, wire.CompareWaiting)
+}
+
+func TestANewCoordinatorGivesTheTurnBackToWhoeverHasGotFurther(t *testing.T) {
+	s := newSite()
+	s.wants(t, 2, wire.CompareReading)
+	if s.send(1, wire.CompareReading, 7).State != wire.CompareReading || s.send(2, wire.CompareReading, 1).State != wire.CompareWaiting {
+		t.Error("the member that has only begun goes on")
+	}
+}
+
+func TestProgressOutlivesBothItsReaderAndTheCoordinator(t *testing.T) {
+	s := newSite()
+	s.send(1, wire.CompareReading, 7)
+	heard := s.wants(t, 2, wire.CompareWaiting).Progress
+	if reply := newSite().send(2, wire.CompareWaiting, heard.Read...); !slices.Equal(reply.Progress.Read, wire.Bits{7}) {
+		t.Errorf("the next turn begins with %+v", reply)
+	}
 }
 
 func TestOnlyADifferenceFailsOthersAndNotForEver(t *testing.T) {
