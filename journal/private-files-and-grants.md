@@ -58,3 +58,4 @@ origin served a piece is kept only while the file is open, so a machine that res
 - Four owners for a file looked like plenty, and fit in the name of its mark. With no `_id`, a repository that was pushed to during a slow download had
   more, and each commit then read the file again: 3.73 copies in a recorded run. A file now has up to 64, its mark counts those that it cannot name, and pieces
   that came under any commit which the caller can still read count as served.
+- A comparison's progress could stay with the coordinator. Killing the coordinator halfway then cost 1.64 copies; it now costs 1.00.
