@@ -176,8 +176,8 @@ func TestAddingAgainRepairsAnAdditionThatFillsTheQuota(t *testing.T) {
 			damaged := func() []string {
 				return must(n.Manage(t.Context(), inventory.Request{Action: inventory.Verify}, operator)).Damaged
 			}
-			if len(damaged()) == 0 {
-				t.Error("verify has missed the damage")
+			if names := damaged(); len(names) != 1 || !n.warns("no longer whole") {
+				t.Errorf("verify names %q, and the warnings are %q", names, n.status().Warnings)
 			}
 			must(n.addAs(operator, "a", size))
 			if left := damaged(); len(left) > 0 {
@@ -227,6 +227,29 @@ func TestUsersMayFillHalfOfTheStoreTogether(t *testing.T) {
 	must(n.addAs(operator, "d", 49))
 	if err := n.remove(operator, hers); err != nil || refused() {
 		t.Errorf("the operator's rm ended with %v, and made no room", err)
+	}
+}
+
+func TestAUserOverTheHalfMayAddAgainButAddNothingNew(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	must(n.addAs(ana, "a", 40))
+	n.stop()
+	n.cfg.Quota = 60
+	n.start()
+	must(n.addAs(ana, "a", 40))
+	if _, err := n.addAs(ana, "aa", 40); !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("the same bytes under another name ended with %v", err)
+	}
+}
+
+func TestRemovingAFileLeavesAFolderOfItsCopies(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	file, same := must(n.addAs(operator, "a", 1)), n.write("same", []byte("a"))
+	must(n.Add(t.Context(), []node.Addition{{Path: "x", File: same}, {Path: "y", File: same}}, true))
+	if err := n.remove(operator, file); err != nil || n.status().Kept["added"] != 1 {
+		t.Errorf("rm ended with %v, and %v is kept", err, n.status().Kept)
 	}
 }
 

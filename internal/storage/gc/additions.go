@@ -77,19 +77,39 @@ func (g *Collector) enter(need *storage.Need, byUser bool) error {
 	if err != nil {
 		return err
 	}
-	all, err := g.cfg.Store.Capacity()
-	if err != nil {
-		return err
-	}
-	half := evict.Room{Quota: all.Quota / 2, Disk: max(all.Disk, 0) / 2, Inodes: all.Inodes / 2}
 	before := roomOfUsers(entries, g.imports.byUser)
 	g.imports.byUser[need] = true
 	after := roomOfUsers(entries, g.imports.byUser)
-	over := after.Minus(half)
-	if !over.Any() {
+	if after.Quota == before.Quota && !slices.ContainsFunc(need.Imports, func(in storage.Import) bool { return !in.Stored }) {
+		return nil // It may only repair an addition. If it is a new one, checkAlias judges it.
+	}
+	if err = g.checkShare(before, after); err != nil {
+		delete(g.imports.byUser, need)
+	}
+	return err
+}
+
+// checkAlias is checkShare for a user's new addition whose content the users have added already.
+func (g *Collector) checkAlias(e kept.Entry) error {
+	entries, err := g.kept.Entries()
+	if err != nil || !e.ByUser || slices.ContainsFunc(entries, e.Replaces) {
+		return err
+	}
+	before, after := roomOfUsers(entries, nil), roomOfUsers(append(slices.Clip(entries), e), nil)
+	if after.Quota > before.Quota {
 		return nil
 	}
-	delete(g.imports.byUser, need)
+	return g.checkShare(before, after)
+}
+
+// checkShare fails if an addition takes the users' room past their half.
+func (g *Collector) checkShare(before, after evict.Room) error {
+	all, err := g.cfg.Store.Capacity()
+	half := evict.Room{Quota: all.Quota / 2, Disk: max(all.Disk, 0) / 2, Inodes: all.Inodes / 2}
+	over := after.Minus(half)
+	if err != nil || !over.Any() {
+		return err
+	}
 	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 	limit, used, wanted := size(half.Disk), size(before.Disk), size(after.Disk)
 	if over.Quota > 0 {
@@ -148,6 +168,9 @@ func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, by inven
 		Reason: inventory.Added, UID: by.UID, ByUser: !by.Operator, Release: inventory.NewRelease(l, nil, id), Files: source.Keys(l.Files),
 	}
 	return g.onDuty(ctx, func() error { // No `kettle rm` may forget the listing between the two steps.
+		if err := g.checkAlias(e); err != nil {
+			return err
+		}
 		return g.saveOnDuty(ctx, e.Files, func() error {
 			if offer != nil {
 				if err := offer(); err != nil {
@@ -177,6 +200,18 @@ func (g *Collector) saveOnDuty(ctx context.Context, files []source.Key, save fun
 		_, err := g.makeRoom(ctx, func() (storage.Need, []source.Key, error) { return need, nil, nil }, refusal)
 		return err
 	})
+}
+
+// DamagedAdditions returns a warning if some added files are not whole. It does no I/O, but looks at each of them.
+func (g *Collector) DamagedAdditions() (warnings []string) {
+	damaged := func(key source.Key) bool {
+		record, _ := g.cfg.Store.Record(key)
+		return key.Size > 0 && !record.Sealed
+	}
+	if slices.ContainsFunc(g.kept.Known(), func(e kept.Entry) bool { return e.Reason == inventory.Added && slices.ContainsFunc(e.Files, damaged) }) {
+		return []string{"a file that was added here is no longer whole; `kettle verify` names it, and adding it again repairs it"}
+	}
+	return nil
 }
 
 // Additions returns the releases that were added on this machine. It does not wait for other work.

@@ -69,7 +69,7 @@ func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release)
 	r.Parts, r.Asked = item.Parts(), source.Keys(item.Copy().Chosen())
 	if g.cfg.Published != nil && item.Origin() == source.NoOrigin {
 		for _, title := range g.cfg.Published.Titles(item.Sum()) {
-			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Parts: r.Parts, Asked: r.Asked})
+			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Repeats: r.Repeats, Parts: r.Parts, Asked: r.Asked})
 		}
 	}
 	if len(releases) == 0 || item.Added() { // An addition outlasts the tags that have its files.

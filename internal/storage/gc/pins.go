@@ -81,7 +81,7 @@ func (c *chore) pin(ctx context.Context) (lacks error) {
 // newPin returns the pin of a release as it is now. Of one that was pulled only in part, on purpose, it has the files that
 // were asked for, and those that the store has anything of.
 func (c *chore) newPin(r inventory.Release) kept.Entry {
-	p := kept.Entry{Reason: inventory.Pinned, Release: inventory.Release{Title: r.Title, ID: r.ID, Paths: r.Paths}}
+	p := kept.Entry{Reason: inventory.Pinned, Release: inventory.Release{Title: r.Title, ID: r.ID, Paths: r.Paths, Repeats: r.Repeats}}
 	p.Release.Revisions = nil
 	p.Listings, _ = c.listingsOf(r)
 	for _, old := range c.entriesOf(r) {

@@ -19,6 +19,8 @@ func (c *chore) verify(ctx context.Context) error {
 		}
 	}
 	maps.Copy(needed, inventory.Keys(slices.DeleteFunc(slices.Clone(c.chosen), func(r inventory.Release) bool { return !r.Promised })))
+	var damaged []source.Key
+	defer func() { c.noteDamages(damaged) }()
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {
 		f, stored := c.snapshot.Files[key]
 		whole := f.Sealed || stored && c.cfg.Store.MayBeWhole(key)
@@ -38,7 +40,7 @@ func (c *chore) verify(ctx context.Context) error {
 			} else if removed {
 				continue
 			}
-			c.noteDamage(key)
+			damaged = append(damaged, key)
 		}
 		if stored {
 			c.done(f)
@@ -60,6 +62,22 @@ func (c *chore) wasRemoved(ctx context.Context, key source.Key) (removed bool, _
 func (g *Collector) noteRemoval(key source.Key) {
 	for c := range g.verifying.Range {
 		c.(*chore).removed[key] = true
+	}
+}
+
+// noteDamages reports each file once: not again under a key that no release lists.
+func (c *chore) noteDamages(keys []source.Key) {
+	listed := func(key source.Key) bool {
+		return slices.ContainsFunc(c.snapshot.Releases, func(r inventory.Release) bool { return r.Paths[key] != "" })
+	}
+	named := map[int64]bool{} // by size, since a damaged file may have no identifier
+	for _, key := range keys {
+		named[key.Size] = named[key.Size] || listed(key)
+	}
+	for _, key := range keys {
+		if listed(key) || !named[key.Size] {
+			c.noteDamage(key)
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *Snapshot) spells(r Release, name string) bool {
 	if name == r.Name || source.Abbreviates(name, r.Version) || abbreviatesAny(name, []manifest.Hash{r.ID}) {
 		return true
 	}
-	if len(r.Paths) == 1 && abbreviatesAny(name, s.fileIDs(r)) {
+	if r.isOneFile() && abbreviatesAny(name, s.fileIDs(r)) {
 		return true
 	}
 	if revision, ok := strings.CutPrefix(name, r.Name+"@"); ok {

@@ -27,6 +27,8 @@ type Release struct {
 	// ID is the release's identifier, if it is known.
 	ID    manifest.Hash         `json:"id,omitzero"`
 	Paths map[source.Key]string `json:"paths"`
+	// Repeats is set if some key has more paths than the one in Paths.
+	Repeats bool `json:"repeats,omitempty"`
 	// Twins are further keys under which its files are stored, and that no release lists.
 	Twins []source.Key `json:"twins,omitempty"`
 	// Pinned, Published and Adders are as in Summary.
@@ -61,6 +63,7 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 	for _, e := range l.Files {
 		r.Paths[e.Key] = e.Path
 	}
+	r.Repeats = len(r.Paths) < len(l.Files)
 	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
 		address := source.WithoutDigest(l.URL) // A digest that the URL states is its version.
 		r.Name, r.Version, r.Revisions = cmp.Or(address, l.Files[0].Path), id.String(), nil
@@ -72,6 +75,9 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 	}
 	return r
 }
+
+// isOneFile reports whether a release goes by the identifier of its file too.
+func (r Release) isOneFile() bool { return len(r.Paths) == 1 && !r.Repeats }
 
 // Same reports whether two values are of one release.
 func (r Release) Same(other Release) bool { return r.Name == other.Name && r.Version == other.Version }
@@ -127,7 +133,7 @@ func (s *Snapshot) Add(r Release) {
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
 	known.Parts, known.Asked = append(known.Parts, r.Parts...), append(known.Asked, r.Asked...)
-	known.Adders = append(known.Adders, r.Adders...)
+	known.Adders, known.Repeats = append(known.Adders, r.Adders...), known.Repeats || r.Repeats
 	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.
 		other := r.ID
 		if len(r.Paths) > len(known.Paths) {
@@ -314,7 +320,7 @@ func (s *Snapshot) Summarise(releases []Release) []Summary {
 			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
 			if f, ok := s.Files[key]; ok {
 				summaries[i].add(f)
-				if len(r.Paths) == 1 && r.Version == r.ID.String() && !f.ID.IsZero() {
+				if r.isOneFile() && r.Version == r.ID.String() && !f.ID.IsZero() {
 					summaries[i].Version = f.ID.String() // as `kettle add` printed it
 				}
 			}

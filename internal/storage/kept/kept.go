@@ -47,6 +47,9 @@ func (e Entry) name() string {
 	return fmt.Sprintf("%s-%x", e.Reason, sum[:16])
 }
 
+// Replaces reports whether putting an entry would end another.
+func (e Entry) Replaces(other Entry) bool { return e.name() == other.name() }
+
 // Lost reports whether an entry stands for those whose records were damaged.
 func (e Entry) Lost() bool { return e.Release.Name == inventory.LostPins }
 
