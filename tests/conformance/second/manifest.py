@@ -298,14 +298,15 @@ def local_manifest(path):
 
 # Section 7: source keys.
 
-KEY = re.compile(r"(sha256|git|url)-([0-9a-f]+)-(0|[1-9][0-9]{0,12})")
-DIGITS = {"sha256": 64, "git": 40, "url": 64}
+KEY = re.compile(r"(sha256|git|git256|checked|url)-([0-9a-f]+)-(0|[1-9][0-9]{0,12})")
+DIGITS = {"sha256": 64, "git": 40, "git256": 64, "checked": 64, "url": 64}
 
 
 def parse_key(text):
     """Return the kind, digest and size of a source key."""
     match = KEY.fullmatch(text)
     require(match and len(match[2]) == DIGITS[match[1]], f"{text!r} is not a source key")
+    require(match[1] != "checked" or 1 <= int(match[2][:2], 16) <= 10, f"{text!r} has an unknown algorithm")
     check_size(int(match[3]))
     return match[1], match[2], int(match[3])
 
@@ -405,6 +406,7 @@ def main():
     keys = top.add_parser("key", help="print a source key").add_subparsers(required=True)
     command(keys, "sha256", "from a SHA-256", "DIGEST SIZE", lambda *parts: source_key("sha256", *parts))
     command(keys, "git", "from a git object name", "DIGEST SIZE", lambda *parts: source_key("git", *parts))
+    command(keys, "git256", "from a git object name of SHA-256", "DIGEST SIZE", lambda *parts: source_key("git256", *parts))
     command(keys, "url", "from a URL and its ETag", "URL ETAG SIZE",
             lambda url, etag, size: url_key(os.fsencode(url), os.fsencode(etag), size))
     command(keys, "parse", "from its text, which is checked", "KEY", lambda text: source_key(*parse_key(text)))
