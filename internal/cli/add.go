@@ -134,7 +134,7 @@ func listAdditions(ctx context.Context, path string) (entries []scan.Entry, fold
 	case os.IsNotExist(err):
 		return nil, false, errcode.New(errcode.FileNotFound, "%s does not exist", path)
 	case err != nil:
-		return nil, false, errcode.New(errcode.Disk, "%v", err)
+		return nil, false, errcode.New(errcode.Disk, "%w", err)
 	case info.Mode().IsRegular():
 		name := filepath.Base(path)
 		if manifest.CheckPath(name) != nil { // a file's name is no part of its identifier
@@ -145,7 +145,7 @@ func listAdditions(ctx context.Context, path string) (entries []scan.Entry, fold
 		return nil, false, errcode.New(errcode.Invalid, "%s is neither a regular file nor a folder", path)
 	}
 	if entries, err = scan.Walk(ctx, path); err != nil {
-		return nil, true, errcode.New(errcode.Invalid, "%v", err)
+		return nil, true, errcode.New(errcode.Invalid, "%w", err)
 	}
 	if len(entries) == 0 {
 		return nil, true, errcode.New(errcode.Invalid, "%s holds no files", path)

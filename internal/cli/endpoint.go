@@ -32,7 +32,7 @@ func (d *daemon) listenEndpoint(address string) (net.Listener, error) {
 	listener, err := d.endpoint.listen(cmp.Or(address, config.DefaultEndpoint))
 	d.endpointTaken.Store(err != nil)
 	if err != nil && address != "" {
-		return nil, errcode.New(errcode.Invalid, "cannot serve --endpoint: %v; choose another address", err)
+		return nil, errcode.New(errcode.Invalid, "cannot serve --endpoint: %w; choose another address", err)
 	}
 	return listener, nil
 }

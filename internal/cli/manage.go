@@ -153,7 +153,7 @@ func manage(ctx context.Context, settings config.Settings, request inventory.Req
 	if _, inSite := settings.InSite(); !inSite {
 		err = withNode(ctx, settings, func(string) {}, ask)
 	} else if err = ask(local.Client{Data: settings.Data}); errors.Is(err, local.ErrUnreachable) {
-		err = errcode.New(errcode.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+		err = errcode.New(errcode.Unavailable, "%w; start one with `kettle serve`, or point --data at its folder", err)
 	}
 	return report, err
 }

@@ -18,7 +18,7 @@ func (d *daemon) listenMetrics(address string) (listener net.Listener, err error
 		return nil, nil
 	}
 	if listener, err = d.metrics.listen(address); err != nil {
-		return nil, errcode.New(errcode.Invalid, "cannot serve --metrics: %v; choose another address", err)
+		return nil, errcode.New(errcode.Invalid, "cannot serve --metrics: %w; choose another address", err)
 	}
 	return listener, nil
 }

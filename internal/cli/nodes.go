@@ -87,7 +87,7 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 	switch {
 	case errors.Is(err, local.ErrUnreachable):
 		return fleet.Report{}, errcode.New(errcode.Unavailable,
-			"%v; run this on a machine of the fleet, or point --data at its daemon's folder", err)
+			"%w; run this on a machine of the fleet, or point --data at its daemon's folder", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		return fleet.Report{}, errcode.New(errcode.Unavailable,
 			"the daemon in %s did not answer within %s; it is starting, frozen or overloaded", settings.Data, request.Patience)

@@ -203,7 +203,7 @@ func (p *prefetcher) withDaemon(ctx context.Context, use func(local.Client) erro
 			return err
 		}
 		if _, inSite := p.settings.InSite(); !inSite {
-			return errcode.New(errcode.Unavailable, "%v; run prefetch on a machine of the fleet, or point --data at its daemon's folder", err)
+			return errcode.New(errcode.Unavailable, "%w; run prefetch on a machine of the fleet, or point --data at its daemon's folder", err)
 		}
 		p.view.Waiting("no daemon answers in " + p.settings.Data)
 		if err := sleep(ctx, redial); err != nil {

@@ -17,7 +17,7 @@ func startProfiler(address string) (stop func(), _ error) {
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, errcode.New(errcode.Invalid, "--pprof: %v", err)
+		return nil, errcode.New(errcode.Invalid, "--pprof: %w", err)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

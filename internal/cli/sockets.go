@@ -58,7 +58,7 @@ func (p *port) inheritEndpoint(settings config.Settings) error {
 	p.socket = os.NewFile(first, "endpoint")
 	listener, err := p.listen("")
 	if err != nil {
-		return errcode.New(errcode.Invalid, "cannot use the socket from systemd: %v; %s", err, advice)
+		return errcode.New(errcode.Invalid, "cannot use the socket from systemd: %w; %s", err, advice)
 	}
 	defer func() { _ = listener.Close() }()
 	given, isTCP := listener.Addr().(*net.TCPAddr)

@@ -54,7 +54,7 @@ func runStatus(cmd *cobra.Command, opts statusOptions) error {
 	s, err := local.Client{Data: settings.Data}.Status(ctx)
 	switch {
 	case errors.Is(err, local.ErrUnreachable):
-		return errcode.New(errcode.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+		return errcode.New(errcode.Unavailable, "%w; start one with `kettle serve`, or point --data at its folder", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		return errcode.New(errcode.Unavailable, "the daemon in %s did not answer within %s; it is starting, frozen or overloaded", settings.Data, opts.timeout)
 	case err != nil:

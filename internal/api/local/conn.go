@@ -37,7 +37,7 @@ type conn struct {
 func (c *conn) send(message any, file *os.File) error {
 	body, err := json.Marshal(message)
 	if err != nil {
-		return errcode.New(errcode.Invalid, "encode a message: %v", err)
+		return errcode.New(errcode.Invalid, "encode a message: %w", err)
 	}
 	frame := append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), uint32(len(body))), body...)
 	var rights []byte
@@ -130,5 +130,5 @@ func closeIfAny(file *os.File) {
 var errUnexpected = malformed(errors.New("it is not the one expected"))
 
 func malformed(err error) error {
-	return errcode.New(errcode.Invalid, "bad message on the control socket: %v; are the command and the daemon the same version?", err)
+	return errcode.New(errcode.Invalid, "bad message on the control socket: %w; are the command and the daemon the same version?", err)
 }

@@ -184,7 +184,7 @@ func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ erro
 func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links *handoff, private bool) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %v", s.Entry.Path, err)
+		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %w", s.Entry.Path, err)
 	}
 	defer closeIfAny(file)
 	if links != nil && IsWeights(s.Entry) {
@@ -238,7 +238,7 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 		}
 	}
 	if err := manifest.CheckPaths(paths); err != nil {
-		return errcode.New(errcode.Invalid, "%v", err)
+		return errcode.New(errcode.Invalid, "%w", err)
 	}
 	return use(files)
 }
@@ -261,7 +261,7 @@ func (x *exchange) borrow(ctx context.Context, index int, path string) (*os.File
 
 func checkReadable(file *os.File, path string) error {
 	if ok, err := readable(file); err != nil {
-		return errcode.New(errcode.Disk, "cannot look at %q: %v; check the health of its disk", path, err)
+		return errcode.New(errcode.Disk, "cannot look at %q: %w; check the health of its disk", path, err)
 	} else if !ok {
 		return errcode.New(errcode.Invalid, "%q is not a regular file that is open for reading", path)
 	}

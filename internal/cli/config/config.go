@@ -215,14 +215,14 @@ func LoadForClient(given *pflag.FlagSet, warn func(mistakes error)) (Settings, e
 
 func mergeStrictly(given *pflag.FlagSet, defaultData func() (string, error)) (Settings, error) {
 	var refusal error
-	s, err := merge(given, defaultData, func(mistakes error) { refusal = errcode.New(errcode.Invalid, "%v", mistakes) })
+	s, err := merge(given, defaultData, func(mistakes error) { refusal = errcode.New(errcode.Invalid, "%w", mistakes) })
 	return s, cmp.Or(refusal, err)
 }
 
 func merge(given *pflag.FlagSet, defaultData func() (string, error), warn func(mistakes error)) (Settings, error) {
 	path, text, err := readFile(given)
 	if err != nil {
-		return Settings{}, errcode.New(errcode.Invalid, "cannot read the settings: %v", err)
+		return Settings{}, errcode.New(errcode.Invalid, "cannot read the settings: %w", err)
 	}
 	var s Settings
 	flags := s.flags()
@@ -234,7 +234,7 @@ func merge(given *pflag.FlagSet, defaultData func() (string, error), warn func(m
 	s.Hub = cmp.Or(s.Hub, s.hubFromEnvironment(), DefaultHub)
 	if s.Data == "" {
 		if s.Data, err = defaultData(); err != nil {
-			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %v; give one with --data", err)
+			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %w; give one with --data", err)
 		}
 	}
 	return s, nil

@@ -63,7 +63,7 @@ func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr
 		err = errors.Join(a.join(ctx, dns, s.Join), a.remotes(ctx, dns, s.Site, s.Remotes))
 	}
 	if err != nil {
-		return Addresses{}, errcode.New(errcode.Invalid, "%v", err)
+		return Addresses{}, errcode.New(errcode.Invalid, "%w", err)
 	}
 	return a, nil
 }

@@ -14,7 +14,7 @@ func (s Settings) Keys() (current auth.Key, old []auth.Key, _ error) {
 	const advice = "make a key with `kettle keygen`, or copy the file from another node"
 	text, err := os.ReadFile(s.KeyFile)
 	if err != nil {
-		return current, nil, errcode.New(errcode.Invalid, "cannot read the fleet key: %v; %s", err, advice)
+		return current, nil, errcode.New(errcode.Invalid, "cannot read the fleet key: %w; %s", err, advice)
 	}
 	var keys []auth.Key
 	for i, line := range strings.Split(string(text), "\n") {

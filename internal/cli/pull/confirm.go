@@ -82,7 +82,7 @@ func (c *confirmation) explain(e source.Entry, err error) error {
 	case !errors.Is(err, errNotAsPlaced):
 		return vfs.Problem(fmt.Errorf("checking %q in %s: %w", e.Path, c.destination.dir(), err))
 	}
-	return errcode.New(errcode.Changed, "this pull put %q in %s, but %v; pull again once nothing else writes there, "+
+	return errcode.New(errcode.Changed, "this pull put %q in %s, but %w; pull again once nothing else writes there, "+
 		"or choose another folder", e.Path, c.destination.dir(), err)
 }
 

@@ -395,7 +395,7 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 	}
 	// The paths are about to be used with the caller's permissions.
 	if err := source.CheckPaths(chosen); err != nil {
-		return nil, errcode.New(errcode.Invalid, "refusing the listing of %s: %v", p.request.Target, err)
+		return nil, errcode.New(errcode.Invalid, "refusing the listing of %s: %w", p.request.Target, err)
 	}
 	return chosen, nil
 }

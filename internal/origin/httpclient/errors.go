@@ -17,7 +17,7 @@ import (
 
 // Fail returns an error about the request's subject.
 func (r Request) Fail(kind errcode.Kind, format string, args ...any) *errcode.Error {
-	problem := errcode.New(kind, "%s: %s", r.Subject, fmt.Sprintf(format, args...))
+	problem := errcode.New(kind, "%s: "+format, append([]any{r.Subject}, args...)...)
 	problem.Subject = r.Subject
 	return problem
 }

@@ -153,7 +153,7 @@ func (b bucket) sendIn(ctx context.Context, region string, r httpclient.Request)
 		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }) // It is escaped already.
 		request := &http.Request{Method: r.Method, URL: r.URL, Header: r.Header}
 		if err := signer.SignHTTP(ctx, keys, request, emptyPayload, "s3", region, time.Now()); err != nil {
-			return nil, r.Fail(errcode.Invalid, "cannot sign the request: %v", err)
+			return nil, r.Fail(errcode.Invalid, "cannot sign the request: %w", err)
 		}
 	}
 	return b.client.http.Send(ctx, r)

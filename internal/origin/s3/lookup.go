@@ -187,7 +187,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 		return file, nil
 	}
 	if file.Key, err = source.URLKey(b.objectURL(key), file.ETag, size); err != nil {
-		return file, r.Fail(errcode.Invalid, "%v", err)
+		return file, r.Fail(errcode.Invalid, "%w", err)
 	}
 	sum, err := b.checksum(ctx, key, resp)
 	file.Key = file.Key.With(sum)

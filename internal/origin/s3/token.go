@@ -52,7 +52,7 @@ func Token(ctx context.Context) (string, error) {
 	}
 	settings, err := loadSettings(ctx, keysFile, configFile)
 	if err != nil {
-		return "", errcode.New(errcode.Denied, "cannot use the AWS settings: %v", err)
+		return "", errcode.New(errcode.Denied, "cannot use the AWS settings: %w", err)
 	}
 	env, shared := first[config.EnvConfig](settings.ConfigSources), first[config.SharedConfig](settings.ConfigSources)
 	a := account{
@@ -69,7 +69,7 @@ func Token(ctx context.Context) (string, error) {
 	if ctx.Err() != nil {
 		return "", ctx.Err()
 	} else if err != nil {
-		return "", errcode.New(kindOf(err), "cannot get AWS credentials: %v", err)
+		return "", errcode.New(kindOf(err), "cannot get AWS credentials: %w", err)
 	}
 	a.AccessKey = keys.AccessKeyID
 	a.SecretKey = keys.SecretAccessKey
@@ -147,7 +147,7 @@ func readProfile(name string, paths ...string) (sections []*ini.Section, _ error
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, errcode.New(errcode.Invalid, "cannot read the AWS settings: %v; make that file readable", err)
+			return nil, errcode.New(errcode.Invalid, "cannot read the AWS settings: %w; make that file readable", err)
 		}
 		file, err := ini.LoadSources(ini.LoadOptions{AllowNestedValues: true, SpaceBeforeInlineComment: true}, text)
 		if err != nil {

@@ -58,7 +58,7 @@ type Draft struct {
 // that the user may have them, and must call Close.
 func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files []source.Entry, terms Terms) (*Draft, error) {
 	if err := source.CheckPaths(files); err != nil {
-		return nil, errcode.New(errcode.Invalid, "the listing is unsafe: %v", err)
+		return nil, errcode.New(errcode.Invalid, "the listing is unsafe: %w", err)
 	}
 	releaseID, _ := listing.ReleaseID() // only a listing without a name needs one
 	release := inventory.NewRelease(listing, nil, releaseID)
@@ -184,7 +184,7 @@ func (d *Draft) makeSubfolder() error {
 		return os.Chmod(d.hold.dir, 0o711)
 	}
 	if err := vfs.AdmitUser(d.hold.dir, d.hold.UID); err != nil {
-		return errcode.New(errcode.Disk, "%v; use `kettle pull --to`, or give the daemon a filesystem with ACLs", err)
+		return errcode.New(errcode.Disk, "%w; use `kettle pull --to`, or give the daemon a filesystem with ACLs", err)
 	}
 	return nil
 }
