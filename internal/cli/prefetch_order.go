@@ -38,6 +38,9 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 	case source.HubOrigin:
 		order.Commit = listing.Commit
 	case source.S3Origin:
+		if err := listing.Refuse(p.filter); err != nil {
+			return err
+		}
 		order.Objects = p.target.URL
 		order.Target = source.Target{ID: listing.ObjectsSum()}
 	}

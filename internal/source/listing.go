@@ -37,6 +37,8 @@ type Listing struct {
 	Asked   time.Time `cbor:"-" json:"-"`
 	Allowed time.Time `cbor:"-" json:"-"`
 	Files   []Entry   `json:"files"`
+	// Unfit has the objects of a prefix that can be no files. Whoever chooses among Files must call [Listing.Refuse].
+	Unfit []Unfit `json:"unfit,omitempty"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how
 	// to load a model. It is empty if it was over MaxInfo.
 	Info []byte `cbor:"50,keyasint,omitempty" json:"info,omitempty"`
@@ -107,6 +109,9 @@ func (l Listing) FilesBytes() (size int64) {
 	const entrySize = 200
 	for _, e := range l.Files {
 		size += entrySize + int64(len(e.Path))
+	}
+	for _, u := range l.Unfit {
+		size += entrySize + int64(len(u.Path))
 	}
 	return size
 }

@@ -42,6 +42,24 @@ func SplitS3(url string) (bucket, key string) {
 	return bucket, key
 }
 
+// Unfit is an object whose key can be no file's path, such as .git/config or logs//0.
+type Unfit struct {
+	// Path is the rest of its key, as valid UTF-8. It is only for matching, and never safe to open.
+	Path string `json:"path"`
+	Rule string `json:"rule"`
+}
+
+// Refuse returns an error if a filter chooses an unfit object. Leaving that out would pass a part off as the whole.
+func (l Listing) Refuse(f Filter) error {
+	for _, u := range l.Unfit {
+		if f.Match(u.Path) {
+			return errcode.New(errcode.Invalid, "%s: the keys cannot all be names of files: %.200q: %s; "+
+				"leave that object out with --exclude, or rename it", l.URL, u.Path, u.Rule)
+		}
+	}
+	return nil
+}
+
 // ObjectsSum is a digest of the paths, sizes and ETags of a listing from an object store. Unlike Sum, it does not
 // depend on the address by which the store was reached.
 func (l Listing) ObjectsSum() manifest.Hash {

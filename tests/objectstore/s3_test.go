@@ -91,6 +91,9 @@ func TestObjectsAndOtherCommands(t *testing.T) {
 	s.says(s.pull(s.as(n.User, "nobody"), n, checkpoint).ends(denied, nil), "check the AWS credentials")
 	s.put("unsafe/.git/config", 1, plain)
 	s.says(s.pull(root, n, "s3://"+bucket+"/unsafe").ends(invalid, nil), "cannot all be names of files")
+	fit := files{"w.bin": s.put("unsafe/w.bin", 9, plain)}
+	s.says(s.pull(root, n, "s3://"+bucket+"/unsafe").ends(invalid, nil), "cannot all be names of files")
+	s.pull(root, n, "s3://"+bucket+"/unsafe", "--exclude", ".git/").ends(0, fit)
 
 	s.allow(map[string]string{"*": "x/*"})
 	s.pull(s.as(n.User, ""), n, "s3://"+bucket+"/x/").ends(0, twice)

@@ -379,6 +379,9 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 
 // choose returns the files that the filter selects.
 func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
+	if err := listing.Refuse(p.request.Filter); err != nil && p.request.Target.ID.IsZero() { // An identifier covers only the files.
+		return nil, err
+	}
 	chosen := p.request.Filter.Choose(listing.Files)
 	if len(listing.Files) == 0 {
 		return nil, errcode.New(errcode.FileNotFound, "%s has no files", p.request.Target)

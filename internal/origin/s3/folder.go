@@ -3,9 +3,9 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 
@@ -55,10 +55,12 @@ type object struct {
 	source.Entry
 	// marker is set if it says itself that it stands for a folder. It then has no key.
 	marker bool
+	// broken is the rule that its path breaks, if any. It has then not been asked about.
+	broken string
 }
 
-// folder describes the files under a prefix.
-func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, error) {
+// folder describes the objects under a prefix.
+func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []source.Unfit, error) {
 	r := b.request(http.MethodGet, prefix)
 	var last objectList
 	objects := map[string]object{} // as they were after the last list
@@ -66,7 +68,7 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, erro
 	for lists := 1; lists <= maxLists; lists++ {
 		list, err := b.list(ctx, r, prefix)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		changed := list.changesSince(last)
 		for _, p := range changed {
@@ -77,18 +79,18 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, erro
 			return b.filesAmong(prefix, objects)
 		}
 		if err := b.update(ctx, prefix, objects, list, changed); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
 		asListed := !slices.ContainsFunc(changed, func(p string) bool {
-			return strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
+			return objects[p].broken == "" && strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
 		})
 		if lists > 1 && !list.paged && asListed {
 			return b.filesAmong(prefix, objects)
 		}
 		last = list
 	}
-	return nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being written to the prefix; waiting for that to end"))
+	return nil, nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being written to the prefix; waiting for that to end"))
 }
 
 // update asks about the objects that have changed, because a list has no digests, and because the right to list objects is
@@ -97,16 +99,16 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 	var paths []string
 	for _, p := range changed {
 		delete(objects, p)
-		if _, listed := list.etags[p]; listed {
+		if _, listed := list.etags[p]; !listed {
+			continue
+		}
+		if bad, ok := errors.AsType[*manifest.PathError](manifest.CheckPath(p)); ok { // ../a would ask about another object.
+			objects[p] = object{broken: bad.Rule}
+		} else {
 			paths = append(paths, p)
 		}
 	}
 	slices.Sort(paths)
-	for _, p := range paths { // Such a path as ../a would ask about another object.
-		if err := b.checkPaths(prefix, []source.Entry{{Path: p}}); err != nil {
-			return err
-		}
-	}
 	described := make([]object, len(paths))
 	heads, ctx := errgroup.WithContext(ctx)
 	heads.SetLimit(parallelHeads)
@@ -129,23 +131,33 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 }
 
 // filesAmong leaves out the objects that stand for folders: the markers, and any empty one that has others under its name.
-func (b bucket) filesAmong(prefix string, objects map[string]object) (files []source.Entry, _ error) {
+func (b bucket) filesAmong(prefix string, objects map[string]object) (files []source.Entry, unfit []source.Unfit, _ error) {
 	folders := map[string]bool{}
 	for p := range objects {
-		for dir := path.Dir(p); dir != "." && !folders[dir]; dir = path.Dir(dir) {
-			folders[dir] = true
+		for end := strings.LastIndexByte(p, '/'); end > 0 && !folders[p[:end]]; end = strings.LastIndexByte(p[:end], '/') {
+			folders[p[:end]] = true
 		}
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(objects), manifest.ComparePaths) {
-		if o := objects[p]; !o.marker && (o.Key.Size > 0 || !folders[p]) {
+		switch o := objects[p]; {
+		case o.broken != "":
+			unfit = append(unfit, source.Unfit{Path: strings.ToValidUTF8(p, "?"), Rule: o.broken})
+		case o.marker, folders[p] && o.Key.Size == 0:
+		case folders[p]:
+			unfit = append(unfit, source.Unfit{Path: p, Rule: "a path may not be both a file and a folder"})
+		default:
 			files = append(files, o.Entry)
 		}
 	}
-	if len(files) == 0 {
-		return nil, b.request(http.MethodGet, prefix).Fail(errcode.FileNotFound,
-			"the bucket has no such object, and none under that prefix; check the name")
+	switch r := b.request(http.MethodGet, prefix); {
+	case len(files) > 0:
+		return files, unfit, nil
+	case len(unfit) > 0:
+		return nil, nil, r.Fail(errcode.Invalid, "the keys cannot all be names of files: %.200q: %s; rename that object, or pull a longer prefix",
+			unfit[0].Path, unfit[0].Rule)
+	default:
+		return nil, nil, r.Fail(errcode.FileNotFound, "the bucket has no such object, and none under that prefix; check the name")
 	}
-	return files, b.checkPaths(prefix, files)
 }
 
 // isMarker reports whether the answer to a HEAD is about an object by which some tool has marked a folder.

@@ -119,3 +119,27 @@ func TestAPrefixThatKeepsGrowingHoldsUpNoLookup(t *testing.T) {
 		t.Errorf("got %v, %v", files, err)
 	}
 }
+
+func TestAnOddKeyRefusesOnlyThoseWhoChooseIt(t *testing.T) {
+	odd := []string{".git/config", "../other", "/root", "logs//0", `dos\name`, "both"}
+	s := &store{pageSize: 1000, objects: map[string]string{"m/w.bin": "1", "m/both/a.bin": "2", "m/logs": ""}}
+	for _, p := range odd {
+		s.objects["m/"+p] = "3"
+	}
+	s.after = func(r *http.Request) {
+		if p := strings.TrimPrefix(r.URL.Path, "/b/m/"); r.Method == http.MethodHead && p != "both" && slices.Contains(odd, p) {
+			t.Errorf("the store was asked about %s", r.URL.Path)
+		}
+	}
+	server := httptest.NewServer(s)
+	defer server.Close()
+	l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/m/"}, tokenOf(account{Endpoint: server.URL}), nil)
+	if err != nil || len(l.Files) != 2 || source.CheckPaths(l.Files) != nil || l.Refuse(source.Filter{Include: []string{"*.bin"}}) != nil {
+		t.Fatalf("got %+v, %v", l, err)
+	}
+	for _, p := range append(odd, "*") {
+		if err := l.Refuse(source.Filter{Include: []string{p}}); !errcode.Is(err, errcode.Invalid) {
+			t.Errorf("choosing %s gives %v", p, err)
+		}
+	}
+}

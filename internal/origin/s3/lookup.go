@@ -68,7 +68,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 			return source.Listing{}, err
 		}
 	}
-	listing.Files, err = b.folder(ctx, prefix)
+	listing.Files, listing.Unfit, err = b.folder(ctx, prefix)
 	if errcode.Is(err, errcode.FileNotFound) {
 		if named.Key.Valid() && !named.marker { // It is empty, and stands for no folder.
 			listing.Files = []source.Entry{named.Entry}

@@ -88,7 +88,6 @@ func TestAnswersToALookup(t *testing.T) {
 		"sound":           {200, list("run/a", "run/b/", "run/b/c"), ""},
 		"hub's notes":     {200, list("run/.cache/huggingface/.gitignore", "run/a", "run/b"), ""},
 		"parent":          {200, list("run/../a"), errcode.Invalid},
-		"file as folder":  {200, list("run/a", "run/a/b"), errcode.Invalid},
 		"another prefix":  {200, list("other/a"), errcode.Unavailable},
 		"removed since":   {200, list("run/a", "run/gone"), errcode.Unavailable},
 		"no ETag":         {200, list("run/untagged"), errcode.Invalid},
