@@ -17,9 +17,11 @@ import (
 
 // CacheDir returns the cache folder that the calling user's clients would use.
 func CacheDir() (string, error) {
-	dir := ExpandPath(cmp.Or(os.Getenv("HF_HUB_CACHE"), os.Getenv("HUGGINGFACE_HUB_CACHE"), Home()+"/hub"))
-	if strings.HasPrefix(dir, "~/") {
-		return "", errcode.New(errcode.Invalid, "cannot find the Hugging Face cache, since this user has no home; set HF_HOME, or use --to")
+	dir := cmp.Or(os.Getenv("HF_HUB_CACHE"), os.Getenv("HUGGINGFACE_HUB_CACHE"), Home()+"/hub")
+	dir = ExpandHome(ExpandPath(dir)) // The client too expands a ~ that a variable has brought in.
+	if strings.HasPrefix(dir, "~") {
+		return "", errcode.New(errcode.Invalid,
+			"cannot find the Hugging Face cache %s, since that user has no known home; set HF_HOME to a whole path, or use --to", dir)
 	}
 	return filepath.Abs(dir)
 }

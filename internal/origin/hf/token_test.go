@@ -93,11 +93,14 @@ func TestTheCacheIsWhereTheClientLooks(t *testing.T) {
 		{"XDG_CACHE_HOME", "/$SCRATCH", "/scratch/huggingface/hub"},
 		{"HUGGINGFACE_HUB_CACHE", "~/$SCRATCH", "/home/a/scratch"},
 		{"HF_HUB_CACHE", "~" + me.Username + "/hub", filepath.Join(me.HomeDir, "hub")},
+		{"HF_HUB_CACHE", "$TILDE/hub", "/home/a/hf/hub"},
+		{"HF_HOME", "~kettle-no-such-user/hf", ""},
 		{"HOME", "", filepath.Join(me.HomeDir, ".cache/huggingface/hub")},
 	} {
 		newHome(t)
 		t.Setenv("HOME", "/home/a")
 		t.Setenv("SCRATCH", "scratch")
+		t.Setenv("TILDE", "~/hf")
 		t.Setenv(c.variable, c.value)
 		if got, err := CacheDir(); got != c.want {
 			t.Errorf("%+v: got %s, %v", c, got, err)
