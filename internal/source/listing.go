@@ -37,7 +37,7 @@ type Listing struct {
 	Asked   time.Time `cbor:"-" json:"-"`
 	Allowed time.Time `cbor:"-" json:"-"`
 	Files   []Entry   `json:"files"`
-	// Unfit has the objects of a prefix that can be no files. Whoever chooses among Files must call [Listing.Refuse].
+	// Unfit has the objects of a prefix that it cannot offer as files. Whoever chooses among Files must call [Listing.Refuse].
 	Unfit []Unfit `json:"unfit,omitempty"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how
 	// to load a model. It is empty if it was over MaxInfo.

@@ -5,10 +5,12 @@ package objectstore
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -350,4 +352,33 @@ func TestPruneRemovesLeftoversThatHaveNoDigest(t *testing.T) {
 	result := pull("--prune", "--include", "same")
 	s.says(result.Stderr, `have been modified: "edited".`)
 	s.holds(result.Stdout, want)
+}
+
+func TestOnlyAPullThatChoosesThemWaitsForObjectsThatAreBeingAdded(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	weights := files{"a.bin": s.put("run/a.bin", 9, plain), "b.bin": s.put("run/b.bin", 9, plain)}
+	s.allow(map[string]string{"*": "*"}) // The relay cannot shorten the pages of a signed request.
+	var mu sync.Mutex
+	all, writes := maps.Clone(weights), 1000
+	s.inject(func(_ http.ResponseWriter, r *http.Request) bool {
+		if query := r.URL.Query(); query.Has("list-type") {
+			r.URL.RawQuery += "&max-keys=2"
+			mu.Lock()
+			defer mu.Unlock()
+			if name := fmt.Sprint("log-", len(all)); writes > 0 && !query.Has("continuation-token") {
+				all[name], writes = s.put("run/"+name, 9, plain), writes-1
+			}
+		}
+		return false
+	})
+	n := s.Serve(1)[0]
+	anyone, run := s.as(n.User, ""), "s3://"+bucket+"/run/"
+	s.pull(anyone, n, run, "--include", "*.bin").ends(0, weights)
+	mu.Lock()
+	if writes == 0 {
+		t.Error("the pull has waited for objects that it did not choose")
+	}
+	writes = 7 // more than one lookup outlasts
+	mu.Unlock()
+	s.pull(anyone, n, run).ends(0, all)
 }

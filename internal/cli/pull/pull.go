@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,6 +103,9 @@ func New(request Request, observer Observer) *Pull {
 // SetToken replaces the request's token for later calls of Run.
 func (p *Pull) SetToken(token string) { p.request.Token = token }
 
+// settlePause is the wait before a prefix that is being written to is listed again.
+const settlePause = 2 * time.Second
+
 // Run carries the pull on through a node. If it fails with
 // local.ErrUnreachable, it may be called again, and goes on with the same commit.
 func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
@@ -129,6 +133,14 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			}
 			p.plan, p.placed, p.destination = Plan{}, nil, nil
 			p.restarts, p.drops = 0, p.drops+1
+		case errors.Is(err, source.ErrUnsettled):
+			p.observer.Waiting(err.Error())
+			select {
+			case <-ctx.Done():
+				return Result{}, ctx.Err()
+			case <-time.After(settlePause):
+				continue
+			}
 		case !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts:
 			return Result{}, p.request.explainMismatch(err)
 		default:

@@ -17,12 +17,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Invariant: the files of a listing were all under the prefix at one moment, and no others were.
+// Invariant: the files of a listing were all under the prefix at one moment, and no others were but those that it calls unfit.
 //
 // S3 has no snapshots. A list comes in pages, and each object is asked about at yet another time, so together they might be a
-// folder that never was. The prefix is therefore listed until two lists agree. The one exception is for objects that change
-// between every two lists, as logs do. A pull that leaves those out must not wait for them, and one that wants them finds
-// them changed again as it fetches them.
+// folder that never was. The prefix is therefore listed until two lists agree. If they never do, as while a job writes
+// its logs there, the last changes are unfit: only a pull that chooses one of them waits. The one exception is for objects that
+// change between every two lists. A pull that wants those finds them changed again as it fetches them.
 
 // maxLists bounds how often one lookup lists a prefix.
 const maxLists = 5
@@ -55,7 +55,8 @@ type object struct {
 	source.Entry
 	// marker is set if it says itself that it stands for a folder. It then has no key.
 	marker bool
-	// broken is the rule that its path breaks, if any. It has then not been asked about.
+	// unfit is set if it cannot be offered, and broken is then the rule that its path breaks, if any.
+	unfit  bool
 	broken string
 }
 
@@ -65,7 +66,7 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []so
 	var last objectList
 	objects := map[string]object{} // as they were after the last list
 	changes := map[string]int{}    // how many lists have shown a change of each path, the first included
-	for lists := 1; lists <= maxLists; lists++ {
+	for lists := 1; ; lists++ {
 		list, err := b.list(ctx, r, prefix)
 		if err != nil {
 			return nil, nil, err
@@ -83,14 +84,19 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []so
 		}
 		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
 		asListed := !slices.ContainsFunc(changed, func(p string) bool {
-			return objects[p].broken == "" && strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
+			return !objects[p].unfit && strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
 		})
 		if lists > 1 && !list.paged && asListed {
 			return b.filesAmong(prefix, objects)
 		}
+		if lists == maxLists {
+			for _, p := range changed {
+				objects[p] = object{unfit: true}
+			}
+			return b.filesAmong(prefix, objects)
+		}
 		last = list
 	}
-	return nil, nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "objects are being written to the prefix; waiting for that to end"))
 }
 
 // update asks about the objects that have changed, because a list has no digests, and because the right to list objects is
@@ -103,7 +109,7 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 			continue
 		}
 		if bad, ok := errors.AsType[*manifest.PathError](manifest.CheckPath(p)); ok { // ../a would ask about another object.
-			objects[p] = object{broken: bad.Rule}
+			objects[p] = object{unfit: true, broken: bad.Rule}
 		} else {
 			paths = append(paths, p)
 		}
@@ -140,7 +146,7 @@ func (b bucket) filesAmong(prefix string, objects map[string]object) (files []so
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(objects), manifest.ComparePaths) {
 		switch o := objects[p]; {
-		case o.broken != "":
+		case o.unfit:
 			unfit = append(unfit, source.Unfit{Path: strings.ToValidUTF8(p, "?"), Rule: o.broken})
 		case o.marker, folders[p] && o.Key.Size == 0:
 		case folders[p]:
@@ -152,6 +158,8 @@ func (b bucket) filesAmong(prefix string, objects map[string]object) (files []so
 	switch r := b.request(http.MethodGet, prefix); {
 	case len(files) > 0:
 		return files, unfit, nil
+	case slices.ContainsFunc(unfit, func(u source.Unfit) bool { return u.Rule == "" }):
+		return nil, nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
 	case len(unfit) > 0:
 		return nil, nil, r.Fail(errcode.Invalid, "the keys cannot all be names of files: %.200q: %s; rename that object, or pull a longer prefix",
 			unfit[0].Path, unfit[0].Rule)

@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -66,7 +68,7 @@ func (s *store) lookUp(t *testing.T, url string) (map[string]string, error) {
 	for _, e := range l.Files {
 		etags[e.Path] = e.ETag
 	}
-	return etags, err
+	return etags, cmp.Or(err, l.Refuse(source.Filter{}))
 }
 
 func TestAnObjectThatStandsForAFolderIsNoFile(t *testing.T) {
@@ -106,7 +108,8 @@ func TestALookupGivesAFolderThatOnceWas(t *testing.T) {
 			}
 		}
 		got, err := s.lookUp(t, "s3://b/run/")
-		if err != nil && !errcode.From(err).Exhausted || err == nil && !slices.ContainsFunc(states, func(s map[string]string) bool { return maps.Equal(s, got) }) {
+		waits := err != nil && (errcode.From(err).Exhausted || errors.Is(err, source.ErrUnsettled))
+		if err != nil && !waits || err == nil && !slices.ContainsFunc(states, func(s map[string]string) bool { return maps.Equal(s, got) }) {
 			t.Fatalf("with the seed %d, got %v (%v), and the folder has been %v", seed, got, err, states)
 		}
 	}
@@ -140,6 +143,40 @@ func TestAnOddKeyRefusesOnlyThoseWhoChooseIt(t *testing.T) {
 	for _, p := range append(odd, "*") {
 		if err := l.Refuse(source.Filter{Include: []string{p}}); !errcode.Is(err, errcode.Invalid) {
 			t.Errorf("choosing %s gives %v", p, err)
+		}
+	}
+}
+
+func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := &store{pageSize: 4, objects: map[string]string{"run/a": "0", "run/b": "0", "run/x": "0", "run/y": "0", "run/z": "0"}}
+		chosen, states := source.Filter{Exclude: []string{"log*"}}, map[string]bool{}
+		lists := 0
+		s.after = func(r *http.Request) {
+			state := ""
+			for _, name := range []string{"a", "b", "x", "y", "z"} {
+				state += etagOf(s.objects["run/"+name])
+			}
+			states[state] = true
+			if r.Method == http.MethodGet && r.FormValue("continuation-token") == "" {
+				lists++
+				s.objects[fmt.Sprint("run/log", lists)] = "1"
+			}
+			if r.Method == http.MethodGet && seed > 0 && random.IntN(4) == 0 {
+				s.objects["run/a"], s.objects["run/z"] = fmt.Sprint(len(states)), fmt.Sprint(len(states))
+			}
+		}
+		server := httptest.NewServer(s)
+		l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, tokenOf(account{Endpoint: server.URL}), nil)
+		server.Close()
+		got := ""
+		for _, e := range chosen.Choose(l.Files) {
+			got += e.ETag
+		}
+		waits := errors.Is(l.Refuse(chosen), source.ErrUnsettled)
+		if err != nil || !waits && !states[got] || waits && seed == 0 || !errors.Is(l.Refuse(source.Filter{}), source.ErrUnsettled) {
+			t.Fatalf("with the seed %d, got %+v, %v", seed, l, err)
 		}
 	}
 }
