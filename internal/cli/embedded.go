@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -83,6 +84,7 @@ func embed(settings config.Settings, use func() error) error {
 	}
 	err := use()
 	_ = input.Close()
+	_ = child.Process.Signal(syscall.SIGCONT) // It may have been suspended by name, and only the command resumed.
 	if nodeErr := hear(); err != nil && nodeErr != nil {
 		return nodeErr
 	}

@@ -40,21 +40,24 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 		}
 		return use(client)
 	}
+	var busyAt time.Time // when another process last had the data folder
 	for {
 		err := attempt()
 		if !errors.Is(err, local.ErrUnreachable) {
 			return err
 		}
-		pause := redial
-		if evidence, ok := settings.InSite(); ok {
+		switch evidence, inSite := settings.InSite(); {
+		case inSite:
 			waiting(fmt.Sprintf("no daemon answers in %s; this machine belongs to a site (%s), so `kettle serve` must run", settings.Data, evidence))
-		} else if err = embed(settings, attempt); errors.Is(err, local.ErrBusy) {
-			waiting("another kettle process is using " + settings.Data)
-			pause = reembed
-		} else if !errors.Is(err, local.ErrUnreachable) {
-			return err
+		case time.Since(busyAt) >= reembed:
+			if err = embed(settings, attempt); errors.Is(err, local.ErrBusy) {
+				waiting("another kettle process is using " + settings.Data)
+				busyAt = time.Now()
+			} else if !errors.Is(err, local.ErrUnreachable) {
+				return err
+			}
 		}
-		if err := sleep(ctx, pause); err != nil {
+		if err := sleep(ctx, redial); err != nil {
 			return err
 		}
 	}
