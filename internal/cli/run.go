@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/job"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
 
@@ -113,6 +115,11 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		return err
 	}
 	defer cleanUp()
+	// A data folder that was put in the user's cache, for want of a home, must not move with HF_HUB_CACHE.
+	settings, _ := config.LoadForClient(cmd.Flags(), func(error) {})
+	if cache, _ := hf.CacheDir(); filepath.Dir(settings.Data) == cache {
+		variables = append(variables, "KETTLE_DATA="+settings.Data)
+	}
 	child := exec.Command(command[0], command[1:]...)
 	child.Env = append(os.Environ(), variables...)
 	child.Stdin = cmd.InOrStdin()
