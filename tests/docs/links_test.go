@@ -20,7 +20,7 @@ var (
 	notInSlug  = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-// The journal is not revised, so it may name headings that have gone.
+// The journal is not revised, so it may name headings that have gone from other pages.
 func TestRelativeLinksResolve(t *testing.T) {
 	for _, page := range pages(t) {
 		prose := inlineCode.ReplaceAllString(withoutCodeBlocks(t, page), "")
@@ -33,9 +33,10 @@ func TestRelativeLinksResolve(t *testing.T) {
 			if file != "" {
 				target = path.Join(path.Dir(page), file)
 			}
+			mayBeGone := strings.HasPrefix(page, "journal/") && !strings.HasPrefix(target, "journal/")
 			if _, err := fs.Stat(repository, target); err != nil {
 				t.Errorf("%s links to %s, which does not exist", page, match[1])
-			} else if hasAnchor && !strings.HasPrefix(page, "journal/") && !anchors(t, target)[anchor] {
+			} else if hasAnchor && !mayBeGone && !anchors(t, target)[anchor] {
 				t.Errorf("%s links to %s, but %s has no such heading", page, match[1], target)
 			}
 		}

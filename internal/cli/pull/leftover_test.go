@@ -210,6 +210,25 @@ func TestASingleFileThatWasDeletedSparesNothing(t *testing.T) {
 	pullNotes(t, r, nextCommit, map[string]string{"shard": "2"}, `earlier revision: "weights"`)
 }
 
+func TestSingleFilesCrowdOutNoRecord(t *testing.T) {
+	r, _ := pullManySingly(t)
+	if unix.Setxattr(t.TempDir(), "user.probe", make([]byte, 3<<10), 0) != nil {
+		t.Skip("this filesystem has no room for a record")
+	}
+	many := map[string]string{"old": "1"}
+	for i := range 45 {
+		many[fmt.Sprint("file-", i)] = fmt.Sprint(i)
+	}
+	other := pull.Request{Target: source.Target{Repo: "org/third", Revision: "main"}, To: r.To}
+	_, err := run(t, pull.New(other, new(notes)), &localtest.Node{Commit: commit, Files: many})
+	must(t, err)
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	_, err = run(t, pull.New(r, new(notes)), &localtest.Node{Commit: nextCommit, Files: map[string]string{"new": "1"}})
+	must(t, err)
+	_, err = os.Stat(filepath.Join(r.To, "old"))
+	must(t, err)
+}
+
 func TestAJobPrunesNoLaterJobsSnapshot(t *testing.T) {
 	r, files := pull.Request{Target: repo, Cache: t.TempDir(), Prune: true, Commit: nextCommit}, map[string]string{"config": "2"}
 	later := pullNotes(t, r, nextCommit, files, "holds as "+repo.String(), "by the snapshot's path", "may be later than this one")
