@@ -29,9 +29,10 @@ func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.Coordinat
 func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
 	r.probes.answered(now, link)
 	if m := r.members[link.Peer()]; m != nil {
-		m.mayBeRunning()
+		r.mayBeRunning(m)
 		if !m.Present() { // It is alive, although its link may be too slow for it to join just now.
-			m.heard = now
+			r.noteReturn(now, m)
+			m.heard, m.unmet = now, false
 		}
 	}
 	if !theirs.Coordinator.IsValid() || theirs.Coordinator == r.cfg.Self {
