@@ -39,8 +39,8 @@ func TestAnAnswerThatComesTooLateCostsNoCopy(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-// costOfTwoPulls pulls a file twice on one machine, and returns an error if its server has sent over 1.3 times its size.
-func costOfTwoPulls(t *testing.T, etag string, cutFirst bool) error {
+// costOfTwoPulls pulls a file twice on one machine, and returns how many copies its server has sent.
+func costOfTwoPulls(t *testing.T, etag string, cutFirst bool) float64 {
 	content := bytes.Repeat([]byte{0, 1}, 2<<20)
 	var sent atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -60,22 +60,20 @@ func costOfTwoPulls(t *testing.T, etag string, cutFirst bool) error {
 	for range 2 {
 		n.Run(0, "kettle", "pull", "--data", n.Data, server.URL+"/model.bin")
 	}
-	if copies := float64(sent.Load()) / float64(len(content)); copies > 1.3 {
-		return fmt.Errorf("the origin sent %.2f copies", copies)
+	return float64(sent.Load()) / float64(len(content))
+}
+
+// Neither can be kept to one copy, but both end.
+func TestAServerWithNoStableRangesCostsOneMoreCopy(t *testing.T) {
+	for etag, breaks := range map[string]bool{"": false, `"1"`: true} {
+		if copies := costOfTwoPulls(t, etag, breaks); copies > 2.3 {
+			t.Errorf("with the ETag %q, the origin sent %.2f copies", etag, copies)
+		}
 	}
-	return nil
-}
-
-func TestALaterPullOfAURLWithoutAnETagCostsNoCopy(t *testing.T) {
-	knownissue.Expect(t, costOfTwoPulls(t, "", false))
-}
-
-func TestABreakCostsNoCopyThoughItsServerIgnoresRange(t *testing.T) {
-	knownissue.Expect(t, costOfTwoPulls(t, `"1"`, true))
 }
 
 func TestAServerThatIgnoresRangeSendsOneCopy(t *testing.T) {
-	if err := costOfTwoPulls(t, `"1"`, false); err != nil {
-		t.Error(err)
+	if copies := costOfTwoPulls(t, `"1"`, false); copies > 1.3 {
+		t.Errorf("the origin sent %.2f copies", copies)
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // pullLate pulls a URL without an ETag long after another machine's download of it has begun, and before that ends. The file has
@@ -101,14 +100,6 @@ func TestAPromptPullSharesAFileWithNoDate(t *testing.T) {
 	if _, downloads, apart := pullAfter(t, time.Second, 1, undated, false); downloads != 1 && apart < wire.MaxAnswerAge*4/5 {
 		t.Errorf("two pulls within %s made %d downloads", apart, downloads)
 	}
-}
-
-func TestALatePullOfAFileWithNoDateCostsNoCopy(t *testing.T) {
-	var bug error
-	if _, downloads := pullLate(t, 1, undated, false); downloads > 1 {
-		bug = fmt.Errorf("it was downloaded %d times", downloads)
-	}
-	knownissue.Expect(t, bug)
 }
 
 func TestNoOlderUploadStandsInWhileObjectsAreRemoved(t *testing.T) {

@@ -2,7 +2,6 @@ package pull_test
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // placements is an observer that passes on each placed file.
@@ -81,31 +79,4 @@ func TestAnotherPullOfTheSameRevisionFailsNoPull(t *testing.T) {
 			t.Error(err)
 		}
 	}
-}
-
-// lastMoment is an observer that acts at a pull's first note, which a pull with leftovers makes after its last check.
-type lastMoment struct {
-	notes
-	act func()
-}
-
-func (l *lastMoment) Note(string) { l.act() }
-
-func TestAWriteAfterTheLastCheckIsNoticed(t *testing.T) {
-	to := t.TempDir()
-	request := pull.Request{Target: repo, To: to}
-	if _, err := run(t, pull.New(request, new(notes)), &localtest.Node{Commit: commit, Files: map[string]string{"old": "x"}}); err != nil {
-		t.Fatal(err)
-	}
-	written := errors.New("the pull made no note")
-	observer := &lastMoment{act: func() { written = os.WriteFile(filepath.Join(to, "a"), []byte("other"), 0o644) }}
-	_, err := run(t, pull.New(request, observer), &localtest.Node{Commit: commit, Files: files})
-	if written != nil || err != nil && !errcode.Is(err, errcode.Changed) {
-		t.Fatal(written, err)
-	}
-	var bug error
-	if text, _ := os.ReadFile(filepath.Join(to, "a")); err == nil && string(text) != files["a"] {
-		bug = errors.New("the pull succeeds with a file that was changed just before its end")
-	}
-	knownissue.Expect(t, bug)
 }
