@@ -61,3 +61,14 @@ func TestACacheWithoutLinksIsFilledAndPruned(t *testing.T) {
 	must(t, os.Remove(filepath.Join(old.Path, "mine")))
 	wantFiles(t, pullNotes(t, r, nextCommit, next, `from the cache: "`+commit+`"`).Path, next)
 }
+
+func TestTurningLinksOffStrandsNoBlob(t *testing.T) {
+	r := pull.Request{Target: repo, Cache: t.TempDir(), Prune: true}
+	pullNotes(t, r, commit, files)
+	t.Setenv("HF_HUB_DISABLE_SYMLINKS", "1")
+	wantFiles(t, pullNotes(t, r, commit, files).Path, files)
+	pullNotes(t, r, nextCommit, map[string]string{"a": "next"}, `from the cache: "`+commit+`"`)
+	if left, err := os.ReadDir(filepath.Join(r.Cache, "models--org--model", "blobs")); len(left) > 0 || err != nil {
+		t.Errorf("the blobs are %v (%v)", left, err)
+	}
+}
