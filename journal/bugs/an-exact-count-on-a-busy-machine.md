@@ -23,3 +23,14 @@ delay in those was at least 171 ms. On quiet cores it was 4 to 28 ms.
 | One needless piece from the origin | by all nine tests that fetch the file |
 | Pieces leased twice and not charged, on a busy machine | by two of the three tests in which it cost bytes |
 | Helpers start 4 s late | 1 of 4 runs. The others fetched just the quarter that the test has always demanded. |
+
+**Checked again**, by someone else, with 4 to 40 runs sharing one core. Each exception is needed, but 50 ms excused too much: on two cores of a machine that was
+merely in use, 6 of 23 runs had a delay of 50 to 73 ms, and needed no excuse. The limit is now 100 ms.
+
+| Check | Starved runs that needed the exception | Least delay among those |
+|---|---|---|
+| One copy under `--origin-rate` | 99 of 283, at 1.01 to 1.25 copies | 639 ms |
+| Idle nodes fetch a quarter | 3 of 87, at 0.21 to 0.24 | 881 ms |
+| The counts in `internal/node` | 1 of 70, by one piece | 242 ms |
+
+With 25 sites of five daemons on one core, 14 of the 25 runs of the second check failed. No cause was looked for.

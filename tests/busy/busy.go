@@ -17,8 +17,9 @@ import (
 
 const (
 	pause = 10 * time.Millisecond
-	// limit is the delay at which twenty steps in a row take a second. A piece's way from the origin to a peer has fewer.
-	limit = 50 * time.Millisecond
+	// limit lies above the delays of a machine that is merely in use, and below any at which a site has been seen to spend slack.
+	// See journal/bugs/an-exact-count-on-a-busy-machine.md.
+	limit = 100 * time.Millisecond
 )
 
 // Watch times small chores until its test ends: waking up, writing a file, and asking each daemon for its status.
