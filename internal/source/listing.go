@@ -36,6 +36,8 @@ type Listing struct {
 	// this process's clock, and never later than the truth. Whoever keeps a listing judges its age by them.
 	Asked   time.Time `cbor:"-" json:"-"`
 	Allowed time.Time `cbor:"-" json:"-"`
+	// Granted is set for a private listing from memory. It is when the origin itself last let the caller in.
+	Granted time.Time `cbor:"-" json:"-"`
 	Files   []Entry   `json:"files"`
 	// Unfit has the objects of a prefix that it cannot offer as files. Whoever chooses among Files must call [Listing.Refuse].
 	Unfit []Unfit `json:"unfit,omitempty"`
