@@ -24,6 +24,9 @@ func (n *Node) AwaitsAnswer() bool { return n.busy().Questions > 0 }
 // WaitingSaves returns how many saves of listings wait for the catalog.
 func (n *Node) WaitingSaves() int { return n.busy().Saves }
 
+// CrowdWithLookups has the node count as many lookups under way as it lets outlast their callers.
+func (n *Node) CrowdWithLookups() { _ = n.loop.Call(n.listings.Crowd) }
+
 // Lookups returns how many lookups at the origin are under way.
 func (n *Node) Lookups() int { return n.busy().Lookups }
 

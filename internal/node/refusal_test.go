@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -157,11 +156,7 @@ func TestARefusalThatComesAfterMemoryIsHeardInACrowd(t *testing.T) {
 	var d detour
 	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, d.option(t)).nodes[0]
 	target := must(n.tryPull(t.Context(), model, "guest")).listing.Target()
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool { <-r.Context().Done(); return true })
-	for i := range 64 { // as many lookups as may outlast their callers
-		n.LookUpForOthers(source.Target{Repo: fmt.Sprint("org/silent-", i), Revision: source.DefaultRevision})
-	}
-	eventually(t, "the crowd is waiting for the hub", func() bool { return n.Lookups() >= 64 })
+	n.CrowdWithLookups()
 	// The hub refuses each request once memory has answered. On a slow machine one may time out first.
 	eventually(t, "a refusal is recorded", func() bool {
 		late := make(chan struct{})

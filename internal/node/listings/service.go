@@ -163,6 +163,9 @@ func (s *Service) InTurn(job func()) (done <-chan struct{}) {
 	return s.resolver.turns.Take(s.loop.Queue, job)
 }
 
+// Crowd counts as many lookups under way as may outlast their callers, for good. It is for tests, and runs on the loop.
+func (s *Service) Crowd() { s.resolver.lookups += maxOvertaken }
+
 // Work counts what is under way.
 type Work struct {
 	// Questions wait for the coordinator, Lookups for the origin, and Saves for the catalog.
