@@ -78,8 +78,10 @@ func TestAPullNeedsNoHomeIfTheCacheIsElsewhere(t *testing.T) {
 			alice := c.User(aliceUID)
 			alice = alice.With("HOME="+home, variable+"="+alice.Home, "KETTLE_HUB="+c.Hub.URL(cluster.Site))
 			c.Holds(alice.Run(0, "kettle", "pull", public.Name).Stdout, public.Name)
-			// A folder that is held in a job outlasts the job's own cache.
-			c.Holds(alice.Run(0, "kettle", "run", public.Name, "--", alice.Command("kettle").Path, "path", public.Name).Stdout, public.Name)
+			held := alice.Run(0, "kettle", "run", public.Name, "--", alice.Command("kettle").Path, "path", public.Name).Stdout
+			if !strings.HasPrefix(held, alice.Home) {
+				t.Errorf("with %s, a command in a job has another data folder: %s", variable, held)
+			}
 		}
 	}
 }
