@@ -40,7 +40,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -51,6 +53,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -124,6 +127,7 @@ type Node struct {
 	leases    *leases
 	coded     *codedLinks
 	counters  counters
+	meter     *meter.Meter
 
 	openFiles *openFiles
 	wants     *wants
@@ -136,6 +140,8 @@ type Node struct {
 	console   *jobs.Console
 	fleet     *fleetEnds
 	names     *names.Service
+	table     *replica.Service
+	tableSite tableSite
 	roster    *rosterFile
 	// keptChanged wakes watchKeeps.
 	keptChanged chan struct{}
@@ -176,7 +182,8 @@ type jobEndpoints struct {
 // Open locks the data folder and binds the node's address. The caller must then call Run.
 func Open(cfg Config) (_ *Node, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins})
+	meters := meter.New()
+	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins, Answered: meters.Answered})
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +213,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered}
+	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered, meter: meters}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -291,7 +298,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
-		MaxOpenFiles: maxOpenFiles(),
+		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,
@@ -310,6 +317,7 @@ type machine struct {
 func (m machine) Flush() time.Time {
 	due := m.Node.Flush()
 	m.node.roster.tell(m.node.names, m.Node)
+	m.node.tellTable(m.Node)
 	return due
 }
 
@@ -318,6 +326,7 @@ func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
+	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.core.SetKeeps(n.keepsFiles())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
@@ -326,7 +335,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer stop()
 	n.loop.Work(func() {
 		<-ctx.Done()
-		n.names.Leave() // It needs the links, and so the loop.
+		n.table.Leave() // It needs the links, and so the loop.
 		if n.retires() {
 			_ = n.loop.Call(n.core.Retire) // A loop that has ended says no goodbye.
 		}

@@ -29,15 +29,17 @@ import (
 // This file connects the node to package names, which manages published names.
 
 func openNames(n *Node) (*names.Service, error) {
-	cfg := n.cfg
+	cfg, table := n.cfg, names.NewTable()
+	if err := openTable(n, table); err != nil {
+		return nil, err
+	}
 	return names.Open(names.Config{
-		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Namespaces: cfg.Namespaces,
+		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, Self: cfg.Listen, Namespaces: cfg.Namespaces,
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		Roster: n.roster.listed, Former: n.roster.former, Copied: n.roster.copied, Cloned: n.roster.cloned,
 		BootstrapExpect: cfg.BootstrapExpect,
-	}, namesHost{n})
+	}, namesHost{n}, table, n.table)
 }
 
 // OwnsName reports whether a repository's name is in one of the fleet's namespaces. The hub must not be asked about
@@ -73,7 +75,7 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publishers, uid) }
 
 // Publish stores a file, or the files of a folder, and then is [names.Service.Publish]. A tag is for good, so nothing is
-// bound if a file has changed meanwhile, or if confirm, which is called once all are stored and after any wait before that, fails.
+// bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
 func (n *Node) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (names.Outcome, error) {
@@ -100,45 +102,43 @@ func (n *Node) Unpublish(ctx context.Context, target source.Target, waiting func
 	return n.names.Unpublish(ctx, target, waiting)
 }
 
-// Drain is [names.Service.Drain], and then fails if the node has pins. Nobody can know that an origin will still have a
-// pinned release, so only the operator can say that this copy may go.
+// Drain is [names.Service.Drain], and then fails if the node has pins or additions that no keeper answers for. Nobody can know
+// that another copy of those will last, so only the operator can say that this one may go.
 func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
 	outcome, err := n.names.Drain(ctx, undo, waiting)
 	if err != nil || undo {
 		return outcome, err
 	}
 	pins, err := n.collector.Pins()
-	if err != nil || len(pins) == 0 {
-		return outcome, err
-	}
-	// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
-	var ids []manifest.Hash
-	keepable := func(pin inventory.Release) bool { return n.names.Owns(pin.Name) || pin.Version == pin.ID.String() }
-	for _, pin := range pins {
-		if keepable(pin) {
-			ids = append(ids, pin.ID)
-		}
-	}
-	kept, err := n.names.KeptElsewhere(ctx, ids, outcome, waiting)
 	if err != nil {
 		return outcome, err
 	}
-	var pinned []string
-	for _, pin := range pins {
-		if !kept[pin.ID] || !keepable(pin) {
-			pinned = append(pinned, fmt.Sprintf("%s (%.12s)", pin.Name, pin.Version))
+	additions, err := n.collector.Additions()
+	if err != nil {
+		return outcome, err
+	}
+	handedOver := map[manifest.Hash]bool{}
+	for _, b := range outcome.Bindings {
+		handedOver[b.ID], handedOver[cmp.Or(b.Folder, b.ID)] = true, true
+	}
+	var left []string
+	for _, r := range slices.Concat(pins, additions) {
+		// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
+		keepable := n.names.Owns(r.Name) || r.Version == r.ID.String()
+		if name := fmt.Sprintf("%s (%.12s)", r.Name, r.Version); (!keepable || !handedOver[r.ID]) && !slices.Contains(left, name) {
+			left = append(left, name)
 		}
 	}
-	if len(pinned) == 0 {
+	if len(left) == 0 {
 		return outcome, nil
 	}
 	const maxNamed = 20
-	if more := len(pinned) - maxNamed; more > 0 {
-		pinned = append(pinned[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
+	if more := len(left) - maxNamed; more > 0 {
+		left = append(left[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
 	}
-	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned on it: %s; "+
-		"pull and pin on another machine what you still need, `kettle unpin` it here, and drain again",
-		english.WordSeries(pinned, "and"))
+	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned or added on it: %s; "+
+		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again",
+		english.WordSeries(left, "and"))
 }
 
 // retires reports whether the site may forget this machine once it has stopped: it has been drained, and has no addition and no pin.
@@ -171,6 +171,7 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 // Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing, and leaves each file
 // with an inode of its own.
 func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, _ error) {
+	n.noteKept()
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
@@ -282,18 +283,20 @@ func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
 	}
 }
 
-// Capacity implements names.Host.
-func (n namesHost) Capacity() int64 {
-	usage, _ := n.collector.Usage() // If that fails, the disk counts as full.
-	capacity := usage.Bytes + usage.Free - n.reloaded.Load().KeepFree
-	if usage.Quota > 0 {
-		return min(capacity, usage.Quota)
+// Lasting implements names.Host.
+func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
+	var machines []wire.Keeper
+	var absent bool
+	if err := n.loop.CallWithin(ctx, func() {
+		for _, m := range n.core.Lasting() {
+			machines = append(machines, wire.Keeper{Addr: m.Addr, Rack: m.Rack})
+		}
+		absent = n.core.Absent() > 0
+	}); err != nil {
+		return nil, false, err
 	}
-	return capacity
+	return machines, absent, nil
 }
-
-// CouldKeep implements names.Host.
-func (namesHost) CouldKeep(context.Context, []source.Key) error { return nil }
 
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
 // full identifier would be enough to pull the files.

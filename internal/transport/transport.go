@@ -15,15 +15,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxHandshakes bounds the connections that have not yet proven the fleet key, and maxAccepted those that have.
-	maxHandshakes = 2048
-	maxAccepted   = 8192
+	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has two
+	// for each member.
+	maxAccepted = 1 << 15
 )
 
 // Handler is given what links receive. Each link calls it from a goroutine of its own, in order, and reads no further
@@ -80,6 +81,7 @@ type Transport struct {
 	uploadLimit, downloadLimit atomic.Pointer[throttle]
 	uploadWait                 atomic.Int64 // nanoseconds, summed over links
 	credentials                credentials
+	others                     *otherProtocols
 
 	sentData, sentControl atomic.Int64
 	// siteWriters counts the links inside the site that have something to send.
@@ -89,8 +91,8 @@ type Transport struct {
 // Listen binds the node's address.
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
-		cfg: cfg, handshakes: newStreamSet(maxHandshakes), accepted: newStreamSet(maxAccepted),
-		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS},
+		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes()), accepted: newStreamSet(maxAccepted),
+		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS}, others: newOtherProtocols(),
 	}
 	t.SetRates(cfg.UploadRate, cfg.DownloadRate)
 	t.ctx, t.stop = context.WithCancel(context.Background())

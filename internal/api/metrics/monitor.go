@@ -6,7 +6,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -24,6 +26,7 @@ type Node interface {
 	// Ready says why the node could not take part in a release, or returns nil.
 	Ready(ctx context.Context) error
 	Usage() (inventory.Usage, error)
+	WriteMeters(w io.Writer)
 }
 
 // Mux is where the handlers go.
@@ -35,9 +38,9 @@ type Mux interface {
 //
 //	/metrics   in Prometheus's text format
 //	/healthz   200 while the node's loop answers: if not, restart it
-//	/readyz    200 while it is also with a majority of its site, and its address and disk work: if not, the body says why
+//	/readyz    200 while it is also with a majority of its site, or ahead of it in an upgrade, and its address and disk work: if not, the body says why
 func Mount(mux Mux, node Node) {
-	mux.Handle("GET /healthz", handler(node, func(http.ResponseWriter, status.Node) error { return nil }))
+	mux.Handle("GET /healthz", handler(node, func(context.Context, http.ResponseWriter, status.Node) {}))
 	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
@@ -45,26 +48,25 @@ func Mount(mux Mux, node Node) {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
-	mux.Handle("GET /metrics", handler(node, func(w http.ResponseWriter, s status.Node) error {
+	mux.Handle("GET /metrics", handler(node, func(ctx context.Context, w http.ResponseWriter, s status.Node) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		usage, err := node.Usage()
 		writeMetrics(w, s, usage, err)
+		family(w, "gauge", "ready", "Whether /readyz answers 200.")("", float64(one(node.Ready(ctx) == nil)))
+		node.WriteMeters(w)
 		metrics.WriteProcMetrics(w)
 		metrics.WriteFDMetrics(w)
-		return nil
 	}))
 }
 
-func handler(node Node, answer func(http.ResponseWriter, status.Node) error) http.Handler {
+func handler(node Node, answer func(context.Context, http.ResponseWriter, status.Node)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
-		s, err := node.Status(ctx)
-		if err == nil {
-			err = answer(w, s)
-		}
-		if err != nil {
+		if s, err := node.Status(ctx); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			answer(ctx, w, s)
 		}
 	})
 }
@@ -79,7 +81,9 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	gauge := func(name, help string, value int64) { family(w, "gauge", name, help)("", float64(value)) }
 	counter := func(name, help string, value int64) { family(w, "counter", name, help)("", float64(value)) }
 
-	family(w, "gauge", "info", "The node's site and version.")(fmt.Sprintf("{site=%q,version=%q}", s.Site, s.Version), 1)
+	info := fmt.Sprintf(`{site=%q,version=%q,protocol="%d"}`, s.Site, s.Version, s.Protocol)
+	family(w, "gauge", "info", "The node's site, release and protocol.")(info, 1)
+	gauge("other_protocol_machines", "Machines of the site that the node has lately found to speak another protocol.", int64(len(s.OtherProtocols)))
 	gauge("members", "Live nodes of the site, as this node sees it.", int64(s.Members))
 	gauge("has_coordinator", "Whether the node follows a coordinator, or is one.", one(s.Coordinator != ""))
 	gauge("has_quorum", "Whether the node is in touch with a majority of its site.", one(s.Quorum))
@@ -87,6 +91,10 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	gauge("warnings", "Warnings in kettle status.", int64(len(s.Warnings)))
 	gauge("holding_up", "Machines that are waiting for this one, which is slow to pass pieces on.", holdingUp(s))
 	gauge("site_holdups", "Machines of the site that others are waiting for; kettle status names them.", int64(len(s.Holdups)))
+	if s.Names != nil {
+		gauge("releases_lacking_copies", "Published releases with fewer than two keepers; only the coordinator counts them.", int64(s.Names.Short))
+		gauge("releases_without_copies", "Those of them with no keeper at all.", int64(s.Names.Lost))
+	}
 	gauge("leases", "Leases that the node is working on.", int64(s.Leases))
 	gauge("helping_files", "Files that the node is fetching or holding only for others.", int64(s.Helping))
 	gauge("neighbours", "Links on which the node trades pieces.", int64(s.Neighbours))
@@ -118,6 +126,10 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 
 	gauge("store_files", "Stored files.", int64(usage.Files))
 	gauge("store_bytes", "Stored files at their full size, as the quota counts them.", usage.Bytes)
+	kept := family(w, "gauge", "kept_bytes", "Stored files that are never evicted, by the reason.")
+	for _, reason := range slices.Sorted(maps.Keys(s.Kept)) {
+		kept(fmt.Sprintf("{reason=%q}", reason), float64(s.Kept[reason]))
+	}
 	gauge("store_quota_bytes", "The --quota, or zero.", usage.Quota)
 	if diskErr == nil {
 		gauge("disk_free_bytes", "Free disk space, less what downloads have yet to write.", usage.Free)

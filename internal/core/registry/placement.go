@@ -1,0 +1,252 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// Copies is how many machines keep each published release.
+	Copies = 2
+	// maxKeepers bounds the machines that are told to keep a release, if one after another makes no progress.
+	maxKeepers = 2 * Copies
+)
+
+// CopyIndex is what the nodes that answer have said of their copies, at one moment.
+type CopyIndex struct {
+	nodes  []wire.Keeper // the lasting ones
+	copies map[uint64][]holder
+	// uncounted has the spot machines that keep each release. To the rest of the index their copies are only cached.
+	uncounted map[uint64][]wire.Keeper
+	// racks has those of each site's lasting machines.
+	racks map[string]map[string]bool
+	// busy counts the copies that each node is getting.
+	busy map[wire.Addr]int
+}
+
+type holder struct {
+	wire.Keeper
+	state wire.CopyState
+}
+
+// NewCopyIndex indexes the reports of some nodes. It counts an address once.
+func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
+	c := &CopyIndex{
+		copies: map[uint64][]holder{}, uncounted: map[uint64][]wire.Keeper{},
+		racks: map[string]map[string]bool{}, busy: map[wire.Addr]int{},
+	}
+	for _, node := range nodes {
+		if _, seen := c.busy[node.Addr]; seen {
+			continue
+		}
+		c.busy[node.Addr] = 0
+		for _, held := range node.Copies {
+			c.Note(held.Key, node, held.State)
+		}
+		if node.Spot {
+			continue
+		}
+		node.Copies = nil
+		c.nodes = append(c.nodes, node)
+		if c.racks[node.Site] == nil {
+			c.racks[node.Site] = map[string]bool{}
+		}
+		c.racks[node.Site][node.Rack] = true
+	}
+	return c
+}
+
+// Note adds a copy to the index.
+func (c *CopyIndex) Note(key uint64, node wire.Keeper, state wire.CopyState) {
+	node.Copies = nil
+	if node.Spot && state > wire.CopyCached {
+		c.uncounted[key] = append(c.uncounted[key], node)
+		if state != wire.CopyWhole {
+			return
+		}
+		state = wire.CopyCached
+	}
+	c.copies[key] = append(c.copies[key], holder{node, state})
+	if state == wire.CopyFilling || state == wire.CopyStalled {
+		c.busy[node.Addr]++
+	}
+}
+
+// Having returns the nodes whose copy of a binding is in one of some states.
+func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.Keeper) {
+	for _, h := range c.copies[key] {
+		if slices.Contains(states, h.state) {
+			nodes = append(nodes, h.Keeper)
+		}
+	}
+	return nodes
+}
+
+// Candidates returns the lasting machines that could keep a copy of a binding beside first, the best one first.
+func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keeper) {
+	states := map[wire.Addr]wire.CopyState{}
+	for _, h := range c.copies[key] {
+		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
+			states[h.Addr] = h.state
+		}
+	}
+	var ranked []candidate
+	for _, node := range c.nodes {
+		if state := states[node.Addr]; node.Addr != first.Addr {
+			ranked = append(ranked, candidate{
+				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
+				farSite: node.Site != first.Site, sameRack: sameRack(node, first),
+				state: state, busy: c.busy[node.Addr], draw: hash(key, node.Addr),
+			})
+		}
+	}
+	slices.SortFunc(ranked, candidate.compare)
+	for _, r := range ranked {
+		nodes = append(nodes, r.Keeper)
+	}
+	return nodes
+}
+
+// candidate is a machine, and what ranks it.
+type candidate struct {
+	wire.Keeper
+	failed, farSite, sameRack bool
+	state                     wire.CopyState
+	busy                      int
+	draw                      uint64
+}
+
+func (a candidate) compare(b candidate) int {
+	return cmp.Or(
+		cmp.Compare(count(a.failed), count(b.failed)),
+		cmp.Compare(count(a.state < wire.CopyFilling), count(b.state < wire.CopyFilling)), // A keeper stays one.
+		cmp.Compare(count(a.farSite), count(b.farSite)),                                   // A copy is quick within a site.
+		cmp.Compare(count(a.sameRack), count(b.sameRack)),
+		cmp.Compare(b.state, a.state),
+		cmp.Compare(a.busy, b.busy),
+		cmp.Compare(a.Bytes, b.Bytes),
+		cmp.Compare(a.draw, b.draw),
+	)
+}
+
+func count(so bool) int64 {
+	if so {
+		return 1
+	}
+	return 0
+}
+
+// Recruit returns a node that the coordinator of a site should tell to keep a binding, if it has too few keepers. Of the
+// sites that have the files, only the first by name does that, so that they do not all add a copy.
+//
+// Asked says when each node was last told, as a count that rises. Those that never were come first, and the rest take
+// turns. A node forgets its refusal, so the best few would otherwise be asked for ever.
+func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
+	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+	if len(c.Having(key, wire.CopyWhole, wire.CopyFilling)) >= Copies || len(keepers) >= maxKeepers {
+		return wire.Keeper{}, false
+	}
+	sources := c.Having(key, wire.CopyWhole)
+	adopting := len(sources) == 0
+	if adopting {
+		sources = c.Having(key, wire.CopyCached)
+	}
+	if len(sources) == 0 {
+		return wire.Keeper{}, false
+	}
+	first := slices.MinFunc(sources, func(a, b wire.Keeper) int { return cmp.Compare(a.Site, b.Site) })
+	unfit := slices.Concat(keepers, c.Having(key, wire.CopyRefused))
+	fit := func(node wire.Keeper) bool {
+		return !node.Spot && !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr })
+	}
+	if first.Site != site || adopting && fit(first) { // One that has the files and cannot keep them still serves them.
+		return first, first.Site == site
+	}
+	candidates := c.Candidates(key, first)
+	stalled := c.Having(key, wire.CopyStalled)
+	suspect := func(node wire.Keeper) int64 { // The link from its rack may be the cause.
+		return count(slices.ContainsFunc(stalled, func(other wire.Keeper) bool { return sameRack(node, other) }))
+	}
+	slices.SortStableFunc(candidates, func(a, b wire.Keeper) int {
+		return cmp.Or(cmp.Compare(asked[a.Addr], asked[b.Addr]), cmp.Compare(suspect(a), suspect(b)))
+	})
+	for _, node := range candidates {
+		if fit(node) {
+			return node, true
+		}
+	}
+	return wire.Keeper{}, false
+}
+
+// InOneRack reports whether a binding's only two copies are in one rack of a site that has another.
+func (c *CopyIndex) InOneRack(key uint64, site string) bool {
+	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+	return len(keepers) == Copies && keepers[0].Site == site && sameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1
+}
+
+// Apart returns a machine in another rack for a binding that is InOneRack. Once that has a copy, one of the first two is surplus.
+// Asked is as in Recruit.
+func (c *CopyIndex) Apart(key uint64, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
+	first := c.Having(key, wire.CopyWhole)[0]
+	candidates := slices.DeleteFunc(c.Candidates(key, first), func(node wire.Keeper) bool {
+		return node.Site != first.Site || sameRack(node, first)
+	})
+	if len(candidates) == 0 {
+		return wire.Keeper{}, false
+	}
+	return slices.MinFunc(candidates, func(a, b wire.Keeper) int { return cmp.Compare(asked[a.Addr], asked[b.Addr]) }), true
+}
+
+// Obstacle returns a stalled node that should give up its copy, if the stalled ones leave no place for another to try. It is the one
+// that was asked last, unless that has been told so in vain. The earlier ones go on, since they may only be in a long step that shows no progress.
+func (c *CopyIndex) Obstacle(key uint64, site string, asked, yielded map[wire.Addr]int) (_ wire.Keeper, ok bool) {
+	stalled := c.Having(key, wire.CopyStalled)
+	others := NewCopyIndex(nil)
+	others.nodes = c.nodes
+	for _, h := range c.copies[key] {
+		if h.state == wire.CopyStalled {
+			h.state = wire.CopyRefused
+		}
+		others.Note(key, h.Keeper, h.state)
+	}
+	if _, wanted := others.Recruit(key, site, asked); !wanted || len(stalled) == 0 {
+		return wire.Keeper{}, false
+	}
+	return slices.MaxFunc(stalled, func(a, b wire.Keeper) int {
+		return cmp.Or(cmp.Compare(yielded[b.Addr], yielded[a.Addr]), cmp.Compare(asked[a.Addr], asked[b.Addr]), a.Addr.Compare(b.Addr))
+	}), true
+}
+
+// Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on. Those are the
+// first in rank, and the first in another rack, or else the second.
+func (c *CopyIndex) Surplus(key uint64) (surplus, enough []wire.Keeper) {
+	whole := c.Having(key, wire.CopyWhole)
+	if len(whole) < Copies {
+		return nil, nil
+	}
+	slices.SortFunc(whole, func(a, b wire.Keeper) int { return compareRank(key, a.Addr, b.Addr) })
+	if apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !sameRack(k, whole[0]) }); apart > 1 {
+		whole[1], whole[apart] = whole[apart], whole[1]
+	}
+	return slices.Concat(c.Having(key, wire.CopyStalled), c.uncounted[key], whole[Copies:]), whole[:Copies]
+}
+
+// Spare reports whether a whole keeper may give up its copy because of some other whole ones. All nodes agree on the
+// ranks, and the two that Surplus would choose among all keepers are spare beside no others. So however many are told to
+// give up theirs at once, those two never do.
+func Spare(key uint64, keeper wire.Keeper, others []wire.Keeper) bool {
+	all := NewCopyIndex(nil)
+	for _, node := range append([]wire.Keeper{keeper}, others...) {
+		all.Note(key, node, wire.CopyWhole)
+	}
+	surplus, _ := all.Surplus(key)
+	return slices.ContainsFunc(surplus, func(k wire.Keeper) bool { return k.Addr == keeper.Addr })
+}
+
+func sameRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack == b.Rack }
+
+func compareRank(key uint64, a, b wire.Addr) int {
+	return cmp.Or(cmp.Compare(hash(key, a), hash(key, b)), a.Compare(b))
+}

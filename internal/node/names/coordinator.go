@@ -1,0 +1,181 @@
+package names
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// coordinator is what a node does for published releases while it coordinates its site. It saves nothing and decides no
+// name, so two at once do no harm, and a new one needs only the keepers' next reports.
+type coordinator struct {
+	*Service
+	ctx   context.Context // It ends with the role.
+	began time.Time
+	// wake starts a round of repair, and posted one of telling the members.
+	wake, posted chan struct{}
+	// lacking has the bindings with too few whole copies. Only run uses it.
+	lacking map[uint64]*lack
+	// fresh has, for each live binding, until when its keepers may not have reported it. Only run uses it.
+	fresh map[uint64]time.Time
+
+	guard sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
+	// reports are those of the members that have any copy.
+	reports map[wire.Addr]report
+	// lasting and absent are the last answer of Host.Lasting.
+	lasting map[wire.Addr]wire.Keeper
+	absent  bool
+	sites   map[string]*poller
+	// current is the notice for the members, and told has the version that each has had.
+	current wire.NameNotice
+	told    map[wire.Addr]uint64
+}
+
+// report is the last word of one keeper.
+type report struct {
+	wire.Keeper
+	at   time.Time
+	link wire.Link // on which it reports
+}
+
+// newCoordinator is called with Service.mu held.
+func newCoordinator(s *Service) *coordinator {
+	return &coordinator{
+		Service: s, ctx: s.term, began: time.Now(), wake: make(chan struct{}, 1), posted: make(chan struct{}, 1),
+		reports: map[wire.Addr]report{}, sites: map[string]*poller{}, told: map[wire.Addr]uint64{},
+		current: s.notice, // Its warnings stand until the keepers have reported.
+	}
+}
+
+func (c *coordinator) run() {
+	c.enlist()
+	c.passOnSites()
+	for ok := pause(c.ctx, retryPatience, nil); ok; ok = pause(c.ctx, c.tick(beatPause), c.wake) {
+		c.enlist()
+		if !c.inUse() {
+			c.post(nil, nil)
+		} else if c.countMembers(c.ctx) == nil {
+			c.repair(registry.NewCopyIndex(c.machines()))
+		}
+		pause(c.ctx, retryPause, nil) // Reports that come together share a round.
+	}
+}
+
+// countMembers asks the membership which machines could keep a copy.
+func (c *coordinator) countMembers(ctx context.Context) error {
+	machines, absent, err := c.host.Lasting(ctx)
+	if err != nil || len(machines) == 0 { // The role is ending.
+		return errNoCoordinator
+	}
+	lasting := make(map[wire.Addr]wire.Keeper, len(machines))
+	for _, m := range machines {
+		m.Site = c.cfg.Site
+		lasting[m.Addr] = m
+	}
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	c.lasting, c.absent = lasting, absent
+	return nil
+}
+
+// hear records a member's report. The link is nil unless the member has called on it.
+func (c *coordinator) hear(from wire.NameReport, link wire.Link) {
+	c.learnNamespaces(from.Namespaces)
+	if from.Informed {
+		c.greet()
+	}
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	addr := from.Keeper.Addr
+	last := c.reports[addr]
+	if link == nil {
+		link = last.link
+	}
+	if c.reports[addr] = (report{from.Keeper, time.Now(), link}); len(from.Keeper.Copies) == 0 {
+		delete(c.reports, addr)
+	}
+	if !slices.Equal(last.Copies, from.Keeper.Copies) {
+		signal(c.wake)
+	}
+}
+
+// hungUp forgets a keeper whose link has closed, so that one which has crashed is missed at once.
+func (c *coordinator) hungUp(link wire.Link) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	if c.reports[link.Peer()].link == link {
+		delete(c.reports, link.Peer())
+		signal(c.wake)
+	}
+}
+
+// ownKeepers returns the reports of this site's keepers that answer. The caller holds guard.
+func (c *coordinator) ownKeepers() (nodes []wire.Keeper) {
+	maps.DeleteFunc(c.reports, func(_ wire.Addr, r report) bool { return time.Since(r.at) > reportLife })
+	for addr, r := range c.reports {
+		if _, counts := c.lasting[addr]; counts { // All members are marked as spot.
+			r.Spot = false
+		}
+		nodes = append(nodes, r.Keeper)
+	}
+	return nodes
+}
+
+// keepers returns the reports of the fleet's keepers that answer, and the other sites' samples of further machines.
+func (c *coordinator) keepers() []wire.Keeper {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	nodes := c.ownKeepers()
+	for _, p := range c.sites {
+		nodes = append(nodes, p.keepers...)
+	}
+	return nodes
+}
+
+// machines returns the keepers, and after them every lasting member.
+func (c *coordinator) machines() []wire.Keeper {
+	nodes := c.keepers()
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	return slices.AppendSeq(nodes, maps.Values(c.lasting))
+}
+
+// keepersForOtherSites returns this site's keepers, and a few lasting members at random.
+func (c *coordinator) keepersForOtherSites() []wire.Keeper {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	spare := slices.Collect(maps.Values(c.lasting))
+	rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
+	return append(c.ownKeepers(), spare[:min(len(spare), 2*maxSample)]...)
+}
+
+// place says who has a release, and who should be asked to keep it.
+func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wire.NameReply, _ error) {
+	pause(ctx, retryPatience-time.Since(c.began), nil) // The keepers report meanwhile.
+	if err := c.countMembers(ctx); err != nil {
+		return reply, err
+	}
+	index := registry.NewCopyIndex(c.machines())
+	reply.Keepers = index.Having(query.Key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled, wire.CopyCached)
+	reply.Candidates = index.Candidates(query.Key, query.Beside)
+	asked := map[wire.Addr]bool{}
+	for _, addr := range query.Except {
+		asked[addr] = true
+	}
+	if i := slices.IndexFunc(reply.Candidates, func(node wire.Keeper) bool { return !asked[node.Addr] }); i >= 0 {
+		reply.Candidates = reply.Candidates[i : i+1]
+	}
+	reply.Unanswered = c.silentSites()
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	if _, reply.Lasting = c.lasting[query.Beside.Addr]; c.absent {
+		reply.Unanswered = append(reply.Unanswered, c.cfg.Site)
+	}
+	return reply, nil
+}

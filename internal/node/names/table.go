@@ -1,0 +1,136 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/replica"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// maxCommitted is how many tombstones go into one command.
+const maxCommitted = 16
+
+// Replica keeps this node's table in step with its site's voters, and on the disk. It is a [replica.Service].
+type Replica interface {
+	Propose(ctx context.Context, subject string, command []byte) (answer []byte, _ error)
+	Sync(ctx context.Context) error
+	Learn(records ...[]byte)
+	Save(ctx context.Context) error
+	Status() replica.Status
+	Position() wire.Position
+	HeardSites(answered bool, recalled wire.Position)
+	SetInUse()
+	SetDrained(drained bool)
+}
+
+// Table is a node's [registry.Table], made safe for concurrent use. Only the node's Replica writes to it.
+type Table struct {
+	// changed has a value after any change.
+	changed chan struct{}
+
+	mu    sync.RWMutex // is taken after every other lock
+	table registry.Table
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table { return &Table{changed: make(chan struct{}, 1)} }
+
+// Merge is [registry.Table.MergeRecord].
+func (t *Table) Merge(record []byte) (changed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if changed = t.table.MergeRecord(record); changed {
+		signal(t.changed)
+	}
+	return changed
+}
+
+// Records is [registry.Table.Records].
+func (t *Table) Records() (records iter.Seq[[]byte]) {
+	t.read(func(t *registry.Table) { records = t.Records() })
+	return records
+}
+
+// Digest is [registry.Table.Digest].
+func (t *Table) Digest() (digest uint64) {
+	t.read(func(t *registry.Table) { digest = t.Digest() })
+	return digest
+}
+
+// Decide is [registry.Table.Decide].
+func (t *Table) Decide(command []byte) (records [][]byte, answer []byte) {
+	t.read(func(t *registry.Table) { records, answer = t.Decide(command, time.Now()) })
+	return records, answer
+}
+
+// read calls f with the table, which f must neither change nor keep.
+func (t *Table) read(f func(t *registry.Table)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	f(&t.table)
+}
+
+func (s *Service) read(f func(t *registry.Table)) { s.table.read(f) }
+
+// binding returns the table's binding with a key.
+func (s *Service) binding(key uint64) (b wire.Binding, ok bool) {
+	s.read(func(t *registry.Table) { b, ok = t.Get(key) })
+	return b, ok
+}
+
+// learn merges bindings that the voters of some site have committed.
+func (s *Service) learn(bindings ...wire.Binding) { s.replica.Learn(registry.Records(bindings...)...) }
+
+// save returns once the table is on this node's disk, or that has failed.
+func (s *Service) save(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	return s.replica.Save(ctx)
+}
+
+// agree returns once this node has all that its site's voters had committed at the call.
+func (s *Service) agree(ctx context.Context) error {
+	if !s.inUse() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	return s.replica.Sync(ctx)
+}
+
+// propose has the site's voters decide a change to a name. After an error that may pass, it may take effect all the same.
+func (s *Service) propose(ctx context.Context, name string, change registry.Change) (wire.Binding, error) {
+	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+	defer cancel()
+	answer, err := s.replica.Propose(ctx, strings.ToLower(name), change.Encode())
+	if err != nil {
+		return wire.Binding{}, s.errNoMajority()
+	}
+	return registry.ReadVerdict(answer)
+}
+
+// commit returns once a majority of the site's voters has some publishes of one name on its disks.
+func (s *Service) commit(ctx context.Context, waiting func(reason string), publishes ...wire.Binding) error {
+	for some := range slices.Chunk(publishes, maxCommitted) {
+		if err := retry(ctx, waiting, func() error {
+			_, err := s.propose(ctx, some[0].Name, registry.Change{Commit: some})
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) errNoMajority() error {
+	return errcode.New(errcode.Unavailable, "a change of names needs a majority of the voters of site %s; %s",
+		s.cfg.Site, cmp.Or(s.replica.Status().Trouble, "see `kettle status`"))
+}
