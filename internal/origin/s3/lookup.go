@@ -68,7 +68,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 			return source.Listing{}, err
 		}
 	}
-	listing.Files, err = b.folder(ctx, prefix)
+	listing.Files, listing.Unfit, err = b.folder(ctx, prefix)
 	if errcode.Is(err, errcode.FileNotFound) {
 		if named.Key.Valid() && !named.marker { // It is empty, and stands for no folder.
 			listing.Files = []source.Entry{named.Entry}
@@ -187,7 +187,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 		return file, nil
 	}
 	if file.Key, err = source.URLKey(b.objectURL(key), file.ETag, size); err != nil {
-		return file, r.Fail(errcode.Invalid, "%v", err)
+		return file, r.Fail(errcode.Invalid, "%w", err)
 	}
 	sum, err := b.checksum(ctx, key, resp)
 	file.Key = file.Key.With(sum)
