@@ -41,7 +41,8 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 	}
 	return node.Config{
 		Data: s.Data, Site: s.Site, Rack: s.Rack, Labels: s.Labels, Hub: s.Hub, Origins: origins,
-		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
+		Listen: addresses.Listen, Join: addresses.Join, Contacts: addresses.Contacts,
+		Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
 		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,

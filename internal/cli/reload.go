@@ -158,7 +158,8 @@ func (d *daemon) resolve(ctx context.Context) bool {
 		d.log.Info("the seeds have new addresses", "join", fmt.Sprint(a.Join), "remote", fmt.Sprint(a.Remotes))
 	}
 	d.cfg.Listen = a.Listen
-	d.cfg.Join = a.Join
+	same = same && slices.Equal(a.Contacts, d.cfg.Contacts) // They change too often to log.
+	d.cfg.Join, d.cfg.Contacts = a.Join, a.Contacts
 	d.cfg.Remotes = a.Remotes
 	return !same
 }

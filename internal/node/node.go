@@ -64,10 +64,11 @@ type Config struct {
 	Listen wire.Addr
 	// MovedFrom is the node's previous address, if it is restarting because its address has changed.
 	MovedFrom wire.Addr
-	Join      []wire.Addr
-	Key       auth.Key
-	OldKeys   []auth.Key
-	Hub       string
+	// Join has the seeds, and Contacts further nodes through which the site may be found.
+	Join, Contacts []wire.Addr
+	Key            auth.Key
+	OldKeys        []auth.Key
+	Hub            string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
 	// AccessGrace is as in listings.Config. Nil means the default.
@@ -286,7 +287,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 	cfg := n.cfg
 	return core.Config{
 		Site: membership.Config{
-			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Spot: cfg.Spot,
+			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Contacts: cfg.Contacts, Spot: cfg.Spot,
 			GiveUpAfter:  cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter),
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),

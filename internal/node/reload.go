@@ -19,7 +19,7 @@ func (n *Node) Reload(cfg Config) error {
 	return n.loop.Call(func() {
 		n.coded.wanRate = cfg.WANRate
 		n.core.Reconfigure(core.Changes{
-			Seeds: cfg.Join, Remotes: cfg.Remotes, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
+			Seeds: cfg.Join, Contacts: cfg.Contacts, Remotes: cfg.Remotes, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		})
 	})
 }

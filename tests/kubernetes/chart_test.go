@@ -37,7 +37,16 @@ type object struct {
 		Template struct {
 			Metadata struct{ Labels map[string]string }
 			Spec     struct {
-				Priority   string `yaml:"priorityClassName"`
+				Priority string `yaml:"priorityClassName"`
+				Affinity struct {
+					Node struct {
+						Required struct {
+							Terms []struct {
+								Needs []need `yaml:"matchExpressions"`
+							} `yaml:"nodeSelectorTerms"`
+						} `yaml:"requiredDuringSchedulingIgnoredDuringExecution"`
+					} `yaml:"nodeAffinity"`
+				}
 				Containers []container
 				Volumes    []struct {
 					CSI struct {
@@ -49,6 +58,18 @@ type object struct {
 			}
 		}
 	}
+}
+
+// need is what a pod asks of one of its machine's labels.
+type need struct {
+	Key, Operator string
+	Values        []string
+}
+
+func (n need) metBy(labels map[string]string) bool {
+	value, exists := labels[n.Key]
+	in := exists && slices.Contains(n.Values, value)
+	return map[string]bool{"Exists": exists, "DoesNotExist": !exists, "In": in, "NotIn": !in}[n.Operator]
 }
 
 type container struct {
@@ -127,17 +148,44 @@ func selected(objects map[string]object, service string) (names []string) {
 
 func TestTheChartsServicesLeadToTheRightPods(t *testing.T) {
 	for values, want := range map[string]string{
-		"ipv6=true":                                "[kettle-seed] [kettle-seed] 5",
-		"seeds.nodeLabel=example.com/seed":         "[kettle-seed] [kettle-member kettle-seed] 6",
-		"endpoint.enabled=false,csi.enabled=false": "[kettle-seed] [] 2",
+		"ipv6=true":                                "[kettle-seed] [kettle-seed] [kettle-seed] 6",
+		"seeds.nodeLabel=example.com/seed":         "[kettle-seed] [kettle-member kettle-seed] [kettle-member kettle-seed] 7",
+		"endpoint.enabled=false,csi.enabled=false": "[kettle-seed] [kettle-seed] [] 3",
+		"spot.nodeLabel=spot":                      "[kettle-seed] [kettle-seed kettle-spot] [kettle-seed kettle-spot] 7",
 	} {
 		objects := render(t, values)
-		if got := fmt.Sprint(selected(objects, "kettle-seeds"), selected(objects, "kettle"), len(objects)); got != want {
-			t.Errorf("with %s, the seeds, the endpoints and the number of objects are %s", values, got)
+		if got := fmt.Sprint(selected(objects, "kettle-seeds"), selected(objects, "kettle-nodes"), selected(objects, "kettle"), len(objects)); got != want {
+			t.Errorf("with %s, the seeds, the nodes, the endpoints and the number of objects are %s", values, got)
 		}
 	}
 	if said, err := helm(t, "template", chart); err == nil || !bytes.Contains(said, []byte("--set site=")) {
 		t.Errorf("with no site: %s", said)
+	}
+}
+
+func TestEveryMachineGetsOneDaemonAndOnlySpotOnesAreMarked(t *testing.T) {
+	machines := []map[string]string{{}, {"seed": ""}, {"kind": "spot"}, {"kind": "other"}, {"seed": "", "kind": "spot"}}
+	for values, want := range map[string]string{
+		"seeds.nodeLabel=seed":                          "[member seed member member seed]",
+		"spot.nodeLabel=kind":                           "[seed seed spot! spot! spot!]",
+		"seeds.nodeLabel=seed,spot.nodeLabel=kind=spot": "[member seed spot! member spot!]",
+	} {
+		got := make([]string, len(machines))
+		for _, o := range render(t, values, "csi.enabled=false") {
+			pod := o.Spec.Template.Spec
+			for i, labels := range machines {
+				if o.Kind != "DaemonSet" || slices.ContainsFunc(pod.Affinity.Node.Required.Terms[0].Needs, func(n need) bool { return !n.metBy(labels) }) {
+					continue
+				}
+				got[i] += strings.TrimPrefix(o.Metadata.Name, "kettle-")
+				if slices.Contains(pod.Containers[0].Env, struct{ Name, Value string }{"KETTLE_SPOT", "true"}) {
+					got[i] += "!"
+				}
+			}
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("with %s, the machines get %s", values, got)
+		}
 	}
 }
 
@@ -183,7 +231,7 @@ func startDaemon(c *cluster.Cluster, daemon container, ip, seed string) (data st
 	data = filepath.Join(u.Home, "data")
 	c.Must(os.WriteFile(filepath.Join(u.Home, "fleet.key"), []byte(c.Key.Text()), 0o644))
 	place := strings.NewReplacer("$(HOST_IP)", ip, "/var/lib/kettle", data, "/run/secrets/kettle", u.Home,
-		"kettle-seeds.infra.svc.cluster.local", seed)
+		"kettle-seeds.infra.svc.cluster.local", seed, "kettle-nodes.infra.svc.cluster.local", seed)
 	for _, variable := range daemon.Env {
 		u = u.With(variable.Name + "=" + place.Replace(variable.Value))
 	}

@@ -44,6 +44,11 @@ seeds:
   # that seeds with empty disks cannot start a second site. For a smaller cluster, lower settings.bootstrap-expect.
   count: 3
 
+spot:
+  # Machines with this label, as KEY or KEY=VALUE, may be taken away at any time: karpenter.sh/capacity-type=spot, say, or
+  # cloud.google.com/gke-spot. Any number of them can then vanish without a pause. They are never seeds, so keep three others.
+  nodeLabel: ""
+
 # A Service that leads each pod to the hub endpoint on its own machine. The endpoint then listens on the machine's
 # address, without a key or encryption, and not just on loopback.
 endpoint:

@@ -41,8 +41,10 @@ type Settings struct {
 	Labels           []string
 	Listen           string
 	Join, Remotes    []string
-	KeyFile          string
-	Hub              string
+	// Discover has names that list the site's live machines.
+	Discover []string
+	KeyFile  string
+	Hub      string
 	// Endpoint is empty unless someone chose one.
 	Endpoint string
 	// EndpointNames are host names by which callers may address the endpoint.
@@ -95,6 +97,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Listen, "listen", "",
 		"`ADDRESS` at which other nodes reach this one: IP:PORT, INTERFACE:PORT, CIDR:PORT, HOST:PORT or just PORT")
 	f.StringSliceVar(&s.Join, "join", nil, "a few nodes of the site, as `HOST:PORT,...`; may include this one")
+	f.StringSliceVar(&s.Discover, "discover", nil, "a name that lists the site's live machines, as `HOST:PORT`, for when every seed has gone")
 	// Keeps wiped seeds from starting a second site: of 10,000 simulated schedules, 4 broke the origin bound with it and 134
 	// without. Off because a lone node must start on its first day. Set it in every site that has more machines than seeds. See
 	// journal/a-seed-with-an-empty-disk.md.

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -25,11 +27,16 @@ const minNodeRate = 256 << 10
 // maxRack keeps a rack's name well within what peers accept.
 const maxRack = 255
 
+// maxContacts is how many of the machines that --discover lists a node asks for its site.
+const maxContacts = 16
+
 // Addresses are the daemon's addresses, checked and resolved.
 type Addresses struct {
 	Listen, Endpoint netip.AddrPort
 	Join             []netip.AddrPort
-	Remotes          map[string][]netip.AddrPort
+	// Contacts are a few of the machines that --discover lists.
+	Contacts []netip.AddrPort
+	Remotes  map[string][]netip.AddrPort
 	// Unresolved lists the host names that were left out. A retired seed must
 	// not keep a fleet from starting.
 	Unresolved []error
@@ -60,7 +67,7 @@ func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr
 	a := Addresses{roster: s.roster()}
 	err := errors.Join(s.checkPlain(), s.CheckHub(), a.bind(ctx, dns, s, current))
 	if err == nil {
-		err = errors.Join(a.join(ctx, dns, s.Join), a.remotes(ctx, dns, s.Site, s.Remotes))
+		err = errors.Join(a.join(ctx, dns, s.Join, s.Discover), a.remotes(ctx, dns, s.Site, s.Remotes))
 	}
 	if err != nil {
 		return Addresses{}, errcode.New(errcode.Invalid, "%v", err)
@@ -124,7 +131,7 @@ func (a *Addresses) bind(ctx context.Context, dns Resolver, s Settings, current 
 		return err
 	}
 	spec.roster = a.roster
-	if a.Listen, err = spec.choose(ctx, dns, s.Join, current); err != nil {
+	if a.Listen, err = spec.choose(ctx, dns, s.routes(), current); err != nil {
 		return err
 	}
 	if a.Endpoint, err = netip.ParseAddrPort(cmp.Or(s.Endpoint, DefaultEndpoint)); err != nil {
@@ -149,16 +156,43 @@ func isAt(address string, listener netip.AddrPort) bool {
 	return ip == listener.Addr() || ip.IsLoopback() && listener.Addr().IsUnspecified()
 }
 
-func (a *Addresses) join(ctx context.Context, dns Resolver, seeds []string) (err error) {
+// routes returns the machines to which a --listen of only a port must lead.
+func (s Settings) routes() []string { return slices.Concat(s.Join, s.Discover) }
+
+func (a *Addresses) join(ctx context.Context, dns Resolver, seeds, discover []string) (err error) {
 	if a.Join, err = a.resolve(ctx, dns, seeds); err != nil {
 		return fmt.Errorf("--join: %w", err)
 	}
-	// A node with no roster, and no seed but itself, would take itself for the whole site.
-	other := func(seed netip.AddrPort) bool { return seed != a.Listen }
-	if len(a.roster) == 0 && len(a.Unresolved) > 0 && !slices.ContainsFunc(a.Join, other) {
+	unresolvedSeeds := slices.Clone(a.Unresolved)
+	listed, err := a.resolve(ctx, dns, discover)
+	if err != nil {
+		return fmt.Errorf("--discover: %w", err)
+	}
+	a.Contacts = chooseContacts(a.Listen, listed)
+	// A node with no roster that knows of no other would take itself for the whole site. Contacts keep it from that only if it
+	// is no seed.
+	isSeed := slices.Contains(a.Join, a.Listen)
+	switch other := func(seed netip.AddrPort) bool { return seed != a.Listen }; {
+	case len(a.roster) > 0 || slices.ContainsFunc(a.Join, other) || !isSeed && len(a.Contacts) > 0:
+	case len(unresolvedSeeds) > 0:
 		return fmt.Errorf("--join names no other node that can be found: %w", errors.Join(a.Unresolved...))
+	case !isSeed && len(discover) > 0:
+		return errors.Join(append(a.Unresolved, errors.New("--discover lists no other node; a new site needs seeds in --join"))...)
 	}
 	return nil
+}
+
+// chooseContacts ranks machines by a hash of both addresses. So newcomers spread over the site, and each keeps its own while
+// those are listed.
+func chooseContacts(self netip.AddrPort, listed []netip.AddrPort) []netip.AddrPort {
+	listed = slices.DeleteFunc(listed, func(addr netip.AddrPort) bool { return addr == self })
+	ranks := map[netip.AddrPort][]byte{}
+	for _, addr := range listed {
+		sum := sha256.Sum256(fmt.Append(nil, self, addr))
+		ranks[addr] = sum[:]
+	}
+	slices.SortFunc(listed, func(a, b netip.AddrPort) int { return bytes.Compare(ranks[a], ranks[b]) })
+	return listed[:min(len(listed), maxContacts)]
 }
 
 func (a *Addresses) remotes(ctx context.Context, dns Resolver, own string, remotes []string) error {

@@ -36,7 +36,7 @@ func (s Settings) MarkSite() error {
 // There a command must wait for the daemon: if every machine fell back on a
 // node of its own, they would all go to the origin.
 func (s Settings) InSite() (evidence string, ok bool) {
-	if s.Site != "" || len(s.Join) > 0 {
+	if s.Site != "" || len(s.Join)+len(s.Discover) > 0 {
 		return "its settings name a site", true
 	}
 	if _, err := os.Stat(s.marker()); err == nil || errors.Is(err, fs.ErrPermission) && s.Data == SystemData {

@@ -12,7 +12,7 @@ import (
 // reloadable are the settings that a running daemon can take over. The seeds of --remote can change too, but not the
 // list of sites.
 var reloadable = []string{
-	"key-file", "listen", "join", "remote", "quota", "keep-free",
+	"key-file", "listen", "join", "discover", "remote", "quota", "keep-free",
 	"upload-rate", "download-rate", "origin-rate", "wan-rate", "log-level",
 }
 
@@ -23,6 +23,7 @@ func (s Settings) Reloaded(fresh Settings) (merged Settings, ignored []string) {
 	merged.KeyFile = fresh.KeyFile
 	merged.Listen = fresh.Listen
 	merged.Join = fresh.Join
+	merged.Discover = fresh.Discover
 	merged.Quota = fresh.Quota
 	merged.KeepFree = fresh.KeepFree
 	merged.UploadRate = fresh.UploadRate

@@ -58,7 +58,7 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		}
 		return probes
 	}
-	seeds, members := start(e.config.Join, e.Site), start(state.ReadRoster(e.Data, e.Site).Listed(), e.Site)
+	seeds, members := start(e.config.Join, e.Site), start(e.members(), e.Site)
 	remotes := map[string][]probe{}
 	for site, addrs := range e.config.Remotes {
 		remotes[site] = start(addrs, site)
@@ -82,6 +82,14 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		findings, all = append(findings, summarise("site "+site, remotes[site], false)), append(all, remotes[site]...)
 	}
 	return append(findings, e.checkVersions(all))
+}
+
+// members returns the machines that the node remembers, or its contacts if it has never been in its site.
+func (e *exam) members() []wire.Addr {
+	if listed := state.ReadRoster(e.Data, e.Site).Listed(); len(listed) > 0 {
+		return listed
+	}
+	return e.config.Contacts
 }
 
 func (p probe) answered() bool { return p.err == nil }

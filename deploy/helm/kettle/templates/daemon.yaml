@@ -1,8 +1,10 @@
 {{- $name := include "kettle.name" . }}
 {{- $host := .Values.ipv6 | ternary "[$(HOST_IP)]" "$(HOST_IP)" }}
 {{- $domain := printf "%s.svc.%s" .Release.Namespace .Values.clusterDomain }}
-{{- /* A Service can choose pods by their labels, but not by their machines'. So seeds have a DaemonSet of their own. */}}
-{{- $roles := empty .Values.seeds.nodeLabel | ternary (list "seed") (list "seed" "member") }}
+{{- /* Neither a Service nor a pod can see its machine's labels. So each role has a DaemonSet, and every machine fits one. */}}
+{{- $seed := .Values.seeds.nodeLabel }}
+{{- $spot := splitList "=" .Values.spot.nodeLabel | compact }}
+{{- $roles := list "seed" (empty $seed | ternary "" "member") (empty $spot | ternary "" "spot") | compact }}
 {{- range $role := $roles }}
 {{- with $ }}
 ---
@@ -28,13 +30,20 @@ spec:
         kettle-swarm.github.io/role: {{ $role }}
     spec:
       {{- include "kettle.pod" . | nindent 6 }}
-      {{- with .Values.seeds.nodeLabel }}
+      {{- if or $seed $spot }}
       affinity:
         nodeAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             nodeSelectorTerms:
               - matchExpressions:
-                  - { key: {{ quote . }}, operator: {{ eq $role "seed" | ternary "Exists" "DoesNotExist" }} }
+                  {{- if and $seed (ne $role "spot") }}
+                  - { key: {{ quote $seed }}, operator: {{ eq $role "seed" | ternary "Exists" "DoesNotExist" }} }
+                  {{- end }}
+                  {{- if eq (len $spot) 1 }}
+                  - { key: {{ first $spot | quote }}, operator: {{ eq $role "spot" | ternary "Exists" "DoesNotExist" }} }
+                  {{- else if $spot }}
+                  - { key: {{ first $spot | quote }}, operator: {{ eq $role "spot" | ternary "In" "NotIn" }}, values: {{ rest $spot | toJson }} }
+                  {{- end }}
       {{- end }}
       # A daemon's address is its name among its peers, and must outlive the pod.
       hostNetwork: true
@@ -66,6 +75,10 @@ spec:
             - { name: KETTLE_LISTEN, value: "{{ $host }}:{{ .Values.ports.peers }}" }
             - { name: KETTLE_METRICS, value: "{{ $host }}:{{ .Values.ports.metrics }}" }
             - { name: KETTLE_JOIN, value: "{{ $name }}-seeds.{{ $domain }}:{{ .Values.ports.peers }}" }
+            - { name: KETTLE_DISCOVER, value: "{{ $name }}-nodes.{{ $domain }}:{{ .Values.ports.peers }}" }
+            {{- if eq $role "spot" }}
+            - { name: KETTLE_SPOT, value: "true" }
+            {{- end }}
             {{- if not (hasKey .Values.settings "bootstrap-expect") }}
             - { name: KETTLE_BOOTSTRAP_EXPECT, value: "{{ empty .Values.seeds.nodeLabel | ternary 2 (add1 .Values.seeds.count) }}" }
             {{- end }}
