@@ -33,6 +33,7 @@ type step struct {
 // steps run in this order.
 var steps = []step{
 	{"its additions", 2, markAdditions},
+	{"its published names", 3, convertBindings},
 	{"its pins and additions", 3, keepPinsAndAdditions},
 	{"its marks of public files", 2, markPublicFiles},
 	{"its records of access", 3, convertAccess},
