@@ -98,6 +98,20 @@ groups:
         annotations:
           summary: "Pulls fail on {{ $labels.instance }}. Look first at its disk, with kettle ls."
 
+      - alert: KettleReleasesLackCopies
+        expr: max by (site) (kettle_releases_lacking_copies) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} published releases of site {{ $labels.site }} have fewer than two copies. kettle status names them."
+
+      - alert: KettleReleasesWithoutCopies
+        expr: max by (site) (kettle_releases_without_copies) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "No keeper of {{ $value }} published releases of site {{ $labels.site }} answers. Bring one back."
+
       - alert: KettleWarnings
         expr: count by (site) (kettle_warnings > 0)
         for: 15m

@@ -52,6 +52,10 @@ tests:
       - { series: 'kettle_info{site="upgrading",instance="k",version="3",protocol="5"}', values: 1x1500 }
       - { series: 'kettle_other_protocol_machines{site="upgrading",instance="k"}', values: 1x60 }
 
+      - { series: 'kettle_releases_lacking_copies{site="healthy",instance="a"}', values: 0x10 1x5 0x45 }
+      - { series: 'kettle_releases_lacking_copies{site="bereft",instance="m"}', values: 2x60 }
+      - { series: 'kettle_releases_without_copies{site="bereft",instance="m"}', values: 0x36 1x24 }
+
       - { series: 'kettle_wrong_pieces_total{site="flaky",instance="l"}', values: 0x10 1x50 }
       - { series: 'kettle_origin_wasted_bytes_total{site="flaky",instance="l"}', values: 0+1e9x60 }
       - { series: 'kettle_received_bytes_total{site="flaky",instance="l",source="origin"}', values: 0+1e9x60 }
@@ -77,6 +81,8 @@ tests:
           - { labels: '{site="split",alertname="KettleNodeAdrift"}', value: 1 }
           - { labels: '{site="split",alertname="KettleWarnings"}', value: 1 }
           - { labels: '{site="upgrading",alertname="KettleProtocolSkew"}', value: 1 }
+          - { labels: '{site="bereft",alertname="KettleReleasesLackCopies"}', value: 1 }
+          - { labels: '{site="bereft",alertname="KettleReleasesWithoutCopies"}', value: 1 }
           - { labels: '{site="flaky",alertname="KettleWrongPieces"}', value: 1 }
           - { labels: '{site="flaky",alertname="KettleOriginWaste"}', value: 1 }
           - { labels: '{site="flaky",alertname="KettleFewDescriptors"}', value: 1 }

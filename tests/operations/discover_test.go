@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/state"
 )
 
 // Two machines of five are left, and neither is the seed. They go on only because their replacements find them.
@@ -38,7 +40,12 @@ func TestNewcomersFindTheirSiteByANameWhenEverySeedHasGone(t *testing.T) {
 		start(n)
 	}
 	s.awaitWhole()
-	s.awaitReady(s.nodes...)
+	for _, n := range s.nodes { // Only machines that were in an agreed site may go on without the rest.
+		s.await("the site is agreed", func() bool {
+			roster := state.ReadRoster(n.data(), siteName)
+			return roster.Edition.Number != 0 && len(roster.Listed()) == 5
+		})
+	}
 
 	for _, n := range s.nodes[:3] {
 		s.check(n.daemon.cmd.Process.Kill())

@@ -29,7 +29,7 @@ func (s *site) get(address, path string, code int) string {
 }
 
 func TestMetricsAndHealth(t *testing.T) {
-	s := newSite(t, 2, nil, private(repo("org/secret", 1, 1000)))
+	s := newSite(t, 2, []string{"--namespace", "team"}, private(repo("org/secret", 1, 1000)))
 	s.nodes[0].pull("org/secret")()
 	s.nodes[1].pull("org/secret")()
 	s.get(s.nodes[1].http, "/readyz", http.StatusOK)

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,6 +96,39 @@ func (h hosts) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, err
 		return nil, fmt.Errorf("no such host %s", host)
 	}
 	return h[host], nil
+}
+
+func TestDiscoverGivesAFewSteadyContactsAndStartsNoSecondSite(t *testing.T) {
+	dns := hosts{"self": {netip.MustParseAddr("10.0.0.1")}}
+	for i := range 3000 {
+		dns["all"] = append(dns["all"], netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}))
+	}
+	resolve := func(join []string, discover string) (Addresses, error) {
+		s := Settings{Data: t.TempDir(), Site: "a", KeyFile: "key", Hub: "http://hub", Listen: "10.0.0.1:7", Join: join, Discover: []string{discover}}
+		return s.Daemon(t.Context(), dns)
+	}
+	before, err := resolve([]string{"gone:7"}, "all:7")
+	if err != nil || len(before.Contacts) != maxContacts || len(before.Join) > 0 {
+		t.Fatalf("with no seed left: %+v, %v", before, err)
+	}
+	dns["all"] = slices.DeleteFunc(dns["all"], func(ip netip.Addr) bool {
+		return ip.As4()[3]%2 == 0 && !slices.Contains(before.Contacts, netip.AddrPortFrom(ip, 7))
+	})
+	if after, _ := resolve(nil, "all:7"); !slices.Equal(after.Contacts, before.Contacts) {
+		t.Errorf("other machines left, and the contacts went from %v to %v", before.Contacts, after.Contacts)
+	}
+	for _, c := range []struct {
+		join     []string
+		discover string
+		starts   bool
+	}{
+		{nil, "gone:7", false}, {nil, "self:7", false}, {[]string{"gone:7"}, "self:7", false}, {[]string{"self:7", "gone:7"}, "all:7", false},
+		{[]string{"self:7"}, "gone:7", true}, {[]string{"10.0.0.2:7"}, "gone:7", true}, {[]string{"10.0.0.2:7"}, "no port", false},
+	} {
+		if _, err := resolve(c.join, c.discover); (err == nil) != c.starts {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
 }
 
 func TestDaemon(t *testing.T) {
