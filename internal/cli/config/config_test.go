@@ -122,8 +122,13 @@ func TestDiscoverGivesAFewSteadyContactsAndStartsNoSecondSite(t *testing.T) {
 		discover string
 		starts   bool
 	}{
-		{nil, "gone:7", false}, {nil, "self:7", false}, {[]string{"gone:7"}, "self:7", false}, {[]string{"self:7", "gone:7"}, "all:7", false},
-		{[]string{"self:7"}, "gone:7", true}, {[]string{"10.0.0.2:7"}, "gone:7", true}, {[]string{"10.0.0.2:7"}, "no port", false},
+		{nil, "gone:7", false},
+		{nil, "self:7", false},
+		{[]string{"gone:7"}, "self:7", false},
+		{[]string{"self:7", "gone:7"}, "all:7", false},
+		{[]string{"self:7"}, "gone:7", true},
+		{[]string{"10.0.0.2:7"}, "gone:7", true},
+		{[]string{"10.0.0.2:7"}, "no port", false},
 	} {
 		if _, err := resolve(c.join, c.discover); (err == nil) != c.starts {
 			t.Errorf("%+v: %v", c, err)
