@@ -1,7 +1,10 @@
 package security
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -29,10 +32,16 @@ type server struct {
 	requests atomic.Int64
 }
 
+// newServer uses an IP of the server's own. A port of 127.0.0.1 may have been another test's, whose daemons still call it.
 func newServer(t *testing.T) *server {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 128+rand.N(128), rand.N(256), 1+rand.N(254)))
+	if err != nil {
+		t.Fatal(err)
+	}
 	s := &server{}
-	s.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.requests.Add(1)
+		t.Logf("%s got %s %s from %s (%s)", listener.Addr(), r.Method, r.URL, r.RemoteAddr, r.UserAgent())
 		switch r.URL.Path {
 		case "/to":
 			http.Redirect(w, r, r.URL.RawQuery, http.StatusFound)
@@ -42,7 +51,9 @@ func newServer(t *testing.T) *server {
 			w.Header().Set("ETag", `"1"`)
 			http.ServeContent(w, r, "file.bin", time.Time{}, strings.NewReader("the real thing"))
 		}
-	}))
+	})
+	s.Server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	s.Start()
 	t.Cleanup(s.Close)
 	return s
 }
