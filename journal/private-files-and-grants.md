@@ -59,3 +59,8 @@ origin served a piece is kept only while the file is open, so a machine that res
   more, and each commit then read the file again: 3.73 copies in a recorded run. A file now has up to 64, its mark counts those that it cannot name, and pieces
   that came under any commit which the caller can still read count as served.
 - A comparison's progress could stay with the coordinator. Killing the coordinator halfway then cost 1.64 copies; it now costs 1.00.
+- Asking again after silence was to end second copies with no `_id`. Recorded runs with faults still showed 1.30 to 1.92 copies in 2 of 7. An owner is a
+  hash, and only a machine that listed the commit can turn it into a question for the hub. In the 1.92 run that machine was down when the search began; in
+  another, the copy began 7.8 s after the seal, which is three searches with no full answer. More searches would only move the limit, and hold up every
+  file that really is foreign while any machine is silent. Two cures, neither tried: pieces carry the commit beside its hash, or the asker hashes the
+  commits in the hub's history of its own repository. It is a known issue.

@@ -380,3 +380,21 @@ func TestAFileThatWasListedWithoutTheAPICostsNoSecondCopy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAFileWhoseFirstCommitNobodyCanNameCostsNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	content := sharing(hub.Private, false)
+	s := startSite(t, content, 2)
+	pullAll(s.nodes[:1], model, "owner")
+	files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: "empty"})
+	later := model + "@" + must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit
+	defer s.nodes[0].StallCatalog()() // It sends the pieces, but never says which commit their mark stands for.
+	if _, err := s.nodes[1].tryPull(t.Context(), later, "owner"); err != nil {
+		t.Fatal(err)
+	}
+	var bug error
+	if got := s.nodes[1].status().Received.Origin; got > 0 {
+		bug = fmt.Errorf("%d bytes were taken from the origin again", got)
+	}
+	knownissue.Expect(t, bug)
+}
