@@ -266,7 +266,7 @@ func (r *Roster) confirmGoodbye(leaver *Entry) {
 func (r *Roster) GiveUp(now time.Time) {
 	var gone []wire.Addr
 	for m := range r.all {
-		silent := m.left || m.exited() || now.Sub(r.awake) > silenceTimeout(r.interval())+replyTimeout(len(r.members))
+		silent := m.left || m.exited() || r.hasListened(now)
 		if !m.Present() && m.Addr != r.cfg.Self && silent {
 			gone = append(gone, m.Addr)
 		}

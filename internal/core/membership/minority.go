@@ -44,7 +44,7 @@ type minorityState struct {
 	since time.Time
 	// searched is how long it took to replace the last coordinator. The members that have not been met were last heard before that.
 	searched time.Duration
-	// regathered is when a machine that had long been missing last came back. If a cut is healing, more are on their way.
+	// regathered is when it began, or a machine that had long been missing last came back. If a cut is healing, more are on their way.
 	regathered time.Time
 }
 
@@ -116,7 +116,7 @@ func (r *Roster) reviewMinority(now time.Time) {
 		s.since = now
 		return
 	}
-	if settle := r.settleTime(); now.Sub(s.regathered) < settle || now.Sub(r.awake) < settle || !r.leaving.IsZero() {
+	if now.Sub(s.regathered) < r.settleTime() || !r.hasListened(now) || !r.leaving.IsZero() {
 		return
 	}
 	wait, goesOn := r.patience(now)
@@ -138,6 +138,11 @@ func (r *Roster) reviewMinority(now time.Time) {
 	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
 		r.goOn(now, lost)
 	}
+}
+
+// hasListened reports whether the members that are in reach have had time to answer since the coordinator's last long pause.
+func (r *Roster) hasListened(now time.Time) bool {
+	return now.Sub(r.awake) > silenceTimeout(r.interval())+replyTimeout(len(r.members))
 }
 
 // settleTime is how long the machines that are in reach take to gather at one coordinator.

@@ -274,3 +274,13 @@ func TestMostOfASiteDoesNotSecedeFromMachinesThatHaveStopped(t *testing.T) {
 		t.Error("it has seceded")
 	}
 }
+
+func TestAGroupGoesOnThoughItsCoordinatorIsHeldUpNowAndThen(t *testing.T) {
+	net := fleet{size: 9, seeds: []int{0}}.settled()
+	net.vanish(upTo(0, 6)...)
+	for range (giveUpAfter + settle) / (4 * time.Second) {
+		net.nodes[6].Woke(net.now, 700*time.Millisecond)
+		net.pass(4 * time.Second)
+	}
+	net.wantSite(t, "after its wait", 6, 7, 8)
+}
