@@ -134,10 +134,10 @@ func TestDamagedCopiesAreRepaired(t *testing.T) {
 	for _, path := range find(f.here[0], "names/kept/*") {
 		overwrite(path)
 	}
-	log := filepath.Join(f.here[0].Data, "names/bindings") // Each of its lines would be enough to mend the promise.
+	log := filepath.Join(f.here[0].Data, "names/table") // Each of its lines would be enough to mend the promise.
 	lines, err := os.ReadFile(log)
 	f.Must(err)
-	f.Must(os.WriteFile(log, []byte(strings.ReplaceAll(string(lines), "team/p", "damage")), 0o600))
+	f.Must(os.WriteFile(log, []byte(strings.ReplaceAll(string(lines), "record", "damage")), 0o600))
 	f.here[0].Boot()
 	f.refused(7, f.here[0], "gc --unused-for 1ms", "nothing is removed")
 	f.here[1].Boot()
@@ -207,15 +207,15 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
 }
 
-func TestUnpublishWaitsForTheDisksOfAMajority(t *testing.T) {
+func TestUnpublishWaitsForTwoDisks(t *testing.T) {
 	f := start(t, 3, 0)
 	f.publish(f.here[0], "one", "team/policy@v1")
-	log := func(n *cluster.Node) string { return filepath.Join(n.Data, "names/bindings") }
+	log := func(n *cluster.Node) string { return filepath.Join(n.Data, "names/table") }
 	for _, n := range f.here[:2] { // A folder in the log's place makes every save fail.
 		f.Await("the tag is saved", func() bool { return os.Rename(log(n), log(n)+".old") == nil })
 		f.Must(os.Mkdir(log(n), 0o700))
 	}
-	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "majority")
+	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "kettle give-up")
 
 	f.Must(os.Remove(log(f.here[1])))
 	f.kettle(0, f.here[2], "unpublish", "team/policy@v1")
@@ -350,7 +350,7 @@ func TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	}
 }
 
-func TestARegistrarThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
+func TestACoordinatorThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	f := start(t, 5, 0)
 	f.publish(f.here[4], "one", "team/policy@v1")
 	i := slices.IndexFunc(f.here, func(n *cluster.Node) bool {
@@ -375,7 +375,15 @@ func TestARegistrarThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+// Both machines that fail may be among the three voters. The site then needs the lost one back, if only with an empty disk, unless
+// it has had the time to replace it.
 func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {
+	t.Parallel()
+	t.Run("at once, and the lost machine returns", func(t *testing.T) { publishThroughFaults(t, true) })
+	t.Run("in turn, and it stays off", func(t *testing.T) { publishThroughFaults(t, false) })
+}
+
+func publishThroughFaults(t *testing.T, atOnce bool) {
 	f := start(t, 4, 0, "--upload-rate", "512KiB")
 	publisher := f.here[3]
 	receiver := func(among []*cluster.Node) (found *cluster.Node) {
@@ -394,7 +402,16 @@ func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {
 	f.wipe(lost)
 	others := without(f.here, publisher, lost)
 	receiver(others)
-	publisher.Restart()
+	if atOnce {
+		publisher.Restart()
+		lost.Boot()
+	} else {
+		f.Await("it has no vote", func() bool {
+			voters := f.voters(publisher)
+			return len(voters) == 3 && !slices.Contains(voters, lost)
+		})
+		publisher.Restart()
+	}
 	if r := publishing(); r.Code != 0 {
 		t.Fatalf("%+v", r)
 	}

@@ -1,5 +1,5 @@
-// Package registry makes the decisions about published names: what a name means, whether a tag may be bound, and which
-// machines should keep a release.
+// Package registry is the table of published names, as a state machine that a site's voters keep (change.go). It
+// decides what a name means and whether a tag may be bound (tags.go), and which machines keep a release (placement.go).
 //
 // The package does no I/O and reads no clock.
 package registry
@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -43,7 +44,8 @@ type Table struct {
 
 type bucket struct {
 	publishes map[uint64][]wire.Binding // by key
-	digest    uint64                    // the exclusive or of their hashes
+	unknown   map[uint64][]byte         // records of a later release, by their hashes
+	digest    uint64                    // the exclusive or of the hashes of both
 }
 
 // Merge takes in a publish. It returns the result, and whether that was news.
@@ -56,9 +58,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	var old wire.Binding
 	if i := t.findPublish(key, b.Nonce); i >= 0 {
 		old = in.publishes[key][i]
-		b.Name = min(b.Name, old.Name) // They differ at most in case.
-		b.Generation, b.File = max(b.Generation, old.Generation), max(b.File, old.File)
-		b = firstBound(b, old)
+		b = join(b, old)
 		in.digest ^= hashPublish(key, old)
 		in.publishes[key][i] = b
 	} else {
@@ -68,8 +68,15 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	return b, b != old
 }
 
-// firstBound returns a publish with the order that was first confirmed for its binding. A registrar that was paused or cut off
-// may bind the same content again, and that must not make it the latest.
+// join merges two records of one publish.
+func join(b, other wire.Binding) wire.Binding {
+	b.Name = min(b.Name, other.Name) // They differ at most in case.
+	b.Generation, b.File = max(b.Generation, other.Generation), max(b.File, other.File)
+	return firstBound(b, other)
+}
+
+// firstBound returns a publish with the order that its binding was first given. A site that was cut off may bind the same
+// content again, and that must not make it the latest.
 func firstBound(b, other wire.Binding) wire.Binding {
 	if cmp.Or(cmp.Compare(count(other.Tentative), count(b.Tentative)), cmp.Compare(other.Sequence, b.Sequence),
 		cmp.Compare(b.Place, other.Place)) < 0 {
@@ -138,8 +145,8 @@ func (t *Table) All() iter.Seq2[uint64, wire.Binding] {
 // Empty reports whether nothing was ever published.
 func (t *Table) Empty() bool { return len(t.byName) == 0 }
 
-// Uses reports whether anything was ever published in a namespace.
-func (t *Table) Uses(namespace string) bool { return t.namespaces[namespace] }
+// Namespaces yields those in which anything was ever published.
+func (t *Table) Namespaces() iter.Seq[string] { return maps.Keys(t.namespaces) }
 
 // Entered returns the bindings of a name, the latest first.
 func (t *Table) Entered(name string) []wire.Binding { return t.sorted(t.byName[strings.ToLower(name)]) }
@@ -186,17 +193,4 @@ func (t *Table) Buckets() []uint64 {
 		digests[i] = t.buckets[i].digest
 	}
 	return digests
-}
-
-// Differing returns the publishes in the parts that differ from those of another table, given its Buckets. It stops
-// after the part with which it reaches limit.
-func (t *Table) Differing(theirs []uint64, limit int) (bindings []wire.Binding) {
-	for i, digest := range theirs {
-		if digest != t.buckets[i].digest && len(bindings) < limit {
-			for _, publishes := range t.buckets[i].publishes {
-				bindings = append(bindings, publishes...)
-			}
-		}
-	}
-	return bindings
 }
