@@ -114,7 +114,7 @@ type Node struct {
 	lentUnsaved bool
 	lentSaved   time.Time
 
-	added, keeps bool // as in wire.Report
+	keeps uint64 // as in wire.Report
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
@@ -369,9 +369,6 @@ func (n *Node) Leave() {
 	n.reconcile()
 	n.reporter.urgent = true
 }
-
-// Retire is [membership.Election.Retire].
-func (n *Node) Retire() { n.election.Retire() }
 
 // LeaveWait is how long a node that is shutting down looks for somebody to hear its goodbye. It outlasts the
 // replacement of a silent coordinator.

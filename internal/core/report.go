@@ -54,7 +54,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Added: n.added, Keeps: n.keeps,
+		Keeps:   n.keeps,
 		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
@@ -87,7 +87,6 @@ func (n *Node) report() {
 		}
 	}
 	r.session.Send(report)
-	n.added = false
 	if r.first {
 		r.session.Send(&wire.UsesHub{Address: n.cfg.Hub, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
 		for _, q := range n.questions {
@@ -146,11 +145,11 @@ func (n *Node) describe(h *holding) wire.Holding {
 	return d
 }
 
-// Added tells the coordinator that files have been added on this node.
-func (n *Node) Added() { n.added, n.keeps, n.reporter.urgent = true, true, true }
+// Added tells the site that this node keeps something that no other does, until SetKeeps says what.
+func (n *Node) Added() { n.SetKeeps(n.cfg.Rand.Uint64()) }
 
-// SetKeeps says whether the node has files that are never evicted. If it has none, the site forgets it once it has left.
-func (n *Node) SetKeeps(keeps bool) {
+// SetKeeps gives the value for [wire.Report.Keeps]. A node that keeps nothing is forgotten once it has left.
+func (n *Node) SetKeeps(keeps uint64) {
 	n.reporter.urgent = n.reporter.urgent || keeps != n.keeps
 	n.keeps = keeps
 }

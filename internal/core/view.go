@@ -57,9 +57,6 @@ func (n *Node) Absent() int { return n.election.Absent() }
 // Lasting is [membership.Election.Lasting].
 func (n *Node) Lasting() []membership.Machine { return n.election.Lasting() }
 
-// LostVoter is [membership.Election.LostVoter].
-func (n *Node) LostVoter() wire.Addr { return n.election.LostVoter() }
-
 // CutOff reports whether the node seems to have lost its network.
 func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 

@@ -2,25 +2,38 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // keepsPause is the longest that the site goes on remembering a machine for files that it no longer keeps.
 const keepsPause = 30 * time.Second
 
-// keepsFiles reports whether the store may have files that are never evicted.
-func (n *Node) keepsFiles() bool {
+// keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
+func (n *Node) keptDigest() (digest uint64) {
 	for item := range n.catalog.All() {
-		if item.Added() {
-			return true
+		if sum := item.Sum(); item.Added() {
+			digest += binary.BigEndian.Uint64(sum[:])
 		}
 	}
 	pins, pinErr := n.collector.Pins()
 	published, err := n.names.Kept()
-	return len(pins)+len(published) > 0 || pinErr != nil || err != nil
+	if pinErr != nil || err != nil {
+		return rand.Uint64()
+	}
+	for _, release := range slices.Concat(pins, published) {
+		for key := range release.Paths {
+			digest += uint64(wire.FingerprintOf(key))
+		}
+	}
+	return digest
 }
 
-// noteKept tells the site at once that something has become kept. It is safe for concurrent use.
+// noteKept tells the site at once that what the node keeps has changed. It is safe for concurrent use.
 func (n *Node) noteKept() {
 	select {
 	case n.keptChanged <- struct{}{}:
@@ -28,7 +41,14 @@ func (n *Node) noteKept() {
 	}
 }
 
-// watchKeeps tells the core whether this machine must be remembered if it leaves, until ctx ends.
+// tellKept tells the core what the node keeps, and returns that.
+func (n *Node) tellKept() uint64 {
+	digest := n.keptDigest()
+	_ = n.loop.Call(func() { n.core.SetKeeps(digest) }) // A loop that has ended tells nobody.
+	return digest
+}
+
+// watchKeeps keeps the core up to date until ctx ends.
 func (n *Node) watchKeeps(ctx context.Context) {
 	for {
 		select {
@@ -37,9 +57,8 @@ func (n *Node) watchKeeps(ctx context.Context) {
 		case <-n.keptChanged:
 		case <-time.After(keepsPause):
 		}
-		keeps := n.keepsFiles()
-		if n.loop.Call(func() { n.core.SetKeeps(keeps) }) == nil && !keeps && n.keepsFiles() {
-			n.noteKept() // An addition came in between.
+		if n.tellKept() != n.keptDigest() { // An addition came in between.
+			n.tellKept()
 		}
 	}
 }

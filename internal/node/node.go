@@ -320,7 +320,7 @@ func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
-	n.core.SetKeeps(n.keepsFiles())
+	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
@@ -330,9 +330,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() {
 		<-ctx.Done()
 		n.table.Leave() // It needs the links, and so the loop.
-		if n.retires() {
-			_ = n.loop.Call(n.core.Retire) // A loop that has ended says no goodbye.
-		}
+		n.tellKept()
 		stop()
 	})
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {

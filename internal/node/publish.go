@@ -261,20 +261,6 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		english.WordSeries(pinned, "and"))
 }
 
-// retires reports whether the site may forget this machine once it has stopped: it has been drained, and has no addition and no pin.
-func (n *Node) retires() bool {
-	if !n.names.Drained() {
-		return false
-	}
-	for item := range n.catalog.All() {
-		if item.Added() || item.Origin() == source.NoOrigin && len(n.names.Titles(item.Sum())) == 0 { // It may have pulled one.
-			return false
-		}
-	}
-	pins, err := n.collector.Pins()
-	return err == nil && len(pins) == 0
-}
-
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
 	return n.names.Expand(ctx, prefix, listings.CredentialOf(token), waiting)

@@ -37,8 +37,8 @@ type Remind struct {
 	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
 	Edition  Edition `cbor:"3,keyasint,omitzero"`
 	// Unconfirmed and Keepers are as in Heartbeat.
-	Unconfirmed []Addr `cbor:"4,keyasint,omitempty"`
-	Keepers     []Addr `cbor:"5,keyasint,omitempty"`
+	Unconfirmed []Addr    `cbor:"4,keyasint,omitempty"`
+	Keepers     []Keeping `cbor:"5,keyasint,omitempty"`
 }
 
 // Edition places a roster in its site's history.
@@ -91,13 +91,9 @@ type Join struct {
 	Edition uint64 `cbor:"7,keyasint,omitzero"`
 	// Formerly is the address under which that roster lists the member, if it has moved since.
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
-	// Moved is set if it has ever changed its address.
-	Moved Move `cbor:"40,keyasint,omitzero"`
 	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
 	Voteless bool `cbor:"9,keyasint,omitzero"`
 	Leaving  bool `cbor:"10,keyasint,omitzero"`
-	// Original is set if it started from a roster that owes nothing to a copy of a data folder.
-	Original bool `cbor:"41,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }
@@ -107,8 +103,6 @@ type Join struct {
 type Goodbye struct {
 	// Heard is set in the coordinator's answer to a Goodbye, which the member sends back to acknowledge it.
 	Heard bool `cbor:"1,keyasint,omitzero"`
-	// Retired is set if the member has been drained, and has nothing that only it could tell of.
-	Retired bool `cbor:"40,keyasint,omitzero"`
 }
 
 // GiveUp is the operator's word that the members which do not answer are gone for good.
@@ -148,7 +142,7 @@ type Heartbeat struct {
 	// Voteless are members that have been added without a vote, or have lost it.
 	Voteless []Addr `cbor:"13,keyasint,omitempty"`
 	// Keepers are those of Joined and Voteless that have kept files, as Report.Keeps says.
-	Keepers []Addr `cbor:"23,keyasint,omitempty"`
+	Keepers []Keeping `cbor:"23,keyasint,omitempty"`
 	// Seed tells the receiver that it is one of SiteSize.Seeds. It means nothing while Doubtful is set.
 	Seed bool `cbor:"24,keyasint,omitzero"`
 	// Unconfirmed lists the changes of votes that the rest of the site may not have heard of yet, oldest first. Each is the
@@ -159,8 +153,8 @@ type Heartbeat struct {
 	Unsaved int `cbor:"22,keyasint,omitzero"`
 	// Edition is sent when it has changed.
 	Edition *Edition `cbor:"14,keyasint,omitzero"`
-	// Away, if set, stands in place of the machines that Edition would name. It changes the session's last list.
-	Away *AwayChange `cbor:"40,keyasint,omitzero"`
+	// SameAway says that Edition leaves out the machines that are away, since they are those of the session's last.
+	SameAway bool `cbor:"41,keyasint,omitzero"`
 	// Doubtful is set until the coordinator has a majority of the last agreed roster, and has finished starting.
 	Doubtful bool `cbor:"15,keyasint,omitzero"`
 	// Absent is how many members the coordinator does not hear from.
@@ -205,10 +199,8 @@ type Report struct {
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
-	// Keeps is set while the member has files that are never evicted, such as additions and pins.
-	Keeps bool `cbor:"46,keyasint,omitzero"`
-	// Added is set if files have been added on the member since its last report.
-	Added bool `cbor:"45,keyasint,omitzero"`
+	// Keeps is [Keeping.Digest], or zero if the member keeps no files.
+	Keeps uint64 `cbor:"46,keyasint,omitzero"`
 	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.
 	Roster uint64 `cbor:"9,keyasint,omitzero"`
 	// Saving is set while the member's roster has yet to reach its disk.

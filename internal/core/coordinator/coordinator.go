@@ -178,7 +178,6 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
 	case *wire.Goodbye:
-		from.Retiring = m.Retired
 		c.goodbye(from)
 	case *wire.GiveUp:
 		c.giveUp(link, m)

@@ -36,7 +36,7 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 	switch m := r.members[addr]; {
 	case m == nil || m.Link != nil:
 	case m.role == presumedVoter && !r.aloneAtFirstBoot():
-		r.markDead(now, addr)
+		r.markDead(now, m)
 	default:
 		if !m.exited() {
 			m.refusals.first = now
@@ -91,12 +91,12 @@ func (r *Roster) noteHandshakes(now time.Time) {
 // judgeSilences marks the members that have not been heard as silent, and later as dead.
 func (r *Roster) judgeSilences(now time.Time) {
 	silentAfter := silenceTimeout(r.interval())
-	var dead, abandoned []wire.Addr
+	var dead []*Entry
 	for _, m := range slices.Collect(r.all) {
 		m.departing = m.departing && now.Sub(m.heard) <= silentAfter
 		switch dormant := r.isDormant(now, m); {
 		case dormant && now.Sub(m.reported) > r.cfg.GiveUpAfter:
-			abandoned = append(abandoned, m.Addr)
+			dead = append(dead, m)
 		case dormant:
 			if m.presence != Dormant { // Or else it has just joined again, and its first report may be a long one.
 				r.hangUp(m)
@@ -110,7 +110,8 @@ func (r *Roster) judgeSilences(now time.Time) {
 		case m.Addr == r.cfg.Self:
 			r.setPresence(m, Silent)
 		case r.isDead(now, m):
-			dead = append(dead, m.Addr)
+			r.noteVanished(m)
+			dead = append(dead, m)
 		case !r.hasMajority && !m.waived && m.quietFor(now, r.cfg.SplitWait):
 			r.hangUp(m)
 			r.setPresence(m, Dead)
@@ -120,14 +121,7 @@ func (r *Roster) judgeSilences(now time.Time) {
 			r.setPresence(m, Silent)
 		}
 	}
-	for _, addr := range dead {
-		if m := r.members[addr]; m != nil {
-			r.noteVanished(m)
-		}
-	}
-	for _, addr := range slices.Concat(dead, abandoned) {
-		r.markDead(now, addr)
-	}
+	r.markDead(now, dead...)
 }
 
 // noteVanished is called for a member that is about to be declared dead; see Returning.
@@ -191,23 +185,25 @@ func (r *Roster) isDead(now time.Time, m *Entry) bool {
 	}
 }
 
-func (r *Roster) markDead(now time.Time, addr wire.Addr) {
-	if m := r.members[addr]; m != nil {
-		r.drop(now, m)
+func (r *Roster) markDead(now time.Time, dead ...*Entry) {
+	if len(dead) > 0 {
+		r.drop(now, dead)
 		r.changed(now)
 	}
 }
 
-// drop takes a member off the roster.
-func (r *Roster) drop(now time.Time, m *Entry) {
-	r.noteDeath(m)
-	r.hangUp(m)
-	if m.role == voter {
-		r.takeVote(now, m, wire.Addr{})
+// drop takes some members off the roster.
+func (r *Roster) drop(now time.Time, dead []*Entry) {
+	r.noteDeaths(dead)
+	for _, m := range dead {
+		r.hangUp(m)
+		if m.role == voter {
+			r.takeVote(now, m, wire.Addr{})
+		}
+		r.remove(m)
+		r.coverage.forget(m.Addr)
+		r.probes.forget(r.tombstones.add(m.Addr))
 	}
-	r.remove(m)
-	r.coverage.forget(m.Addr)
-	r.probes.forget(r.tombstones.add(m.Addr))
 }
 
 // tombstones are the members that died most recently. The coordinator goes on probing them, because they may come back

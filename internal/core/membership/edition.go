@@ -2,7 +2,6 @@ package membership
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -22,9 +21,6 @@ type edition struct {
 	own    bool
 	digest uint64
 	away   wire.Away
-	// wanted is set from an addition until the next number is due, which was last at asked; see noteAddition.
-	wanted, due bool
-	asked       time.Time
 	// heard is the highest number that a member has joined with.
 	heard uint64
 	// foreign is the highest number that another coordinator is known to have made, and firstOwn the first of this one's.
@@ -43,11 +39,10 @@ func (r *Roster) reviewEdition() {
 		switch {
 		case !e.own || e.heard > e.Number:
 			e.Number = max(e.Number, e.heard) | (editionsPerCoordinator - 1) + 1
-		case e.digest != r.line.digest || e.away != e.Away || e.due:
-			r.noteAbsences()
+		case e.digest != r.line.digest || e.away != e.Away:
 			e.Number++
 		}
-		e.own, e.digest, e.away, e.due = true, r.line.digest, e.Away, false
+		e.own, e.digest, e.away = true, r.line.digest, e.Away
 		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
 	e.Peak, e.Size = max(e.Peak, r.present), r.agreedSize()

@@ -25,7 +25,6 @@ type Election struct {
 	madeWay     time.Time // when it last did so for a lasting machine
 
 	leaving     leaving
-	retiring    bool      // see Retire
 	toldGoodbye wire.Link // the session on which it last said goodbye
 	repeats     int       // how often it has lost that while it saved the answer
 
@@ -40,7 +39,6 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
-	e.memory.moved, e.memory.original = saved.lastMove(cfg.Self), saved.isOriginal()
 	e.seek(now, cfg.Seeds...)
 	return e
 }
@@ -243,8 +241,8 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
-		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Original: e.memory.original, Tenure: e.memory.tenure,
+		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
+		Tenure: e.memory.tenure,
 	})
 	e.endSearch()
 }

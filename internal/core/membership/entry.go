@@ -56,16 +56,12 @@ type Entry struct {
 	Spot bool
 	// Link is the member's session, or nil.
 	Link wire.Link
-	// Retiring is set from its goodbye, as [wire.Goodbye.Retired].
-	Retiring bool
 
 	role     role
 	counted  tally       // its part in the roster's
-	keeps    bool        // as in wire.Report
+	keeps    uint64      // as in wire.Report
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
-	original bool        // likewise
-	moved    wire.Move   // likewise
 	newcomer bool        // it has its vote from this coordinator
 
 	presence Presence
@@ -86,7 +82,7 @@ type Entry struct {
 	// visiting is set if it has joined only to say goodbye, and so is not to be given its vote back.
 	visiting bool
 	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.
-	// It is also set while its disk is present at another address.
+	// It is also set while a member that has moved from its address is present.
 	accounted bool
 	// waived is set while a minority goes on without it; see Config.SplitWait. It stays in the roster, with its vote.
 	waived bool
@@ -95,8 +91,6 @@ type Entry struct {
 	progress      int64        // its link's, at the last tick
 	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
 	edition       wire.Edition // as it was last sent
-	// addedBefore is the first edition after its latest addition.
-	addedBefore uint64
 	// arrivedWith is the edition of the roster that it had when its session began.
 	arrivedWith uint64
 	stamp       uint64 // of the roster that it has, as it last reported
@@ -133,7 +127,6 @@ type memberSet struct {
 	members   map[wire.Addr]*Entry
 	line      line
 	nonVoters []*Entry
-	movers    []*Entry // those that have ever changed their addresses
 	present   int
 	tally     tally
 	// stretch is added to the report interval on thin links, or under starvation; see fitInterval.
@@ -240,8 +233,8 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.log.add(m.Addr)
 }
 
-// setKeeps takes a member's word on whether it has kept files.
-func (ms *memberSet) setKeeps(m *Entry, keeps bool) {
+// setKeeps takes a member's word on what it keeps.
+func (ms *memberSet) setKeeps(m *Entry, keeps uint64) {
 	changed := m.keeps != keeps
 	if m.keeps = keeps; changed && m.role != nonVoter {
 		ms.addToLine(m, m.role)
@@ -253,7 +246,6 @@ func (ms *memberSet) remove(m *Entry) {
 	ms.setRole(m, nonVoter)
 	delete(ms.members, m.Addr)
 	ms.nonVoters = without(ms.nonVoters, m)
-	ms.movers = without(ms.movers, m)
 	ms.line.remove(m.Addr)
 	ms.log.add(m.Addr)
 }

@@ -38,7 +38,6 @@ const (
 func (e *Election) Leave(now time.Time) {
 	e.leaving = sayingGoodbye
 	if e.roster != nil {
-		e.roster.members[e.cfg.Self].Retiring = e.retiring
 		if e.roster.leave(now); !e.roster.hasLeft {
 			return
 		}
@@ -57,7 +56,7 @@ func (e *Election) Leave(now time.Time) {
 func (e *Election) SayGoodbye() {
 	if link := e.session.link; e.leaving == sayingGoodbye && link != nil && link != e.toldGoodbye {
 		e.toldGoodbye = link
-		link.Send(&wire.Goodbye{Retired: e.retiring})
+		link.Send(&wire.Goodbye{})
 	}
 }
 
@@ -138,8 +137,7 @@ func (r *Roster) Left(now time.Time, m *Entry) {
 		m.Link.Send(&wire.Goodbye{Heard: true})
 	}
 	if m.role == nonVoter {
-		r.noteGoodbye(m)
-		r.markDead(now, m.Addr)
+		r.markDead(now, m)
 	}
 }
 
@@ -209,7 +207,6 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	r.takeVote(now, leaver, leaver.Addr)
 	r.setPresence(leaver, Silent)
 	leaver.left, leaver.heard = true, now
-	r.noteGoodbye(leaver)
 	if !hadVote {
 		return
 	}
@@ -264,16 +261,14 @@ func (r *Roster) confirmGoodbye(leaver *Entry) {
 // GiveUp declares dead every member that does not answer, on the operator's word. One that is alive after all can join
 // again. The site counts as started, however small it has become.
 func (r *Roster) GiveUp(now time.Time) {
-	var gone []wire.Addr
+	var gone []*Entry
 	for m := range r.all {
 		silent := m.left || m.exited() || now.Sub(r.awake) > silenceTimeout(r.interval())+replyTimeout(len(r.members))
 		if !m.Present() && m.Addr != r.cfg.Self && silent {
-			gone = append(gone, m.Addr)
+			gone = append(gone, m)
 		}
 	}
-	for _, addr := range gone {
-		r.markDead(now, addr)
-	}
+	r.drop(now, gone)
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.vanished)
 	r.edition.Away, r.edition.Seceded = wire.Away{}, false

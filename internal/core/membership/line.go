@@ -24,7 +24,7 @@ type ranked struct {
 	// voteless is set for a member that has a place in line, but no vote.
 	voteless bool
 	// keeps is as in wire.Report.
-	keeps bool
+	keeps uint64
 }
 
 // mark is the entry's part in a line's digest.
@@ -33,10 +33,7 @@ func (r ranked) mark() uint64 {
 	if r.voteless {
 		mark = bits.RotateLeft64(mark, 1)
 	}
-	if r.keeps {
-		mark = bits.RotateLeft64(mark, 8)
-	}
-	return mark
+	return mark + r.keeps*(r.rank|1) // The product keeps equal digests of two members from cancelling out.
 }
 
 func compareRanks(a, b ranked) int {
@@ -90,9 +87,11 @@ func (l *line) setVoteless(voteless bool, addrs ...wire.Addr) {
 	l.update(addrs, func(r *ranked) { r.voteless = voteless })
 }
 
-// setKeeps records whether those of some addresses that are in line have kept files.
-func (l *line) setKeeps(keeps bool, addrs ...wire.Addr) {
-	l.update(addrs, func(r *ranked) { r.keeps = keeps })
+// setKeepers records what those of some machines that are in line keep.
+func (l *line) setKeepers(keepers []wire.Keeping) {
+	for _, k := range keepers {
+		l.update([]wire.Addr{k.Addr}, func(r *ranked) { r.keeps = k.Digest })
+	}
 }
 
 func (l *line) update(addrs []wire.Addr, change func(*ranked)) {
@@ -105,14 +104,14 @@ func (l *line) update(addrs []wire.Addr, change func(*ranked)) {
 	}
 }
 
-// keepers returns the addresses that have kept files.
-func (l *line) keepers() (addrs []wire.Addr) {
+// keepers returns the machines that have kept files.
+func (l *line) keepers() (keepers []wire.Keeping) {
 	for _, r := range l.order {
-		if r.keeps {
-			addrs = append(addrs, r.addr)
+		if r.keeps != 0 {
+			keepers = append(keepers, wire.Keeping{Addr: r.addr, Digest: r.keeps})
 		}
 	}
-	return addrs
+	return keepers
 }
 
 // votes reports whether an address is in line, with a vote.

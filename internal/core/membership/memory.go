@@ -15,19 +15,13 @@ type Record struct {
 	Members, Voteless []wire.Addr
 	Edition           wire.Edition
 	// Unconfirmed and Keepers are as in wire.Heartbeat.
-	Unconfirmed, Keepers []wire.Addr
+	Unconfirmed []wire.Addr
+	Keepers     []wire.Keeping
 	// Seed and Largest are as in wire.Tenure.
 	Seed    bool
 	Largest wire.SiteSize
 	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
 	Self wire.Addr
-	// Moved is as in [wire.Join].
-	Moved wire.Move
-	// Stopped is set once the node has begun to shut down. Copied is set if the record was read from a copy of the file
-	// that was saved, as in a backup or a clone.
-	Stopped, Copied bool
-	// Interrupted is set if it was read from a file that would say so if its node had stopped, and does not.
-	Interrupted bool
 	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
 	// after a restart for seeds that may never have run.
 	Guess bool
@@ -83,9 +77,7 @@ type memory struct {
 	unsaved    int         // as in that one's last wire.Heartbeat
 	tombstones tombstones
 	self       wire.Addr // as last saved
-	original   bool      // as in wire.Join
-	moved      wire.Move
-	term       uint64 // the latest that it has heard of
+	term       uint64    // the latest that it has heard of
 	edition    wire.Edition
 	tenure     wire.Tenure
 	sizes      sizeWindow
@@ -101,14 +93,13 @@ type summary struct {
 	seed    bool
 	largest wire.SiteSize
 	guess   bool
-	stopped bool
 	moving  bool // The record has the node under its old address.
 }
 
 func (m *memory) load(now time.Time, record Record) {
 	m.line.addAll(record.Members, record.Voteless)
 	m.line.setUnconfirmed(record.Unconfirmed)
-	m.line.setKeeps(true, record.Keepers...)
+	m.line.setKeepers(record.Keepers)
 	m.edition, m.self = record.Edition, record.Self
 	m.tenure = wire.Tenure{Seed: record.Seed}
 	m.sizes.note(now, record.Largest) // No clock says how long the node was down, so the hour starts again.
@@ -116,8 +107,7 @@ func (m *memory) load(now time.Time, record Record) {
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.tenure.Largest, stopped: record.Stopped}
-	m.edition.Away = record.trustedAway()
+	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.tenure.Largest}
 	if m.line.size() > 0 {
 		m.trust = remembered
 	}
@@ -131,8 +121,8 @@ func (m *memory) hear(now time.Time, heartbeat *wire.Heartbeat) {
 	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
 	m.line.setVoteless(false, heartbeat.Joined...)
 	m.line.setVoteless(true, heartbeat.Voteless...)
-	m.line.setKeeps(false, slices.Concat(heartbeat.Joined, heartbeat.Voteless)...)
-	m.line.setKeeps(true, heartbeat.Keepers...)
+	m.line.update(slices.Concat(heartbeat.Joined, heartbeat.Voteless), func(r *ranked) { r.keeps = 0 })
+	m.line.setKeepers(heartbeat.Keepers)
 	m.hearEdition(heartbeat)
 	m.noteSize(now)
 	if !heartbeat.Doubtful && m.edition.Number != 0 {
@@ -186,7 +176,6 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
 	record.Keepers, record.Seed, record.Largest = latest.keepers(), current.seed, current.largest
-	record.Moved, record.Stopped = e.memory.moved, current.stopped
 	record.Unconfirmed, record.Serial = latest.unconfirmed(), e.memory.writes.begun
 	return record, true
 }
@@ -195,7 +184,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 func (e *Election) summary() summary {
 	latest := e.knownLine()
 	return summary{
-		digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying,
+		digest: latest.digest, edition: e.knownEdition(),
 		seed: e.memory.tenure.Seed, largest: e.memory.tenure.Largest,
 		moving: e.memory.self != e.cfg.Self && e.formerly().IsValid(),
 		guess:  e.roster != nil && latest.size() > 1 && e.roster.aloneAtFirstBoot(),

@@ -154,14 +154,16 @@ func (r *Roster) noteReturn(now time.Time, m *Entry) {
 
 // goOn makes the group a site of its own.
 func (r *Roster) goOn(now time.Time, lost []*Entry) {
+	var dead []*Entry
 	for _, m := range lost {
 		if m.Paused() { // What it holds stays paid; see isDormant.
 			r.addToLine(m, voteless)
 		} else {
 			r.noteVanished(m)
-			r.drop(now, m)
+			dead = append(dead, m)
 		}
 	}
+	r.drop(now, dead)
 	for _, m := range r.candidates() {
 		r.addToLine(m, voter)
 	}

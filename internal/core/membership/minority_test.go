@@ -193,7 +193,7 @@ func TestTwoSidesMergeThoughTheirLatestDeadAreReallyDead(t *testing.T) {
 
 func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 	net := fleet{size: 5, seeds: []int{0}}.settled()
-	net.nodes[0].keepsNothing, net.nodes[4].keepsNothing = true, true
+	net.nodes[0].keeps, net.nodes[4].keeps = 0, 0
 	net.pass(settle)
 	want := func(when string, lacks bool, away int) {
 		t.Helper()

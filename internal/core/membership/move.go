@@ -26,6 +26,13 @@ func (e *Election) formerly() wire.Addr {
 	return e.memory.self
 }
 
+// noteMove stops the wait for a report from the address that a member has left. What was held there is reported from the new one.
+func (r *Roster) noteMove(m *Entry) {
+	if old := r.members[m.formerly]; old != nil && !old.Present() {
+		old.accounted = true
+	}
+}
+
 // vacated returns the address whose place a member can take: its old one, or that of whoever has moved there. It may be nil.
 func (r *Roster) vacated(m *Entry) *Entry {
 	for range r.present {

@@ -10,7 +10,7 @@ import (
 func TestAListOfAbsenteesThatHasOverflowedLastsUntilTheyAreGivenUp(t *testing.T) {
 	var full wire.Away
 	for i := range wire.MaxAway {
-		full.Add(wire.Absentee{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 200, byte(i >> 8), byte(i)}), 7400)})
+		full.Add(wire.Keeping{Digest: uint64(100 + i), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 200, byte(i >> 8), byte(i)}), 7400)})
 	}
 	net := settled(5, 0, 1, 2)
 	net.kill(0, 1, 2, 3, 4)

@@ -69,17 +69,13 @@ func (e *Election) mayBootstrap() bool {
 // old disk would only bring dead members back.
 func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 	size := len(m.Roster) + len(m.Voteless)
-	var away wire.Away
-	away.Adopt(m.Edition.Away)
-	m = new(*m)
-	m.Edition.Away = away
 	switch r := e.roster; {
 	case size == 0 || e.knownLine().size()+size > maxMembers:
 		return
 	case e.mayBootstrap():
 		e.memory.line.addAll(m.Roster, m.Voteless)
 		e.memory.line.setUnconfirmed(m.Unconfirmed)
-		e.memory.line.setKeeps(true, m.Keepers...)
+		e.memory.line.setKeepers(m.Keepers)
 		e.memory.edition = m.Edition
 	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
 		r.reconcile(now, m)
@@ -109,9 +105,9 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 		}
 		adopted[addr] = !earlier && m.role != had
 	}
-	for _, addr := range r.renamed(theirs.Keepers) {
-		if m := r.members[addr]; m != nil && !m.Present() {
-			r.setKeeps(m, true)
+	for _, k := range theirs.Keepers {
+		if m := r.members[k.Addr]; m != nil && !m.Present() && (later || m.keeps == 0) {
+			r.setKeeps(m, k.Digest)
 		}
 	}
 	if later {
@@ -122,11 +118,6 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 		}
 		r.edition = edition{Edition: theirs.Edition, heard: r.edition.heard, foreign: max(r.edition.foreign, theirs.Edition.Number)}
 		r.authority = min(r.authority, majority)
-	} else if !earlier {
-		r.mergeGoodbyes(theirs.Edition.Away)
-	}
-	if !earlier {
-		r.noteSoleVoter()
 	}
 	// The history of each vote comes from the roster that has decided it.
 	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })

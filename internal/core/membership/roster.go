@@ -56,8 +56,6 @@ type Roster struct {
 	// Once hasLeft is set, it is to resign.
 	leaving, departed time.Time
 	hasLeft           bool
-	// soleVoter is the only voter of the latest roster that another coordinator made, if that has just one.
-	soleVoter wire.Addr
 }
 
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
@@ -86,7 +84,6 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	for i, c := range known.line.changes {
 		r.line.addChange(voteChange{addr: c.addr, lost: c.lost, at: now, inherited: known.unsaved < len(known.line.changes)-i})
 	}
-	r.noteSoleVoter()
 	r.coverage.openGap(last.leaderlessSince(now))
 	if r.phase != takingOver {
 		r.presumeSeeds(now, known.tombstones)
@@ -220,7 +217,6 @@ func (r *Roster) review(now time.Time) {
 	if r.phase.starting() && r.waitIsOver(now) {
 		r.phase = r.phase.afterWait()
 	}
-	r.reviewAdditions(now)
 	r.reviewEdition()
 	r.spreadChanges()
 }

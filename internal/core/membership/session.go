@@ -46,12 +46,8 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.heard, m.unmet = now, false
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
-	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false
-	m.original, m.Spot, m.tenure = join.Original, join.Spot, join.Tenure
+	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
 	r.mayBeRunning(m)
-	if r.movers = without(r.movers, m); m.moved.From.IsValid() {
-		r.movers = append(r.movers, m)
-	}
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
 	if join.Digest == r.line.digest {
@@ -79,11 +75,11 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	m.saving = report.Saving
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
-	r.setKeeps(m, report.Keeps)
-	if report.Added {
-		r.noteAddition(m)
+	if first {
+		r.noteMove(m)
 	}
-	if first || report.Added {
+	if first || report.Keeps != m.keeps {
+		r.setKeeps(m, report.Keeps)
 		r.changed(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
@@ -155,8 +151,8 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
 		}
-		if other.keeps {
-			heartbeat.Keepers = append(heartbeat.Keepers, addr)
+		if other.keeps != 0 {
+			heartbeat.Keepers = append(heartbeat.Keepers, wire.Keeping{Addr: addr, Digest: other.keeps})
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.

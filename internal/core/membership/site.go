@@ -23,7 +23,7 @@
 //	minority.go  when a group without a majority goes on by itself, and size.go what it is measured against
 //	spot.go      why spot machines have no vote
 //	edition.go   which of two rosters is the later
-//	away.go      which machines have left, and may know something that the rest do not
+//	away.go      which machines have left with files that nobody else has
 //	upgrade.go   why the upgraded part of a site waits for the rest
 //	rival.go     which of two coordinators yields
 //

@@ -39,7 +39,7 @@ type node struct {
 	disk         membership.Record
 	exited       bool
 	cannotDial   bool
-	keepsNothing bool
+	keeps uint64 // as in wire.Report
 	stopBy       time.Time // when it gives up its goodbye
 	// lag is how long a write takes. Queued are the records that wait for one, and written is when the first of them is saved.
 	lag     time.Duration
@@ -70,7 +70,7 @@ func boot(size int, seeds ...int) *network {
 	for i := range size {
 		cfg := membership.Config{Self: wiretest.Addr(i), Name: "a", DeadAfter: deadAfter, SplitWait: splitWait, RestartGrace: 2 * settle}
 		cfg.GiveUpAfter = membership.Forever
-		net.nodes = append(net.nodes, &node{net: net, cfg: cfg})
+		net.nodes = append(net.nodes, &node{net: net, cfg: cfg, keeps: uint64(i + 1)})
 	}
 	slices.SortFunc(net.nodes, func(a, b *node) int { return cmp.Compare(membership.Rank(a.cfg.Self), membership.Rank(b.cfg.Self)) })
 	for _, n := range net.nodes {
@@ -104,7 +104,7 @@ func (net *network) pass(d time.Duration) {
 				r.NeverGoOn(net.now)
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: !n.keepsNothing})
+				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: n.keeps})
 			}
 			n.SayGoodbye()
 			if r := n.Roster(); r != nil {
@@ -174,7 +174,6 @@ func (n *node) receive(link wire.Link, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Goodbye:
-		n.Roster().Sender(link).Retiring = m.Retired
 		n.Roster().Goodbye(n.net.now, n.Roster().Sender(link))
 	case *wire.Report:
 		n.Roster().Reported(n.net.now, n.Roster().Sender(link), m)

@@ -214,11 +214,6 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 	want("after a goodbye", 1, false)
 	net.kill(0)
 	want("after a goodbye, and a crash of the coordinator", 2, false)
-	for _, machine := range roster().Away().List() {
-		if machine.Vanished != (machine.Addr == net.nodes[0].cfg.Self) {
-			t.Errorf("one that is away is %+v", machine)
-		}
-	}
 	net.start(0)
 	want("once one is back", 1, false)
 	for _, i := range []int{4, 5, 6} {
@@ -253,58 +248,8 @@ func withSpareAddress() *network {
 	net.pass(2 * splitWait)
 	net.nodes[0].Roster().GiveUp(net.now)
 	net.pass(settle)
-	net.nodes[4].disk = net.nodes[3].disk
+	net.nodes[4].disk, net.nodes[4].keeps = net.nodes[3].disk, net.nodes[3].keeps
 	return net
-}
-
-func TestAMachineIsAwayThoughItsCloneIsAMember(t *testing.T) {
-	net := withSpareAddress()
-	net.start(4)
-	net.pass(settle)
-	net.kill(3)
-	net.pass(2 * splitWait)
-	if away := net.nodes[0].Roster().Away(); !away.Any() {
-		t.Errorf("away are %+v", away)
-	}
-}
-
-func TestAMachineThatReturnsLateAtANewAddressIsNotAway(t *testing.T) {
-	net := withSpareAddress()
-	net.kill(3)
-	net.pass(2 * splitWait)
-	net.start(4)
-	net.pass(settle)
-	if away := net.nodes[0].Roster().Away(); away.Any() {
-		t.Errorf("away are %+v", away.List())
-	}
-}
-
-func TestACloneThatJoinsLateDoesNotPassForAMachineThatIsAway(t *testing.T) {
-	net := settled(5, 0)
-	image := net.nodes[3].disk
-	net.kill(4)
-	net.pass(2 * splitWait)
-	net.nodes[0].Roster().GiveUp(net.now) // So its address is free, and the image is an old one.
-	net.pass(settle)
-	net.kill(3)
-	net.pass(2 * splitWait)
-	net.nodes[4].disk = image
-	net.start(4)
-	net.pass(settle)
-	if away := net.nodes[0].Roster().Away(); !away.Any() {
-		t.Errorf("away are %+v", away)
-	}
-}
-
-func TestAGoodbyeIsRememberedThoughTheCoordinatorLeavesNext(t *testing.T) {
-	net := settled(6, 0, 1, 2)
-	net.stop(t, 10, 5, 0)
-	net.pass(2 * splitWait)
-	for _, n := range net.nodes[1:5] {
-		if r := n.Roster(); r != nil && slices.ContainsFunc(r.Away().List(), func(a wire.Absentee) bool { return a.Vanished }) {
-			t.Errorf("away are %+v", r.Away().List())
-		}
-	}
 }
 
 func TestRetiredSeedsDoNotStopARestart(t *testing.T) {

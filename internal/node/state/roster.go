@@ -2,9 +2,9 @@
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
 // The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
-// on those of members that are dead, away or have no vote. Each line ends in a checksum, or a flipped bit could invent a
+// on those of members that are dead, away, keep files or have no vote. Each line ends in a checksum, or a flipped bit could invent a
 // member, for whom the site would wait. A damaged line is skipped, and the first coordinator that the node joins supplies
-// the missing member. The file also names its own inode, so that a copy of it can be told from the original.
+// the missing member.
 package state
 
 import (
@@ -30,22 +30,16 @@ const (
 	rosterFile    = "roster"
 	spare         = ".spare" // A file with this suffix keeps room for the roster.
 	rosterHeading = "kettle roster %d %q"
-	rosterVersion = 3 // Version 1 has no edition, and no members without a vote. Version 2 does not say who keeps files.
+	rosterVersion = 3
 	editionLine   = "edition %d %d"
-	dead          = "dead "
-	away          = "away " // This and the next are read, and no longer written.
-	vanished      = "vanished "
+	sizeLine      = "size %d %d %d largest %d %d %d seed=%t seceded=%t"
+	keepsLine     = "keeps %s %d"
+	awayLine      = "away %s %d"
 	moreAway      = "more away"
+	dead          = "dead "
 	voteless      = "voteless "
 	unconfirmed   = "unconfirmed "
 	self          = "self "
-	absentLine    = "absent %s %d vanished=%t retired=%t restored=%t doubtful=%t"
-	movedLine     = "moved %s %d stopped=%t copied=%t"
-	stopped       = "stopped"
-	sizeLine      = "size %d %d %d largest %d %d %d seed=%t seceded=%t"
-	keeps         = "keeps "
-	spareLine     = "spare "
-	inode         = "inode "
 )
 
 func checked(line string) string {
@@ -64,40 +58,20 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 	if _, err := fmt.Sscanf(heading, rosterHeading, &version, &siteName); err != nil {
 		return "", record, nil
 	}
-	if version != 1 && lines[0] != checked(heading) {
+	if lines[0] != checked(heading) {
 		return "", record, nil
 	}
-	whole, mark := true, ""
+	whole := true
 	for _, line := range lines[1:] {
 		if entry, _, _ := strings.Cut(line, "\t"); line == checked(entry) {
 			readEntry(entry, &record)
-			if written, ok := strings.CutPrefix(entry, inode); ok {
-				mark = written
-			}
 		} else if line != "" {
 			whole = false
 		}
 	}
-	if path := filepath.Join(data, rosterFile); mark != "" {
-		record.Copied, record.Interrupted = mark != vfs.Birthmark(path), !record.Stopped
-	} else { // It is an earlier build's.
-		record.Copied = vfs.OlderThanItsInode(path)
-	}
-	if version == 1 { // It says only who has died, and some of those have joined again.
-		for _, addr := range record.Dead {
-			if !slices.Contains(record.Members, addr) {
-				record.Edition.Away.Add(wire.Absentee{Addr: addr})
-				record.Edition.Peak++
-			}
-		}
-		record.Edition.Peak += len(record.Members)
-	}
-	if version < 3 {
-		record.Keepers = record.Listed()
-	}
 	if !bytes.HasSuffix(text, []byte("\n")) { // See markOutdated. Any member may have a vote by now, and there may be more.
 		record.Members, record.Voteless, record.Unconfirmed = record.Listed(), nil, nil
-		record.Copied, record.Edition.Peak, whole = true, 0, false
+		record.Edition.Peak, whole = 0, false
 	}
 	if !whole { // It must not overrule another node's roster.
 		record.Edition.Number = 0
@@ -114,34 +88,18 @@ func readEntry(entry string, record *membership.Record) {
 		&record.Seed, &record.Edition.Seceded); err == nil {
 		return
 	}
-	entry, isSpare := strings.CutPrefix(entry, spareLine)
 	if address, ok := strings.CutPrefix(entry, self); ok {
 		record.Self, _ = netip.ParseAddrPort(address)
 		return
 	}
-	for _, prefix := range []string{away, vanished} {
-		if address, ok := strings.CutPrefix(entry, prefix); ok {
-			if addr, err := netip.ParseAddrPort(address); err == nil {
-				record.Edition.Away.Add(wire.Absentee{Addr: addr, Vanished: prefix == vanished})
-			}
-			return
-		}
+	if machine, ok := readKeeping(entry, keepsLine); ok {
+		record.Keepers = append(record.Keepers, machine)
+		return
 	}
-	var address string
-	machine := wire.Absentee{Spare: isSpare}
-	if _, err := fmt.Sscanf(entry, absentLine, &address, &machine.Edition, &machine.Vanished, &machine.Retired, &machine.Restored,
-		&machine.Doubtful); err == nil {
-		machine.Addr, _ = netip.ParseAddrPort(address)
+	if machine, ok := readKeeping(entry, awayLine); ok {
 		record.Edition.Away.Add(machine)
 		return
 	}
-	var move wire.Move
-	if _, err := fmt.Sscanf(entry, movedLine, &address, &move.Edition, &move.Stopped, &move.Copied); err == nil {
-		move.From, _ = netip.ParseAddrPort(address)
-		record.Moved = move
-		return
-	}
-	record.Stopped = record.Stopped || entry == stopped
 	if entry == moreAway {
 		record.Edition.Away.Unnamed = true
 		return
@@ -153,12 +111,19 @@ func readEntry(entry string, record *membership.Record) {
 		entry, list = address, &record.Voteless
 	} else if address, ok := strings.CutPrefix(entry, unconfirmed); ok {
 		entry, list = address, &record.Unconfirmed
-	} else if address, ok := strings.CutPrefix(entry, keeps); ok {
-		entry, list = address, &record.Keepers
 	}
 	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) {
 		*list = append(*list, addr)
 	}
+}
+
+func readKeeping(entry, format string) (machine wire.Keeping, ok bool) {
+	var address string
+	if _, err := fmt.Sscanf(entry, format, &address, &machine.Digest); err != nil {
+		return machine, false
+	}
+	machine.Addr, _ = netip.ParseAddrPort(address)
+	return machine, wire.ValidAddr(machine.Addr) && machine.Digest != 0
 }
 
 // ReadRoster returns what the node in a data folder last knew of a site, as far as that can be read.
@@ -230,28 +195,20 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	write(voteless, record.Voteless)
 	write(unconfirmed, record.Unconfirmed)
 	write(dead, record.Dead)
-	write(keeps, record.Keepers)
+	for _, machine := range record.Keepers {
+		line(fmt.Sprintf(keepsLine, machine.Addr, machine.Digest))
+	}
 	size, largest := record.Edition.Size, record.Largest
 	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
 		record.Seed, record.Edition.Seceded))
 	for _, machine := range record.Edition.Away.List() {
-		entry := fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored, machine.Doubtful)
-		if machine.Spare {
-			entry = spareLine + entry
-		}
-		line(entry)
+		line(fmt.Sprintf(awayLine, machine.Addr, machine.Digest))
 	}
 	if record.Edition.Away.Unnamed {
 		line(moreAway)
 	}
-	if move := record.Moved; move.From.IsValid() {
-		line(fmt.Sprintf(movedLine, move.From, move.Edition, move.Stopped, move.Copied))
-	}
-	if record.Stopped {
-		line(stopped)
-	}
 	path := filepath.Join(data, rosterFile)
-	err := replaceAnew(path, text)
+	err := vfs.Replace(path, path+".new", text)
 	if err == nil {
 		setAside(path+spare, len(text))
 	} else if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
@@ -267,27 +224,8 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	return errors.Join(vfs.SyncIn(folder, "."), folder.Close())
 }
 
-// withBirthmark returns a roster's text for the file at some path.
-func withBirthmark(text []byte, path string) []byte {
-	if mark := vfs.Birthmark(path); mark != "" {
-		return fmt.Appendln(slices.Clip(text), checked(inode+mark))
-	}
-	return text
-}
-
-func replaceAnew(path string, text []byte) error {
-	draft := path + ".new"
-	if err := os.WriteFile(draft, nil, 0o600); err != nil {
-		return err
-	}
-	return vfs.Replace(path, draft, withBirthmark(text, draft))
-}
-
 // setAside keeps room for a roster of some size to grow into. If it cannot, the next write tries again.
 func setAside(path string, size int) {
-	if info, err := os.Stat(path); err == nil && info.Size() > 0 { // It was the roster once, and a backup may have its birthmark.
-		_ = os.Remove(path)
-	}
 	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		vfs.ReserveIn(f, 2*int64(size))
 		_ = f.Close()
@@ -301,7 +239,6 @@ func replaceBySpare(path string, text []byte) error {
 	if err != nil {
 		return err
 	}
-	text = withBirthmark(text, path+spare)
 	_, err = f.Write(text)
 	if err := errors.Join(err, f.Truncate(int64(len(text))), f.Sync(), f.Close()); err != nil {
 		return err

@@ -34,32 +34,10 @@ func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 
 func TestARosterKeepsItsEditionAndItsMembersWithoutAVote(t *testing.T) {
 	data := t.TempDir()
-	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9}, Stopped: true}
+	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9}}
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %v, want %v", got, record)
-	}
-}
-
-func TestARosterOfTheFirstVersionIsRead(t *testing.T) {
-	data := t.TempDir()
-	text := "kettle roster 1 \"oslo\"\n" + checked(members[0].String()) + "\n" + checked(members[1].String()) + "\n"
-	check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(text), 0o600))
-	_, mistyped := LoadRoster(data, "olso")
-	if got := ReadRoster(data, "oslo").Members; !slices.Equal(got, members) || mistyped == nil {
-		t.Errorf("got %v, and under another name %v", got, mistyped)
-	}
-}
-
-func TestASiteThatShrankUnderTheFirstVersionHasBeenLarger(t *testing.T) {
-	data := t.TempDir()
-	text := "kettle roster 1 \"oslo\"\n"
-	for _, line := range []string{"10.0.0.1:7400", "10.0.0.2:7400", dead + "10.0.0.2:7400", dead + "10.0.0.3:7400"} {
-		text += checked(line) + "\n"
-	}
-	check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(text), 0o600))
-	if peak := ReadRoster(data, "oslo").Edition.Peak; peak != 3 {
-		t.Errorf("it has had %d members", peak)
 	}
 }
 
@@ -103,65 +81,23 @@ func TestUnconfirmedVotersAreSaved(t *testing.T) {
 	}
 }
 
-func TestARosterKeepsWhoIsAwayAndHowItsNodeMoved(t *testing.T) {
+func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 	data := t.TempDir()
-	record := membership.Record{Members: members, Stopped: true, Moved: wire.Move{From: members[1], Edition: 7, Copied: true}}
-	record.Edition.Away.Add(
-		wire.Absentee{Addr: members[0], Edition: 1 << 40, Vanished: true, Restored: true, Doubtful: true}, wire.Absentee{Addr: members[1], Retired: true})
+	record := membership.Record{
+		Members: members, Keepers: []wire.Keeping{{Addr: members[0], Digest: 1 << 63}}, Seed: true,
+		Largest: wire.SiteSize{Voters: 4, Seeds: 5, Machines: 6},
+		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Seceded: true},
+	}
+	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 7})
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %+v, want %+v", got, record)
 	}
 }
 
-func TestACopyOfARosterIsKnownForOne(t *testing.T) {
-	data := t.TempDir()
-	if vfs.Birthmark(data) == "" {
-		t.Skip("this filesystem does not say when files were made")
-	}
-	save := func() { check(t, WriteRoster(data, "oslo", membership.Record{Members: members})) }
-	save()
-	backup := t.TempDir()
-	check(t, os.CopyFS(backup, os.DirFS(data)))
-	check(t, os.Chmod(filepath.Join(data, rosterFile), 0o640))
-	check(t, os.Rename(data, data+"-renamed"))
-	data += "-renamed"
-	if original, copied := ReadRoster(data, "oslo").Copied, ReadRoster(backup, "oslo").Copied; original || !copied {
-		t.Errorf("the original counts as a copy: %t; the backup does: %t", original, copied)
-	}
-
-	if !ReadRoster(data, "oslo").Interrupted {
-		t.Error("its node counts as having stopped")
-	}
-
-	save()
-	text, err := os.ReadFile(filepath.Join(backup, rosterFile))
-	check(t, err)
-	check(t, os.WriteFile(filepath.Join(data, rosterFile), text, 0o600))
-	if !ReadRoster(data, "oslo").Copied {
-		t.Error("a backup that was written over the file counts as the original")
-	}
-}
-
-func TestACopyOfAnEarlierBuildsRosterIsKnownByItsTimes(t *testing.T) {
-	data := t.TempDir()
-	if vfs.Birthmark(data) == "" {
-		t.Skip("this filesystem does not say when files were made")
-	}
-	path := filepath.Join(data, rosterFile)
-	check(t, os.WriteFile(path, []byte("kettle roster 1 \"oslo\"\n"+checked(members[0].String())+"\n"), 0o600))
-	if got := ReadRoster(data, "oslo"); got.Copied || got.Interrupted {
-		t.Errorf("the original is read as %+v", got)
-	}
-	check(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
-	if !ReadRoster(data, "oslo").Copied {
-		t.Error("the copy counts as the original")
-	}
-}
-
 func TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted(t *testing.T) {
 	data := t.TempDir()
-	last := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 7, Peak: 2}, Stopped: true}
+	last := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 7, Peak: 2}}
 	check(t, WriteRoster(data, "oslo", last))
 	draft := filepath.Join(data, rosterFile+".new")
 	check(t, os.Mkdir(draft, 0o700)) // No new file can be written.
@@ -170,7 +106,7 @@ func TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted(t *testing.T) {
 	}
 	for range 2 {
 		_ = WriteRoster(data, "oslo", membership.Record{Members: members})
-		if got := ReadRoster(data, "oslo"); len(got.Members) != 2 || !got.Copied || got.Edition != (wire.Edition{}) {
+		if got := ReadRoster(data, "oslo"); len(got.Members) != 2 || got.Edition != (wire.Edition{}) {
 			t.Errorf("after it has missed a return, it is %+v", got)
 		}
 	}
@@ -186,50 +122,12 @@ func TestARosterIsSavedOnAFullDisk(t *testing.T) {
 	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
 	check(t, os.Symlink("/dev/full", filepath.Join(data, rosterFile+".new")))
 	for i := range 4 {
-		record := membership.Record{Members: members[:2-i%2], Edition: wire.Edition{Number: uint64(i + 1)}, Stopped: true}
+		record := membership.Record{Members: members[:2-i%2], Edition: wire.Edition{Number: uint64(i + 1)}}
 		check(t, WriteRoster(data, "oslo", record))
 		if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 			t.Errorf("it is %+v, not %+v", got, record)
 		}
 	}
-}
-
-// passesForTheOriginal restores a backup in place after some writes, each of which finds the disk full or not.
-func passesForTheOriginal(t *testing.T, full ...bool) bool {
-	t.Helper()
-	data := t.TempDir()
-	if vfs.Birthmark(data) == "" {
-		t.Skip("this filesystem does not say when files were made")
-	}
-	path := filepath.Join(data, rosterFile)
-	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
-	backup, err := os.ReadFile(path)
-	check(t, err)
-	check(t, os.Link(path, path+".kept")) // Or a new file could get its number within one tick of the clock.
-	for _, full := range full {
-		if check(t, os.RemoveAll(path+".new")); full {
-			check(t, os.Symlink("/dev/full", path+".new"))
-		}
-		check(t, WriteRoster(data, "oslo", membership.Record{Members: members}))
-	}
-	check(t, os.WriteFile(path, backup, 0o600))
-	return !ReadRoster(data, "oslo").Copied
-}
-
-func TestABackupIsRecognisedAfterWritesOnAFullDisk(t *testing.T) {
-	for _, full := range [][]bool{{true}, {true, false, true}, {true, false, true, true}, {true, true, false, true}} {
-		if passesForTheOriginal(t, full...) {
-			t.Errorf("the backup passes for the original, if that the disk was full at each write is %v", full)
-		}
-	}
-}
-
-func TestABackupIsRecognisedOnADiskThatHasBeenFullSince(t *testing.T) {
-	var bug error
-	if passesForTheOriginal(t, true, true) {
-		bug = errors.New("the backup passes for the original")
-	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAFullDiskKeepsTheRoomOfItsOldRoster(t *testing.T) {

@@ -33,6 +33,7 @@ type step struct {
 // steps run in this order.
 var steps = []step{
 	{"its additions", 2, markAdditions},
+	{"its roster", 3, convertRoster},
 	{"its published names", 3, convertBindings},
 	{"its holds", 3, convertHolds},
 	{"what its endpoint has sent", 3, removeServed},
