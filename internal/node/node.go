@@ -127,7 +127,6 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	windows   windows
-	overlaps  overlaps
 	listings  *listings.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
@@ -269,14 +268,14 @@ func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 // openCollector makes the collector, and tells the other parts what may not be removed.
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
-	files.Kept = n.names.Keeps
+	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: n.names, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
-	n.wants.onHold = n.collector.Holds().Has
+	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
@@ -289,7 +288,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
@@ -320,9 +319,9 @@ func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
+	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
-	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -3,15 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -25,7 +22,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -79,7 +75,7 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publishers, uid) }
 
 // Publish stores a file, or the files of a folder, and then is [names.Service.Publish]. A tag is for good, so nothing is
-// bound if a file has changed meanwhile, or if confirm, which is called once all are stored and after any wait before that, fails.
+// bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
 func (n *Node) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (names.Outcome, error) {
@@ -87,135 +83,15 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	waiting("the node is storing and hashing the files")
-	admitted, err := n.admitAdditions(ctx, files)
+	in, err := n.importFiles(ctx, files, folder, false)
+	defer in.Release()
+	if err == nil {
+		err = confirm()
+	}
 	if err != nil {
 		return names.Outcome{}, err
 	}
-	defer admitted.End()
-	if err := n.checkRoom(ctx, admitted, true, func([]source.Key) error { return nil }); err != nil {
-		return names.Outcome{}, err
-	}
-	var listing source.Listing
-	var id manifest.Hash
-	for _, f := range files {
-		var record storage.Record
-		var release func()
-		err := f.use(func(f Addition) (err error) {
-			record, release, err = n.storeReserved(ctx, f, func() ([]storage.Record, error) {
-				return n.openFiles.store.CopyFile(ctx, f.File)
-			})
-			return err
-		})
-		if err != nil {
-			return names.Outcome{}, fmt.Errorf("%s: %w", f.Path, err)
-		}
-		defer release()
-		admitted.Stored(record.Key.Size)
-		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
-		id = record.ID
-	}
-	if err := cmp.Or(n.checkOriginals(ctx, files, listing.Files), confirm()); err != nil {
-		return names.Outcome{}, err
-	}
-	if folder {
-		var err error
-		if id, err = listing.ReleaseID(); err != nil {
-			return names.Outcome{}, errcode.New(errcode.Invalid, "%v", err)
-		}
-	}
-	if err := n.checkQuota(listing.Files); err != nil {
-		return names.Outcome{}, err
-	}
-	if err := admitted.makeRoom(ctx, listing.Files); err != nil {
-		return names.Outcome{}, err
-	}
-	return n.names.Publish(ctx, target, id, listing.Files, waiting)
-}
-
-// checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
-// through a mapping need not move a file's times.
-func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
-	for i, e := range stored {
-		if err := files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, e) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry) error {
-	now, err := vfs.Describe(file)
-	if err == nil && now.Size == stored.Key.Size {
-		var same bool
-		if same, err = vfs.Compare(ctx, file, n.openFiles.store.PeekChecked(stored.Key), now.Size); same {
-			return nil
-		}
-	}
-	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
-		return vfs.Problem(fmt.Errorf("checking %s: %w", stored.Path, err))
-	}
-	return errChanged(stored.Path)
-}
-
-// checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files
-// are never evicted, so no room could be made.
-func (n *Node) checkQuota(files []source.Entry) error {
-	quota := n.reloaded.Load().Quota
-	if quota == 0 {
-		return nil
-	}
-	kept, _ := n.names.Kept() // A damaged list stops eviction, and need not stop this too.
-	keys := inventory.Keys(kept)
-	before := len(keys)
-	for _, e := range files {
-		keys[e.Key] = true
-	}
-	var total int64
-	for key := range keys {
-		total += key.Size
-	}
-	if len(keys) > before && total > quota {
-		return errcode.New(errcode.NoSpace, "this machine would keep %s of published files, over its --quota of %s; "+
-			"unpublish old tags, or publish from another machine",
-			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(quota)))
-	}
-	return nil
-}
-
-// storeReserved adds a file, making room for it if need be, and keeps it from eviction until release is called.
-func (n *Node) storeReserved(ctx context.Context, f Addition, store func() ([]storage.Record, error),
-) (record storage.Record, release func(), err error) {
-	info, err := f.File.Stat()
-	if err != nil {
-		return record, nil, errcode.New(errcode.Disk, "%v", err)
-	}
-	try := func() error {
-		records, err := store()
-		if err != nil {
-			return err
-		}
-		record = records[0]
-		return n.loop.Call(func() { n.openFiles.imported(records) })
-	}
-	for {
-		// WithRoomFor wakes the patrol, which would evict for the quota before it is known that all the files will do.
-		if err = try(); errcode.Is(err, errcode.NoSpace) {
-			err = n.collector.WithRoomFor(ctx, info.Size(), try)
-		}
-		if err != nil {
-			return record, nil, err
-		}
-		entry := []source.Entry{{Key: record.Key}}
-		release = jobHost{n}.Reserve(entry)
-		// An eviction or `kettle rm` may have taken the file before it was reserved.
-		if err = n.collector.Await(ctx); err == nil && (namesHost{n}).Has(entry) {
-			return record, release, nil
-		}
-		release()
-		if err != nil {
-			return record, nil, err
-		}
-	}
+	return n.names.Publish(ctx, target, in.id, in.listing.Files, waiting)
 }
 
 // Unpublish is [names.Service.Unpublish].
@@ -226,39 +102,43 @@ func (n *Node) Unpublish(ctx context.Context, target source.Target, waiting func
 	return n.names.Unpublish(ctx, target, waiting)
 }
 
-// Drain is [names.Service.Drain], and then fails if the node has pins. Nobody can know that an origin will still have a
-// pinned release, so only the operator can say that this copy may go.
+// Drain is [names.Service.Drain], and then fails if the node has pins or additions that no keeper answers for. Nobody can know
+// that another copy of those will last, so only the operator can say that this one may go.
 func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
 	outcome, err := n.names.Drain(ctx, undo, waiting)
 	if err != nil || undo {
 		return outcome, err
 	}
 	pins, err := n.collector.Pins()
-	if err != nil || len(pins) == 0 {
+	if err != nil {
 		return outcome, err
 	}
-	// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
-	keepable := func(pin inventory.Release) bool { return n.names.Owns(pin.Name) || pin.Version == pin.ID.String() }
-	kept := map[manifest.Hash]bool{}
-	for _, b := range outcome.Bindings {
-		kept[b.ID], kept[cmp.Or(b.Folder, b.ID)] = true, true
+	additions, err := n.collector.Additions()
+	if err != nil {
+		return outcome, err
 	}
-	var pinned []string
-	for _, pin := range pins {
-		if !kept[pin.ID] || !keepable(pin) {
-			pinned = append(pinned, fmt.Sprintf("%s (%.12s)", pin.Name, pin.Version))
+	handedOver := map[manifest.Hash]bool{}
+	for _, b := range outcome.Bindings {
+		handedOver[b.ID], handedOver[cmp.Or(b.Folder, b.ID)] = true, true
+	}
+	var left []string
+	for _, r := range slices.Concat(pins, additions) {
+		// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
+		keepable := n.names.Owns(r.Name) || r.Version == r.ID.String()
+		if name := fmt.Sprintf("%s (%.12s)", r.Name, r.Version); (!keepable || !handedOver[r.ID]) && !slices.Contains(left, name) {
+			left = append(left, name)
 		}
 	}
-	if len(pinned) == 0 {
+	if len(left) == 0 {
 		return outcome, nil
 	}
 	const maxNamed = 20
-	if more := len(pinned) - maxNamed; more > 0 {
-		pinned = append(pinned[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
+	if more := len(left) - maxNamed; more > 0 {
+		left = append(left[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
 	}
-	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned on it: %s; "+
-		"pull and pin on another machine what you still need, `kettle unpin` it here, and drain again",
-		english.WordSeries(pinned, "and"))
+	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned or added on it: %s; "+
+		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again",
+		english.WordSeries(left, "and"))
 }
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
@@ -277,9 +157,15 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 // Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing, and leaves each file
 // with an inode of its own.
 func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, _ error) {
+	n.noteKept()
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
+	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)})
+	if err != nil {
+		return nil, err
+	}
+	defer room.Release()
 	type sealedFile struct {
 		path     string
 		key      source.Key
@@ -288,7 +174,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 	defer n.watchWork(files, moved)()
 	var sealed []sealedFile
 	held := map[string]int64{}
-	err := n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "",
+	err = n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "",
 		func(f status.File) {
 			if f.Held > held[f.Path] {
 				held[f.Path] = f.Held
@@ -391,7 +277,7 @@ func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
 		for _, m := range n.core.Lasting() {
 			machines = append(machines, wire.Keeper{Addr: m.Addr, Rack: m.Rack})
 		}
-		absent = n.core.View().Members < len(n.roster.listed)
+		absent = n.core.Absent() > 0
 	}); err != nil {
 		return nil, false, err
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -44,9 +43,8 @@ func (n *Node) tellTable(node *core.Node) {
 		for _, machine := range node.Lasting() {
 			site.Members = append(site.Members, machine.Addr)
 		}
-		site.Majority = node.Majority() && !isolated
-		site.Whole = site.Majority && len(site.Members) >= len(n.roster.members) &&
-			!slices.ContainsFunc(n.roster.edition.Away.List(), func(m wire.Absentee) bool { return !m.Retired })
+		site.Majority = node.Majority() && !isolated && !node.Seceded()
+		site.Whole = site.Majority && node.Absent() == 0 && !n.roster.edition.Away.Any()
 	}
 	n.table.Observe(site)
 }

@@ -34,13 +34,13 @@ type network struct {
 
 type node struct {
 	*membership.Election
-	net          *network
-	cfg          membership.Config
-	disk         membership.Record
-	exited       bool
-	cannotDial   bool
-	keeps uint64 // as in wire.Report
-	stopBy       time.Time // when it gives up its goodbye
+	net        *network
+	cfg        membership.Config
+	disk       membership.Record
+	exited     bool
+	cannotDial bool
+	keeps      uint64    // as in wire.Report
+	stopBy     time.Time // when it gives up its goodbye
 	// lag is how long a write takes. Queued are the records that wait for one, and written is when the first of them is saved.
 	lag     time.Duration
 	queued  []membership.Record

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
-	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // settled returns a running site with the default SplitWait.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
