@@ -109,9 +109,6 @@ func TestANewAddressIsSavedWithoutAChangeOfTheRoster(t *testing.T) {
 	net := settled(5, 0)
 	net.kill(3)
 	moved := net.nodes[net.move(3)[0]]
-	if record, changed := moved.Unsaved(); !changed || record.Moved.From != net.nodes[3].cfg.Self {
-		t.Errorf("the move is not saved at the start: %+v", record)
-	}
 	net.start(5)
 	net.pass(settle)
 

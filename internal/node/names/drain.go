@@ -57,13 +57,6 @@ func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) 
 	}
 }
 
-// Drained reports whether the node has been drained, and keeps no release.
-func (s *Service) Drained() bool {
-	s.copies.mu.Lock()
-	defer s.copies.mu.Unlock()
-	return s.copies.drained && len(s.copies.byKey) == 0
-}
-
 // whilePublished returns a recruiter's test that ends its work if a binding is unpublished.
 func (s *Service) whilePublished(key uint64) func() (bool, error) {
 	return func() (bool, error) {

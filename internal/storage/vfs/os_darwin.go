@@ -67,6 +67,3 @@ func bootOffset() time.Duration { return 0 }
 
 // NeedsBlocksToCreate reports whether a path's filesystem makes no file at all once it is full. Only Linux has one that is known to.
 func NeedsBlocksToCreate(string) bool { return false }
-
-// birth is never known on this system, where a copy may be given its original's time of birth.
-func birth(string) (_ birthRecord, known bool) { return birthRecord{}, false }

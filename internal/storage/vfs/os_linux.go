@@ -109,9 +109,3 @@ func NeedsBlocksToCreate(path string) bool {
 	var fs unix.Statfs_t
 	return unix.Statfs(path, &fs) == nil && fs.Type == unix.XFS_SUPER_MAGIC
 }
-
-func birth(path string) (_ birthRecord, known bool) {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_MTIME, &stat)
-	return birthRecord{stat.Ino, stat.Btime.Sec, int64(stat.Btime.Nsec), stat.Mtime.Sec}, err == nil && stat.Mask&unix.STATX_BTIME != 0
-}
