@@ -40,9 +40,7 @@ func (n *Node) tellTable(node *core.Node) {
 	n.tableSite = tableSite{coordinator, time.Now()}
 	site := names.Site{Coordinator: coordinator, Size: len(n.roster.listed)}
 	if coordinates {
-		for _, machine := range node.Lasting() {
-			site.Members = append(site.Members, machine.Addr)
-		}
+		site.Members = node.Present()
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
 		site.Whole = site.Majority && node.Absent() == 0 && !n.roster.edition.Away.Any()
 	}

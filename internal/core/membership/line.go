@@ -33,7 +33,11 @@ func (r ranked) mark() uint64 {
 	if r.voteless {
 		mark = bits.RotateLeft64(mark, 1)
 	}
-	return mark + r.keeps*(r.rank|1) // The product keeps equal digests of two members from cancelling out.
+	if r.keeps != 0 { // Hashed together, so that the equal digests of two members do not cancel out.
+		sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, mark), r.keeps))
+		mark = binary.BigEndian.Uint64(sum[:])
+	}
+	return mark
 }
 
 func compareRanks(a, b ranked) int {
