@@ -145,9 +145,6 @@ func (n *Node) describe(h *holding) wire.Holding {
 	return d
 }
 
-// Added tells the site that this node keeps something that no other does, until SetKeeps says what.
-func (n *Node) Added() { n.SetKeeps(n.cfg.Rand.Uint64()) }
-
 // SetKeeps gives the value for [wire.Report.Keeps]. A node that keeps nothing is forgotten once it has left.
 func (n *Node) SetKeeps(keeps uint64) {
 	n.reporter.urgent = n.reporter.urgent || keeps != n.keeps

@@ -73,6 +73,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 	if err := n.collector.KeepAddition(ctx, in.listing, by, offer); err != nil {
 		return manifest.Hash{}, err
 	}
+	n.noteKept()
 	return in.id, nil
 }
 

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,22 +12,21 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// keepsPause is the longest that the site goes on remembering a machine for files that it no longer keeps.
+// keepsPause is the longest that the site goes without hearing of a change that nothing has noted, such as a copy that was handed over.
 const keepsPause = 30 * time.Second
 
 // keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
 func (n *Node) keptDigest() (digest uint64) {
-	for item := range n.catalog.All() {
-		if sum := item.Sum(); item.Added() {
-			digest += binary.BigEndian.Uint64(sum[:])
-		}
-	}
 	pins, pinErr := n.collector.Pins()
+	added, addErr := n.collector.Additions()
 	published, err := n.names.Kept()
-	if pinErr != nil || err != nil {
+	if errors.Join(pinErr, addErr, err) != nil {
 		return rand.Uint64()
 	}
-	for _, release := range slices.Concat(pins, published) {
+	for _, release := range slices.Concat(pins, added, published) {
+		title := fnv.New64a()
+		_, _ = fmt.Fprintf(title, "%q %q", release.Name, release.Version)
+		digest += title.Sum64()
 		for key := range release.Paths {
 			digest += uint64(wire.FingerprintOf(key))
 		}
@@ -33,7 +34,7 @@ func (n *Node) keptDigest() (digest uint64) {
 	return digest
 }
 
-// noteKept tells the site at once that what the node keeps has changed. It is safe for concurrent use.
+// noteKept has the site told at once that what the node keeps has changed. It is safe for concurrent use.
 func (n *Node) noteKept() {
 	select {
 	case n.keptChanged <- struct{}{}:
@@ -41,14 +42,7 @@ func (n *Node) noteKept() {
 	}
 }
 
-// tellKept tells the core what the node keeps, and returns that.
-func (n *Node) tellKept() uint64 {
-	digest := n.keptDigest()
-	_ = n.loop.Call(func() { n.core.SetKeeps(digest) }) // A loop that has ended tells nobody.
-	return digest
-}
-
-// watchKeeps keeps the core up to date until ctx ends.
+// watchKeeps tells the core what the node keeps, until ctx ends.
 func (n *Node) watchKeeps(ctx context.Context) {
 	for {
 		select {
@@ -57,8 +51,7 @@ func (n *Node) watchKeeps(ctx context.Context) {
 		case <-n.keptChanged:
 		case <-time.After(keepsPause):
 		}
-		if n.tellKept() != n.keptDigest() { // An addition came in between.
-			n.tellKept()
-		}
+		digest := n.keptDigest()
+		n.loop.Post(func() { n.core.SetKeeps(digest) })
 	}
 }

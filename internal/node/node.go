@@ -332,7 +332,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() {
 		<-ctx.Done()
 		n.table.Leave() // It needs the links, and so the loop.
-		n.tellKept()
 		stop()
 	})
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {

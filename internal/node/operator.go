@@ -21,7 +21,7 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 	if (r.Action == inventory.Remove || r.Action == inventory.Collect) && !r.DryRun && report.Done != (inventory.Count{}) {
 		n.awaitCheckpoint(ctx)
 	}
-	if r.Action == inventory.Pin {
+	if r.Action == inventory.Pin || r.Action == inventory.Unpin || r.Action == inventory.Remove {
 		n.noteKept()
 	}
 	if r.Action == inventory.Pin && caller.Operator {

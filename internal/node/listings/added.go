@@ -99,7 +99,6 @@ func (a *Addition) Save(listing source.Listing, ids map[string]manifest.Hash) er
 			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
 		}
 	}
-	s.loop.Post(s.core.Added)
 	return nil
 }
 
