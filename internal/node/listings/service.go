@@ -52,7 +52,6 @@ type Core interface {
 	Ask(wire.Question)
 	Withdraw(wire.Question)
 	Send(wire.Message)
-	Added()
 	WatchPauses() (paused func() bool)
 	WhyNoCoordinator() string
 	View() core.View
