@@ -51,7 +51,14 @@ func (n *Node) watchKeeps(ctx context.Context) {
 		case <-n.keptChanged:
 		case <-time.After(keepsPause):
 		}
-		digest := n.keptDigest()
-		n.loop.Post(func() { n.core.SetKeeps(digest) })
+		n.tellKept()
 	}
+}
+
+// tellKept tells the core what the node keeps. It is safe for concurrent use, and the latest digest is told last.
+func (n *Node) tellKept() {
+	n.tellingKept.Lock()
+	defer n.tellingKept.Unlock()
+	digest := n.keptDigest()
+	n.loop.Post(func() { n.core.SetKeeps(digest) })
 }

@@ -27,6 +27,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -142,6 +143,7 @@ type Node struct {
 	roster    *rosterFile
 	// keptChanged wakes watchKeeps.
 	keptChanged chan struct{}
+	tellingKept sync.Mutex
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -13,18 +14,34 @@ import (
 // Away returns the machines that are away.
 func (r *Roster) Away() wire.Away { return r.edition.Away }
 
-// LacksKeptFiles reports whether a machine that is silent or dead may have kept files that no present member has.
-func (r *Roster) LacksKeptFiles() bool {
+// MayKnowMore reports whether a machine that is silent or away may know an identifier that no present member does.
+//
+// A silent member may be running. But it confirms no addition that this coordinator has not heard of, until it has been out
+// of touch for Config.DeadAfter; see [Election.Forgotten]. So its last report stands for that long.
+func (r *Roster) MayKnowMore(now time.Time) bool {
 	kept := r.keptByPresent()
-	lacks := func(m *Entry) bool {
-		return !m.Present() && (m.role == presumedVoter || !kept[m.keeps] && r.holdsAlone(m))
+	mayKnow := func(m *Entry) bool {
+		if m.Present() {
+			return false
+		}
+		stands := r.coverage.hasReported(m) && now.Sub(m.reported) < r.cfg.DeadAfter
+		return !stands || !kept[m.keeps] || r.holdsAlone(m)
 	}
-	return r.edition.Away.Any() || r.count(lacks) > 0
+	return r.edition.Away.Any() || r.count(mayKnow) > 0
 }
 
-// keptByPresent returns the digests of what the present members keep.
+// Forgotten reports whether no site goes by this node's last report: it has never been in one, or has been out of touch with
+// a majority for so long that it counts as dead.
+func (e *Election) Forgotten(now time.Time) bool {
+	if !e.memory.tenure.Member && (e.roster != nil || !e.session.coordinator.IsValid()) {
+		return true
+	}
+	return now.Sub(e.memory.agreedAt) > e.cfg.DeadAfter+2*silenceTimeout(e.Interval())
+}
+
+// keptByPresent returns the digests of what the present members keep, and that of keeping nothing.
 func (r *Roster) keptByPresent() map[uint64]bool {
-	kept := map[uint64]bool{}
+	kept := map[uint64]bool{0: true}
 	for _, m := range r.members {
 		if m.Present() {
 			kept[m.keeps] = true
@@ -33,9 +50,7 @@ func (r *Roster) keptByPresent() map[uint64]bool {
 	return kept
 }
 
-func (r *Roster) holdsAlone(m *Entry) bool {
-	return m.keeps != 0 && (r.HoldsAlone == nil || r.HoldsAlone(m.Addr))
-}
+func (r *Roster) holdsAlone(m *Entry) bool { return r.HoldsAlone == nil || r.HoldsAlone(m.Addr) }
 
 // noteDeaths lists those that are to be remembered of some members that are about to be dropped.
 func (r *Roster) noteDeaths(dead []*Entry) {
