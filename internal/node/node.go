@@ -41,6 +41,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
@@ -53,6 +54,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -126,6 +128,7 @@ type Node struct {
 	leases    *leases
 	coded     *codedLinks
 	counters  counters
+	meter     *meter.Meter
 
 	openFiles *openFiles
 	wants     *wants
@@ -181,7 +184,8 @@ type jobEndpoints struct {
 // Open locks the data folder and binds the node's address. The caller must then call Run.
 func Open(cfg Config) (_ *Node, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins})
+	meters := meter.New()
+	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins, Answered: meters.Answered})
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +215,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	remembered.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered}
+	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered, meter: meters}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -296,7 +300,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
-		MaxOpenFiles: maxOpenFiles(),
+		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,
