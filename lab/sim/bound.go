@@ -202,6 +202,7 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 type rift struct {
 	long           bool
 	amnesia        bool // it is no cut, but a second site founded by an amnesiac seed
+	newcomer       bool // a machine has run during it that no agreed roster on its disk lists
 	opened, healed time.Duration
 	excused        map[source.Key]int64
 }
@@ -282,8 +283,18 @@ func (w *world) reviewLives(s *place) {
 			r.healed = w.now
 		}
 		r.long = r.long || (parted && r.healed == 0 && w.now-r.opened > w.DeadAfter-silenceMargin)
+		if r.healed == 0 {
+			r.newcomer = r.newcomer || slices.ContainsFunc(s.machines, (*machine).isNewcomer)
+			r.long = r.long || (r.newcomer && w.now-r.opened > w.RestartGrace-restartMargin && slices.ContainsFunc(s.machines, (*machine).hasSeceded))
+		}
 	}
 }
+
+func (m *machine) isNewcomer() bool {
+	return m.process != nil && (m.disk.roster.Edition.Number == 0 || !slices.Contains(m.disk.roster.Listed(), m.addr))
+}
+
+func (m *machine) hasSeceded() bool { return m.process != nil && m.process.core.Seceded() }
 
 // overdue reports whether a machine has been silent, or refused connections, for long enough to be dead.
 func (w *world) overdue(heard, ran time.Duration) bool {

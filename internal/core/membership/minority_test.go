@@ -131,9 +131,17 @@ func TestThirdsOfThirdsWaitForAnHourAndThenAllMerge(t *testing.T) {
 	}
 	net.kill(0, 1, 2, 3, 4, 5)
 	net.cut, net.rejects = func(_, _ *node) bool { return true }, true
-	net.pass(50 * time.Minute)
+	minutes := func(n int) { // Isolated machines have nothing to do in between.
+		for range n {
+			net.pass(time.Second)
+			net.now = net.now.Add(time.Minute - time.Second)
+		}
+	}
+	net.pass(settle)
+	minutes(50)
 	net.wantSite(t, "within the hour")
-	net.pass(100 * time.Minute)
+	minutes(100)
+	net.pass(settle)
 	if len(net.leaders()) != 3 {
 		t.Fatalf("after the hour, %d machines of a site of three use the origin", len(net.leaders()))
 	}
@@ -149,6 +157,7 @@ func TestNoGroupGoesOnWhileAFirewallIsLiftedMachineByMachine(t *testing.T) {
 	net.cut = func(from, to *node) bool {
 		return max(slices.Index(net.nodes, from), slices.Index(net.nodes, to)) >= free
 	}
+	net.rejects = true
 	net.pass(2 * giveUpAfter)
 	for free < 12 {
 		free++
