@@ -32,7 +32,7 @@ const (
 	rosterHeading = "kettle roster %d %q"
 	rosterVersion = 3
 	editionLine   = "edition %d %d"
-	sizeLine      = "size %d %d %d largest %d %d %d seed=%t seceded=%t"
+	sizeLine      = "size %d %d %d largest %d %d %d seed=%t secession %d %d"
 	keepsLine     = "keeps %s %d"
 	awayLine      = "away %s %d"
 	moreAway      = "more away"
@@ -85,7 +85,7 @@ func readEntry(entry string, record *membership.Record) {
 	}
 	size, largest := &record.Edition.Size, &record.Largest
 	if _, err := fmt.Sscanf(entry, sizeLine, &size.Voters, &size.Seeds, &size.Machines, &largest.Voters, &largest.Seeds, &largest.Machines,
-		&record.Seed, &record.Edition.Seceded); err == nil {
+		&record.Seed, &record.Edition.Secession.ID, &record.Edition.Secession.Awaited); err == nil {
 		return
 	}
 	if address, ok := strings.CutPrefix(entry, self); ok {
@@ -200,7 +200,7 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	}
 	size, largest := record.Edition.Size, record.Largest
 	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
-		record.Seed, record.Edition.Seceded))
+		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
 	for _, machine := range record.Edition.Away.List() {
 		line(fmt.Sprintf(awayLine, machine.Addr, machine.Digest))
 	}

@@ -82,7 +82,7 @@ func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 	record := membership.Record{
 		Members: members, Keepers: []wire.Keeping{{Addr: members[0], Digest: 1 << 63}}, Seed: true,
 		Largest: wire.SiteSize{Voters: 4, Seeds: 5, Machines: 6},
-		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Seceded: true},
+		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Secession: wire.Secession{ID: 1 << 63, Awaited: 2}},
 	}
 	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 7})
 	check(t, WriteRoster(data, "oslo", record))
