@@ -135,7 +135,7 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	switch inUse := report.Spared[inventory.InUse]; {
 	case len(report.Damaged) > 0:
 		return errcode.New(errcode.Corrupt,
-			"%s gone bad; pull again with --force-download to repair, which also replaces delivered copies",
+			"%s gone bad; pull again with --force-download to repair, which also replaces delivered copies; add again what was added",
 			count(len(report.Damaged), "file has", "files have"))
 	case held.Files > 0 && opts.request.Action == inventory.Remove:
 		return errcode.New(errcode.Unavailable, "%s held; `kettle ls` says by whom, and `kettle unhold` ends a hold's time",
@@ -156,7 +156,7 @@ func manage(ctx context.Context, settings config.Settings, request inventory.Req
 	if _, inSite := settings.InSite(); !inSite {
 		err = withNode(ctx, settings, func(string) {}, ask)
 	} else if err = ask(local.Client{Data: settings.Data}); errors.Is(err, local.ErrUnreachable) {
-		err = errcode.New(errcode.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+		err = errcode.New(errcode.Unavailable, "%w; start one with `kettle serve`, or point --data at its folder", err)
 	}
 	return report, err
 }

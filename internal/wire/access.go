@@ -49,7 +49,7 @@ type Grant struct {
 const MaxGrants = 64
 
 // MaxOwners bounds Piece.Owners and Ownership.Sources.
-const MaxOwners = 8
+const MaxOwners = 64
 
 // Ownership answers FindOwners.
 type Ownership struct {
@@ -57,6 +57,8 @@ type Ownership struct {
 	Owned []source.Key `cbor:"1,keyasint,omitempty"`
 	// Sources are private repositories that the question's file has come from.
 	Sources []FileSource `cbor:"2,keyasint,omitempty"`
+	// Partial is set if some who were asked have not replied in time.
+	Partial bool `cbor:"3,keyasint,omitzero"`
 }
 
 // FileSource is a repository that lists a private file.

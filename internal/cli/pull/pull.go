@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,6 +103,9 @@ func New(request Request, observer Observer) *Pull {
 // SetToken replaces the request's token for later calls of Run.
 func (p *Pull) SetToken(token string) { p.request.Token = token }
 
+// settlePause is the wait before a prefix that is being written to is listed again.
+const settlePause = 2 * time.Second
+
 // Run carries the pull on through a node. If it fails with
 // local.ErrUnreachable, it may be called again, and goes on with the same commit.
 func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
@@ -129,6 +133,14 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			}
 			p.plan, p.placed, p.destination = Plan{}, nil, nil
 			p.restarts, p.drops = 0, p.drops+1
+		case errors.Is(err, source.ErrUnsettled):
+			p.observer.Waiting(err.Error())
+			select {
+			case <-ctx.Done():
+				return Result{}, ctx.Err()
+			case <-time.After(settlePause):
+				continue
+			}
 		case !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts:
 			return Result{}, p.request.explainMismatch(err)
 		default:
@@ -379,6 +391,9 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 
 // choose returns the files that the filter selects.
 func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
+	if err := listing.Refuse(p.request.Filter); err != nil && p.request.Target.ID.IsZero() { // An identifier covers only the files.
+		return nil, err
+	}
 	chosen := p.request.Filter.Choose(listing.Files)
 	if len(listing.Files) == 0 {
 		return nil, errcode.New(errcode.FileNotFound, "%s has no files", p.request.Target)
@@ -395,7 +410,7 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 	}
 	// The paths are about to be used with the caller's permissions.
 	if err := source.CheckPaths(chosen); err != nil {
-		return nil, errcode.New(errcode.Invalid, "refusing the listing of %s: %v", p.request.Target, err)
+		return nil, errcode.New(errcode.Invalid, "refusing the listing of %s: %w", p.request.Target, err)
 	}
 	return chosen, nil
 }

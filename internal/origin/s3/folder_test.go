@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -66,7 +68,7 @@ func (s *store) lookUp(t *testing.T, url string) (map[string]string, error) {
 	for _, e := range l.Files {
 		etags[e.Path] = e.ETag
 	}
-	return etags, err
+	return etags, cmp.Or(err, l.Refuse(source.Filter{}))
 }
 
 func TestAnObjectThatStandsForAFolderIsNoFile(t *testing.T) {
@@ -106,7 +108,8 @@ func TestALookupGivesAFolderThatOnceWas(t *testing.T) {
 			}
 		}
 		got, err := s.lookUp(t, "s3://b/run/")
-		if err != nil && !errcode.From(err).Exhausted || err == nil && !slices.ContainsFunc(states, func(s map[string]string) bool { return maps.Equal(s, got) }) {
+		waits := err != nil && (errcode.From(err).Exhausted || errors.Is(err, source.ErrUnsettled))
+		if err != nil && !waits || err == nil && !slices.ContainsFunc(states, func(s map[string]string) bool { return maps.Equal(s, got) }) {
 			t.Fatalf("with the seed %d, got %v (%v), and the folder has been %v", seed, got, err, states)
 		}
 	}
@@ -117,5 +120,63 @@ func TestAPrefixThatKeepsGrowingHoldsUpNoLookup(t *testing.T) {
 	s.after = func(*http.Request) { s.objects[fmt.Sprint("run/", len(s.objects))] = "1" }
 	if files, err := s.lookUp(t, "s3://b/run/"); err != nil || len(files) == 0 {
 		t.Errorf("got %v, %v", files, err)
+	}
+}
+
+func TestAnOddKeyRefusesOnlyThoseWhoChooseIt(t *testing.T) {
+	odd := []string{".git/config", "../other", "/root", "logs//0", `dos\name`, "both"}
+	s := &store{pageSize: 1000, objects: map[string]string{"m/w.bin": "1", "m/both/a.bin": "2", "m/logs": ""}}
+	for _, p := range odd {
+		s.objects["m/"+p] = "3"
+	}
+	s.after = func(r *http.Request) {
+		if p := strings.TrimPrefix(r.URL.Path, "/b/m/"); r.Method == http.MethodHead && p != "both" && slices.Contains(odd, p) {
+			t.Errorf("the store was asked about %s", r.URL.Path)
+		}
+	}
+	server := httptest.NewServer(s)
+	defer server.Close()
+	l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/m/"}, tokenOf(account{Endpoint: server.URL}), nil)
+	if err != nil || len(l.Files) != 2 || source.CheckPaths(l.Files) != nil || l.Refuse(source.Filter{Include: []string{"*.bin"}}) != nil {
+		t.Fatalf("got %+v, %v", l, err)
+	}
+	for _, p := range append(odd, "*") {
+		if err := l.Refuse(source.Filter{Include: []string{p}}); !errcode.Is(err, errcode.Invalid) {
+			t.Errorf("choosing %s gives %v", p, err)
+		}
+	}
+}
+
+func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := &store{pageSize: 4, objects: map[string]string{"run/a": "0", "run/b": "0", "run/x": "0", "run/y": "0", "run/z": "0"}}
+		chosen, states := source.Filter{Exclude: []string{"log*"}}, map[string]bool{}
+		lists := 0
+		s.after = func(r *http.Request) {
+			state := ""
+			for _, name := range []string{"a", "b", "x", "y", "z"} {
+				state += etagOf(s.objects["run/"+name])
+			}
+			states[state] = true
+			if r.Method == http.MethodGet && r.FormValue("continuation-token") == "" {
+				lists++
+				s.objects[fmt.Sprint("run/log", lists)] = "1"
+			}
+			if r.Method == http.MethodGet && seed > 0 && random.IntN(4) == 0 {
+				s.objects["run/a"], s.objects["run/z"] = fmt.Sprint(len(states)), fmt.Sprint(len(states))
+			}
+		}
+		server := httptest.NewServer(s)
+		l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, tokenOf(account{Endpoint: server.URL}), nil)
+		server.Close()
+		got := ""
+		for _, e := range chosen.Choose(l.Files) {
+			got += e.ETag
+		}
+		waits := errors.Is(l.Refuse(chosen), source.ErrUnsettled)
+		if err != nil || !waits && !states[got] || waits && seed == 0 || !errors.Is(l.Refuse(source.Filter{}), source.ErrUnsettled) {
+			t.Fatalf("with the seed %d, got %+v, %v", seed, l, err)
+		}
 	}
 }
