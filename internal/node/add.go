@@ -70,7 +70,6 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 	if err := n.collector.KeepAddition(ctx, in.listing, by, offer); err != nil {
 		return manifest.Hash{}, err
 	}
-	n.noteKept()
 	return in.id, n.announceAddition(ctx)
 }
 

@@ -36,6 +36,7 @@ func (n *Node) awaitCheckpoint(ctx context.Context) {
 // announceAddition waits until a coordinator with a majority knows what this node holds, or the node counts as dead. Until then its
 // site would deny the addition's identifier if the node fell silent.
 func (n *Node) announceAddition(ctx context.Context) error {
+	n.tellKept()
 	return n.checkpoint(ctx, func(answered bool) bool { return answered && n.core.Majority() || n.core.Forgotten() })
 }
 
