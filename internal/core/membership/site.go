@@ -24,7 +24,6 @@
 //	spot.go      why spot machines have no vote
 //	edition.go   which of two rosters is the later
 //	away.go      which machines have left with files that nobody else has
-//	upgrade.go   why the upgraded part of a site waits for the rest
 //	rival.go     which of two coordinators yields
 //
 // A coordinator whose link cannot carry its sessions hands over to another node; see uplink.go.
