@@ -202,7 +202,7 @@ func TestTwoSidesMergeThoughTheirLatestDeadAreReallyDead(t *testing.T) {
 
 func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 	net := fleet{size: 5, seeds: []int{0}}.settled()
-	net.nodes[0].keepsNothing, net.nodes[4].keepsNothing = true, true
+	net.nodes[0].keeps, net.nodes[4].keeps = 0, 0
 	net.pass(settle)
 	want := func(when string, lacks bool, away int) {
 		t.Helper()
@@ -229,7 +229,7 @@ func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 func TestAMachineBehindACutIsForgottenOnlyOnceItsSiteHasStoppedCountingOnItsReport(t *testing.T) {
 	net := fleet{size: 5, seeds: []int{0}}.settled()
 	cutOff, r := net.nodes[4], net.nodes[0].Roster()
-	cutOff.keepsNothing, r.HoldsAlone = true, func(wire.Addr) bool { return false }
+	cutOff.keeps, r.HoldsAlone = 0, func(wire.Addr) bool { return false }
 	net.pass(settle)
 	net.cut = func(from, to *node) bool { return to == cutOff && from != cutOff } // Its reports still arrive for a while.
 	for range 2 * deadAfter / tick {
@@ -273,4 +273,14 @@ func TestMostOfASiteDoesNotSecedeFromMachinesThatHaveStopped(t *testing.T) {
 	if net.wantSite(t, "after the grace", 1, 2, 3, 4); net.nodes[1].Seceded() {
 		t.Error("it has seceded")
 	}
+}
+
+func TestAGroupGoesOnThoughItsCoordinatorIsHeldUpNowAndThen(t *testing.T) {
+	net := fleet{size: 9, seeds: []int{0}}.settled()
+	net.vanish(upTo(0, 6)...)
+	for range (giveUpAfter + settle) / (4 * time.Second) {
+		net.nodes[6].Woke(net.now, 700*time.Millisecond)
+		net.pass(4 * time.Second)
+	}
+	net.wantSite(t, "after its wait", 6, 7, 8)
 }
