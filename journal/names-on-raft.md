@@ -46,7 +46,8 @@ The library draws election timeouts from `crypto/rand`. So only the leader is ti
 ## The checks
 
 A simulation runs the real table on 2 to 8 machines, with crashes, power cuts, goodbyes, splits, firewalls, pauses, slow and full disks, and wiped or rolled-back minorities. Porcupine checks
-each history of publish, unpublish and resolve, and the site must heal after every round with no operator. SEEDS
+each history of publish, unpublish and resolve, and the site must heal after every round with no operator.
+The last searches ran 4,000 seeds without a failure, 1,000 of them after the last fix: `go test ./internal/core/names -run Histories -seeds 1000 -first-seed 3041`.
 
 It passed on its first run, which proved little, so I broke the code on purpose. Histories that were not linearizable, of 150:
 
@@ -70,6 +71,7 @@ The last two rows have tests of their own. No search found a wrong answer in the
 | The old design's tests | The coordinator stopped along with the voters, and nobody named the one machine that stayed | It waits for them |
 | Seed 1480 | A machine that had promised an epoch which never came could never vote again | It becomes a new run |
 | Reading | A leader that only the coordinator could not reach served nobody | Another voter takes the lead |
+| Reading | A voter whose address had no route was never replaced, since each failed dial restarted its timeout | Only its own word does |
 
 ## At 1,000 machines
 
@@ -80,10 +82,13 @@ Real daemons on 8 cores of a busy machine, with disks in memory. Seconds until a
 | The old design | 35 | |
 | Members dial the coordinator | **172** | 17 |
 | The coordinator dials, 32 at a time | 62 | |
-| It also lets joins go first, and a link outlasts a member's search for the same coordinator | 30, 20, 12, 16 | 8, 12, 13 |
+| It also lets joins go first, and a link outlasts a member's search for the same coordinator | 30, 20, 12, 16, 29 | 8, 12, 13 |
 
 I had guessed that one more handshake for each member would not matter. It made heartbeats late, so members left their coordinator, 18 times each, and
 every return cost another handshake. In a profile of the last row, the coordinator's time goes to recounting the roster and to handshakes.
 
-A publish of 100 kB took 0.11 to 0.22 s. In all 15, every machine had written the tag to its file before the command exited, because the push overtakes the keepers' last step.
+A publish of 100 kB took 0.11 to 0.61 s. In all 20, every machine had written the tag to its file before the command exited, because the push overtakes the keepers' last step.
 An idle coordinator used 13% of a core, which is within the noise of one without names.
+
+The first publish after the coordinator's silent loss took 24, 12 and 10 s. In the second run, the publisher's log shows 8 s until it had a new coordinator. In a last run, while other work
+shared the cores, the publisher was still out of touch with its site when the run's four minutes ended. I did not find the cause, and ran no control without names.

@@ -53,3 +53,9 @@ origin served a piece is kept only while the file is open, so a machine that res
 - A new file's mark needed no sync, since a lost one only made the file private. That cost a sample then, and would cost a copy now.
 - The coordinator's own table of recent grants looked redundant, and was. But the same function also ended the reuse of answers to an invalid token, on a
   path that no unit test took. A black-box check found that.
+- A search for a file's owners that timed out was taken to have found none. A recorded run under heavy load showed 1.68 copies of a file within one
+  repository. Silence is now asked again before a copy is spent.
+- Four owners for a file looked like plenty, and fit in the name of its mark. With no `_id`, a repository that was pushed to during a slow download had
+  more, and each commit then read the file again: 3.73 copies in a recorded run. A file now has up to 64, its mark counts those that it cannot name, and pieces
+  that came under any commit which the caller can still read count as served.
+- A comparison's progress could stay with the coordinator. Killing the coordinator halfway then cost 1.64 copies; it now costs 1.00.

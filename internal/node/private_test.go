@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +20,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -112,6 +116,55 @@ func TestAReaderOfBothBorrowsAFileAndGivesItToNobody(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsLateToSayWhoOwnsAFileCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Private, true), 2)
+	pullAll(s.nodes[:1], model, "owner")
+	first, resume := s.hub.Sent(siteName), sync.OnceFunc(s.nodes[0].StallCatalog())
+	defer resume()
+	listing, _, err := s.nodes[1].Resolve(t.Context(), must(source.ParseTarget(tuned)), "both", func(string) {})
+	if err == nil {
+		err = s.nodes[1].Fetch(t.Context(), listing.Target(), listing, listing.Files, "both", func(f status.File) {
+			if strings.Contains(f.Waiting, "have answered") {
+				resume()
+			}
+		}, func(source.Entry, storage.Record, string) error { return nil })
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	s.wantOriginBytes(first)
+}
+
+func TestAFileThatIsFetchedUnderManyCommitsCostsOneCopyWithoutIdentifiers(t *testing.T) {
+	t.Parallel()
+	const commits = 6
+	content := sharing(hub.Private, false)
+	s := startSite(t, content, 1, func(cfg *node.Config) { cfg.OriginRate = mib / 2 })
+	n := s.nodes[0]
+	for i := range commits { // Each but the last brings a little of the file, and is then given up.
+		files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: fmt.Sprint("empty", i)})
+		target := model + "@" + must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit
+		ctx, giveUp := context.WithCancel(t.Context())
+		before, outcome := n.status().Received.Origin, make(chan error, 1)
+		go func() {
+			_, err := n.tryPull(ctx, target, "owner")
+			outcome <- err
+		}()
+		if i < commits-1 {
+			eventually(t, "a piece has come", func() bool { return n.status().Received.Origin > min(before, sharedSize-1) })
+			giveUp()
+		}
+		if err := <-outcome; err != nil && ctx.Err() == nil {
+			t.Error(err)
+		}
+		giveUp()
+	}
+	if got := n.status().Received.Origin; got != sharedSize {
+		t.Errorf("%d bytes were taken from the origin", got)
+	}
+}
+
 // Other users could read the delivery of a public repository.
 func TestAPublicRepositoryBorrowsNothing(t *testing.T) {
 	t.Parallel()
@@ -138,12 +191,21 @@ func TestWhatARepositoryHasServedIsNotAskedOfItAgain(t *testing.T) {
 	t.Parallel()
 	var d detour
 	s := startBehind(t, &d, sharing(hub.Private, true), 2)
-	d.withhold(tuned)
 	for _, n := range s.nodes { // That leaves the other repository's mark on a file of which it has served nothing.
-		if _, err := n.tryPull(t.Context(), tuned, "tuner"); err == nil {
-			t.Fatal("a repository that serves nothing was pulled")
+		ctx, giveUp := context.WithCancel(t.Context())
+		d.set(func(w http.ResponseWriter, r *http.Request) bool {
+			download := strings.Contains(r.URL.Path, tuned+"/resolve/")
+			if download {
+				giveUp()
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return download
+		})
+		if _, err := n.tryPull(ctx, tuned, "tuner"); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the pull of a repository that serves nothing ended with %v", err)
 		}
 	}
+	d.withhold(tuned)
 	pullAll(s.nodes, model, "owner")
 	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
 	if _, err := s.nodes[1].tryPull(t.Context(), tuned, "tuner"); !errcode.Is(err, errcode.Denied) {
