@@ -54,6 +54,7 @@ drops the missing sooner. Treating silent spot machines likewise would let a sho
 - **Only the last 16 dead were probed**, and after a long split with churn all of them may really be dead. Now 256 take turns.
 - **The allowance first left out lone askers.** The first of three simultaneous pulls is alone for some milliseconds, in which a fast origin can send half of a file. That is the likely cause of one run that still failed. It now applies for a file's first 250 ms.
 - **A secession first lasted until `give-up`.** A site that has seceded starts no table of names, and an upgrade to a new protocol, made machine by machine, secedes on the way. So names then waited for ever. It now ends once most of the former machines are present.
+- **Replacements can come before the loss is noticed.** They got votes, and so both ceased to be newcomers and made the site larger. A vote now counts for neither until it is confirmed.
 - **Row 4 still only waives.** A finite `--split-wait` could use the same code, but each of 600 isolated machines would then speak for a site, and could call the hub down.
 
 The checker in `lab/sim/sides.go` counts each side's machines itself, and fails a lease that comes too early as well as a side that has not gone on.

@@ -291,7 +291,9 @@ func (w *world) reviewLives(s *place) {
 }
 
 func (m *machine) isNewcomer() bool {
-	return m.process != nil && (m.disk.roster.Edition.Number == 0 || !slices.Contains(m.disk.roster.Listed(), m.addr))
+	saved := m.disk.roster
+	unconfirmed := slices.Contains(saved.Members, m.addr) && slices.Contains(saved.Unconfirmed, m.addr)
+	return m.process != nil && (saved.Edition.Number == 0 || !slices.Contains(saved.Listed(), m.addr) || unconfirmed)
 }
 
 func (m *machine) hasSeceded() bool { return m.process != nil && m.process.core.Seceded() }

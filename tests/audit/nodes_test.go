@@ -317,7 +317,7 @@ func TestAMinorityLeavesTheOriginAlone(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	pulls := s.pullWith([]*node{coordinator, rest[0]}, repo, "--timeout", "8s")
 	s.end(5, pulls)
-	s.say(pulls, "--split-wait")
+	s.say(pulls, "--give-up-after")
 	s.bound(0)
 	each(rest[1:], (*node).resume)
 	s.finish(s.pull(s.nodes...))

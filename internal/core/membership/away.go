@@ -54,7 +54,7 @@ func (r *Roster) MayKnowMore(now time.Time) bool {
 // Forgotten reports whether no site goes by this node's last report: it has never been in one, or has been out of touch with
 // a majority for so long that it counts as dead.
 func (e *Election) Forgotten(now time.Time) bool {
-	if !e.memory.tenure.Member && (e.roster != nil || !e.session.coordinator.IsValid()) {
+	if e.memory.edition.Number == 0 && (e.roster != nil || !e.session.coordinator.IsValid()) {
 		return true
 	}
 	return now.Sub(e.memory.agreedAt) > e.cfg.DeadAfter+2*silenceTimeout(e.Interval())

@@ -98,7 +98,7 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Heartbeat:
-		e.memory.hear(now, m)
+		e.memory.hear(now, e.cfg.Self, m)
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
 	case *wire.Goodbye:

@@ -40,7 +40,8 @@ type Record struct {
 // wasMember reports whether an agreed roster lists a node that now has some address.
 func (r Record) wasMember(self wire.Addr) bool {
 	isSelf := func(addr wire.Addr) bool { return addr == self || addr == r.Self }
-	return r.Edition.Number != 0 && (slices.ContainsFunc(r.Members, isSelf) || slices.ContainsFunc(r.Voteless, isSelf))
+	confirmed := slices.ContainsFunc(r.Members, isSelf) && !slices.ContainsFunc(r.Unconfirmed, isSelf)
+	return r.Edition.Number != 0 && (confirmed || slices.ContainsFunc(r.Voteless, isSelf))
 }
 
 // Listed returns every member, with or without a vote, in order of succession.
@@ -127,7 +128,7 @@ func (m *memory) load(now time.Time, record Record) {
 	}
 }
 
-func (m *memory) hear(now time.Time, heartbeat *wire.Heartbeat) {
+func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) {
 	if heartbeat.Reset {
 		m.line = line{}
 	}
@@ -142,12 +143,12 @@ func (m *memory) hear(now time.Time, heartbeat *wire.Heartbeat) {
 	if !heartbeat.Doubtful {
 		m.agreedAt = now
 	}
-	if !heartbeat.Doubtful && m.edition.Number != 0 {
-		m.tenure.Member, m.tenure.Seed = true, heartbeat.Seed
-	}
 	m.line.remove(heartbeat.Gone...)
 	if len(heartbeat.Unconfirmed) > 0 || heartbeat.Confirmed {
 		m.line.setUnconfirmed(heartbeat.Unconfirmed)
+	}
+	if !heartbeat.Doubtful && m.edition.Number != 0 {
+		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !m.line.awaitsConfirmation(self), heartbeat.Seed
 	}
 	m.informant, m.unsaved = heartbeat.From, heartbeat.Unsaved
 	m.presumed = heartbeat.Presumed

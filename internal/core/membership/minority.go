@@ -24,14 +24,18 @@ import (
 // two such sites merge like any two coordinators that meet.
 
 // patience is how long a group waits for a missing member that is silent, and for one that is known to have stopped.
-type patience struct{ silent, stopped time.Duration }
+type patience struct {
+	silent, stopped time.Duration
+	setting         string // from which silent comes
+}
 
 // group counts the members that are present and stay.
 type group struct {
 	lasting int
-	// voters and newcomers are among the lasting. A newcomer has never been in an agreed roster.
-	voters, newcomers int
-	seeds, machines   int
+	// voters and newcomers are among the lasting. A newcomer has never been in an agreed roster, though it may have a vote that no
+	// majority has confirmed. Those are the newVoters.
+	voters, newcomers, newVoters int
+	seeds, machines              int
 	// agreed is set if one of them was in the agreed site, and so knows its size.
 	agreed bool
 }
@@ -63,9 +67,12 @@ func (r *Roster) group() (g group) {
 		if m.tenure.Seed {
 			g.seeds++
 		}
-		if m.role == voter {
+		switch {
+		case m.role == voter && !m.tenure.Member:
+			g.voters, g.newcomers, g.newVoters = g.voters+1, g.newcomers+1, g.newVoters+1
+		case m.role == voter:
 			g.voters++
-		} else if !m.tenure.Member {
+		case !m.tenure.Member:
 			g.newcomers++
 		}
 	}
@@ -74,7 +81,8 @@ func (r *Roster) group() (g group) {
 
 // siteSize returns the largest size that any of the group has heard lately.
 func (r *Roster) siteSize(now time.Time) wire.SiteSize {
-	listed := wire.SiteSize{Voters: r.tally.votes, Machines: r.line.size()}
+	unconfirmed := len(r.line.newVoters())
+	listed := wire.SiteSize{Voters: r.tally.votes - unconfirmed, Machines: r.line.size() - unconfirmed}
 	size := larger(larger(listed, r.edition.Size), r.minority.sizes.largest(now))
 	if r.tally.presentSpotVoters > 0 { // All count as lasting.
 		size.Voters = size.Machines
@@ -89,12 +97,12 @@ func (r *Roster) patience(now time.Time) (_ patience, goesOn bool) {
 	switch {
 	case !g.agreed || r.edition.Number == 0:
 		return patience{}, false
-	case g.newcomers > 0 && 2*(g.voters+g.newcomers) > size.Voters:
-		return patience{grace, grace}, true
+	case g.newcomers > 0 && 2*(g.voters+g.newcomers-g.newVoters) > size.Voters:
+		return patience{grace, grace, "--restart-grace"}, true
 	case 2*g.lasting > size.Voters:
-		return patience{min(cfg.DeadAfter, cfg.GiveUpAfter), grace}, true
+		return patience{min(cfg.DeadAfter, cfg.GiveUpAfter), grace, "--dead-after"}, true
 	case 3*g.lasting >= size.Voters, size.Seeds > 0 && 2*g.seeds > size.Seeds, 2*g.machines > size.Machines:
-		return patience{cfg.GiveUpAfter, cfg.GiveUpAfter}, cfg.GiveUpAfter != Forever
+		return patience{cfg.GiveUpAfter, cfg.GiveUpAfter, "--give-up-after"}, cfg.GiveUpAfter != Forever
 	default:
 		return patience{}, false
 	}
@@ -206,7 +214,7 @@ func (r *Roster) noteReunion(m *Entry, join *wire.Join) {
 // minorityAdvice says what a group without a majority is waiting for.
 func (r *Roster) minorityAdvice(now time.Time) string {
 	if wait, goesOn := r.patience(now); goesOn {
-		return fmt.Sprintf("this side goes on by itself once they have been missing for %s; %s", wait.silent, giveUpAdvice)
+		return fmt.Sprintf("this side goes on by itself once they have been missing for %s, as %s says; %s", wait.silent, wait.setting, giveUpAdvice)
 	}
 	return "this side waits for them, or for enough new machines, for as long as --split-wait says; " + giveUpAdvice
 }

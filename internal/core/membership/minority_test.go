@@ -284,3 +284,15 @@ func TestAGroupGoesOnThoughItsCoordinatorIsHeldUpNowAndThen(t *testing.T) {
 	}
 	net.wantSite(t, "after its wait", 6, 7, 8)
 }
+
+func TestReplacementsThatComeBeforeTheLossIsNoticedAreNewcomers(t *testing.T) {
+	for _, spot := range [][]int{nil, upTo(0, 16)} {
+		net := fleet{size: 12, spares: 4, seeds: []int{0}, spot: spot}.settled()
+		net.vanish(upTo(4, 12)...)
+		net.discover(0, upTo(12, 16)...)
+		net.pass(grace - time.Second)
+		net.wantSite(t, "just before the grace ends")
+		net.pass(5 * time.Second)
+		net.wantSite(t, "after it", slices.Concat(upTo(0, 4), upTo(12, 16))...)
+	}
+}

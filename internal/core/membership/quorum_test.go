@@ -49,6 +49,7 @@ func TestNewcomersMakeAMajorityOnlyAfterTheGrace(t *testing.T) {
 
 func TestNewVotersDoNotMakeAMajority(t *testing.T) {
 	o := running(t, 3)
+	o.NeverGoOn(o.now)
 	o.join(0, 5, 6) // Nodes 1 and 2 have just been cut off.
 	o.pass(10*time.Second, 0, 5, 6)
 	o.wantLeasing("with three of five, two of them unknown to the rest", false)

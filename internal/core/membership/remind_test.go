@@ -46,7 +46,7 @@ func TestASeedThatIsOffIsProbedSeveralTimesInADiscoveryWait(t *testing.T) {
 
 func TestWhoIsReminded(t *testing.T) {
 	member, early := follower(5), startNode(config(5, 0))
-	early.memory.hear(time.Time{}, &wire.Heartbeat{Joined: addrs(0, 1, 5)})
+	early.memory.hear(time.Time{}, wire.Addr{}, &wire.Heartbeat{Joined: addrs(0, 1, 5)})
 	for name, c := range map[string]struct {
 		node     *lone
 		theirs   wire.CoordinatorInfo

@@ -182,7 +182,7 @@ func (o *coordinator) copyOf(node int) *memory {
 	var known memory
 	for _, m := range o.links[node].Sent {
 		if heartbeat, ok := m.(*wire.Heartbeat); ok {
-			known.hear(time.Time{}, heartbeat)
+			known.hear(time.Time{}, wire.Addr{}, heartbeat)
 		}
 	}
 	return &known

@@ -123,7 +123,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 	}
 	if r.agreed() && r.edition.Number != 0 && m.role != nonVoter {
 		heartbeat.Seed = r.isAgreedSeed(m)
-		m.tenure.Member, m.tenure.Seed = true, heartbeat.Seed
+		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !r.line.awaitsConfirmation(m.Addr), heartbeat.Seed
 	}
 	r.addEdition(heartbeat, m)
 	if r.cfg.Self.IsValid() {

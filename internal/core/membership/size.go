@@ -43,11 +43,18 @@ func larger(a, b wire.SiteSize) wire.SiteSize {
 
 // agreedSize is the size of a roster that has a majority.
 func (r *Roster) agreedSize() wire.SiteSize {
-	// While spot machines vote, one that has not joined yet is probably another of them.
-	lasts := func(m *Entry) bool {
-		return m.role == voter && !m.Spot && (m.Present() || r.tally.presentSpotVoters == 0)
+	var size wire.SiteSize
+	unconfirmed := r.line.newVoters() // They may be the replacements of machines that have yet to be missed.
+	for _, m := range r.members {
+		if m.role == nonVoter || m.role == presumedVoter || unconfirmed[m.Addr] {
+			continue
+		}
+		size.Machines++
+		// While spot machines vote, one that has not joined yet is probably another of them.
+		if m.role == voter && !m.Spot && (m.Present() || r.tally.presentSpotVoters == 0) {
+			size.Voters++
+		}
 	}
-	size := wire.SiteSize{Voters: r.count(lasts), Machines: r.line.size() - r.count(func(m *Entry) bool { return m.role == presumedVoter })}
 	for _, seed := range r.cfg.Seeds {
 		if m := r.members[seed]; m != nil && r.isAgreedSeed(m) {
 			size.Seeds++

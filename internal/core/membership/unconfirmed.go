@@ -64,6 +64,27 @@ func (l *line) unconfirmed() (addrs []wire.Addr) {
 	return addrs
 }
 
+// newVoters returns the voters that had no vote before the unconfirmed changes.
+func (l *line) newVoters() map[wire.Addr]bool {
+	gained, lost := map[wire.Addr]bool{}, map[wire.Addr]bool{}
+	for _, c := range l.changes {
+		switch {
+		case c.lost && gained[c.addr]:
+			delete(gained, c.addr)
+		case c.lost:
+			lost[c.addr] = true
+		case !lost[c.addr]:
+			gained[c.addr] = true
+		}
+	}
+	return gained
+}
+
+// awaitsConfirmation reports whether an address has a vote that no majority has confirmed.
+func (l *line) awaitsConfirmation(addr wire.Addr) bool {
+	return slices.ContainsFunc(l.changes, func(c voteChange) bool { return c.addr == addr }) && l.votes(addr)
+}
+
 // setUnconfirmed replaces the changes with some in that form, which have led to the line as it is.
 func (l *line) setUnconfirmed(addrs []wire.Addr) {
 	l.confirm(func(voteChange) bool { return true })
