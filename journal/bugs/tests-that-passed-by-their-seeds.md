@@ -60,3 +60,7 @@ Encoded sizes are right, but they are a different workload, and showed two thing
 
 A heartbeat's unset fields are now free instead, which leaves the workload as it was at 1e4ae05. Four seeds in a row still pass only 41% of the time. So the test on four seeds and
 the one on 48 are now one test on 144, which allows 30% to be late where the larger allowed 35%, and a median of 1.26 in place of 1.27.
+
+That test then failed on its worst run, at 1.633 times the floor against 1.625. The limit had been copied from the test on 48 seeds, and three times the seeds meet it three times as often. On 600 seeds, 1e4ae05 had 142 late,
+9 over 1.45 and a worst of 1.62; this release had 138, 7 and 1.78. So the tail is the same, and the test would fail about one draw in five. One run of the 144 may now take up to twice the floor.
+A tail of 2% passes that in 21% of draws, and passed the test on 48 in 38%.

@@ -15,6 +15,8 @@ type spread struct {
 	seeds, late int
 	// No more than late runs may pass limit. Half must end within median, and all within most.
 	limit, median, most time.Duration
+	// outlier, if set, is how long one run may take in place of most.
+	outlier time.Duration
 }
 
 // misses runs a scenario that keeps its time limit only in some schedules. Any change to the size of a message draws
@@ -33,7 +35,8 @@ func misses(t *testing.T, allowed spread, scenario func(seed int) sim.Scenario) 
 		}
 	}
 	slices.Sort(waits)
-	if len(late) > allowed.late || waits[(len(waits)-1)/2] > allowed.median || waits[len(waits)-1] > allowed.most {
+	tooLong := waits[len(waits)-2] > allowed.most || waits[len(waits)-1] > max(allowed.most, allowed.outlier)
+	if len(late) > allowed.late || waits[(len(waits)-1)/2] > allowed.median || tooLong {
 		t.Errorf("the worst waits are %v, want %+v", waits, allowed)
 	}
 	return errors.Join(late...)

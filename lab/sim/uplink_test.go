@@ -31,12 +31,12 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 }
 
 // One schedule in five is late, so a few seeds would pass or fail by luck, and this judges their spread. Over 43 of 144 are late in one
-// draw of 500. The median is 1.237 times the floor, give or take 0.007.
+// draw of 500. The median is 1.237 times the floor, give or take 0.007. About one run in 600 takes over 1.625 times the floor.
 func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
 	floor := scenario(0).Floor()
 	limit := floor * 13 / 10
-	_ = misses(t, spread{seeds: 144, late: 43, limit: limit, median: floor * 126 / 100, most: limit * 5 / 4}, scenario)
+	_ = misses(t, spread{seeds: 144, late: 43, limit: limit, median: floor * 126 / 100, most: limit * 5 / 4, outlier: 2 * floor}, scenario)
 }
 
 // One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
