@@ -27,6 +27,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -146,6 +147,7 @@ type Node struct {
 	roster    *rosterFile
 	// keptChanged wakes watchKeeps.
 	keptChanged chan struct{}
+	tellingKept sync.Mutex
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
@@ -328,7 +330,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
-	n.core.SetKeeps(n.keepsFiles())
+	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
@@ -337,9 +339,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() {
 		<-ctx.Done()
 		n.table.Leave() // It needs the links, and so the loop.
-		if n.retires() {
-			_ = n.loop.Call(n.core.Retire) // A loop that has ended says no goodbye.
-		}
 		stop()
 	})
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {
