@@ -57,7 +57,7 @@ func (s *Service) namespacesLocked() (namespaces []wire.Namespace) {
 	names := slices.Clone(s.cfg.Namespaces)
 	s.read(func(t *registry.Table) { names = slices.AppendSeq(names, t.Namespaces()) })
 	for _, name := range names {
-		s.listed[strings.ToLower(name)] = now
+		s.noteListed(strings.ToLower(name), now)
 	}
 	maps.DeleteFunc(s.listed, func(_ string, heard time.Time) bool { return now.Sub(heard) > namespaceLife })
 	for _, name := range slices.Sorted(maps.Keys(s.listed)) {
@@ -75,16 +75,21 @@ func (s *Service) learnNamespaces(namespaces []wire.Namespace) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, namespace := range namespaces {
-		if s.listed[namespace.Name].IsZero() {
-			signal(s.wake)
-			signal(s.copies.wake)
-			if s.own != nil {
-				signal(s.own.wake)
-			}
+		s.noteListed(namespace.Name, time.Now().Add(-namespace.Age))
+	}
+}
+
+// noteListed records when a namespace was heard of. A new one wakes the workers, which rest while there is none. The caller holds mu.
+func (s *Service) noteListed(name string, heard time.Time) {
+	if s.listed[name].IsZero() {
+		signal(s.wake)
+		signal(s.copies.wake)
+		if s.own != nil {
+			signal(s.own.wake)
 		}
-		if heard := time.Now().Add(-namespace.Age); heard.After(s.listed[namespace.Name]) {
-			s.listed[namespace.Name] = heard
-		}
+	}
+	if heard.After(s.listed[name]) {
+		s.listed[name] = heard
 	}
 }
 
@@ -96,8 +101,9 @@ func (s *Service) report() *wire.NameReport {
 	return &wire.NameReport{Keeper: keeper, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
 }
 
-// takeNotice takes in what a coordinator has said, unasked or in answer to a report.
-func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) {
+// takeNotice takes in what a coordinator has said, unasked or in answer to a report. It leaves out an answer that
+// another notice has overtaken, since either may be the later one.
+func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) (taken bool) {
 	s.learnNamespaces(notice.Namespaces)
 	if notice.Informed {
 		s.greet()
@@ -110,6 +116,7 @@ func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) 
 		s.notice = notice
 		s.finds.want(notice.Wanted)
 	}
+	return notice.Version == s.notice.Version
 }
 
 // follow reports to the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are
@@ -143,8 +150,9 @@ func (s *Service) follow() {
 		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
 		reply, err := s.askCoordinator(brief, wire.NameRequest{Report: report})
 		cancel()
+		taken := false
 		if err == nil && reply.Notice != nil {
-			s.takeNotice(*reply.Notice, report)
+			taken = s.takeNotice(*reply.Notice, report)
 			said = report.Keeper.Copies
 		}
 		switch {
@@ -152,7 +160,7 @@ func (s *Service) follow() {
 			wait = retryPatience
 		case len(report.Keeper.Copies) > 0:
 			wait = beatPause
-		case err != nil || !s.informed():
+		case !taken || !s.informed(): // The coordinator may think that this node has its notice.
 			wait = retryPatience + rand.N(spread)
 		default:
 			wait = namespaceLife/5 + rand.N(namespaceLife/10)

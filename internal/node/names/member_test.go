@@ -2,11 +2,13 @@ package names
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func TestEveryMemberLearnsOfANewNamespace(t *testing.T) {
@@ -84,6 +86,36 @@ func TestANewCoordinatorLearnsANamespaceFromAnyMember(t *testing.T) {
 		f.move(0, site[2])
 		if f.agree(site, site...); !site[1].Owns(target.Repo) {
 			t.Error("the other side of the split has not heard of the namespace")
+		}
+	})
+}
+
+// A wiped machine can have the table from the voters before any member has told it of the namespace.
+func TestACoordinatorThatKnowsANamespaceOnlyFromTheTableWarnsOfALostRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 2)
+		site[0].config.Namespaces, site[1].config.Namespaces = nil, nil
+		f.boot(site...)
+		site[0].learn(release)
+		time.Sleep(callTimeout)
+		for _, m := range site {
+			if !slices.Contains(m.warnings(), shortage(release, 0, false)) {
+				t.Errorf("%s has the warnings %q", m.config.Self, m.warnings())
+			}
+		}
+	})
+}
+
+func TestAMemberThatGetsTwoNoticesAtOnceEndsWithTheLatest(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		m := site[slices.IndexFunc(site, func(m *machine) bool { return !m.copies.has(registry.Key(release)) })]
+		f.kill(m)
+		older := wire.NameNotice{Version: 1, Warnings: []string{"this is over"}}
+		m.beforeSend = sync.OnceFunc(func() { m.takeNotice(older, nil) }) // It comes while the first report is on its way.
+		f.start(m)
+		if f.agree(site, site...); len(m.warnings()) > 0 {
+			f.t.Errorf("it has the warnings %q", m.warnings())
 		}
 	})
 }
