@@ -82,7 +82,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
-	waiting("the node is storing and hashing the files")
+	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
 	in, err := n.importFiles(ctx, files, folder, false)
 	defer in.Release()
 	if err == nil {

@@ -39,6 +39,9 @@ type recruiter struct {
 	slow []wire.Keeper
 	// asked are all that have ever been chosen.
 	asked map[wire.Addr]wire.Keeper
+	// steps has what each of those is doing, in the user's words, and said is the last reason that was given.
+	steps map[wire.Addr]string
+	said  string
 	// crowded is when a node first lacked room while it held some for another publish.
 	crowded time.Time
 }
@@ -53,6 +56,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 	return &recruiter{
 		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{},
+		steps: map[wire.Addr]string{},
 	}
 }
 
@@ -71,8 +75,12 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 		if len(r.chosen) < count {
 			done, wait = false, beatPause/2
 		}
+		step := ""
 		r.chosen = slices.DeleteFunc(r.chosen, func(node wire.Keeper) bool {
 			whole, err := r.renew(ctx, node)
+			if !whole && err == nil {
+				step = cmp.Or(step, r.steps[node.Addr])
+			}
 			if done = done && whole; err != nil {
 				r.failed[node.Addr] = failure{time.Now(), err}
 			}
@@ -84,9 +92,20 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 		if done {
 			return nil
 		}
+		if step != "" && len(r.chosen) == count {
+			r.say(step)
+		}
 		if !pause(ctx, wait, nil) {
 			return ctx.Err()
 		}
+	}
+}
+
+// say gives the reason for waiting, if that has changed.
+func (r *recruiter) say(reason string) {
+	if reason = r.WithTrouble(reason); reason != r.said {
+		r.said = reason
+		r.waiting(reason)
 	}
 }
 
@@ -137,7 +156,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 			query.Beside = r.chosen[0]
 		}
 		query.Except = append(slices.Collect(maps.Keys(r.asked)), r.cfg.Self)
-		placed, err := r.place(ctx, query, r.waiting)
+		placed, err := r.place(ctx, query, r.say)
 		if err != nil {
 			return err
 		}
@@ -152,9 +171,9 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		}
 		r.chosen, r.asked[candidates[i].Addr] = append(r.chosen, candidates[i]), candidates[i]
 		if hasNode(placed.Keepers, candidates[i]) {
-			r.waiting(fmt.Sprintf("checking the copy of %s on %s", r.binding, candidates[i].Addr))
+			r.steps[candidates[i].Addr] = fmt.Sprintf("checking the copy of %s on %s", r.binding, candidates[i].Addr)
 		} else {
-			r.waiting(fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr))
+			r.steps[candidates[i].Addr] = fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr)
 		}
 	}
 	return nil
@@ -190,10 +209,7 @@ func (r *recruiter) explain(candidates []wire.Keeper, everyoneAnswers bool) erro
 		}
 		reason += "; a machine that does not answer may have room"
 	}
-	if trouble := r.replica.Status().Trouble; trouble != "" {
-		reason += "; " + trouble
-	}
-	r.waiting(reason)
+	r.say(reason)
 	return nil
 }
 

@@ -130,6 +130,15 @@ func (s *Service) commit(ctx context.Context, waiting func(reason string), publi
 	return nil
 }
 
+// WithTrouble adds to a command's reason for waiting what is wrong with the voters, if anything. So the user can mend that
+// while the files are stored and copied, which may take hours.
+func (s *Service) WithTrouble(reason string) string {
+	if trouble := s.replica.Status().Trouble; trouble != "" {
+		return reason + "; " + trouble
+	}
+	return reason
+}
+
 func (s *Service) errNoMajority() error {
 	return errcode.New(errcode.Unavailable, "a change of names needs a majority of the voters of site %s; %s",
 		s.cfg.Site, cmp.Or(s.replica.Status().Trouble, "see `kettle status`"))
