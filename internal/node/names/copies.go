@@ -280,13 +280,29 @@ func (c *copies) review(ctx context.Context) {
 	keys := slices.Collect(maps.Keys(c.byKey))
 	maps.DeleteFunc(c.refused, func(_ uint64, f failure) bool { return time.Since(f.at) > refusalTime })
 	c.mu.Unlock()
+	settled := c.catchUpOnProposals(ctx)
 	for _, key := range keys {
 		c.reread(key)
 		c.inspect(key, checkPause)
-		if b, gone := c.settle(key); gone {
+		if b, gone := c.settle(key, settled); gone {
 			c.service.host.Discard(ctx, b)
 		}
 	}
+}
+
+// catchUpOnProposals returns a time such that a proposal which was last renewed before it, and is not in the table, may end.
+// While the voters do not answer, that leaves only withdrawn ones: a bind may be waiting for them, or be unknown here.
+func (c *copies) catchUpOnProposals(ctx context.Context) (settled time.Time) {
+	settled = time.Now().Add(-proposalLife)
+	c.mu.Lock()
+	lapsing := slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), func(k *keptCopy) bool {
+		return k.isProposal() && !k.renewed.IsZero() && !k.renewed.After(settled)
+	})
+	c.mu.Unlock()
+	if lapsing && c.service.agree(ctx) != nil {
+		return time.Time{}
+	}
+	return settled
 }
 
 // reread tries again to read a promise that could not be read as the node started. It may have the only list of the files.
@@ -348,7 +364,7 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 
 // settle writes the promise for a copy that needs one, and ends a copy that is unpublished or was never bound. It
 // reports whether the files should now be removed.
-func (c *copies) settle(key uint64) (_ wire.Binding, discard bool) {
+func (c *copies) settle(key uint64, settled time.Time) (_ wire.Binding, discard bool) {
 	c.promising.Lock()
 	defer c.promising.Unlock()
 	c.mu.Lock()
@@ -373,7 +389,7 @@ func (c *copies) settle(key uint64) (_ wire.Binding, discard bool) {
 		c.mu.Lock()
 		k.promised = err == nil && k.binding == b
 		k.problem = err
-	case (!bound || !b.Live()) && k.isProposal() && time.Since(k.renewed) > proposalLife:
+	case (!bound || !b.Live()) && k.isProposal() && !k.renewed.After(settled):
 		c.forget(key)
 	}
 	c.mu.Unlock()

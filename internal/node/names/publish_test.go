@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -111,4 +112,58 @@ func TestOnlyLastingMachinesKeepAReleaseUnlessAllAreSpot(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPublishSaysThatTheVotersAreMissingWhileItsCopyIsMade(t *testing.T) {
+	onSite(t, 8, func(f *fleet, site []*machine) {
+		isVoter := func(m *machine) bool { return slices.Contains(site[0].voter.Status().Voters, m.config.Self) }
+		rest := slices.DeleteFunc(slices.Clone(site), isVoter)
+		for _, m := range rest {
+			m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		}
+		f.kill(slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(rest, m) })...)
+		f.agree(site, rest...)
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+		defer cancel()
+		var said []string
+		_, _ = rest[0].Publish(ctx, source.Target{Repo: target.Repo, Revision: "v2"}, release.ID, files,
+			func(reason string) { said = append(said, reason) })
+		if len(said) != 1 || !strings.Contains(said[0], "making a copy") || !strings.Contains(said[0], "kettle give-up") {
+			f.t.Errorf("the publish said %q", said)
+		}
+	})
+}
+
+// The publisher has died, so only the table can tell the keeper.
+func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		bound, abandoned := release, release
+		bound.Tag, bound.Sequence = "v2", 0
+		abandoned.Tag, abandoned.Sequence = "v3", 0
+		keeper := site[2]
+		for _, b := range []wire.Binding{bound, abandoned} {
+			if _, err := keeper.copies.keep(wire.KeepCopy{Binding: b, Files: files}); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		f.move(1, keeper)
+		time.Sleep(2 * proposalLife)
+		if !keeper.copies.has(registry.Key(bound)) {
+			f.t.Fatal("the copy was given up while its tag could still be bound")
+		}
+		if _, _, err := site[0].bind(f.t.Context(), bound); err != nil {
+			f.t.Fatal(err)
+		}
+		f.move(0, keeper)
+		time.Sleep(proposalLife)
+		if p := keeper.folder.ReadPromise(registry.Key(bound)); p.Binding.Sequence == 0 {
+			f.t.Errorf("it has the promise %+v", p)
+		}
+		if keeper.copies.has(registry.Key(abandoned)) {
+			f.t.Error("it keeps what was never bound")
+		}
+	})
 }
