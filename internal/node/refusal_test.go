@@ -238,3 +238,27 @@ func TestABystandersProxyClosesNothing(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestATokenThatIsDroppedDuringTheCheckOfHistoryCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	var d detour
+	shared := privateRepo(model)
+	shared.Tokens = []string{"guest", "dropped"}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{shared}}, 1, d.option(t))
+	n := s.nodes[0]
+	earlier := must(n.tryPull(t.Context(), model, "guest")).listing
+	n.StallCatalog()() // The listing is saved.
+	must(s.hub.Commit(model, hub.DefaultBranch, append(shared.Files, hub.File{Path: "README.md"})))
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		refused := strings.Contains(r.URL.Path, earlier.Commit) && r.Header.Get("Authorization") == "Bearer dropped"
+		if refused {
+			w.Header().Set("X-Error-Code", "RepoNotFound")
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return refused
+	})
+	_, _, _ = n.Resolve(t.Context(), must(source.ParseTarget(model)), "dropped", func(string) {})
+	if must(n.tryPull(t.Context(), model, "guest")).listing.Realm != earlier.Realm {
+		t.Error("the repository counts as a new one, so its unchanged files are fetched again")
+	}
+}

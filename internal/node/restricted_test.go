@@ -132,3 +132,19 @@ func TestASquashDuringAComparisonIsNoLossOfAccess(t *testing.T) {
 		t.Errorf("the pull ended with %v", err)
 	}
 }
+
+func TestANewReaderGetsAnAdditionWithoutIdentifiers(t *testing.T) {
+	t.Parallel()
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "colleague"}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1)
+	n := s.nodes[0]
+	must(n.tryPull(t.Context(), model, "guest"))
+	frozen, _ := s.content("model.bin")
+	id := must(n.Add(t.Context(), []node.Addition{
+		{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
+	}, true))
+	if _, err := n.tryPull(t.Context(), id.String(), "colleague"); err != nil {
+		t.Error(err)
+	}
+}

@@ -239,3 +239,20 @@ func TestAnAdditionOfSmallFilesMakesRoomOnAFullDisk(t *testing.T) {
 		root.Run(0, "kettle", "pull", "org/old", "--to", fmt.Sprint(try))
 	}
 }
+
+func TestAFullNodeGetsAnAdditionThatIsSpreadOverItsPeers(t *testing.T) {
+	c := cluster.New(t, 0, weightsOf("org/old", 3<<20))
+	me := c.Me()
+	adder, full := c.Me().Serve(), c.Me().Serve("--quota", "7MiB")
+	peers := map[string]*cluster.Node{"a": c.Me().Serve(), "b": c.Me().Serve()}
+	c.Settle()
+	me.Run(0, "sh", "-c", "mkdir two; for name in two/a two/b; do head -c 3M /dev/urandom >$name; done")
+	id := me.Run(0, "kettle", "add", "--data", adder.Data, "two").Stdout
+	for name, peer := range peers {
+		me.Run(0, "kettle", "pull", "--data", peer.Data, id, "--include", name, "--to", name)
+	}
+	me.Run(0, "kettle", "rm", "--data", adder.Data, id)
+	me.Run(0, "kettle", "pull", "--data", full.Data, "org/old", "--to", "old")
+	me.Run(0, "kettle", "pull", "--data", full.Data, id, "--to", "got")
+	me.Run(0, "diff", "-r", "-x", ".cache", "two", "got")
+}

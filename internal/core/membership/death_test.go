@@ -20,6 +20,24 @@ func TestAMemberThatRefusesIsAwaitedForTheGrace(t *testing.T) {
 	o.wantAlive("after it", 2, false)
 }
 
+func TestAMemberWithAnotherProtocolCountsAsStopped(t *testing.T) {
+	o := running(t, 3)
+	o.closed(o.now, o.links[2], wire.Broken)
+	o.otherProtocol = []int{2}
+	o.pass(o.cfg.RestartGrace, 0, 1)
+	o.wantAlive("within the grace", 2, true)
+	o.pass(time.Second, 0, 1)
+	o.wantAlive("after it", 2, false)
+}
+
+func TestSeedsWithAnotherProtocolMayBeRunningTheSite(t *testing.T) {
+	o := found(t, config(0, 0, 1, 2))
+	o.otherProtocol = []int{1, 2}
+	o.join(0, 3)
+	o.pass(2*o.cfg.SplitWait, 0, 3)
+	o.wantLeasing("while they answer", false)
+}
+
 func TestAMemberThatStopsRefusingMayHaveRestartedBehindACut(t *testing.T) {
 	o := running(t, 2)
 	o.pass(time.Second, 0, 1)

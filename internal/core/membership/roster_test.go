@@ -52,6 +52,8 @@ type coordinator struct {
 	budget recordingBudget
 	// refusing are the nodes whose machines refuse connections. Other probes get no answer.
 	refusing []int
+	// otherProtocol are the nodes that answer a probe in another protocol.
+	otherProtocol []int
 }
 
 // recordingBudget notes what a Coverage asks of it.
@@ -143,6 +145,11 @@ func (o *coordinator) pass(d time.Duration, reporting ...int) {
 		for _, n := range o.refusing {
 			if link := o.dialer.To(everyone[n]); link != nil && !link.Closed {
 				o.closed(o.now, link, wire.Refused)
+			}
+		}
+		for _, n := range o.otherProtocol {
+			if link := o.dialer.To(everyone[n]); link != nil && !link.Closed {
+				o.closed(o.now, link, wire.OtherProtocol)
 			}
 		}
 	}

@@ -215,3 +215,22 @@ func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
 		f.wantLatest(site[2], "v1")
 	})
 }
+
+func TestASilentSeedDoesNotSlowEveryLookup(t *testing.T) {
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
+		f.move(1, site[0])
+		for _, roster := range [][]*machine{site, site[1:]} {
+			f.agree(roster, site[1:]...)
+			var waited time.Duration
+			for range 10 {
+				time.Sleep(250 * time.Millisecond)
+				began := time.Now()
+				f.wantLatest(site[2], "v1")
+				waited += time.Since(began)
+			}
+			if waited > time.Second {
+				f.t.Errorf("in a roster of %d, ten lookups have waited for %s", len(roster), waited)
+			}
+		}
+	})
+}

@@ -351,3 +351,34 @@ func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheVoters(t *testing.T) {
 		f.mustPublish(site[2], "v2")
 	})
 }
+
+// A firewall refuses connections between the first two machines, and each still reaches most voters.
+func TestVotersThatRefuseEachOtherGiveNoOldAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		all := f.addSite("here", 6)
+		site, off := all[:5], all[5]
+		first, second := site[0], site[1]
+		f.boot(site...)
+		f.mustPublish(first, "v1")
+		f.mu.Lock()
+		first.forwarded = map[wire.Addr]*machine{second.config.Self: off}
+		second.forwarded = map[wire.Addr]*machine{first.config.Self: off}
+		links := slices.DeleteFunc(slices.Clone(first.links), func(link *wireEnd) bool { return link.other.at != second })
+		f.mu.Unlock()
+		for _, link := range links {
+			link.Close()
+			link.other.Close()
+		}
+		time.Sleep(time.Second)
+		for _, tag := range []string{"v2", "v3", "v4"} {
+			f.lookUp(first, source.DefaultRevision)
+			f.lookUp(second, source.DefaultRevision)
+			f.mustPublish(site[2], tag)
+			f.wantLatest(first, tag)
+			if got := f.lookUp(second, source.DefaultRevision); got != tag && got != "" {
+				t.Errorf("after %s, the latest tag is %s, with no warning", tag, got)
+			}
+		}
+	})
+}
