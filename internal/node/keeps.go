@@ -2,26 +2,39 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// keepsPause is the longest that the site goes on remembering a machine for files that it no longer keeps.
+// keepsPause is the longest that the site goes without hearing of a change that nothing has noted, such as a copy that was handed over.
 const keepsPause = 30 * time.Second
 
-// keepsFiles reports whether the store may have files that are never evicted.
-func (n *Node) keepsFiles() bool {
-	for item := range n.catalog.All() {
-		if item.Added() {
-			return true
+// keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
+func (n *Node) keptDigest() (digest uint64) {
+	pins, pinErr := n.collector.Pins()
+	added, addErr := n.collector.Additions()
+	published, err := n.names.Kept()
+	if errors.Join(pinErr, addErr, err) != nil {
+		return rand.Uint64()
+	}
+	for _, release := range slices.Concat(pins, added, published) {
+		title := fnv.New64a()
+		_, _ = fmt.Fprintf(title, "%q %q", release.Name, release.Version)
+		digest += title.Sum64()
+		for key := range release.Paths {
+			digest += uint64(wire.FingerprintOf(key))
 		}
 	}
-	pins, pinErr := n.collector.Pins()
-	additions, _ := n.collector.Additions() // It fails only if Pins does.
-	published, err := n.names.Kept()
-	return len(pins)+len(additions)+len(published) > 0 || pinErr != nil || err != nil
+	return digest
 }
 
-// noteKept tells the site at once that something has become kept. It is safe for concurrent use.
+// noteKept has the site told at once that what the node keeps has changed. It is safe for concurrent use.
 func (n *Node) noteKept() {
 	select {
 	case n.keptChanged <- struct{}{}:
@@ -29,7 +42,7 @@ func (n *Node) noteKept() {
 	}
 }
 
-// watchKeeps tells the core whether this machine must be remembered if it leaves, until ctx ends.
+// watchKeeps tells the core what the node keeps, until ctx ends.
 func (n *Node) watchKeeps(ctx context.Context) {
 	for {
 		select {
@@ -38,9 +51,14 @@ func (n *Node) watchKeeps(ctx context.Context) {
 		case <-n.keptChanged:
 		case <-time.After(keepsPause):
 		}
-		keeps := n.keepsFiles()
-		if n.loop.Call(func() { n.core.SetKeeps(keeps) }) == nil && !keeps && n.keepsFiles() {
-			n.noteKept() // An addition came in between.
-		}
+		n.tellKept()
 	}
+}
+
+// tellKept tells the core what the node keeps. It is safe for concurrent use, and the latest digest is told last.
+func (n *Node) tellKept() {
+	n.tellingKept.Lock()
+	defer n.tellingKept.Unlock()
+	digest := n.keptDigest()
+	n.loop.Post(func() { n.core.SetKeeps(digest) })
 }
