@@ -6,30 +6,28 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-func TestTheIndexIgnoresFilesBeyondItsBounds(t *testing.T) {
-	x, next := newIndex(), wire.Fingerprint(0)
-	addNew := func(r *row) bool {
-		next++
-		clear(x.changed)
-		return x.add(r, next, true)
+func TestTheIndexIgnoresAMembersFilesBeyondItsBound(t *testing.T) {
+	x, member := newIndex(), row{count: maxStoredPerMember - 1}
+	if !x.add(&member, 1, false) || !x.add(&member, 1, true) {
+		t.Error("its last file is refused")
 	}
-	var last row
-	for member := range maxStored / maxStoredPerMember {
-		last = row{}
-		for range maxStoredPerMember {
-			if !addNew(&last) {
-				t.Fatalf("member %d is refused after %d files", member, last.count)
-			}
-		}
-		if addNew(&last) {
-			t.Fatalf("member %d has %d files", member, last.count)
-		}
+	if x.add(&member, 2, true) || x.holders(2) != 0 {
+		t.Errorf("it has %d files", member.count)
 	}
-	var newcomer row
-	if addNew(&newcomer) {
+}
+
+func TestAFullIndexTakesOnlyFilesThatItKnows(t *testing.T) {
+	const last, beyond = maxStored, maxStored + 1
+	x := newIndex()
+	x.slots = make(map[wire.Fingerprint]int32, maxStored)
+	for f := range wire.Fingerprint(maxStored - 1) {
+		x.slots[f] = 0
+	}
+	var first, second row
+	if !x.add(&first, last, true) || !x.add(&second, last, true) || x.holders(last) != 2 {
+		t.Errorf("the last file has %d holders", x.holders(last))
+	}
+	if x.add(&first, beyond, true) {
 		t.Errorf("the index has %d files", len(x.slots))
-	}
-	if !x.add(&newcomer, 1, true) || x.holders(1) != 2 {
-		t.Errorf("in a full index, a known file has %d holders", x.holders(1))
 	}
 }
