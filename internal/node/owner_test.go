@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // moveTo restarts a node with a hub on which one repository lists the files of the site's model, and serves none.
@@ -96,4 +98,34 @@ func TestWithoutIdentifiersARepositoryIsKnownByItsHistory(t *testing.T) {
 			t.Errorf("the new repository's pull ended with %v", err)
 		}
 	}
+}
+
+// The hub's resolver gives no identifier, and may answer from a pointer in git for a file that the repository lacks.
+func TestANameThatChangesHandsBringsNoFilesWithoutTheAPI(t *testing.T) {
+	t.Parallel()
+	owned, heir := privateRepo(model), privateRepo(model) // They have the same commit.
+	owned.Info = map[string]any{"_id": "1"}
+	heir.Info, heir.Tokens = map[string]any{"_id": "2"}, []string{"heir"}
+	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1).nodes[0]
+	list := func(token string) source.Listing {
+		listing, _, err := n.ResolveFile(t.Context(), must(source.ParseTarget(model)), "model.bin", token)
+		return must(listing, err)
+	}
+	if err := n.fetchAll(list("guest"), "guest"); err != nil {
+		t.Fatal(err)
+	}
+	other := must(hub.Start(hub.Config{Sites: []hub.Site{{Name: siteName}}, Repos: []hub.Repo{heir}}))
+	t.Cleanup(other.Close)
+	n.stop()
+	n.cfg.Hub = other.URL(siteName)
+	n.start()
+	listing := list("heir")
+	must(other.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "model.bin"}))
+	var bug error
+	if err := n.fetchAll(listing, "heir"); err == nil {
+		bug = errors.New("a new repository that serves no byte of a file got it from the old one")
+	} else if !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the new repository's pull ended with %v", err)
+	}
+	knownissue.Expect(t, bug)
 }
