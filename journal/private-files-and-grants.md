@@ -64,3 +64,5 @@ origin served a piece is kept only while the file is open, so a machine that res
   another, the copy began 7.8 s after the seal, which is three searches with no full answer. More searches would only move the limit, and hold up every
   file that really is foreign while any machine is silent. Two cures, neither tried: pieces carry the commit beside its hash, or the asker hashes the
   commits in the hub's history of its own repository. It is a known issue.
+- A listing from the resolver, made while the API answers 429, has no `_id`, and was first treated like one from a hub that gives none. A review showed
+  that the heir of a name then got the old repository's files. Such a listing now belongs to its credential, which costs a copy for each token.

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // moveTo restarts a node with a hub on which one repository lists the files of the site's model, and serves none.
@@ -121,11 +119,7 @@ func TestANameThatChangesHandsBringsNoFilesWithoutTheAPI(t *testing.T) {
 	n.start()
 	listing := list("heir")
 	must(other.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "model.bin"}))
-	var bug error
-	if err := n.fetchAll(listing, "heir"); err == nil {
-		bug = errors.New("a new repository that serves no byte of a file got it from the old one")
-	} else if !errcode.Is(err, errcode.Denied) {
-		t.Errorf("the new repository's pull ended with %v", err)
+	if err := n.fetchAll(listing, "heir"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the pull of a new repository that serves no byte of the file ended with %v", err)
 	}
-	knownissue.Expect(t, bug)
 }

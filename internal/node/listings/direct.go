@@ -3,6 +3,7 @@ package listings
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +39,13 @@ func (s *Service) ResolveFile(ctx context.Context, target source.Target, path, t
 	began := time.Now()
 	listing, err = s.cfg.Origin.Hub.LookupFile(ctx, target, path, token)
 	listing.Asked, listing.Allowed = began, began
-	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, err)
+	q := s.question(target, token)
+	if listing.Private {
+		// The resolver does not say which repository has the name now. So its files are this credential's alone, or the heir
+		// of a name would be given those of the repository that had it before.
+		listing.Realm = source.RealmOf(fmt.Sprintf("credential %x", q.Credential))
+	}
+	return s.applyAnswer(ctx, q, token, listing, false, err)
 }
 
 // ErrOwnName is the answer to a request that would ask the hub about one of the fleet's own namespaces.

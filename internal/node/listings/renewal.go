@@ -99,7 +99,7 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 			current, _, err = s.resolveRepo(ctx, branch, token, waiting)
 			err = finalFor(listing, token, err)
 			gone = refusalIn(err, token) == wire.RevisionRefused
-			other = err == nil && listing.Private && !current.Private && listing.Realm == ""
+			other = err == nil && listing.Private && !current.Private && (listing.Realm == "" || listing.Partial)
 		}
 		switch {
 		case err == nil && commit.Repo == listing.Repo && (other || otherRealms(listing, current)):
