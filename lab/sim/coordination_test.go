@@ -19,7 +19,8 @@ import (
 // story is one site, what goes wrong in it, and who pulls when.
 type story struct {
 	nodes, seeds, expect int
-	size                 int64 // of the one file; by default it takes the origin one second
+	size                 int64         // of the one file; by default it takes the origin one second
+	grace                time.Duration // --restart-grace, if not 5 s
 	faults               []sim.Fault
 	pulls                map[int]float64
 }
@@ -51,7 +52,7 @@ func (st story) scenario(seed uint64) sim.Scenario {
 	s.BootstrapExpect = st.expect
 	s.DeadAfter = 15 * time.Second
 	s.SplitWait = 40 * time.Second
-	s.RestartGrace = 5 * time.Second
+	s.RestartGrace = cmp.Or(st.grace, 5*time.Second)
 	s.Pulls = nil
 	for node := range st.nodes {
 		if at, pulls := st.pulls[node]; pulls {
@@ -91,7 +92,7 @@ func TestOnlyOneSideOfASplitUsesTheOrigin(t *testing.T) {
 			pulls:  map[int]float64{0: 13, 2: 7},
 		},
 		"nodes that join just after a cut make no quorum": {
-			nodes:  5,
+			nodes: 5, grace: 10 * time.Second, // After that, newcomers do let a side go on.
 			faults: []sim.Fault{fault(sim.Kill, 0, 4.1, 3, 4), fault(sim.Split, 4, 12, 0, 3, 4)},
 			pulls:  map[int]float64{0: 8, 2: 8},
 		},
