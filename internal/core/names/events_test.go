@@ -237,6 +237,19 @@ func TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes(t *testing.T) {
 	s.settle(s.machines[1:]...)
 }
 
+// The leader may hear of the second disk only when it has begun a change of voters that counts on it.
+func TestTwoOfThreeVotersThatCannotSaveLoseTheirVotes(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newSite(t, seed, 3, 1)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		s.random.Shuffle(3, func(i, j int) { s.machines[i], s.machines[j] = s.machines[j], s.machines[i] })
+		s.machines[0].full, s.machines[1].full = true, true
+		s.mustPublish(s.machines[2], "v1")
+		s.settle(s.machines[2])
+	}
+}
+
 func TestAfterAPowerCutOnlyTheVotersMatter(t *testing.T) {
 	s := running(t, 8, 1)
 	voters, _ := s.voters(s.machines[0])

@@ -172,7 +172,7 @@ func (r *Replica) changeVoters() bool {
 		if !slices.Contains(g.applied.Voters, r.self) {
 			return r.handOver(g.applied.Voters)
 		}
-		if g.lead.durable < g.applied.Index {
+		if g.lead.durable < g.applied.Index && !r.savedByAllThatCan() {
 			return false
 		}
 		check(g.node.ProposeConfChange(&raftpb.ConfChangeV2{}))
@@ -192,6 +192,27 @@ func (r *Replica) changeVoters() bool {
 		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: encode(wanted),
 	}))
 	return true
+}
+
+// savedByAllThatCan reports whether only disks that fail keep the start of a change from being durable. The change must
+// then end, so that the next one can drop them.
+func (r *Replica) savedByAllThatCan() bool {
+	applied := r.group.applied
+	count := func(voters []wire.Incarnation) (saved, failing int) {
+		for _, v := range voters {
+			switch s, _ := r.fresh(v.Addr); {
+			case s.Self != v || s.Position.Epoch != applied.Epoch:
+			case s.Saved >= applied.Index:
+				saved++
+			case s.Failing:
+				failing++
+			}
+		}
+		return saved, failing
+	}
+	saved, failing := count(applied.Voters)
+	savedBefore, failingBefore := count(applied.Outgoing)
+	return saved > 0 && saved+failing >= majority(len(applied.Voters)) && savedBefore+failingBefore >= majority(len(applied.Outgoing))
 }
 
 func changesFor(kind raftpb.ConfChangeType, voters, except []wire.Incarnation) (changes []*raftpb.ConfChangeSingle) {
