@@ -351,3 +351,20 @@ func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheVoters(t *testing.T) {
 		f.mustPublish(site[2], "v2")
 	})
 }
+
+func TestPublishingOutlastsTheLossOfOneOfThreeVotersAsAnotherRestarts(t *testing.T) {
+	var bug error
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		voters := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool {
+			return !slices.Contains(site[0].voter.Status().Voters, m.config.Self)
+		})
+		f.kill(voters[1:]...)
+		f.start(voters[1])
+		left := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return m == voters[2] })
+		f.agree(site, left...)
+		bug = f.publish(left[0], "v2")
+		left[0].giveUp()
+		f.mustPublish(left[0], "v2")
+	})
+	knownissue.Expect(t, bug)
+}
