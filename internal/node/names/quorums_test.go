@@ -352,6 +352,23 @@ func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheVoters(t *testing.T) {
 	})
 }
 
+func TestPublishingOutlastsTheLossOfOneOfThreeVotersAsAnotherRestarts(t *testing.T) {
+	var bug error
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		voters := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool {
+			return !slices.Contains(site[0].voter.Status().Voters, m.config.Self)
+		})
+		f.kill(voters[1:]...)
+		f.start(voters[1])
+		left := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return m == voters[2] })
+		f.agree(site, left...)
+		bug = f.publish(left[0], "v2")
+		left[0].giveUp()
+		f.mustPublish(left[0], "v2")
+	})
+	knownissue.Expect(t, bug)
+}
+
 // A firewall refuses connections between the first two machines, and each still reaches most voters.
 func TestVotersThatRefuseEachOtherGiveNoOldAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
