@@ -43,7 +43,7 @@ found it less strict, and later fixes had drawn four timely schedules again, so 
 | With that fix | 5 | 1.23 | 1.40 |
 | Allowed | 17 | 1.27 | 1.62 |
 
-It still catches what it was written for. If accepted probes start afresh, or a seed that has yielded is not patient, all 48 runs fail.
+It still catches what it was written for. If accepted probes start afresh, or a seed that has yielded is not patient, all 48 runs fail. A later review planted a seed that is never patient, and neither this test nor the older one caught that.
 
 A heartbeat gained a list that is nearly always empty, and the four seeds failed again. The simulation charged 12 bytes for it, on a link that heartbeats fill.
 
