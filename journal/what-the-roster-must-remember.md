@@ -37,4 +37,9 @@ The file keeps its format of checked lines. A damaged line costs one member, and
 Waiting for every silent member delays a mistyped identifier by a minute after each loss, which in a spot fleet is always. Going by each one's last report was built first, and was wrong: an independent check cut a machine off, added a file there,
 and got exit 3 elsewhere six seconds later. No rule at the coordinator can see that. So `add` now waits until a majority's coordinator has heard of it, or until its machine has been out of touch for `--dead-after`, and is dead to its site.
 
-What is left: an addition on a machine that has been cut off for longer than that is unknown to the others until it is back.
+That was wrong too. A coordinator added a file, heard of it itself, and was cut off 13 ms later. Its successor had the old digest, forgot the machine, and denied the identifier.
+So the checkpoint is now answered only once a majority has reported a roster with the new digest. The first four in line must be among them, since a successor starts from its own roster,
+and in a pair the coordinator is a majority by itself. A member's place in the changelog is compared, and not the latest stamp, which a site that keeps changing might never reach. A roster that is still being
+saved counts, or full disks would stop every `add`. The coordinator keeps no waiting request: it drops an early one, and the member asks again after 250 ms.
+
+What is left: a power cut of the whole site before those rosters are saved, after which the adder never returns. And an addition on a machine that has been cut off for longer than that is unknown to the others until it is back.

@@ -153,10 +153,10 @@ func (n *Node) SetKeeps(keeps uint64) {
 
 // Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.
 // The answer may never come, so call it again from time to time.
-func (n *Node) Checkpoint(id uint64) {
+func (n *Node) Checkpoint(request wire.Checkpoint) {
 	if !n.election.Seeking() { // Or else no report would go first.
 		n.reporter.urgent = true
-		n.Send(&wire.Checkpoint{ID: id})
+		n.Send(&request)
 	}
 }
 

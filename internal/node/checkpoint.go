@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
@@ -30,25 +32,26 @@ func (c *checkpoints) deliver(id uint64) {
 func (n *Node) awaitCheckpoint(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointWait)
 	defer cancel()
-	_ = n.checkpoint(ctx, func(answered bool) bool { return answered })
+	_ = n.checkpoint(ctx, wire.Checkpoint{}, func(answered bool) bool { return answered })
 }
 
-// announceAddition waits until a coordinator with a majority knows what this node holds, or the node counts as dead. Until then its
+// announceAddition waits until a majority of the site knows what this node keeps, or the node counts as dead. Until then its
 // site would deny the addition's identifier if the node fell silent.
 func (n *Node) announceAddition(ctx context.Context) error {
 	n.tellKept()
-	return n.checkpoint(ctx, func(answered bool) bool { return answered && n.core.Majority() || n.core.Forgotten() })
+	return n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, func(answered bool) bool { return answered || n.core.Forgotten() })
 }
 
 // checkpoint asks for one checkpoint after another until enough, which runs on the loop, is content.
-func (n *Node) checkpoint(ctx context.Context, enough func(answered bool) bool) error {
+func (n *Node) checkpoint(ctx context.Context, request wire.Checkpoint, enough func(answered bool) bool) error {
 	id, answers := rand.Uint64(), make(chan struct{}, 1)
+	request.ID = id
 	n.checkpoints.Store(id, answers)
 	defer n.checkpoints.Delete(id)
 	for answered, done := false, false; ; {
 		if err := n.loop.CallWithin(ctx, func() {
 			if done = enough(answered); !done && !answered {
-				n.core.Checkpoint(id)
+				n.core.Checkpoint(request)
 			}
 		}); err != nil || done {
 			return err

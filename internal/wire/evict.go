@@ -20,4 +20,6 @@ type Keep struct {
 // Checkpoint asks the coordinator to send it back once its replicas know of all that the member has reported.
 type Checkpoint struct {
 	ID uint64 `cbor:"1,keyasint"`
+	// Keeps asks for no answer unless a majority has the member's Report.Keeps in its roster.
+	Keeps bool `cbor:"2,keyasint,omitempty"`
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -19,9 +20,12 @@ type checkpoint struct {
 	round uint64
 }
 
-func (c *Coordinator) startCheckpoint(link wire.Link, m *wire.Checkpoint) {
+func (c *Coordinator) startCheckpoint(from *membership.Entry, m *wire.Checkpoint) {
+	if m.Keeps && !c.roster.Announce(from) {
+		return // The member asks again.
+	}
 	if len(c.checkpoints) < maxCheckpoints {
-		c.checkpoints = append(c.checkpoints, checkpoint{link, m.ID, c.table.NewRound()})
+		c.checkpoints = append(c.checkpoints, checkpoint{from.Link, m.ID, c.table.NewRound()})
 		c.urgent = true
 	}
 }

@@ -55,3 +55,29 @@ func TestACoordinatorWithoutAQuorumGivesNoTurnToCompare(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdditionIsConfirmedOnlyOnceTheSiteHasItInItsRoster(t *testing.T) {
+	for _, size := range []int{2, 5} {
+		o := newSite(size)
+		adder := o.members[0]
+		confirmed := func() bool {
+			o.Receive(o.now, adder.Link, &wire.Report{Term: adder.term, Keeps: 1})
+			o.Receive(o.now, adder.Link, &wire.Checkpoint{ID: 7, Keeps: true})
+			o.Flush(o.now)
+			for _, m := range o.members {
+				o.listen(m)
+			}
+			o.Flush(o.now)
+			return len(wiretest.Take[wire.Checkpoint](adder.Link)) > 0
+		}
+		for _, m := range o.members[1:min(size, 4)] {
+			if confirmed() {
+				t.Fatalf("in a site of %d, it is confirmed too early", size)
+			}
+			o.Receive(o.now, m.Link, &wire.Report{Term: m.term, Roster: o.election.Roster().Stamp()})
+		}
+		if !confirmed() {
+			t.Errorf("in a site of %d, it is not confirmed", size)
+		}
+	}
+}

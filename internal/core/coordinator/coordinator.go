@@ -197,7 +197,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.Checkpoint:
-		c.startCheckpoint(link, m)
+		c.startCheckpoint(from, m)
 	case *wire.Compare:
 		if reply := c.comparisons.Receive(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
 			link.Send(reply)

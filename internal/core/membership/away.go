@@ -16,8 +16,8 @@ func (r *Roster) Away() wire.Away { return r.edition.Away }
 
 // MayKnowMore reports whether a machine that is silent or away may know an identifier that no present member does.
 //
-// A silent member may be running. But it confirms no addition that this coordinator has not heard of, until it has been out
-// of touch for Config.DeadAfter; see [Election.Forgotten]. So its last report stands for that long.
+// A silent member may be running. But it confirms no addition that its site has not heard of, until it has been out of touch
+// for Config.DeadAfter; see [Roster.Announce] and [Election.Forgotten]. So its last report stands for that long.
 func (r *Roster) MayKnowMore(now time.Time) bool {
 	kept := r.keptByPresent()
 	mayKnow := func(m *Entry) bool {
@@ -28,6 +28,20 @@ func (r *Roster) MayKnowMore(now time.Time) bool {
 		return !stands || !kept[m.keeps] || r.holdsAlone(m)
 	}
 	return r.edition.Away.Any() || r.count(mayKnow) > 0
+}
+
+// Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
+// the present members that are first in line. A small site is told at once, and a larger one in its next heartbeats.
+//
+// The members need not have saved it, or a site with full disks could add nothing.
+func (r *Roster) Announce(keeper *Entry) (known bool) {
+	if !r.cfg.Self.IsValid() {
+		return true
+	}
+	r.spread(func(m *Entry) bool { return m.cursor < keeper.listed })
+	has := func(m *Entry) bool { return m.Addr == r.cfg.Self || m.knows >= keeper.listed }
+	lacks := func(m *Entry) bool { return !has(m) }
+	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
 }
 
 // Forgotten reports whether no site goes by this node's last report: it has never been in one, or has been out of touch with

@@ -125,3 +125,44 @@ func TestAKeeperIsRememberedThroughAStopOfTheWholeSite(t *testing.T) {
 	net.pass(2 * splitWait)
 	net.wantAway(t, "with one still off", 4)
 }
+
+// announce has a node keep something new, and returns as soon as its addition may end.
+func (net *network) announce(t *testing.T, adder int) {
+	t.Helper()
+	n, r := net.nodes[adder], net.nodes[0].Roster()
+	n.keeps += 100
+	m := r.Member(n.cfg.Self)
+	r.Reported(net.now, m, &wire.Report{Term: n.Term(), Keeps: n.keeps})
+	for began := net.now; !r.Announce(m); net.pass(tick) {
+		if net.now.Sub(began) > 600*time.Millisecond {
+			t.Fatal("the addition does not end")
+		}
+	}
+}
+
+func TestAnAdditionIsRememberedThoughItsCoordinatorIsLostAtOnce(t *testing.T) {
+	for _, size := range []int{5, 12} {
+		for _, adder := range []int{0, 4} {
+			net := settled(size, 0)
+			for _, n := range net.nodes {
+				n.keeps = 0
+			}
+			net.pass(time.Second)
+			net.announce(t, adder)
+			net.split(0, adder)
+			net.kill(0, adder)
+			net.pass(2 * splitWait)
+			net.wantAway(t, fmt.Sprint("in a site of ", size), adder)
+		}
+	}
+}
+
+func TestAnAdditionEndsThoughNoDiskSavesTheRoster(t *testing.T) {
+	for _, size := range []int{1, 2, 3, 12} {
+		net := settled(size, 0)
+		for _, n := range net.nodes {
+			n.lag = time.Hour
+		}
+		net.announce(t, size-1)
+	}
+}

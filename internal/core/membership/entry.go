@@ -97,6 +97,9 @@ type Entry struct {
 	saving      bool   // as in its last report
 	cursor      int    // how much of the changelog it has been sent
 	revision    int    // of the unconfirmed changes, as they were last sent
+	sentStamp   uint64 // of the roster at that cursor
+	knows       int    // how much of the changelog it has reported that it has
+	listed      int    // how much of the changelog it takes to have this entry as it is
 }
 
 // Present reports whether the member can be reached.
@@ -231,6 +234,7 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.line.add(m.Addr)
 	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps = as == voteless, m.keeps })
 	ms.log.add(m.Addr)
+	m.listed = ms.log.end()
 }
 
 // setKeeps takes a member's word on what it keeps.

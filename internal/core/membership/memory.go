@@ -161,6 +161,9 @@ func (e *Election) Term() uint64 { return e.memory.term }
 // Stamp returns the value for wire.Report's Roster.
 func (e *Election) Stamp() uint64 { return stamp(&e.memory.line, e.memory.edition, e.memory.term) }
 
+// Stamp returns what a member reports once it has the roster as it is now.
+func (r *Roster) Stamp() uint64 { return stamp(&r.line, r.edition.Edition, r.coverage.latest) }
+
 func stamp(l *line, edition wire.Edition, term uint64) uint64 {
 	return l.digest ^ edition.Number ^ bits.RotateLeft64(term, 32)
 }

@@ -51,6 +51,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
+	m.knows, m.sentStamp = noCursor, 0
 	if join.Digest == r.line.digest {
 		m.cursor = r.log.end()
 	}
@@ -74,6 +75,9 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	m.heard, m.reported, m.slept = now, now, 0
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	m.saving = report.Saving
+	if m.stamp == m.sentStamp {
+		m.knows = m.cursor
+	}
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if first {
@@ -131,7 +135,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 // addRosterChanges puts in a heartbeat what the member's copy of the roster lacks.
 func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	changed, complete := r.log.since(m.cursor)
-	m.cursor = r.log.end()
+	m.cursor, m.sentStamp = r.log.end(), r.Stamp()
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()

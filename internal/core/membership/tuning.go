@@ -52,6 +52,8 @@ const (
 	reviewedAtOnce = 64
 	// smallSite is the most members that are all sent a change of votes at once, and not in their next heartbeats.
 	smallSite = 8
+	// heirs is how many at the head of the line must know of an addition, since a successor starts from its own roster.
+	heirs = 4
 	// maxGoodbyes is how many goodbyes one tick looks at, since each takes several passes over the roster.
 	maxGoodbyes = 256
 	// maxRepeats is how often a leaver begins its goodbye again, because its session has ended while it saved the answer.

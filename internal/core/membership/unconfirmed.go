@@ -141,7 +141,7 @@ func (r *Roster) confirmVotes(now time.Time) {
 	}
 	// A member that gets no heartbeats stops reporting after one timeout, and is missed after another.
 	heardOf := now.Add(-2*silenceTimeout(r.interval()) - r.interval())
-	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
+	current := r.Stamp()
 	// It must be the incumbent first, or at a first boot it would lose the tie that it wins beside new voters.
 	known := r.agreed() && r.authority == incumbent && r.hasQuorum(func(m *Entry) bool { return m.stamp == current && !m.saving })
 	r.stamps[current] = now
