@@ -164,8 +164,8 @@ func (r *Replica) hasUnheardVoter() bool {
 
 // changeVoters takes the next step towards the wanted voters, and reports whether it has taken one.
 //
-// A change ends only once its start is durable among the former voters too. So after a power cut, the disks of any list of
-// voters lead to the next.
+// A change ends only once its start is durable among the former voters too, apart from disks that fail. So after a power cut,
+// the disks of any list of voters lead to the next.
 func (r *Replica) changeVoters() bool {
 	g := r.group
 	if len(g.applied.Outgoing) > 0 {
@@ -198,7 +198,8 @@ func (r *Replica) changeVoters() bool {
 // then end, so that the next one can drop them.
 func (r *Replica) savedByAllThatCan() bool {
 	applied := r.group.applied
-	count := func(voters []wire.Incarnation) (saved, failing int) {
+	enough := func(voters []wire.Incarnation) bool {
+		saved, failing := 0, 0
 		for _, v := range voters {
 			switch s, _ := r.fresh(v.Addr); {
 			case s.Self != v || s.Position.Epoch != applied.Epoch:
@@ -208,11 +209,9 @@ func (r *Replica) savedByAllThatCan() bool {
 				failing++
 			}
 		}
-		return saved, failing
+		return saved > 0 && saved+failing >= majority(len(voters))
 	}
-	saved, failing := count(applied.Voters)
-	savedBefore, failingBefore := count(applied.Outgoing)
-	return saved > 0 && saved+failing >= majority(len(applied.Voters)) && savedBefore+failingBefore >= majority(len(applied.Outgoing))
+	return enough(applied.Voters) && enough(applied.Outgoing)
 }
 
 func changesFor(kind raftpb.ConfChangeType, voters, except []wire.Incarnation) (changes []*raftpb.ConfChangeSingle) {
