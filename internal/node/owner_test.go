@@ -97,3 +97,29 @@ func TestWithoutIdentifiersARepositoryIsKnownByItsHistory(t *testing.T) {
 		}
 	}
 }
+
+// The hub's resolver gives no identifier, and may answer from a pointer in git for a file that the repository lacks.
+func TestANameThatChangesHandsBringsNoFilesWithoutTheAPI(t *testing.T) {
+	t.Parallel()
+	owned, heir := privateRepo(model), privateRepo(model) // They have the same commit.
+	owned.Info = map[string]any{"_id": "1"}
+	heir.Info, heir.Tokens = map[string]any{"_id": "2"}, []string{"heir"}
+	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1).nodes[0]
+	list := func(token string) source.Listing {
+		listing, _, err := n.ResolveFile(t.Context(), must(source.ParseTarget(model)), "model.bin", token)
+		return must(listing, err)
+	}
+	if err := n.fetchAll(list("guest"), "guest"); err != nil {
+		t.Fatal(err)
+	}
+	other := must(hub.Start(hub.Config{Sites: []hub.Site{{Name: siteName}}, Repos: []hub.Repo{heir}}))
+	t.Cleanup(other.Close)
+	n.stop()
+	n.cfg.Hub = other.URL(siteName)
+	n.start()
+	listing := list("heir")
+	must(other.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "model.bin"}))
+	if err := n.fetchAll(listing, "heir"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the pull of a new repository that serves no byte of the file ended with %v", err)
+	}
+}
