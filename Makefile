@@ -5,6 +5,7 @@ LINT := go tool -modfile=tools/lint.mod golangci-lint
 NFPM := go tool -modfile=tools/package.mod nfpm
 GOTEST ?= go test
 PACKAGES ?= ./...
+SKIP = -skip "^($$(grep ^Test tests/slow.txt | paste -sd '|'))$$"
 FUZZTIME ?= 30s
 TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
@@ -39,10 +40,10 @@ release: ## Build binaries, .deb and .rpm packages and their checksums into dist
 
 # Most packages' tests wait for timers, so more of them run at once than a small machine has cores.
 test: ## Run all but the tests in tests/slow.txt; add flags with, say, TESTFLAGS=-race
-	$(GOTEST) -p $$(($$(nproc) + 2)) -skip "^($$(grep ^Test tests/slow.txt | paste -sd '|'))$$" $(TESTFLAGS) ./...
+	$(GOTEST) -p $$(($$(nproc) + 2)) $(SKIP) $(TESTFLAGS) $(PACKAGES)
 
 test-all: ## Run every test, or every test of some PACKAGES
-	$(GOTEST) $(TESTFLAGS) $(PACKAGES)
+	$(MAKE) test SKIP=
 
 trials: build ## Search random fleets for a broken promise, or replay TRIALS="SEED..."; needs root
 	bin/kettle-lab trial --kettle bin/kettle $(TRIALS)
