@@ -12,6 +12,7 @@ type neighbour struct {
 	link     wire.Link
 	outbound bool
 	remote   bool // in another site
+	outside  bool // in the same site, but not in the rack that this node is in
 	twin     bool // opened, by either end, beside another link to the same peer
 	opened   time.Time
 	heard    bool
@@ -24,7 +25,6 @@ type neighbour struct {
 	owesLayer bool
 
 	views []*view
-	turn  int // the view to ask from next
 
 	// slow and proven are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
 	slow, proven bool
@@ -135,6 +135,8 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		}
 	case *wire.Have:
 		s.hearHave(n, m)
+	case *wire.Bringing:
+		s.hearBringing(n, m)
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:
