@@ -41,6 +41,18 @@ stop them. Its price was that every site which had lost its seeds gave exit 5 fo
 A keeper says *whole* from its files' sizes and times, and rot changes neither. `drain` used to pass over a release with two such keepers, although the draining machine might have the last good piece.
 It now has both hash any release of which it has a file. That costs two reads of each pulled release, shared by drains that overlap. Keepers also hash each copy weekly, two at a time.
 
+## A bind that outlives its copies
+
+A keeper holds a proposal's files for a minute. A request to bind could wait for longer, in the socket of a paused machine, after its publisher had given up. It then made the latest tag name files
+that nobody kept. `TestABindThatOutlivesItsCopiesBindsNothing` showed that on its first run. No publish had exited 0, so nothing confirmed was lost, but every pull of the bare name depended on a cache.
+
+- **A keeper commits a tombstone before it lets go.** That needs no clock. But another site may decide the bind, and the publisher may have found other keepers and succeeded. The tombstone would then unpublish a confirmed release. Not built.
+- **Keepers hold proposals for good.** Every killed publisher would leak a release's room on another machine. Not built.
+- **The proposal carries its age**, and the leader refuses it after 30 s. Chosen. A refusal carries the leader's time, and the publisher then states the age on that clock, so a wrong clock costs one more round and never a refusal. A delay that
+  matches the difference between two clocks within 30 s still gets through.
+
+What remains is a publisher that dies just after the bind, while both keepers restart or stay cut off from the deciding site for a minute. The tag is then repaired from their caches, or else `status` asks for the same files to be published again.
+
 ## A wrong guess
 
 I first gave each node two tables: the voters' exact state, and all that the node had ever heard, with a loop to propose the difference. That is commit c2189ac7. The table only grows and any two

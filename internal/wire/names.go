@@ -39,6 +39,8 @@ type Binding struct {
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
 	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
+	// Secured is set in a proposal only. It is when its copies were last renewed, in milliseconds on the clock of the voters' leader.
+	Secured int64 `cbor:"21,keyasint,omitzero" json:"secured,omitzero"`
 }
 
 // Live reports whether the binding is published at present.

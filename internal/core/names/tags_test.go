@@ -22,7 +22,7 @@ func (t *table) Records() iter.Seq[[]byte] {
 }
 
 func (t *table) Decide(command []byte) (records [][]byte, answer []byte) {
-	return t.Table.Decide(command, time.Time{})
+	return t.Table.Decide(command, time.UnixMilli(0))
 }
 
 // binding is the state of one tag. After a conflict it has several contents.

@@ -29,8 +29,13 @@ type Change struct {
 	Commit []wire.Binding `json:"commit,omitempty"`
 }
 
+// MaxProposalAge is how long after its copies were last renewed a proposal can be bound. Keepers hold the files for longer, so a
+// request that was held up on its way cannot bind a tag to files that nobody keeps.
+const MaxProposalAge = 30 * time.Second
+
 // Verdict is the answer to a Change.
 type Verdict struct {
+	// Bound is still a proposal if that was too old. Its Secured is then the leader's time, for a sender whose clock differs.
 	Bound   wire.Binding   `json:"bound,omitzero"`
 	Problem *errcode.Error `json:"problem,omitempty"`
 }
@@ -68,7 +73,11 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	var c Change
 	switch err := json.Unmarshal(command, &c); {
 	case err == nil && c.Bind != nil && c.Bind.Valid():
-		c.Bind.Sequence = uint64(max(now.UnixMilli(), 0))
+		if now.Sub(time.UnixMilli(c.Bind.Secured)).Abs() > MaxProposalAge {
+			c.Bind.Sequence, c.Bind.Secured = 0, now.UnixMilli()
+			return nil, encode(Verdict{Bound: *c.Bind})
+		}
+		c.Bind.Sequence, c.Bind.Secured = uint64(max(now.UnixMilli(), 0)), 0
 		bound, err := t.Bind(*c.Bind)
 		if err != nil {
 			return nil, encode(Verdict{Problem: errcode.From(err)})

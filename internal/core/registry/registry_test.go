@@ -20,7 +20,7 @@ const name = "team/policy"
 
 func publish(t *Table, tag string, content byte) (wire.Binding, error) {
 	proposal := t.Propose(wire.Binding{Name: name, Tag: tag, ID: manifest.Hash{content}, Sum: manifest.Hash{content}})
-	return decide(t, Change{Bind: &proposal}.Encode(), time.Time{})
+	return decide(t, Change{Bind: &proposal}.Encode(), time.UnixMilli(0))
 }
 
 // decide does what the voters do with a command.
@@ -126,8 +126,9 @@ func TestLatestAfterASplit(t *testing.T) {
 func TestAClockThatGoesBackDoesNotKeepATagFromBeingTheLatest(t *testing.T) {
 	var table Table
 	for tag, year := range []int{2030, 2020} {
-		proposal := wire.Binding{Name: name, Tag: strconv.Itoa(tag), ID: manifest.Hash{1}}
-		if _, err := decide(&table, Change{Bind: &proposal}.Encode(), time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)); err != nil {
+		now := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
+		proposal := wire.Binding{Name: name, Tag: strconv.Itoa(tag), ID: manifest.Hash{1}, Secured: now.UnixMilli()}
+		if _, err := decide(&table, Change{Bind: &proposal}.Encode(), now); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -16,8 +16,8 @@ func TestADrainHasBothKeepersHashWhatTheMachineHasOnlyPulled(t *testing.T) {
 			f := newFleet(t)
 			site := f.addSite("here", 3)
 			puller := site[2]
-			if puller.cache = files; !whole {
-				puller.cache = append(slices.Clone(files), source.Entry{Path: missing, Key: files[0].Key})
+			if set(puller, &puller.cache, files); !whole {
+				set(puller, &puller.cache, append(slices.Clone(files), source.Entry{Path: missing, Key: files[0].Key}))
 			}
 			f.boot(site...)
 			f.publishTo(site[0], site[1], "v1")

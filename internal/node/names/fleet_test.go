@@ -11,6 +11,7 @@ import (
 	"time"
 
 	corenames "github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -51,9 +52,13 @@ type machine struct {
 	// zone is the part of the network that it is in. Nothing passes between two zones.
 	zone int
 	// closed is set if it cannot be called, and can only call.
-	closed bool
+	closed atomic.Bool
 	// mute is set if it cannot call, and can only be called.
-	mute bool
+	mute atomic.Bool
+	// lag is how long a request of its to bind a tag is on the way.
+	lag time.Duration
+	// skew is how far ahead its clock is when it decides a change.
+	skew time.Duration
 	// met are the members of every roster that its present run has had.
 	met []*machine
 	// beforeSend, if set, is called before it sends anything.
@@ -62,6 +67,30 @@ type machine struct {
 	forwarded map[wire.Addr]*machine
 	links     []*wireEnd
 	off       func()
+}
+
+// get and set are for a machine's fields that a test changes while services run.
+func get[T any](m *machine, field *T) T {
+	m.fleet.mu.Lock()
+	defer m.fleet.mu.Unlock()
+	return *field
+}
+
+func set[T any](m *machine, field *T, value T) {
+	m.fleet.mu.Lock()
+	defer m.fleet.mu.Unlock()
+	*field = value
+}
+
+// skewedTable is the table of a machine whose clock is wrong.
+type skewedTable struct {
+	*Table
+	skew time.Duration
+}
+
+func (s skewedTable) Decide(command []byte) (records [][]byte, answer []byte) {
+	s.read(func(t *registry.Table) { records, answer = t.Decide(command, time.Now().Add(s.skew)) })
+	return records, answer
 }
 
 // missing is the path of a file that no cache has.
@@ -105,8 +134,8 @@ func (f *fleet) start(machines ...*machine) {
 		c, table := m.config, NewTable()
 		voter, err := replica.Open(replica.Config{
 			Data: c.Data, Site: c.Site, Rack: c.Rack, Self: c.Self, Spot: c.Spot, BootstrapExpect: c.BootstrapExpect, Log: c.Log,
-			Seeds: func() []wire.Addr { return m.config.Seeds() },
-		}, table, m)
+			Seeds: func() []wire.Addr { return get(m, &m.config.Seeds)() },
+		}, skewedTable{table, m.skew}, m)
 		if err != nil {
 			f.t.Fatal(err)
 		}
@@ -243,8 +272,8 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 }
 
 func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()) (_ func() bool, err error) {
-	if m.secure != nil {
-		err = m.secure(ctx, files, moved)
+	if secure := get(m, &m.secure); secure != nil {
+		err = secure(ctx, files, moved)
 	}
 	if err != nil {
 		return nil, err
@@ -253,7 +282,7 @@ func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()
 }
 
 func (m *machine) Has(some []source.Entry) bool {
-	return m.cache != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
+	return get(m, &m.cache) != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
 
 func (m *machine) Files(wire.Binding) []source.Entry {
@@ -261,7 +290,7 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 		m.onSearch()
 	}
 	time.Sleep(m.searchTime)
-	return m.cache
+	return get(m, &m.cache)
 }
 func (*machine) Discard(context.Context, wire.Binding)     {}
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
@@ -275,7 +304,7 @@ func (m *machine) Dial(to wire.Addr, _ string, purpose wire.Purpose) wire.Link {
 	near := &wireEnd{at: m, peer: to, purpose: purpose, service: m.Service, voter: m.voter}
 	far := &wireEnd{at: other, peer: m.config.Self, purpose: purpose, service: other.Service, voter: other.voter}
 	near.other, far.other = far, near
-	if other.closed || m.mute {
+	if other.closed.Load() || m.mute.Load() {
 		far.service = nil
 	}
 	m.links, other.links = append(m.links, near), append(other.links, far)
@@ -303,11 +332,12 @@ func (e *wireEnd) Site() string    { return e.other.at.config.Site }
 func (e *wireEnd) Send(m wire.Message) {
 	if e.purpose == wire.ForNames {
 		e.at.sent.Add(1)
-		if e.at.beforeSend != nil {
-			e.at.beforeSend()
+		beforeSend, onKeep := get(e.at, &e.at.beforeSend), get(e.at, &e.at.onKeep)
+		if beforeSend != nil {
+			beforeSend()
 		}
-		if r, ok := m.(*wire.NameRequest); ok && r.Keep != nil && e.at.onKeep != nil {
-			e.at.onKeep(*r.Keep)
+		if r, ok := m.(*wire.NameRequest); ok && r.Keep != nil && onKeep != nil {
+			onKeep(*r.Keep)
 		}
 	}
 	e.at.fleet.mu.Lock()
@@ -317,10 +347,13 @@ func (e *wireEnd) Send(m wire.Message) {
 	case e.broken || e.at.zone != far.at.zone:
 		e.breakOff()
 	case far.service != nil && far.service == far.at.Service && e.purpose == wire.ForNames:
+		if r, ok := m.(*wire.NameRequest); ok && r.Bind != nil {
+			far.post(func() { time.Sleep(e.at.lag) })
+		}
 		far.post(func() { far.service.Received(far, m) })
 	case far.service != nil && far.service == far.at.Service:
 		far.post(func() { far.voter.Received(far, m) })
-	case far.at.closed || e.at.mute:
+	case far.at.closed.Load() || e.at.mute.Load():
 		e.end(wire.Broken)
 	default:
 		e.end(wire.Refused)

@@ -114,7 +114,7 @@ func giveSeeds(machines, seeds []*machine) {
 		addrs = append(addrs, seed.config.Self)
 	}
 	for _, m := range machines {
-		m.config.Seeds = func() []wire.Addr { return addrs }
+		set(m, &m.config.Seeds, func() []wire.Addr { return addrs })
 	}
 }
 

@@ -112,7 +112,7 @@ func TestAMemberThatGetsTwoNoticesAtOnceEndsWithTheLatest(t *testing.T) {
 		m := site[slices.IndexFunc(site, func(m *machine) bool { return !m.copies.has(registry.Key(release)) })]
 		f.kill(m)
 		older := wire.NameNotice{Version: 1, Warnings: []string{"this is over"}}
-		m.beforeSend = sync.OnceFunc(func() { m.takeNotice(older, nil) }) // It comes while the first report is on its way.
+		set(m, &m.beforeSend, sync.OnceFunc(func() { m.takeNotice(older, nil) })) // It comes while the first report is on its way.
 		f.start(m)
 		if f.agree(site, site...); len(m.warnings()) > 0 {
 			f.t.Errorf("it has the warnings %q", m.warnings())

@@ -227,18 +227,24 @@ func (p *publication) confirm(ctx context.Context) (unanswered []string, err err
 // bind has the tag bound. While it waits it renews the copies, so the tag is not bound to files that have been given up.
 func (p *publication) bind(ctx context.Context) error {
 	p.renewProposal()
-	secured := time.Now()
 	return retry(ctx, p.waiting, func() error {
-		if time.Since(secured) > beatPause {
+		if time.Since(p.round) > beatPause {
 			if err := p.secure(ctx); err != nil {
 				return err
 			}
-			secured = time.Now()
 		}
-		bound, referred, err := p.Service.bind(ctx, p.binding)
+		proposal := p.binding
+		proposal.Secured = p.round.UnixMilli()
+		bound, referred, err := p.Service.bind(ctx, proposal)
+		if err == nil && bound.Sequence == 0 { // The leader's clock may differ from this one.
+			proposal.Secured += bound.Secured - time.Now().UnixMilli()
+			bound, referred, err = p.Service.bind(ctx, proposal)
+		}
 		switch {
 		case err != nil:
 			return err
+		case bound.Sequence == 0:
+			return errcode.New(errcode.Unavailable, "the request to bind %s took too long to reach the voters", p.binding)
 		case !bound.Live(): // An earlier attempt was bound, and an unpublish has ended it.
 			p.renewProposal()
 			return errcode.New(errcode.Unavailable, "%s had been unpublished, and is being published again", p.binding)
@@ -256,6 +262,7 @@ func (p *publication) renewProposal() {
 
 // bind has a proposal decided by the voters of the first site, in order of name, that answers. Publishers anywhere in the
 // fleet thus meet in one log, which lets only one of them have a tag. It needs this site's voters either way.
+// The result is a [registry.Verdict]'s Bound.
 func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.Binding, referred bool, _ error) {
 	unanswered, err := s.refresh(ctx)
 	switch {
@@ -269,8 +276,10 @@ func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.B
 	case err != nil:
 		return bound, false, err
 	case reply.Bound == nil:
-	case registry.Key(*reply.Bound) != registry.Key(proposal) || reply.Bound.Sequence == 0:
+	case registry.Key(*reply.Bound) != registry.Key(proposal):
 		return bound, false, errcode.New(errcode.Corrupt, "another site bound something else than %s; look for a faulty node", proposal)
+	case reply.Bound.Sequence == 0:
+		return *reply.Bound, true, nil
 	default:
 		s.learn(*reply.Bound)
 		return *reply.Bound, true, nil

@@ -38,7 +38,7 @@ func TestACoordinatorThatCannotDialHoldsUpNoPublish(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.kill(site[0])
 		time.Sleep(callTimeout)
-		site[0].mute = true
+		site[0].mute.Store(true)
 		f.start(site[0])
 		f.agree(site, site...)
 		f.mustPublish(site[1], "v2")
@@ -52,11 +52,11 @@ func TestACoordinatorThatCannotDialHoldsUpNoPublish(t *testing.T) {
 // publishAround publishes v2, and calls meanwhile once the tag is bound and the command has yet to end.
 func (f *fleet) publishAround(m *machine, meanwhile func()) error {
 	once := sync.OnceFunc(meanwhile)
-	m.onKeep = func(request wire.KeepCopy) {
+	set(m, &m.onKeep, func(request wire.KeepCopy) {
 		if request.Binding.Sequence > 0 {
 			once()
 		}
-	}
+	})
 	return f.publish(m, "v2")
 }
 
@@ -119,10 +119,10 @@ func TestAPublishSaysThatTheVotersAreMissingWhileItsCopyIsMade(t *testing.T) {
 		isVoter := func(m *machine) bool { return slices.Contains(site[0].voter.Status().Voters, m.config.Self) }
 		rest := slices.DeleteFunc(slices.Clone(site), isVoter)
 		for _, m := range rest {
-			m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+			set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
 				<-ctx.Done()
 				return ctx.Err()
-			}
+			})
 		}
 		f.kill(slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(rest, m) })...)
 		f.agree(site, rest...)
@@ -154,6 +154,7 @@ func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
 		if !keeper.copies.has(registry.Key(bound)) {
 			f.t.Fatal("the copy was given up while its tag could still be bound")
 		}
+		bound.Secured = time.Now().UnixMilli()
 		if _, _, err := site[0].bind(f.t.Context(), bound); err != nil {
 			f.t.Fatal(err)
 		}
@@ -166,4 +167,42 @@ func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
 			f.t.Error("it keeps what was never bound")
 		}
 	})
+}
+
+// The request waits in the socket of a machine that is paused, and its publisher gives up.
+func TestABindThatOutlivesItsCopiesBindsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 3), f.addSite("there", 3)
+		there[0].lag = 2 * proposalLife
+		f.start(there...)
+		f.boot(here...)
+		f.agree(there, there...)
+		f.mustPublish(here[0], "v1")
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := there[1].Publish(ctx, source.Target{Repo: target.Repo, Revision: "v2"}, release.ID, files, func(string) {}); err == nil {
+			t.Fatal("the publish did not wait for the other site")
+		}
+		time.Sleep(3 * proposalLife)
+		f.wantLatest(here[1], "v1")
+		f.wantLatest(there[1], "v1")
+	})
+}
+
+func TestAPublishNeedsNoClockThatAgreesWithTheLeaders(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			here, there := f.addSite("here", 2), f.addSite("there", 2)
+			here[0].skew, here[1].skew = skew, skew
+			f.start(there...)
+			f.boot(here...)
+			f.agree(there, there...)
+			f.mustPublish(here[1], "v1")
+			f.mustPublish(there[1], "v2")
+			f.wantLatest(here[0], "v2")
+		})
+	}
 }

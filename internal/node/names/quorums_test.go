@@ -232,7 +232,7 @@ func TestAMemberThatCannotBeCalledDoesNotHoldUpAFirstStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
-		site[2].closed = true
+		site[2].closed.Store(true)
 		f.boot(site...)
 		f.mustPublish(site[0], "v1")
 		f.wantLatest(site[2], "v1")

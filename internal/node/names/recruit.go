@@ -30,6 +30,8 @@ type recruiter struct {
 	files   []source.Entry
 	waiting func(reason string)
 	began   time.Time
+	// round is when the last round of requests began.
+	round time.Time
 	// chosen are the nodes that are being asked, and told is set for those that have the list of files.
 	chosen []wire.Keeper
 	told   map[wire.Addr]bool
@@ -64,6 +66,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 // error from ready ends it.
 func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, error)) error {
 	for wait := time.Millisecond; ; wait = min(2*wait, retryPause) {
+		r.round = time.Now()
 		done, err := ready()
 		r.recall(ctx, count)
 		if err == nil && len(r.chosen) < count {

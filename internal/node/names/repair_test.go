@@ -26,10 +26,10 @@ func crowded(t *testing.T, size int, delay time.Duration) (f *fleet, first, seco
 	f = newFleet(t)
 	site := f.addSite("here", size)
 	for _, m := range site[2 : size-1] {
-		m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+		set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
 			pause(ctx, delay, nil)
 			return errcode.New(errcode.NoSpace, "the disk is full of held files")
-		}
+		})
 	}
 	site[0].config.Rack, site[size-1].config.Rack = "shared", "shared"
 	f.boot(site...)
@@ -111,14 +111,14 @@ func TestOneCopysProgressDoesNotHideAnothersStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		m := f.addSite("here", 1)[0]
-		m.secure = func(ctx context.Context, files []source.Entry, moved func()) error {
+		set(m, &m.secure, func(ctx context.Context, files []source.Entry, moved func()) error {
 			for pause(ctx, time.Second, nil) {
 				if files[0].Path == "moving" {
 					moved()
 				}
 			}
 			return ctx.Err()
-		}
+		})
 		f.boot(m)
 		keep := func(path string) wire.CopyState {
 			files := []source.Entry{{Path: path, Key: files[0].Key, Root: manifest.Hash{1}}}
@@ -142,11 +142,11 @@ func decay(machines ...*machine) (damaged func() int) {
 	for _, m := range machines {
 		left.Add(1)
 		repair := sync.OnceFunc(func() { left.Add(-1) })
-		m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+		set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
 			pause(ctx, time.Minute/2+time.Second, nil)
 			repair()
 			return nil
-		}
+		})
 	}
 	return func() int { return int(left.Load()) }
 }
@@ -208,7 +208,7 @@ func TestAMachineThatCannotKeepAReleaseIsStillItsSource(t *testing.T) {
 			f := newFleet(t)
 			site := f.addSite("here", 7)
 			holder, keepers := site[1], site[5:]
-			holder.cache = files
+			set(holder, &holder.cache, files)
 			if !drained {
 				holder.secure = noRoom
 			}
@@ -251,10 +251,10 @@ func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 8)
 		for _, m := range site[2:] {
-			m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+			set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
 				pause(ctx, 10*stallTime, nil)
 				return ctx.Err()
-			}
+			})
 		}
 		f.boot(site...)
 		f.publishTo(site[0], site[1], "v1")
@@ -450,7 +450,8 @@ func TestACoordinatorThatCannotDialHasALostCopyReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 4)
-		site[0].mute, site[0].hidden = true, true
+		site[0].mute.Store(true)
+		site[0].hidden = true
 		f.boot(site...)
 		f.mustPublish(site[1], "v1")
 		f.kill(site[1])

@@ -17,11 +17,11 @@ func TestCopiesThatAllSeemStalledForAWhileStillEndAPublishAndADrain(t *testing.T
 			site := f.addSite("here", 30)
 			var copies atomic.Int64
 			for _, m := range site[1:] {
-				m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+				set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
 					copies.Add(1)
 					pause(ctx, silence, nil)
 					return ctx.Err()
-				}
+				})
 			}
 			f.boot(site...)
 			ctx, cancel := context.WithTimeout(t.Context(), 3*silence)

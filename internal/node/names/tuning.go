@@ -1,6 +1,10 @@
 package names
 
-import "time"
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+)
 
 const (
 	// beatPause spaces a keeper's reports, a coordinator's rounds of repair, and its polls of each other site. A keeper
@@ -30,7 +34,7 @@ const (
 	// operator take back a mistake.
 	namespaceLife = time.Hour
 	// proposalLife is how long a keeper holds the files of a publish that has not been heard from.
-	proposalLife = time.Minute
+	proposalLife = 2 * registry.MaxProposalAge
 	// stallTime is how long a copy may make no progress before another machine is asked as well.
 	stallTime = 30 * time.Second
 	// queueTime is the same for a copy on a node whose other copies do make progress, and may be ahead of it.
