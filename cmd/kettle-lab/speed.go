@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,10 +18,21 @@ func newSpeedCommand() *cobra.Command {
 	var size string
 	cmd := &cobra.Command{
 		Use:   "speed",
-		Short: "Time one machine's pull from holders that are not the limit, beside curl and bare writes",
-		Example: `  kettle-lab speed
-  kettle-lab speed --shards 1 --dir /var/tmp --against plain,mapped,direct
-  kettle-lab speed --against '' --neighbour cpu --flag=--background`,
+		Short: "Time one machine's pulls, additions, holds and downloads, beside plain tools",
+		Long: `Time works on a release of fresh bytes, and print each build's ratio to plain tools.
+
+  late        a pull from holders that are not the limit   curl
+  again       a second pull, into another folder           cp-stored
+  add         kettle add                                   the slower of cp and sha256
+  publish     kettle publish, in a site of two             the same
+  path        kettle path of a stored release              read
+  path8       eight of those at once                       read
+  endpoint    a stored release over one HTTP connection    http
+  endpoint8   the same over eight                          http8`,
+		Example: `  kettle-lab speed --kettle old/kettle,bin/kettle
+  kettle-lab speed --work late --shards 1 --dir /var/tmp --against plain,mapped,direct
+  kettle-lab speed --work late,add --size 1GiB --shards 50000 --against cp
+  kettle-lab speed --work late --against '' --neighbour cpu --flag=--background`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			bytes, err := humanize.ParseBytes(size)
@@ -31,32 +43,35 @@ func newSpeedCommand() *cobra.Command {
 			if len(cfg.Builds) == 0 {
 				cfg.Builds = []string{""} // The lab builds one.
 			}
-			var results []speed.Result
+			results := map[string][]speed.Result{}
 			err = speed.Run(cmd.Context(), cfg, func(r speed.Result) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%s took %.2f s\n", r.Subject, r.Elapsed.Seconds())
-				results = append(results, r)
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s by %s took %.2f s\n", r.Work, r.Subject, r.Elapsed.Seconds())
+				results[r.Work] = append(results[r.Work], r)
 			})
-			printSpeeds(cmd.OutOrStdout(), cfg, results)
+			for _, work := range cfg.Works {
+				printSpeeds(cmd.OutOrStdout(), cfg, work, results[work])
+			}
 			return err
 		},
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
+	f.StringSliceVar(&cfg.Works, "work", slices.Sorted(maps.Keys(speed.Works)), "`WORKS` to time")
 	f.StringVar(&size, "size", "8GiB", "`SIZE` of the release")
 	f.IntVar(&cfg.Shards, "shards", 16, "files in the release")
 	f.IntVar(&cfg.Holders, "holders", 3, "nodes that have it")
 	f.StringVar(&cfg.Dir, "dir", "/dev/shm", "`FOLDER` on the disk to write to")
 	f.StringSliceVar(&cfg.Builds, "kettle", nil, "`BINARIES` to measure in turn (default: build one)")
-	f.StringArrayVar(&cfg.Flags, "flag", nil, "a `FLAG` for the puller's daemon; repeatable")
-	f.StringSliceVar(&cfg.References, "against", []string{"curl"}, "`WAYS` to compare with: curl, plain, mapped, direct")
-	f.StringVar(&cfg.Neighbour, "neighbour", "", "run a `JOB` beside each pull: cpu or disk")
+	f.StringArrayVar(&cfg.Flags, "flag", nil, "a `FLAG` for the daemon that is timed; repeatable")
+	f.StringSliceVar(&cfg.References, "against", nil, "other `WAYS` to compare with: any of the above, plain, mapped or direct")
+	f.StringVar(&cfg.Neighbour, "neighbour", "", "run a `JOB` beside each work: cpu or disk")
 	f.IntVar(&cfg.Repeats, "repeats", 5, "runs of each")
 	return cmd
 }
 
 // printSpeeds prints a line for each subject, with every run in order. A build's median time is given
-// over that of the fastest reference.
-func printSpeeds(w io.Writer, cfg speed.Config, results []speed.Result) {
+// over that of the work's reference.
+func printSpeeds(w io.Writer, cfg speed.Config, work string, results []speed.Result) {
 	var subjects []string
 	runs := map[string][]speed.Result{}
 	for _, r := range results {
@@ -72,23 +87,25 @@ func printSpeeds(w io.Writer, cfg speed.Config, results []speed.Result) {
 			for _, r := range runs[name] {
 				values = append(values, value(r))
 			}
-			text = strings.Trim(fmt.Sprintf("%.2f", values), "[]")
+			text = strings.Trim(fmt.Sprintf("%.3f", values), "[]")
 			slices.Sort(values)
 			return text, values[len(values)/2]
 		}
 		times, median := column(func(r speed.Result) float64 { return r.Elapsed.Seconds() })
-		fmt.Fprintf(w, "%s: %s s, %.1f GB/s", name, times, float64(cfg.Size)/median/1e9)
-		if slices.Contains(cfg.References, name) {
+		fmt.Fprintf(w, "%-9s %s: %s s, %.1f GB/s", work, name, times, float64(cfg.Size)/median/1e9)
+		if _, isReference := speed.References[name]; isReference {
 			references = append(references, median)
 			fmt.Fprintln(w)
 			continue
 		}
-		if len(references) > 0 {
+		if len(references) > 0 && speed.Works[work].NeedsAll {
+			fmt.Fprintf(w, ", ratio %.2f", median/slices.Max(references))
+		} else if len(references) > 0 {
 			fmt.Fprintf(w, ", ratio %.2f", median/slices.Min(references))
 		}
 		_, cpu := column(func(r speed.Result) float64 { return r.CPU.Seconds() / float64(cfg.Size) * (1 << 30) })
 		peak := slices.MaxFunc(runs[name], func(a, b speed.Result) int { return int(a.PeakMemory - b.PeakMemory) })
-		fmt.Fprintf(w, ", CPU %.1f s/GiB, peak %d MiB", cpu, peak.PeakMemory>>20)
+		fmt.Fprintf(w, ", CPU %.2f s/GiB, peak %d MiB", cpu, peak.PeakMemory>>20)
 		if cfg.Neighbour != "" {
 			speeds, _ := column(func(r speed.Result) float64 { return r.NeighbourSpeed })
 			fmt.Fprintf(w, ", neighbour's speed %s", speeds)

@@ -2,42 +2,101 @@ package speed
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 // writers is how many threads the parallel references use, for all shards together.
 const writers = 16
 
-// References are the ways to fill a disk that Kettle is compared with. All end with a sync. Only curl
-// has to receive its bytes, and it does so without TLS or any check.
-var References = map[string]writeFunc{
-	"curl":   curl,
-	"plain":  plain,
-	"mapped": mapped,
-	"direct": direct,
+// Reference is a way to do some work without Kettle, and so without TLS or any check. One that writes ends with a sync.
+type Reference struct {
+	// stored is set if it starts from a copy of the release on the measured disk, which is not cached.
+	stored bool
+	// do may write to dir.
+	do func(ctx context.Context, r *release, dir string) error
 }
 
-type writeFunc func(ctx context.Context, r *release, dir string) error
-
-type reference struct {
-	name    string
-	write   writeFunc
-	release *release
+// References are what Kettle is compared with.
+var References = map[string]Reference{
+	"curl":      {do: curl},
+	"plain":     {do: plain},
+	"mapped":    {do: mapped},
+	"direct":    {do: direct},
+	"cp":        {do: cp},
+	"sha256":    {do: hash},
+	"cp-stored": {do: cp, stored: true},
+	"read":      {do: read, stored: true},
+	"http":      {do: serveTo(1), stored: true},
+	"http8":     {do: serveTo(crowd), stored: true},
 }
 
-func (r reference) measure(ctx context.Context, dir string) (Result, error) {
+func (ref Reference) measure(ctx context.Context, r *release, dir string) (time.Duration, error) {
+	if ref.stored {
+		stored := *r
+		stored.dir = filepath.Join(dir, "stored")
+		if err := errors.Join(os.Mkdir(stored.dir, 0o755), cp(ctx, r, stored.dir), r.evict(stored.dir)); err != nil {
+			return 0, err
+		}
+		r = &stored
+	}
 	began := time.Now()
-	err := r.write(ctx, r.release, dir)
-	return Result{Subject: r.name, Elapsed: time.Since(began)}, err
+	err := ref.do(ctx, r, dir)
+	return time.Since(began), err
+}
+
+// cp shares the shards out among several cp commands, which reflink where they can.
+func cp(ctx context.Context, r *release, dir string) error {
+	var group errgroup.Group
+	for names := range slices.Chunk(r.names, (len(r.names)+writers-1)/writers) {
+		group.Go(func() error {
+			cmd := exec.CommandContext(ctx, "cp", append([]string{"--reflink=auto", "--target-directory", dir}, names...)...)
+			cmd.Dir = r.dir
+			_, err := outputOf(cmd)
+			return err
+		})
+	}
+	return errors.Join(group.Wait(), r.eachFile(dir, os.O_RDONLY, 0, (*os.File).Sync))
+}
+
+// hash computes the SHA-256 of all shards at once.
+func hash(_ context.Context, r *release, _ string) error {
+	return r.eachFile(r.dir, os.O_RDONLY, 0, func(f *os.File) error {
+		_, err := io.Copy(sha256.New(), f)
+		return err
+	})
+}
+
+// read reads all shards at once, past the page cache.
+func read(_ context.Context, r *release, _ string) error {
+	return r.eachFile(r.dir, os.O_RDONLY|unix.O_DIRECT, 0, func(f *os.File) error {
+		return r.eachStripe(max(writers, runtime.NumCPU()), func(buffer []byte, offset int64) error {
+			_, err := f.ReadAt(buffer, offset)
+			return err
+		})
+	})
+}
+
+// serveTo downloads the release over some connections, from a server that uses sendfile.
+func serveTo(streams int) func(context.Context, *release, string) error {
+	return func(ctx context.Context, r *release, _ string) error {
+		server := httptest.NewServer(http.FileServer(http.Dir(r.dir)))
+		defer server.Close()
+		return r.download(ctx, server.URL, streams)
+	}
 }
 
 // curl runs one curl for each shard, against a server that uses sendfile.
@@ -58,26 +117,26 @@ func curl(ctx context.Context, r *release, dir string) error {
 func plain(_ context.Context, r *release, dir string) error {
 	return r.fill(dir, 0, 1, func(f *os.File, buffer []byte, offset int64) error {
 		// A short source stays in the processor's cache.
-		const length = 256 << 10
-		for at := offset; at < offset+stripe; at += length {
+		length := min(256<<10, r.stripe)
+		for at := offset; at < offset+r.stripe; at += length {
 			if _, err := f.WriteAt(buffer[:length], at); err != nil {
 				return err
 			}
 		}
-		return unix.SyncFileRange(int(f.Fd()), offset, stripe, unix.SYNC_FILE_RANGE_WRITE)
+		return unix.SyncFileRange(int(f.Fd()), offset, r.stripe, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }
 
 // mapped copies into mappings of the file, which takes no lock on its inode.
 func mapped(_ context.Context, r *release, dir string) error {
 	return r.fill(dir, 0, writers, func(f *os.File, buffer []byte, offset int64) error {
-		window, err := unix.Mmap(int(f.Fd()), offset, stripe, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		window, err := unix.Mmap(int(f.Fd()), offset, int(r.stripe), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		if err != nil {
 			return err
 		}
 		_ = unix.Madvise(window, unix.MADV_POPULATE_WRITE) // Without it, the copy takes the faults.
 		copy(window, buffer)
-		return errors.Join(unix.Munmap(window), unix.SyncFileRange(int(f.Fd()), offset, stripe, unix.SYNC_FILE_RANGE_WRITE))
+		return errors.Join(unix.Munmap(window), unix.SyncFileRange(int(f.Fd()), offset, r.stripe, unix.SYNC_FILE_RANGE_WRITE))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -12,39 +13,58 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
-// stripe is how much of a file one worker takes at a time. Shards are a whole number of stripes.
-const stripe = 4 << 20
+const (
+	pageSize  = 4 << 10
+	maxStripe = 4 << 20
+	// maxOpen is how many files are worked on at once.
+	maxOpen = 64
+)
 
 // release is a folder of equal shards.
 type release struct {
 	dir       string
 	names     []string
 	shardSize int64
+	// stripe is how much of a shard one worker takes at a time. Shards are a whole number of stripes.
+	stripe int64
+	// checksums are those of each shard's stripes, by its name.
+	checksums map[string][]uint32
 }
 
+// newRelease rounds the shards down to whole pages, and large ones to whole stripes.
 func newRelease(dir string, size int64, shards int) (*release, error) {
-	if shards < 1 || size < 1 || size%(int64(shards)*stripe) != 0 {
-		return nil, errors.New("each shard must be a multiple of 4 MiB")
+	if shards < 1 || size < int64(shards)*pageSize {
+		return nil, errors.New("each shard needs at least 4 KiB")
 	}
-	r := &release{dir: dir, shardSize: size / int64(shards)}
+	r := &release{dir: dir, stripe: min(size/int64(shards)/pageSize*pageSize, maxStripe), checksums: map[string][]uint32{}}
+	r.shardSize = size / int64(shards) / r.stripe * r.stripe
 	for i := range shards {
-		r.names = append(r.names, fmt.Sprintf("shard-%03d.bin", i))
+		r.names = append(r.names, fmt.Sprintf("shard-%06d.bin", i))
+		r.checksums[r.names[i]] = make([]uint32, r.stripes())
 	}
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
-	// The files are read-only, so that holders link to them and make no copies of their own.
 	return r, r.eachFile(dir, os.O_WRONLY|os.O_CREATE, 0o444, func(f *os.File) error {
 		return r.eachStripe(runtime.NumCPU(), func(buffer []byte, offset int64) error {
 			var seed [32]byte
 			_, _ = crand.Read(seed[:])
 			_, _ = rand.NewChaCha8(seed).Read(buffer)
+			r.checksums[filepath.Base(f.Name())][offset/r.stripe] = crc32.Checksum(buffer, castagnoli)
 			_, err := f.WriteAt(buffer, offset)
 			return err
 		})
 	})
+}
+
+func (r *release) stripes() int { return int(r.shardSize / r.stripe) }
+
+// evict makes the next reads of the shards in dir come from its disk.
+func (r *release) evict(dir string) error {
+	return r.eachFile(dir, os.O_RDONLY, 0, func(f *os.File) error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) })
 }
 
 // compare fails unless dir holds the same shards.
@@ -59,8 +79,8 @@ func (r *release) compare(dir string) error {
 		}
 		defer original.Close()
 		return r.eachStripe(runtime.NumCPU(), func(buffer []byte, offset int64) error {
-			got, want := buffer[:stripe/2], buffer[stripe/2:]
-			for _, at := range []int64{offset, offset + stripe/2} {
+			got, want := buffer[:r.stripe/2], buffer[r.stripe/2:]
+			for _, at := range []int64{offset, offset + r.stripe/2} {
 				_, errGot := copied.ReadAt(got, at)
 				_, errWant := original.ReadAt(want, at)
 				if err := errors.Join(errGot, errWant); err != nil || !bytes.Equal(got, want) {
@@ -75,6 +95,7 @@ func (r *release) compare(dir string) error {
 // eachFile opens every shard's namesake in dir, and uses them all at once.
 func (r *release) eachFile(dir string, flag int, perm fs.FileMode, use func(*os.File) error) error {
 	var group errgroup.Group
+	group.SetLimit(maxOpen)
 	for _, name := range r.names {
 		group.Go(func() error {
 			f, err := os.OpenFile(filepath.Join(dir, name), flag, perm)
@@ -88,14 +109,14 @@ func (r *release) eachFile(dir string, flag int, perm fs.FileMode, use func(*os.
 }
 
 // eachStripe visits the stripes of one shard. The workers are shared out among the shards, and each has a
-// buffer of one stripe. That is so large that it starts on a page, as direct writes need.
+// buffer of one stripe. That is of whole pages, and so starts on one, as direct writes need.
 func (r *release) eachStripe(workers int, visit func(buffer []byte, offset int64) error) error {
 	var group errgroup.Group
 	workers = max(1, workers/len(r.names))
 	for worker := range workers {
 		group.Go(func() error {
-			buffer := bytes.Repeat([]byte{byte(worker + 1)}, stripe)
-			for offset := int64(worker) * stripe; offset < r.shardSize; offset += int64(workers) * stripe {
+			buffer := bytes.Repeat([]byte{byte(worker + 1)}, int(r.stripe))
+			for offset := int64(worker) * r.stripe; offset < r.shardSize; offset += int64(workers) * r.stripe {
 				if err := visit(buffer, offset); err != nil {
 					return err
 				}
@@ -109,8 +130,11 @@ func (r *release) eachStripe(workers int, visit func(buffer []byte, offset int64
 // removeInParallel removes a folder. Many removers free tens of gigabytes much sooner than one.
 func removeInParallel(dir string) error {
 	var group errgroup.Group
+	group.SetLimit(maxOpen)
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+		if err == nil && entry.IsDir() {
+			err = os.Chmod(path, 0o700) // A hold's folders are read-only.
+		} else if err == nil {
 			group.Go(func() error { return os.Remove(path) })
 		}
 		return err

@@ -1,0 +1,99 @@
+package speed
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/lab/client"
+)
+
+// Work is something that a user does with a release.
+type Work struct {
+	// References name the plain tools that it is compared with. The fastest counts, unless the work must do what they all
+	// do. Then NeedsAll is set, and the slowest counts.
+	References []string
+	NeedsAll   bool
+	// do has a new daemon, with an empty disk, do the work. It times one step, and checks the outcome.
+	do func(ctx context.Context, t *trial) error
+}
+
+// crowd is how many jobs or streams start together.
+const crowd = 8
+
+// Works are what can be timed.
+var Works = map[string]Work{
+	"late":      {References: []string{"curl"}, do: pullLate},
+	"again":     {References: []string{"cp-stored"}, do: pullAgain},
+	"add":       {References: []string{"cp", "sha256"}, NeedsAll: true, do: add},
+	"publish":   {References: []string{"cp", "sha256"}, NeedsAll: true, do: publish},
+	"path":      {References: []string{"read"}, do: holdFor(1)},
+	"path8":     {References: []string{"read"}, do: holdFor(crowd)},
+	"endpoint":  {References: []string{"http"}, do: downloadBy(1)},
+	"endpoint8": {References: []string{"http8"}, do: downloadBy(crowd)},
+}
+
+func pullLate(ctx context.Context, t *trial) error {
+	to := filepath.Join(t.dir, "pulled")
+	if _, err := t.timeCommands(ctx, t.pull(to)); err != nil {
+		return err
+	}
+	return t.release.compare(to)
+}
+
+// pullAgain pulls into a second folder, which cannot have links to the node's files.
+func pullAgain(ctx context.Context, t *trial) error {
+	if _, err := output(ctx, t.pull(filepath.Join(t.dir, "first"))); err != nil {
+		return err
+	}
+	return pullLate(ctx, t)
+}
+
+func add(ctx context.Context, t *trial) error {
+	id, err := t.timeCommands(ctx, t.command("add", t.release.dir))
+	if err == nil && id != t.id {
+		err = fmt.Errorf("add printed %q, and hash %q", id, t.id)
+	}
+	return err
+}
+
+// publish starts a site of two, whose disks are both the measured one.
+func publish(ctx context.Context, t *trial) error {
+	if err := t.leaveForPair(ctx); err != nil {
+		return err
+	}
+	if _, err := t.timeCommands(ctx, t.command("publish", t.release.dir, namespace+"/model@1")); err != nil {
+		return err
+	}
+	to := filepath.Join(t.dir, "pulled")
+	if _, err := output(ctx, t.command("pull", namespace+"/model@1", "--to", to)); err != nil {
+		return err
+	}
+	return t.release.compare(to)
+}
+
+// holdFor has some jobs ask at once for the path of a stored release.
+func holdFor(jobs int) func(context.Context, *trial) error {
+	return func(ctx context.Context, t *trial) error {
+		if err := t.store(ctx); err != nil {
+			return err
+		}
+		folder, err := t.timeCommands(ctx, slices.Repeat([][]string{t.command("path", t.id)}, jobs)...)
+		if err != nil {
+			return err
+		}
+		return t.release.compare(folder)
+	}
+}
+
+// downloadBy gets a stored release from the endpoint, over some connections.
+func downloadBy(streams int) func(context.Context, *trial) error {
+	return func(ctx context.Context, t *trial) error {
+		if err := t.store(ctx); err != nil {
+			return err
+		}
+		url := fmt.Sprintf("http://%v/webseed/%s/release", client.Endpoint(t.node), t.id)
+		return t.time(ctx, func() error { return t.release.download(ctx, url, streams) })
+	}
+}
