@@ -2,7 +2,12 @@
 // a release. Everything here is a pure function of content and paths.
 package manifest
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/kettle-swarm/kettle/internal/chunk"
+	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
+)
 
 // Sizes fixed by the specification.
 const (
@@ -44,6 +49,15 @@ func (l Layout) Offset(piece int) int64 { return int64(piece) * l.PieceLength }
 func (l Layout) Length(piece int) int64 {
 	return min(l.PieceLength, l.Size-l.Offset(piece))
 }
+
+// ChunkLength returns how much of a piece is best hashed, stored and sent at a time. It divides PieceLength.
+func (l Layout) ChunkLength() int64 { return min(l.PieceLength, chunk.MaxLength) }
+
+// MidstatesLength returns the length of a whole piece's midstates; see Linker.
+func (l Layout) MidstatesLength() int { return int(l.PieceLength) / l.stride() * sha256x.StateSize }
+
+// stride is the distance between midstates.
+func (l Layout) stride() int { return int(l.ChunkLength()) / sha256x.Lanes }
 
 // ReleaseLayoutOf returns the layout of a file as a member of a release.
 func ReleaseLayoutOf(size int64) Layout {

@@ -94,6 +94,8 @@ type Piece struct {
 	Hash  manifest.Hash `cbor:"4,keyasint"`
 	// Start is the whole-file hash's chaining state where the piece starts, if known.
 	Start [32]byte `cbor:"5,keyasint,omitzero"`
+	// Midstates are more such states, from inside the piece. They only make it faster to hash; see manifest.Linker.
+	Midstates []byte `cbor:"7,keyasint,omitempty"`
 	// Owners stand for the repositories that the sender knows to keep the file private.
 	Owners [][16]byte `cbor:"20,keyasint,omitempty"`
 	// From stands for the source whose origin served these very bytes, if the sender knows that.

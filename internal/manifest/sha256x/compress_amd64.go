@@ -22,3 +22,8 @@ func compressFused(a *[8]uint32, b *[8]uint32, p *byte, blocks int)
 //
 //go:noescape
 func compressWide(h *[8][16]uint32, p *byte, stride int, blocks int)
+
+// compressWideFused does what compressWide does, for both a and b.
+//
+//go:noescape
+func compressWideFused(a *[8][16]uint32, b *[8][16]uint32, p *byte, stride int, blocks int)

@@ -18,11 +18,15 @@ const (
 	BlockSize = sha256.BlockSize
 	// LeafSize is the number of bytes under one leaf of the Merkle tree.
 	LeafSize = 16 << 10
+	// StateSize is the length of a State.
+	StateSize = 32
+	// Lanes is the number of parts that AdvanceLanes hashes side by side.
+	Lanes = 16
 )
 
 // State is SHA-256's internal state after a whole number of blocks: its eight
 // words, big-endian.
-type State [32]byte
+type State [StateSize]byte
 
 // Initial returns the state before the first byte of a message.
 func Initial() State {
@@ -59,6 +63,15 @@ func Leaves(dst [][32]byte, data []byte) {
 func AdvanceLeaves(s State, dst [][32]byte, data []byte) State {
 	requireBlocks(data)
 	return fastest.advanceLeaves(s, dst, data)
+}
+
+// AdvanceLanes cuts data into equal parts of whole leaves, and does the work of AdvanceLeaves for each part and its state.
+// No part waits for another, so with AVX-512 this is over twice as fast.
+func AdvanceLanes(states *[Lanes]State, dst [][32]byte, data []byte) {
+	if len(data) == 0 || len(data)%(Lanes*LeafSize) != 0 {
+		panic("digest: data does not divide into lanes")
+	}
+	fastest.advanceLanes(states, dst, data)
 }
 
 func requireBlocks(data []byte) {

@@ -12,6 +12,8 @@ type kernels struct {
 	// fused hashes the leaves and advances a state over them. The data is a
 	// whole number of leaves.
 	fused func(State, [][32]byte, []byte) State
+	// wideFused does what fused does, for each of 16 parts of the data.
+	wideFused func(*[Lanes]State, [][32]byte, []byte)
 }
 
 // fastest holds every kernel that this CPU can run.
@@ -42,4 +44,15 @@ func (k kernels) advanceLeaves(s State, dst [][32]byte, data []byte) State {
 	}
 	k.leaves(dst, data)
 	return advance(s, data)
+}
+
+func (k kernels) advanceLanes(states *[Lanes]State, dst [][32]byte, data []byte) {
+	if k.wideFused != nil {
+		k.wideFused(states, dst, data)
+		return
+	}
+	stride := len(data) / Lanes
+	for lane, s := range states {
+		states[lane] = k.advanceLeaves(s, dst[lane*stride/LeafSize:], data[lane*stride:][:stride])
+	}
 }

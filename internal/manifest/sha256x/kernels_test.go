@@ -19,6 +19,9 @@ func choices() map[string]kernels {
 	if fastest.fused != nil {
 		all["fused"] = kernels{fused: fastest.fused}
 	}
+	if fastest.wideFused != nil {
+		all["wideFused"] = kernels{wideFused: fastest.wideFused}
+	}
 	return all
 }
 
@@ -49,6 +52,24 @@ func compare(t *testing.T, prefix, data []byte) {
 		if Finish(s, nil, int64(len(prefix)+len(data))) != whole {
 			t.Errorf("%s: wrong state after %d bytes", name, len(data))
 		}
+		if stride := len(data) / (Lanes * LeafSize) * LeafSize; stride > 0 {
+			compareLanes(t, name, k, data[:Lanes*stride], want)
+		}
+	}
+}
+
+// compareLanes starts each lane from an unrelated state.
+func compareLanes(t *testing.T, name string, k kernels, data []byte, leaves [][32]byte) {
+	t.Helper()
+	var states, want [Lanes]State
+	stride := len(data) / Lanes
+	for lane := range states {
+		states[lane] = State(noise(byte(lane), StateSize))
+		want[lane] = advance(states[lane], data[lane*stride:][:stride])
+	}
+	got := make([][32]byte, len(data)/LeafSize)
+	if k.advanceLanes(&states, got, data); states != want || !slices.Equal(got, leaves[:len(got)]) {
+		t.Errorf("%s: wrong lanes of %d bytes", name, stride)
 	}
 }
 
@@ -81,7 +102,7 @@ func FuzzKernels(f *testing.F) {
 // measure reports the CPU time of hash, which a busy machine disturbs less than
 // wall time. It hashes one chunk that stays in cache, as one just received is.
 func measure(b *testing.B, hash func(dst [][32]byte, data []byte)) {
-	data, dst := noise(4, 16*LeafSize), make([][32]byte, 16)
+	data, dst := noise(4, 64*LeafSize), make([][32]byte, 64)
 	cpu := func() float64 {
 		var usage syscall.Rusage
 		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
@@ -111,6 +132,14 @@ func BenchmarkAdvanceLeaves(b *testing.B) {
 	for name, k := range choices() {
 		b.Run(name, func(b *testing.B) {
 			measure(b, func(dst [][32]byte, data []byte) { k.advanceLeaves(Initial(), dst, data) })
+		})
+	}
+}
+
+func BenchmarkAdvanceLanes(b *testing.B) {
+	for name, k := range choices() {
+		b.Run(name, func(b *testing.B) {
+			measure(b, func(dst [][32]byte, data []byte) { k.advanceLanes(new([Lanes]State), dst, data) })
 		})
 	}
 }

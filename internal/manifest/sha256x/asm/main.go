@@ -17,6 +17,7 @@ func main() {
 	compressPair(tables)
 	compressFused(tables)
 	compressWide(tables)
+	compressWideFused(tables)
 	Generate()
 }
 

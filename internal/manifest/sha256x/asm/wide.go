@@ -13,26 +13,50 @@ const (
 	maj = U8(0xe8)
 )
 
-// compressWide is textbook SHA-256, with a vector of 16 words for each word.
 func compressWide(c tables) {
-	TEXT("compressWide", NOSPLIT, "func(h *[8][16]uint32, p *byte, stride, blocks int)")
+	TEXT("compressWide", 0, "func(h *[8][16]uint32, p *byte, stride, blocks int)")
 	Doc("compressWide advances 16 states, where h[i][lane] is word i of a lane's",
 		"state and its blocks start at p+lane*stride.")
 	Pragma("noescape")
-	h, p, stride := pointer("h"), pointer("p"), Load(Param("stride"), GP64())
-	var v [8]VecVirtual
-	for i := range v {
-		v[i] = ZMM()
-		VMOVDQU32(h.Offset(64*i), v[i])
-	}
+	wide(c, pointer("h"))
+}
+
+func compressWideFused(c tables) {
+	TEXT("compressWideFused", 0, "func(a, b *[8][16]uint32, p *byte, stride, blocks int)")
+	Doc("compressWideFused does what compressWide does, for both a and b.")
+	Pragma("noescape")
+	wide(c, pointer("a"), pointer("b"))
+}
+
+// wide is textbook SHA-256, with a vector of 16 words for each word. The states share one message schedule. It is on
+// the stack, since two states leave no room for it in the registers.
+func wide(c tables, states ...Mem) {
+	p, stride := pointer("p"), Load(Param("stride"), GP64())
+	w := Mem{Base: GP64()}
+	LEAQ(AllocLocal(17*64).Offset(63), w.Base)
+	ANDQ(I8(-64), w.Base)
+	v := make([][8]VecVirtual, len(states))
 	eachBlock([]Register{p.Base}, func() {
-		w := transpose(c, loadBlocks(c, p, stride))
-		for t := range 64 {
-			v = round(v, c.k.Offset(4*t), schedule(w, t))
+		for t, wt := range transpose(c, loadBlocks(c, p, stride)) {
+			VMOVDQA32(wt, w.Offset(64*t))
 		}
-		for i := range v {
-			VPADDD(h.Offset(64*i), v[i], v[i])
-			VMOVDQU32(v[i], h.Offset(64*i))
+		for s, h := range states {
+			for i := range v[s] {
+				v[s][i] = load(h.Offset(64 * i))
+			}
+		}
+		for t := range 64 {
+			wk := schedule(w, t)
+			VPADDD_BCST(c.k.Offset(4*t), wk, wk)
+			for s := range v {
+				v[s] = round(v[s], wk)
+			}
+		}
+		for s, h := range states {
+			for i, word := range v[s] {
+				VPADDD(h.Offset(64*i), word, word)
+				VMOVDQU32(word, h.Offset(64*i))
+			}
 		}
 	})
 	VZEROUPPER()
@@ -44,8 +68,8 @@ func loadBlocks(c tables, p Mem, stride Register) (blocks [16]VecVirtual) {
 	lane := Mem{Base: GP64()}
 	MOVQ(p.Base, lane.Base)
 	for i := range blocks {
-		blocks[i] = ZMM()
-		VMOVDQU32(lane, blocks[i])
+		blocks[i] = load(lane)
+		PREFETCHT1(lane.Offset(2 * blockSize)) // The processor does not follow 16 streams by itself.
 		VPSHUFB(c.bigEndian, blocks[i], blocks[i])
 		ADDQ(stride, lane.Base)
 	}
@@ -69,23 +93,24 @@ func transpose(c tables, rows [16]VecVirtual) [16]VecVirtual {
 	return rows
 }
 
-// schedule returns W[t], computed in place of W[t-16].
-func schedule(w [16]VecVirtual, t int) VecVirtual {
-	wt := w[t%16]
+// schedule returns W[t], and stores it in place of W[t-16].
+func schedule(w Mem, t int) VecVirtual {
+	back := func(n int) Mem { return w.Offset((t + 16 - n) % 16 * 64) }
+	wt := load(back(16))
 	if t >= 16 {
-		VPADDD(sigma(w[(t-15)%16], 7, 18, 3, VPSRLD), wt, wt)
-		VPADDD(w[(t-7)%16], wt, wt)
-		VPADDD(sigma(w[(t-2)%16], 17, 19, 10, VPSRLD), wt, wt)
+		VPADDD(back(7), wt, wt)
+		VPADDD(sigma(load(back(15)), 7, 18, 3, VPSRLD), wt, wt)
+		VPADDD(sigma(load(back(2)), 17, 19, 10, VPSRLD), wt, wt)
+		VMOVDQA32(wt, back(16))
 	}
 	return wt
 }
 
 // round renames the working variables instead of moving them. After 64 rounds
 // each is back in the register where it began.
-func round(v [8]VecVirtual, k Mem, w VecVirtual) [8]VecVirtual {
+func round(v [8]VecVirtual, wk VecVirtual) [8]VecVirtual {
 	a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
-	VPADDD_BCST(k, h, h)
-	VPADDD(w, h, h)
+	VPADDD(wk, h, h)
 	VPADDD(logic(ch, clone(e), f, g), h, h)
 	VPADDD(sigma(e, 6, 11, 25, VPRORD), h, h)
 	VPADDD(h, d, d)
@@ -113,4 +138,10 @@ func clone(x VecVirtual) VecVirtual {
 	y := ZMM()
 	VMOVDQA32(x, y)
 	return y
+}
+
+func load(m Mem) VecVirtual {
+	x := ZMM()
+	VMOVDQU32(m, x)
+	return x
 }
