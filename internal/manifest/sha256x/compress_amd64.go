@@ -27,3 +27,6 @@ func compressWide(h *[8][16]uint32, p *byte, stride int, blocks int)
 //
 //go:noescape
 func compressWideFused(a *[8][16]uint32, b *[8][16]uint32, p *byte, stride int, blocks int)
+
+//go:noescape
+func compressQuad(a *[8]uint32, b *[8]uint32, c *[8]uint32, d *[8]uint32, p *byte, q *byte, blocks int)

@@ -18,6 +18,7 @@ func main() {
 	compressFused(tables)
 	compressWide(tables)
 	compressWideFused(tables)
+	compressQuad(tables)
 	Generate()
 }
 

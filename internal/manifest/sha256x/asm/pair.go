@@ -98,3 +98,43 @@ func (m message) schedule(c tables, t int) VecVirtual {
 	SHA256MSG2(back(4), w)
 	return w
 }
+
+func compressQuad(c tables) {
+	TEXT("compressQuad", NOSPLIT, "func(a, b, c, d *[8]uint32, p, q *byte, blocks int)")
+	Pragma("noescape")
+	a, b, cc, d := newState("a"), newState("b"), newState("c"), newState("d")
+	p, q := pointer("p"), pointer("q")
+	w := Mem{Base: GP64()}
+	LEAQ(AllocLocal(3*64).Offset(63), w.Base)
+	ANDQ(I8(-64), w.Base)
+	var last [2]VecVirtual
+	sched := func(i int, data Mem, t int) VecVirtual {
+		back := func(n int) Mem { return w.Offset(i*64 + (t+16-n)%16*4) }
+		x := XMM()
+		if t < 16 {
+			VMOVDQU(data.Offset(4*t), x)
+			VPSHUFB(c.bigEndian, x, x)
+		} else {
+			VMOVDQU(back(16), x)
+			SHA256MSG1(back(12), x)
+			y := XMM()
+			VPALIGNR(U8(4), back(8), last[i], y)
+			VPADDD(y, x, x)
+			SHA256MSG2(last[i], x)
+		}
+		VMOVDQU(x, back(16))
+		last[i] = x
+		return x
+	}
+	eachBlock([]Register{p.Base, q.Base}, func() {
+		for t := 0; t < 64; t += 4 {
+			fourRounds(c, t, sched(0, p, t), a, b)
+			fourRounds(c, t, sched(1, q, t), cc, d)
+		}
+		a.accumulate()
+		b.accumulate()
+		cc.accumulate()
+		d.accumulate()
+	})
+	RET()
+}
