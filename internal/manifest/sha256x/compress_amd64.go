@@ -7,15 +7,20 @@ package sha256x
 // hasSHA reports whether the CPU has the SHA extensions. It needs CPUID leaf 7.
 func hasSHA() bool
 
-// compressPair advances a over blocks from p, and b over blocks from q.
+// compressQuad advances each h[i] over blocks from p+i*stride.
 //
 //go:noescape
-func compressPair(a *[8]uint32, b *[8]uint32, p *byte, q *byte, blocks int)
+func compressQuad(h *[4][8]uint32, p *byte, stride int, blocks int)
 
-// compressFused advances both a and b over the same blocks from p.
+// compressFused advances h[0] and h[1] over blocks from p.
 //
 //go:noescape
-func compressFused(a *[8]uint32, b *[8]uint32, p *byte, blocks int)
+func compressFused(h *[4][8]uint32, p *byte, stride int, blocks int)
+
+// compressPairFused advances h[0] and h[1] over blocks from p, and the others over blocks from p+stride.
+//
+//go:noescape
+func compressPairFused(h *[4][8]uint32, p *byte, stride int, blocks int)
 
 // compressWide advances 16 states, where h[i][lane] is word i of a lane's
 // state and its blocks start at p+lane*stride.
@@ -27,6 +32,3 @@ func compressWide(h *[8][16]uint32, p *byte, stride int, blocks int)
 //
 //go:noescape
 func compressWideFused(a *[8][16]uint32, b *[8][16]uint32, p *byte, stride int, blocks int)
-
-//go:noescape
-func compressQuad(a *[8]uint32, b *[8]uint32, c *[8]uint32, d *[8]uint32, p *byte, q *byte, blocks int)

@@ -7,12 +7,13 @@ import "crypto/sha256"
 type kernels struct {
 	// wide hashes 16 leaves.
 	wide func(*[16][32]byte, *[16 * LeafSize]byte)
-	// pair hashes two leaves.
-	pair func(*[2][32]byte, *[2 * LeafSize]byte)
+	// quad hashes four leaves.
+	quad func(*[4][32]byte, *[4 * LeafSize]byte)
 	// fused hashes the leaves and advances a state over them. The data is a
 	// whole number of leaves.
 	fused func(State, [][32]byte, []byte) State
-	// wideFused does what fused does, for each of 16 parts of the data.
+	// pairFused and wideFused do that for each of two parts of the data, and of 16.
+	pairFused func(*[2]State, [][32]byte, []byte)
 	wideFused func(*[Lanes]State, [][32]byte, []byte)
 }
 
@@ -26,9 +27,9 @@ func (k kernels) leaves(dst [][32]byte, data []byte) {
 		case whole >= 16 && k.wide != nil:
 			n = 16
 			k.wide((*[16][32]byte)(dst), (*[16 * LeafSize]byte)(data))
-		case whole >= 2 && k.pair != nil:
-			n = 2
-			k.pair((*[2][32]byte)(dst), (*[2 * LeafSize]byte)(data))
+		case whole >= 4 && k.quad != nil:
+			n = 4
+			k.quad((*[4][32]byte)(dst), (*[4 * LeafSize]byte)(data))
 		default:
 			dst[0] = sha256.Sum256(data[:min(len(data), LeafSize)])
 		}
@@ -47,12 +48,16 @@ func (k kernels) advanceLeaves(s State, dst [][32]byte, data []byte) State {
 }
 
 func (k kernels) advanceLanes(states *[Lanes]State, dst [][32]byte, data []byte) {
-	if k.wideFused != nil {
+	switch stride := len(data) / Lanes; {
+	case k.wideFused != nil:
 		k.wideFused(states, dst, data)
-		return
-	}
-	stride := len(data) / Lanes
-	for lane, s := range states {
-		states[lane] = k.advanceLeaves(s, dst[lane*stride/LeafSize:], data[lane*stride:][:stride])
+	case k.pairFused != nil:
+		for lane := 0; lane < Lanes; lane += 2 {
+			k.pairFused((*[2]State)(states[lane:]), dst[lane*stride/LeafSize:], data[lane*stride:][:2*stride])
+		}
+	default:
+		for lane, s := range states {
+			states[lane] = k.advanceLeaves(s, dst[lane*stride/LeafSize:], data[lane*stride:][:stride])
+		}
 	}
 }

@@ -13,8 +13,11 @@ func choices() map[string]kernels {
 	if fastest.wide != nil {
 		all["wide"] = kernels{wide: fastest.wide}
 	}
-	if fastest.pair != nil {
-		all["pair"] = kernels{pair: fastest.pair}
+	if fastest.quad != nil {
+		all["quad"] = kernels{quad: fastest.quad}
+	}
+	if fastest.pairFused != nil {
+		all["pairFused"] = kernels{pairFused: fastest.pairFused}
 	}
 	if fastest.fused != nil {
 		all["fused"] = kernels{fused: fastest.fused}

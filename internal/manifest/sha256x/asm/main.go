@@ -1,4 +1,4 @@
-// Asm generates package sha256x's amd64 kernels. It is a module of its own so
+// Asm generates package sha256x's kernels. It is a module of its own so
 // that avo stays out of Kettle's dependencies. Names follow FIPS 180-4.
 package main
 
@@ -14,12 +14,13 @@ func main() {
 	ConstraintExpr("!purego")
 	tables := newTables()
 	hasSHA()
-	compressPair(tables)
-	compressFused(tables)
+	for _, k := range narrowKernels {
+		k.amd64(tables)
+	}
 	compressWide(tables)
 	compressWideFused(tables)
-	compressQuad(tables)
 	Generate()
+	writeARM64("../compress_arm64")
 }
 
 // hasSHA exists because golang.org/x/sys/cpu does not report this feature.
@@ -50,3 +51,11 @@ func eachBlock(pointers []Register, body func()) {
 
 // pointer loads a pointer parameter.
 func pointer(name string) Mem { return Mem{Base: Load(Param(name), GP64())} }
+
+// cacheLines returns room on the stack that starts on a cache line.
+func cacheLines(n int) Mem {
+	m := Mem{Base: GP64()}
+	LEAQ(AllocLocal((n+1)*64).Offset(63), m.Base)
+	ANDQ(I8(-64), m.Base)
+	return m
+}

@@ -4,7 +4,6 @@ import (
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
-	"os"
 )
 
 // Truth tables for VPTERNLOGD.
@@ -33,9 +32,7 @@ func compressWideFused(c tables) {
 // the stack, since two states leave no room for it in the registers.
 func wide(c tables, states ...Mem) {
 	p, stride := pointer("p"), Load(Param("stride"), GP64())
-	w := Mem{Base: GP64()}
-	LEAQ(AllocLocal(17*64).Offset(63), w.Base)
-	ANDQ(I8(-64), w.Base)
+	w := cacheLines(16)
 	v := make([][8]VecVirtual, len(states))
 	eachBlock([]Register{p.Base}, func() {
 		for t, wt := range transpose(c, loadBlocks(c, p, stride)) {
@@ -49,15 +46,8 @@ func wide(c tables, states ...Mem) {
 		for t := range 64 {
 			wk := schedule(w, t)
 			VPADDD_BCST(c.k.Offset(4*t), wk, wk)
-			switch os.Getenv("V") {
-			case "0":
-				for s := range v {
-					v[s] = round(v[s], wk)
-				}
-			case "1":
-				round1(v, wk)
-			case "2":
-				round2(v, wk)
+			for s := range v {
+				v[s] = round(v[s], wk)
 			}
 		}
 		for s, h := range states {
@@ -77,12 +67,7 @@ func loadBlocks(c tables, p Mem, stride Register) (blocks [16]VecVirtual) {
 	MOVQ(p.Base, lane.Base)
 	for i := range blocks {
 		blocks[i] = load(lane)
-		switch os.Getenv("P") {
-		case "1":
-			PREFETCHT1(lane.Offset(2 * blockSize))
-		case "2":
-			PREFETCHT0(lane.Offset(blockSize))
-		} // The processor does not follow 16 streams by itself.
+		PREFETCHT1(lane.Offset(2 * blockSize)) // The processor does not follow 16 streams by itself.
 		VPSHUFB(c.bigEndian, blocks[i], blocks[i])
 		ADDQ(stride, lane.Base)
 	}
@@ -127,8 +112,9 @@ func round(v [8]VecVirtual, wk VecVirtual) [8]VecVirtual {
 	VPADDD(logic(ch, clone(e), f, g), h, h)
 	VPADDD(sigma(e, 6, 11, 25, VPRORD), h, h)
 	VPADDD(h, d, d)
-	VPADDD(logic(maj, clone(a), b, c), h, h)
-	VPADDD(sigma(a, 2, 13, 22, VPRORD), h, h)
+	t2 := logic(maj, clone(a), b, c)
+	VPADDD(sigma(a, 2, 13, 22, VPRORD), t2, t2)
+	VPADDD(t2, h, h)
 	return [8]VecVirtual{h, a, b, c, d, e, f, g}
 }
 
@@ -157,62 +143,4 @@ func load(m Mem) VecVirtual {
 	x := ZMM()
 	VMOVDQU32(m, x)
 	return x
-}
-
-func round1(vs [][8]VecVirtual, wk VecVirtual) {
-	for _, v := range vs {
-		VPADDD(wk, v[7], v[7])
-		VPADDD(logic(ch, clone(v[4]), v[5], v[6]), v[7], v[7])
-	}
-	for _, v := range vs {
-		VPADDD(sigma(v[4], 6, 11, 25, VPRORD), v[7], v[7])
-		VPADDD(v[7], v[3], v[3])
-	}
-	for s, v := range vs {
-		m := logic(maj, clone(v[0]), v[1], v[2])
-		VPADDD(sigma(v[0], 2, 13, 22, VPRORD), m, m)
-		VPADDD(m, v[7], v[7])
-		vs[s] = [8]VecVirtual{v[7], v[0], v[1], v[2], v[3], v[4], v[5], v[6]}
-	}
-}
-func round2(vs [][8]VecVirtual, wk VecVirtual) {
-	var t [2][4]VecVirtual
-	for s := range t {
-		for i := range t[s] {
-			t[s][i] = ZMM()
-		}
-	}
-	for s, v := range vs {
-		t := t[s]
-		VPRORD(U8(6), v[4], t[0])
-		VPRORD(U8(11), v[4], t[1])
-		VPRORD(U8(25), v[4], t[2])
-		VPADDD(wk, v[7], v[7])
-		VMOVDQA32(v[4], t[3])
-		logic(ch, t[3], v[5], v[6])
-	}
-	for s, v := range vs {
-		t := t[s]
-		logic(xor, t[0], t[1], t[2])
-		VPADDD(t[3], v[7], v[7])
-		VPRORD(U8(2), v[0], t[1])
-		VPRORD(U8(13), v[0], t[2])
-		VPRORD(U8(22), v[0], t[3])
-	}
-	for s, v := range vs {
-		t := t[s]
-		VPADDD(t[0], v[7], v[7])
-		logic(xor, t[1], t[2], t[3])
-		VMOVDQA32(v[0], t[0])
-		logic(maj, t[0], v[1], v[2])
-	}
-	for s, v := range vs {
-		t := t[s]
-		VPADDD(v[7], v[3], v[3])
-		VPADDD(t[0], t[1], t[1])
-	}
-	for s, v := range vs {
-		VPADDD(t[s][1], v[7], v[7])
-		vs[s] = [8]VecVirtual{v[7], v[0], v[1], v[2], v[3], v[4], v[5], v[6]}
-	}
 }
