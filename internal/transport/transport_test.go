@@ -88,7 +88,7 @@ func listen(t *testing.T, site string, k auth.Key) *end {
 	return e
 }
 
-func freeAddr(t *testing.T) wire.Addr {
+func freeAddr(t testing.TB) wire.Addr {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.199.%d.%d:0", rand.N(250), 2+rand.N(250)))
 	if err != nil { // Loopback has one address here.
 		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
