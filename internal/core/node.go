@@ -105,6 +105,8 @@ type Node struct {
 	receipts  receipts
 	paused    *wire.ReplicateBudget // or nil; see keepPaused
 	giveUp    giveUp
+	// needsReviewed is when the open files were last searched for some that need peers.
+	needsReviewed time.Time
 	// inTouch is when the node last had a coordinator with a quorum, or no leases.
 	inTouch time.Time
 	// lentRecords has the pieces that the node has fetched for other sites.

@@ -119,6 +119,10 @@ func (n *Node) reportEverything() {
 // reportNeeds puts in the next report the files that have become starved, or ceased to be. Of the files that have too
 // few neighbours it adds one for each release, in turn, since the same peers usually serve them all.
 func (n *Node) reportNeeds() {
+	if n.now.Sub(n.needsReviewed) < busyTick { // A pull of small files sends many urgent reports.
+		return
+	}
+	n.needsReviewed = n.now
 	asked := map[uint64]bool{}
 	var lonely []*holding
 	for _, h := range n.open {

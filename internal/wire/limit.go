@@ -23,7 +23,7 @@ func limit(frame byte) int {
 		return m.limit()
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, GiveUp, Lease, Revoke, Prove, Introduce, Notice,
 		ReplicateAck, Withdraw, Recall, Probe,
-		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink,
+		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink, Bringing, Exported,
 		Survey, Surplus, Keep, Checkpoint:
 		return SmallMessage
 	case UsesHub, LookupProgress, Correction, InventoryRequest:

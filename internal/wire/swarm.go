@@ -19,20 +19,32 @@ type Bitfield struct {
 	Gateway bool   `cbor:"7,keyasint,omitzero"`
 }
 
-// Bringing lists the pieces that a gateway is now taking from other racks, for the other gateways of its own.
+// Bringing lists the pieces that a gateway is now taking from other racks, for another gateway of its own.
 type Bringing struct {
 	Key    source.Key `cbor:"1,keyasint"`
 	Pieces []int      `cbor:"2,keyasint,omitempty"`
+	// Bids are those that it will take unless an answer lists them.
+	Bids []int `cbor:"3,keyasint,omitempty"`
+	// Serial counts the sender's bids, and asks for an answer when it rises. Heard is the receiver's last Serial.
+	Serial uint32 `cbor:"4,keyasint,omitzero"`
+	Heard  uint32 `cbor:"5,keyasint,omitzero"`
 }
 
-// MaxBringing bounds Bringing.Pieces.
+// Exported tells the other gateways of the sender's rack that a piece has left it.
+type Exported struct {
+	Key   source.Key `cbor:"1,keyasint"`
+	Index int        `cbor:"2,keyasint,omitzero"`
+}
+
+func (m *Exported) valid() bool { return inFile(m.Key, m.Index) }
+
+// MaxBringing bounds each list of a Bringing.
 const MaxBringing = 256
 
 func (m *Bringing) valid() bool {
-	return upTo(MaxBringing, m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
+	exists := func(piece int) bool { return inFile(m.Key, piece) }
+	return upTo(MaxBringing, m.Pieces, exists) && upTo(MaxBringing, m.Bids, exists)
 }
-
-func (Bringing) limit() int { return SmallMessage }
 
 // Decline says that the sender neither holds nor wants a file.
 type Decline struct {
@@ -56,6 +68,8 @@ type Request struct {
 	Offset int64 `cbor:"5,keyasint,omitzero"`
 	// Usual is how fast one supplier usually sends to the sender, in bytes a second, or zero if that is unknown.
 	Usual int64 `cbor:"6,keyasint,omitzero"`
+	// Release is a part of Want.Release, by which a holder shares out its uplink.
+	Release uint32 `cbor:"7,keyasint,omitzero"`
 }
 
 // Busy ends a request for which the sender's link has no room. The sender has put its
@@ -70,6 +84,8 @@ type Busy struct {
 type Ready struct {
 	// Key, if set, is a file with pieces that the sender has not yet passed on to anyone.
 	Key source.Key `cbor:"1,keyasint,omitzero"`
+	// Pieces, if set, are those of that file that have yet to leave the sender's rack.
+	Pieces Bits `cbor:"2,keyasint,omitempty"`
 }
 
 // Pass gives up the room that a Ready reserved, and the sender's place in line.

@@ -30,19 +30,13 @@ func (s Site) addRackTerms(floors []Terms, lacking [][]int, copies [][]Copy) {
 
 // supply returns the rate at which some nodes together can send to another.
 func (s Site) supply(from []int, to int) int64 {
-	uplinks := func(nodes []int) (rates []int64) {
-		for _, node := range nodes {
-			rates = append(rates, s.Up[node])
-		}
-		return rates
-	}
 	var rates []int64
 	for _, rack := range s.Racks {
 		behind := slices.DeleteFunc(slices.Clone(rack.Nodes), func(node int) bool { return !slices.Contains(from, node) })
 		if len(behind) > 0 && !slices.Contains(rack.Nodes, to) {
-			rates = append(rates, Slower(rack.Out, together(uplinks(behind))))
+			rates = append(rates, Slower(rack.Out, together(s.uplinks(behind))))
 			from = slices.DeleteFunc(slices.Clone(from), func(node int) bool { return slices.Contains(behind, node) })
 		}
 	}
-	return together(append(rates, uplinks(from)...))
+	return together(append(rates, s.uplinks(from)...))
 }

@@ -101,6 +101,7 @@ func (s Site) sharedFloors() []Terms {
 	}
 	s.addMachineTerms(floors, lacking)
 	s.addUplinkTerms(floors, lacking)
+	s.shareHolders(floors, releases, releaseOf, copies)
 	s.addRackTerms(floors, lacking, copies)
 	return floors
 }
@@ -188,6 +189,48 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 		longest = max(longest, flow{bytes[key], s.supply(holders, r.Node)}.time()-(r.Start-since))
 	}
 	return longest
+}
+
+// shareHolders lengthens the holders' terms where several releases start at the same machines, and share their uplinks.
+func (s Site) shareHolders(floors []Terms, releases []demand, releaseOf []int, copies [][]Copy) {
+	holdersOf := func(d demand) (nodes []int) {
+		for _, f := range d.files {
+			if len(copies[f]) == 0 || copies[f][0].At > d.start {
+				return nil
+			}
+			for _, c := range copies[f] {
+				if c.At <= d.start {
+					nodes = append(nodes, c.Node)
+				}
+			}
+		}
+		slices.Sort(nodes)
+		return slices.Compact(nodes)
+	}
+	ends := make([]time.Duration, len(releases))
+	for i, own := range releases {
+		holders, rivals := holdersOf(own), []demand{own}
+		for j, other := range releases {
+			if j != i && holders != nil && slices.Equal(holders, holdersOf(other)) {
+				rivals = append(rivals, other)
+			}
+		}
+		if len(rivals) > 1 {
+			ends[i] = share(together(s.uplinks(holders)), s.Sizes, rivals)[0]
+		}
+	}
+	for i, r := range s.Requests {
+		if floors[i][Holders] > 0 {
+			floors[i][Holders] = max(floors[i][Holders], ends[releaseOf[i]]-r.Start)
+		}
+	}
+}
+
+func (s Site) uplinks(nodes []int) (rates []int64) {
+	for _, node := range nodes {
+		rates = append(rates, s.Up[node])
+	}
+	return rates
 }
 
 // wantedSince returns the start of the oldest request for a file that was running when r started.

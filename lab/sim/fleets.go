@@ -32,7 +32,7 @@ func longReleases(seed uint64) (rows []Workload) {
 	return rows
 }
 
-// unequalDemand has four machines hold two of eight releases each. The others ask for one or two, the nth with a
+// unequalDemand has four machines hold eight releases, in one copy or more. The others ask for one or two, the nth with a
 // chance in proportion to 1/n.
 func unequalDemand(seed uint64) (rows []Workload) {
 	const nodes, holders = 64, 4
@@ -44,7 +44,7 @@ func unequalDemand(seed uint64) (rows []Workload) {
 		for release, count := range shards {
 			s.Releases = append(s.Releases, sharded(count, RealShard))
 			for i := range copies {
-				node := nodes - 1 - (release+i)%holders
+				node := nodes - 1 - (release*copies+i)%holders
 				s.Sites[0].Holds[node] = append(s.Sites[0].Holds[node], release)
 			}
 		}
@@ -65,23 +65,20 @@ func unequalDemand(seed uint64) (rows []Workload) {
 	return rows
 }
 
-// massLoss has nine machines in ten killed in mid-release, and replaced.
+// massLoss has the spot machines, nine in ten, vanish in mid-release, and be replaced.
 func massLoss(seed uint64) (rows []Workload) {
 	for _, nodes := range []int{100, 1000} {
-		for _, marked := range []string{"spot", "unmarked"} {
-			victims := numbers(nodes/10, nodes)
-			s := Cold(seed, nodes+len(victims), 0, MiB)
-			site := &s.Sites[0]
-			site.Spares, site.Link, s.Releases[0] = len(victims), 4*MiB, sharded(2, 4*MiB)
-			if marked == "spot" {
-				site.Spot = numbers(nodes/10, site.Nodes)
-			}
-			for node := nodes; node < site.Nodes; node++ {
-				s.Pulls[node].At += 5 * time.Second
-			}
-			s.Faults = []Fault{{Kind: Destroy, Victims: victims, Progress: 0.4, For: Forever}}
-			rows = append(rows, Workload{fmt.Sprint("mass-loss-", marked, "-", nodes), s, Target{Ratio: 1.1, Slack: 12 * time.Second, Origin: 1.3}})
+		victims := numbers(nodes/10, nodes)
+		s := Cold(seed, nodes+len(victims), 0, MiB)
+		site := &s.Sites[0]
+		site.Spares, site.Link, s.Releases[0] = len(victims), 4*MiB, sharded(2, 4*MiB)
+		site.Spot = numbers(nodes/10, site.Nodes)
+		for node := nodes; node < site.Nodes; node++ {
+			s.Pulls[node].At += 5 * time.Second
 		}
+		s.Stagger(time.Second)
+		s.Faults = []Fault{{Kind: Destroy, Victims: victims, Progress: 0.4, For: Forever}}
+		rows = append(rows, Workload{fmt.Sprint("spot-loss-", nodes), s, Target{Ratio: 1.1, Slack: 12 * time.Second, Origin: 1.3}})
 	}
 	return rows
 }

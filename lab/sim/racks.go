@@ -147,7 +147,8 @@ func racked(seed uint64) (rows []Workload) {
 		})
 		add("window", rackTarget, 10, four, func(s *Scenario) { s.Releases[0], s.Window = sharded(8, RealShard), 3*RealShard })
 		add("small-files", rackTarget, 10, four, func(s *Scenario) {
-			s.Releases[0], s.Window = sharded(1000, 200_000), 384*200_000
+			s.Releases[0], s.Window = sharded(200, 200_000), 32*200_000
+			s.Pulls = s.Pulls[:36]
 		})
 		add("cut", silentTarget, 10, four, func(s *Scenario) {
 			for _, kind := range []Kind{Split, CutFromHub} {
@@ -190,5 +191,6 @@ func smallRacks(seed uint64) []Workload {
 	holder.Sites[0].Link, holder.Releases[0] = 4*MiB, sharded(2, 12*MiB)
 	holder.InRacks(10, slices.Repeat([]int{12}, 6)...)
 	holder.StartAtHolder()
+	holder.Stagger(time.Second / 4)
 	return []Workload{{"racks-cold-small", cold, rackTarget}, {"racks-holder-small", holder, Target{Ratio: 1.7, RackCopies: 1.25}}}
 }

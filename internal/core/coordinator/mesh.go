@@ -79,8 +79,13 @@ func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined
 
 func anyone(*availability.Holding) bool { return true }
 
-func (w *meeting) inside(h *availability.Holding) bool  { return h.Member.Rack == w.member.Rack }
-func (w *meeting) outside(h *availability.Holding) bool { return !w.inside(h) }
+func (w *meeting) inside(h *availability.Holding) bool { return h.Member.Rack == w.member.Rack }
+
+// outside reports whether a holding is in another rack, and is the way out of it. Where there are gateways, only they can
+// see to it that each piece leaves once before any leaves twice.
+func (w *meeting) outside(h *availability.Holding) bool {
+	return !w.inside(h) && (h.Rack() == nil || h.Gateway() || len(h.Rack().Gateways) == 0)
+}
 
 // needsGateway reports whether a holding's rack has too few gateways that can be expected to keep it supplied.
 func needsGateway(h *availability.Holding) bool {

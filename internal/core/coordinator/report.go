@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -71,7 +72,8 @@ func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availabili
 		c.tracker.Need(c.now, f, m)
 	}
 	if f != nil && newWant {
-		c.urgent = c.urgent || c.table.HasRoom()
+		tally := f.Tally() // With a whole copy or many askers, one more asker changes no lease.
+		c.urgent = c.urgent || (len(tally.Sealed) == 0 && len(tally.Wanters) <= 2*uplink.MinSlots && c.table.HasRoom())
 		if waiting := c.table.Waiting(h.Key); waiting != "" {
 			c.send(m.Addr, &wire.Notice{Key: h.Key, Waiting: waiting})
 		}

@@ -25,8 +25,8 @@ const (
 	// crowded is more neighbours than a member looks for by itself.
 	crowded = 20
 	// stallTime is how long a member of a rack may gain none of the pieces that the site has, before it is made a gateway
-	// whatever its mates are doing.
-	stallTime = 3 * time.Second
+	// whatever its mates are doing. It is as long again for each gateway that the rack has.
+	stallTime = 1500 * time.Millisecond
 )
 
 // spread has the last two samples of the pieces that the site holds of one file. Expected is the older one: those
@@ -35,6 +35,7 @@ type spread struct {
 	expected, latest *bitset.BitSet
 	// searches counts those since the last sample, by rack. Nil stands for the whole site.
 	searches map[*availability.Rack]int
+	resorted map[*availability.Rack]bool
 	stalls   map[*availability.Rack]stall
 }
 
@@ -58,10 +59,10 @@ func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 		}
 		s := w.files[f]
 		if s == nil {
-			s = &spread{latest: f.None(), searches: map[*availability.Rack]int{}, stalls: map[*availability.Rack]stall{}}
+			s = &spread{latest: f.None(), stalls: map[*availability.Rack]stall{}}
 		}
 		s.expected, s.latest = s.latest.Intersection(once), once
-		clear(s.searches)
+		s.searches, s.resorted = map[*availability.Rack]int{}, map[*availability.Rack]bool{}
 		files[f] = s
 	}
 	w.files = files
@@ -72,14 +73,13 @@ func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 // rescueAll looks for holders of the files that the member is starved of. It runs at each report, since only then is
 // it certain what the member holds.
 func (w *meeting) rescueAll() {
-	starved, idle := w.member.Starved()
 	searched := 0
-	for _, h := range starved {
+	for _, h := range w.member.Starved() {
 		s := w.files[h.File()]
 		if s == nil || (h.State != wire.Doubted && s.expected.DifferenceCardinality(h.Held()) == 0) {
 			continue
 		}
-		if w.rescue(h, s, idle) {
+		if w.rescue(h, s) {
 			searched++
 		}
 		if searched == rescuesPerReport {
@@ -88,10 +88,10 @@ func (w *meeting) rescueAll() {
 	}
 }
 
-// rescue introduces the member to one that has what it needs of a file, and reports whether it searched for one. Idle
-// is set if it is starved of all its files.
-func (w *meeting) rescue(own *availability.Holding, s *spread, idle bool) bool {
+// rescue introduces the member to one that has what it needs of a file, and reports whether it searched for one.
+func (w *meeting) rescue(own *availability.Holding, s *spread) bool {
 	f, rack := own.File(), own.Rack()
+	idle := !w.member.Supplied(own.Want.Release) // Otherwise the file's turn may not have come yet.
 	needed := s.expected.Difference(own.Held())
 	supplies := func(h *availability.Holding) bool {
 		if own.State == wire.Doubted {
@@ -102,11 +102,10 @@ func (w *meeting) rescue(own *availability.Holding, s *spread, idle bool) bool {
 	intro := &wire.Introduce{Key: f.Key, Rescue: true}
 	if rack != nil && !own.Gateway() && own.State != wire.Doubted {
 		if !s.stalled(w.now, own) && !slices.Contains(w.appointed, own.Want.Release) {
-			if s.searches[rack] == rescuesPerSample {
+			if !s.maySearch(rack, idle) {
 				return false
 			}
-			s.searches[rack]++
-			if w.sendRescuer(intro, supplies, s.searches[rack] == 1, rack.Holdings) || !idle || !needsGateway(own) {
+			if w.sendRescuer(intro, supplies, rack.Holdings, s.lastResort(rack, idle, rack.Holdings)) || !idle || !needsGateway(own) {
 				return true
 			}
 		}
@@ -114,20 +113,35 @@ func (w *meeting) rescue(own *availability.Holding, s *spread, idle bool) bool {
 		w.appoint(own, appointment)
 		w.send(w.member.Addr, appointment)
 	}
-	if s.searches[nil] == rescuesPerSample {
+	if !s.maySearch(nil, idle) {
 		return false
 	}
-	s.searches[nil]++
 	intro.Gateway = own.Gateway() // The file by which it was appointed may have been finished first.
-	w.sendRescuer(intro, supplies, s.searches[nil] == 1, f.Exporters(), f.Holdings)
+	w.sendRescuer(intro, supplies, f.Exporters(), s.lastResort(nil, idle, f.Holdings))
 	return true
 }
 
-// sendRescuer completes and sends an introduction, if one of some lists has a holder that supplies. A holder whose uplink is
+// maySearch counts a search in the site or a rack, and reports whether the sample has room for it.
+func (s *spread) maySearch(rack *availability.Rack, idle bool) bool {
+	s.searches[rack]++
+	return s.searches[rack] <= rescuesPerSample || (idle && !s.resorted[rack])
+}
+
+// lastResort returns the holdings that may be tried whatever their state. It does so once in each sample, for the
+// site or a rack, and only to a member that is idle.
+func (s *spread) lastResort(rack *availability.Rack, idle bool, all []*availability.Holding) []*availability.Holding {
+	if !idle || s.resorted[rack] {
+		return nil
+	}
+	s.resorted[rack] = true
+	return all
+}
+
+// sendRescuer completes and sends an introduction, if some holder supplies. A holder whose uplink is
 // slow, or that has many neighbours already, could not serve another well. One such holder is still tried in each
 // sample, as a last resort, in case its present neighbours are not passing pieces on.
 func (w *meeting) sendRescuer(
-	intro *wire.Introduce, supplies func(*availability.Holding) bool, lastResort bool, lists ...[]*availability.Holding,
+	intro *wire.Introduce, supplies func(*availability.Holding) bool, from, lastResort []*availability.Holding,
 ) bool {
 	var other *availability.Member
 	for _, m := range w.rescuers {
@@ -135,15 +149,13 @@ func (w *meeting) sendRescuer(
 			other = m
 		}
 	}
-	for _, from := range lists {
-		if other == nil {
-			other = w.draw(from, func(h *availability.Holding) bool {
-				return !h.Member.Uplink.Slow && h.Member.Neighbours < crowded && supplies(h)
-			})
-		}
+	if other == nil {
+		other = w.draw(from, func(h *availability.Holding) bool {
+			return !h.Member.Uplink.Slow && h.Member.Neighbours < crowded && (w.inside(h) || w.outside(h)) && supplies(h)
+		})
 	}
-	if other == nil && lastResort {
-		other = w.draw(lists[len(lists)-1], supplies)
+	if other == nil {
+		other = w.draw(lastResort, supplies)
 	}
 	if other == nil {
 		return false
@@ -165,5 +177,5 @@ func (s *spread) stalled(now time.Time, h *availability.Holding) bool {
 		watched = stall{h, h.Held().Count(), now}
 		s.stalls[h.Rack()] = watched
 	}
-	return watched.holding == h && now.Sub(watched.since) > stallTime
+	return watched.holding == h && now.Sub(watched.since) > stallTime*time.Duration(1+len(h.Rack().Gateways))
 }

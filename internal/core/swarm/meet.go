@@ -101,12 +101,12 @@ func (s *Swarm) supplies(v *view) bool {
 // lonely reports whether a file has too few neighbours outside the node's rack, or else inside. If hopeful is set,
 // links that are still being dialled count too.
 func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
-	sharers := 1 // A rack's gateways need about as many outside, together, as one node would.
+	sharers := 1 // A gateway that has partners needs half as many outside.
 	var dialled, all []wire.Addr
 	for _, v := range f.views {
 		n := v.neighbour
 		if outside && v.partner() {
-			sharers++
+			sharers = 2
 		}
 		counts := n.outside == outside && (v.has != nil || (hopeful && !n.heard))
 		if !counts || n.remote || n.slow || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
@@ -117,8 +117,7 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	spare := min(sharers, 2)
-	few := (len(dialled) < minDialled/spare && len(all) < enough/spare) ||
+	few := (len(dialled) < minDialled/sharers && len(all) < enough/sharers) ||
 		(len(all) < plenty/sharers && s.undersupplied && outside == f.gateway())
 	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -13,6 +14,7 @@ type neighbour struct {
 	outbound bool
 	remote   bool // in another site
 	outside  bool // in the same site, but not in the rack that this node is in
+	partner  bool // has been a gateway of this node's rack
 	twin     bool // opened, by either end, beside another link to the same peer
 	opened   time.Time
 	heard    bool
@@ -21,10 +23,14 @@ type neighbour struct {
 
 	// rescueAskedAt is when it was first approached as a rescuer, or zero if it has sent anything since.
 	rescueAskedAt time.Time
+	// unanswered is when it was first sent a bid, or zero if it has sent anything since.
+	unanswered time.Time
 	// owesLayer is set while a request for a file's piece hashes is unanswered.
 	owesLayer bool
 
-	views []*view
+	views  []*view
+	viewOf map[source.Key]*view // the same, by file
+	turn   int                  // the view to ask from next
 
 	// slow and proven are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
 	slow, proven bool
@@ -76,6 +82,7 @@ func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
 	}
 	n := &neighbour{
 		link: link, outbound: outbound, remote: link.Site() != s.Site, opened: s.now, used: s.now, traded: s.now,
+		viewOf: map[source.Key]*view{},
 	}
 	n.twin = !n.remote && s.neighbourAt(link.Peer(), s.Site) != nil
 	s.neighbours = append(s.neighbours, n)
@@ -125,7 +132,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		return
 	}
 	n.heard = true
-	n.rescueAskedAt = time.Time{}
+	n.rescueAskedAt, n.unanswered = time.Time{}, time.Time{}
 	switch m := m.(type) {
 	case *wire.Bitfield:
 		s.hearBitfield(n, m)
@@ -137,6 +144,10 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		s.hearHave(n, m)
 	case *wire.Bringing:
 		s.hearBringing(n, m)
+	case *wire.Exported:
+		if f := s.files[m.Key]; f != nil {
+			f.noteAbroad(m.Index)
+		}
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:

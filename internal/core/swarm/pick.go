@@ -3,6 +3,8 @@ package swarm
 import (
 	"math/bits"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -40,6 +42,15 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	if (f.repair.guided && n.link != f.repair.guide) || (n.remote && !f.repair.guided) {
 		return 0, 0, false
 	}
+	if n.outside && !f.repair.guided {
+		return s.pickOutside(v)
+	}
+	return s.pickExcept(v, f.asked)
+}
+
+// pickExcept is pick among the pieces that are neither held nor in a set.
+func (s *Swarm) pickExcept(v *view, except *bitset.BitSet) (piece, copies int, ok bool) {
+	f, n := v.file, v.neighbour
 	var buffer [32][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {
@@ -58,10 +69,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	}
 	has := v.has.Words()
 	held := f.held.Words()
-	asked := f.asked.Words()
-	if n.outside && !f.repair.guided {
-		asked = s.withheld(v).Words()
-	}
+	asked := except.Words()
 	window := 0 // how many of the earliest pieces compete, or zero for all
 	switch {
 	case !f.unchained:

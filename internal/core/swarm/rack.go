@@ -2,7 +2,6 @@ package swarm
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -15,26 +14,31 @@ import (
 // divide the work with no leader:
 //
 //   - none asks outside for a piece that a sound mate has, or that another has said it is bringing;
-//   - when a piece first appears outside, they take turns at it, in an order that differs from piece to piece. So two
-//     seldom ask at once, and one that is slow, paused or dead only misses its turn;
+//   - each has a share of the pieces, for which it asks at once;
+//   - when a link has nothing more of its share to offer, it bids for another piece, and asks for that once the others have
+//     answered (bid.go). So no two ask at once, however slow their messages, and the work goes to those that are fast;
 //   - if a piece takes much longer to come than is usual, another steps in.
-
-// turnTime is how long each gateway leaves a new piece to those before it, beyond two round trips.
-const turnTime = 50 * time.Millisecond
 
 // entry is a gateway's state for bringing one file into its rack.
 type entry struct {
-	// seen are the pieces that have been on offer outside, and due those of them for which this node's turn has come.
-	seen, due *bitset.BitSet
-	// changed is set if the other gateways have yet to hear which pieces the node is bringing now.
-	changed bool
+	// share are its own pieces, as the given one of so many gateways.
+	share           *bitset.BitSet
+	place, gateways uint
+	serial          uint32 // as in wire.Bringing
+	// abroad are the pieces that have crossed the rack's link; see export.go.
+	abroad bitset.BitSet
+	// changed is set if the other gateways have yet to hear which pieces the node is bringing now, and listed while the
+	// file is in Swarm.promising.
+	changed, listed bool
 }
 
-// turn is some pieces that the node may ask for from a given time on.
-type turn struct {
-	at     time.Time
-	file   *file
-	pieces []int
+// partnership is what a view knows of another gateway.
+type partnership struct {
+	// gateway is set if the neighbour takes the file from other racks, and promises are the pieces that it is bringing.
+	gateway  bool
+	promises []promise
+	// serial and heard are as in its last Bringing, and answered is the serial that it has had an answer to.
+	serial, heard, answered uint32
 }
 
 // promise is a piece that another gateway is bringing.
@@ -72,20 +76,48 @@ func (s *Swarm) appoint(r *release) {
 	}
 }
 
-// withheld returns the pieces that a gateway must not ask of a neighbour in another rack now.
-func (s *Swarm) withheld(from *view) *bitset.BitSet {
-	f := from.file
-	s.takeTurns(from)
-	pieces := f.entry.due.Complement()
-	pieces.InPlaceUnion(f.asked)
+// pickOutside is pick for a neighbour in another rack. If it finds no piece that the node may ask for, it bids for one.
+func (s *Swarm) pickOutside(v *view) (piece, copies int, ok bool) {
+	f := v.file
+	share := s.share(f) // The node exports by it too.
+	if v.has.DifferenceCardinality(f.held) == 0 {
+		return 0, 0, false
+	}
+	taken := s.covered(f)
+	covered, own := taken.Clone(), share.Clone()
+	for _, b := range s.bids {
+		if b.file == f && b.won {
+			own.Set(uint(b.piece))
+		} else if b.file == f {
+			covered.Set(uint(b.piece))
+		}
+	}
+	if n := v.neighbour; v == n.suggested && n.exports != nil {
+		if n.exports.InPlaceDifference(f.held); n.exports.DifferenceCardinality(taken) > 0 {
+			covered.InPlaceUnion(n.exports.Complement())
+		} else {
+			n.exports = nil
+		}
+	}
+	if piece, copies, ok = s.pickExcept(v, covered.Union(own.Complement())); !ok && s.mayBid(v) {
+		if other, _, found := s.pickExcept(v, covered.Union(own)); found {
+			s.bid(v, other)
+		}
+	}
+	return piece, copies, ok
+}
+
+// covered returns a new set of the pieces that the node can expect without asking outside its rack again.
+func (s *Swarm) covered(f *file) *bitset.BitSet {
+	pieces := f.asked.Clone()
 	for _, v := range f.views {
 		n := v.neighbour
 		switch {
-		case n.outside || n.slow || !s.healthy(n):
+		case n.outside || n.remote || !s.sound(n):
 			continue
 		case v.has == nil && s.now.Sub(v.opened) < lateAfter: // It may have them all.
 			return pieces.SetAll()
-		case v.has != nil && (!v.sealed || !n.exporting):
+		case v.has != nil && s.healthy(n) && (!v.sealed || !n.exporting):
 			pieces.InPlaceUnion(v.has)
 		}
 		for _, p := range v.promises {
@@ -97,60 +129,30 @@ func (s *Swarm) withheld(from *view) *bitset.BitSet {
 	return pieces
 }
 
-// takeTurns works out when the node's turn comes for each piece that a neighbour in another rack is the first to offer.
-func (s *Swarm) takeTurns(from *view) {
-	f := from.file
-	if f.entry.seen == nil {
-		f.entry.seen, f.entry.due = bitset.New(f.held.Len()), bitset.New(f.held.Len())
-	}
-	if from.has.DifferenceCardinality(f.entry.seen) == 0 {
-		return
-	}
+// sound reports whether a mate passes pieces on, and answers bids.
+func (s *Swarm) sound(n *neighbour) bool {
+	return !n.slow && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
+}
+
+// share returns the node's own pieces of a file. The sound gateways take them in turn, in the order of their addresses.
+// Each file starts elsewhere, since many have only one piece.
+func (s *Swarm) share(f *file) *bitset.BitSet {
 	gateways, place := uint(1), uint(binary.LittleEndian.Uint16(f.key.Digest[:]))
 	for _, v := range f.views {
-		if v.partner() {
-			gateways++
+		if !v.partner() || !s.sound(v.neighbour) {
+			continue
 		}
-		if v.partner() && v.neighbour.link.Peer().Compare(s.Self) < 0 {
+		if gateways++; v.neighbour.link.Peer().Compare(s.Self) < 0 {
 			place++
 		}
 	}
-	later := make([][]int, gateways)
-	for piece := range from.has.Difference(f.entry.seen).EachSet() {
-		if ahead := (place + piece) % gateways; ahead == 0 || f.held.Test(piece) {
-			f.entry.due.Set(piece)
-		} else {
-			later[ahead] = append(later[ahead], int(piece))
+	if e := &f.entry; e.gateways != gateways || e.place != place {
+		e.share, e.gateways, e.place = bitset.New(f.held.Len()), gateways, place
+		for piece := place % gateways; piece < f.held.Len(); piece += gateways {
+			e.share.Set(piece)
 		}
 	}
-	f.entry.seen.InPlaceUnion(from.has)
-	for ahead, pieces := range later {
-		if len(pieces) > 0 {
-			s.turns = append(s.turns, turn{s.now.Add(time.Duration(ahead) * (turnTime + 2*from.neighbour.roundTrip)), f, pieces})
-		}
-	}
-}
-
-// startTurns frees the pieces for which the node's turn has come.
-func (s *Swarm) startTurns() {
-	s.turns = slices.DeleteFunc(s.turns, func(t turn) bool {
-		if s.now.Before(t.at) {
-			return false
-		}
-		for _, piece := range t.pieces {
-			t.file.entry.due.Set(uint(piece))
-		}
-		t.file.invalidatePicks()
-		return true
-	})
-}
-
-// nextTurn returns when the next turn starts, or zero.
-func (s *Swarm) nextTurn() (due time.Time) {
-	for _, t := range s.turns {
-		due = sooner(due, t.at)
-	}
-	return due
+	return f.entry.share
 }
 
 // patience returns how long a gateway may take over a piece before another steps in.
@@ -162,67 +164,4 @@ func (s *Swarm) timeEntry(took time.Duration) {
 		s.entryTime = took
 	}
 	s.entryTime += (min(took, s.patience()) - s.entryTime) / 8
-}
-
-// sendPromises tells the other gateways which pieces the node is bringing, where that has changed.
-func (s *Swarm) sendPromises() {
-	for _, f := range s.promising {
-		f.entry.changed = false
-		var pieces []int
-		for _, n := range s.neighbours {
-			for _, r := range n.requests {
-				if r.enters && r.file == f && !r.cancelled && len(pieces) < wire.MaxBringing {
-					pieces = append(pieces, r.piece)
-				}
-			}
-		}
-		for _, v := range f.views {
-			if v.partner() {
-				v.tell() // Or a piece that has just come would seem neither here nor on its way.
-				v.neighbour.link.Send(&wire.Bringing{Key: f.key, Pieces: pieces})
-			}
-		}
-	}
-	s.promising = nil
-}
-
-// notePromise is called when a request begins or ends.
-func (s *Swarm) notePromise(r *request) {
-	if f := r.file; r.enters && !f.entry.changed {
-		f.entry.changed = true
-		s.promising = append(s.promising, f)
-	}
-}
-
-// hearBringing takes another gateway's promises. If both have asked for a piece at once, the one with the higher
-// address gives way, and so does a node for which the other has stepped in.
-func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
-	v := n.view(m.Key)
-	if v == nil || v.has == nil || !v.partner() {
-		return
-	}
-	v.promises = slices.DeleteFunc(v.promises, func(p promise) bool {
-		over := !slices.Contains(m.Pieces, p.piece)
-		if over && v.has.Test(uint(p.piece)) {
-			s.timeEntry(s.now.Sub(p.since))
-		} else if over {
-			v.file.invalidatePicks()
-		}
-		return over
-	})
-	for _, piece := range m.Pieces {
-		if slices.ContainsFunc(v.promises, func(p promise) bool { return p.piece == piece }) {
-			continue
-		}
-		v.promises = append(v.promises, promise{piece, s.now})
-		s.cancel(func(r *request) bool {
-			same := r.file == v.file && r.piece == piece && r.enters && !n.slow
-			return same && (n.link.Peer().Compare(s.Self) < 0 || s.now.Sub(r.sent) > s.patience())
-		})
-	}
-}
-
-// exports reports whether other racks are waiting for pieces that only this node has.
-func (s *Swarm) exports() bool {
-	return slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.outside && n.unsentFile() != nil })
 }

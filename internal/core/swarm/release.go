@@ -10,17 +10,26 @@ const newFor = time.Second
 
 // release is what the files of one pull have in common.
 type release struct {
-	left int64 // the bytes that the node lacks of it, as of the last tick
+	number uint64
+	left   int64 // the bytes that the node lacks of it, as of the last tick
 	// began is when its first file was wanted, and wanted when any last was.
 	began, wanted time.Time
 	// gateway is set once the node may take its files from other racks; see rack.go.
 	gateway bool
 }
 
+// tag returns the release as a wire.Request names it. It may be nil.
+func (r *release) tag() uint32 {
+	if r == nil {
+		return 0
+	}
+	return uint32(r.number)
+}
+
 // releaseOf returns the release with a number, or nil for zero.
 func (s *Swarm) releaseOf(number uint64) *release {
 	if number != 0 && s.releases[number] == nil {
-		s.releases[number] = &release{began: s.now, wanted: s.now}
+		s.releases[number] = &release{number: number, began: s.now, wanted: s.now}
 	}
 	return s.releases[number]
 }

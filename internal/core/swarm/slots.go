@@ -42,6 +42,15 @@ func (s *Swarm) easeUplink() {
 
 // freeSlots returns how many upload slots are free. It is negative if too many are taken.
 func (s *Swarm) freeSlots() float64 {
+	slots := s.allSlots()
+	for _, n := range s.neighbours {
+		slots -= s.slotsTaken(n)
+	}
+	return slots
+}
+
+// allSlots returns how many upload slots the node has now.
+func (s *Swarm) allSlots() float64 {
 	// On a very fast link each transfer is limited by its core, so the usual number would not fill it.
 	slots := max(s.slots, min(s.up.rate/coreRate+1, maxConnections))
 	// The slots open as the uplink shows what it can carry, like a window in slow start. Two are enough
@@ -49,9 +58,6 @@ func (s *Swarm) freeSlots() float64 {
 	slots = min(slots, max(witnesses, s.up.rate/crawlRate))
 	if s.up.slow() {
 		slots = min(max(s.up.rate/crawlRate, 1), witnesses)
-	}
-	for _, n := range s.neighbours {
-		slots -= s.slotsTaken(n)
 	}
 	return slots
 }

@@ -84,13 +84,15 @@ type Swarm struct {
 
 	// These are for rack.go. Promising are the files whose entries have changed, and entryTime is how long a piece
 	// usually takes to enter the rack.
-	turns     []turn
+	bids      []*bid
 	promising []*file
 	entryTime time.Duration
 
 	up uplink
 	// slots is how many neighbours a healthy uplink sends to at once.
 	slots float64
+	// quota is how many of them one release may take, or zero for all.
+	quota int
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
 	usual  struct{ inside, outside float64 }
@@ -236,6 +238,7 @@ func (s *Swarm) Busy() bool {
 func (s *Swarm) Tick() {
 	s.measureUplink()
 	s.updateSlots()
+	s.updateQuota()
 	s.undersupplied = !s.resting() && !s.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
@@ -258,16 +261,12 @@ func (s *Swarm) Tick() {
 // holds something back, it returns when to be called again.
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
-	s.startTurns()
+	s.reviewBids()
 	s.requestPieces()
 	s.sendPromises()
-	return sooner(sooner(s.invite(), s.sendHaves()), s.nextTurn())
-}
-
-// sooner returns the earlier of two times. Zero means never.
-func sooner(a, b time.Time) time.Time {
-	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
-		return b
+	due = s.invite()
+	if haves := s.sendHaves(); due.IsZero() || (!haves.IsZero() && haves.Before(due)) {
+		due = haves
 	}
-	return a
+	return due
 }

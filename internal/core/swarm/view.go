@@ -19,9 +19,7 @@ type view struct {
 	has           *bitset.BitSet // the neighbour's pieces, or nil until its bitfield arrives
 	sealed, wants bool
 	opened        time.Time
-	// gateway is set if the neighbour takes the file from other racks, and promises are the pieces that it is bringing.
-	gateway  bool
-	promises []promise
+	partnership
 	// offered is set once the neighbour has been sent this node's bitfield.
 	offered bool
 
@@ -35,18 +33,12 @@ type view struct {
 	exhausted bool
 }
 
-func (n *neighbour) view(key source.Key) *view {
-	for _, v := range n.views {
-		if v.file.key == key {
-			return v
-		}
-	}
-	return nil
-}
+func (n *neighbour) view(key source.Key) *view { return n.viewOf[key] }
 
 func (s *Swarm) addView(n *neighbour, f *file) *view {
 	v := &view{file: f, neighbour: n, opened: s.now}
 	n.views = append(n.views, v)
+	n.viewOf[f.key] = v
 	f.views = append(f.views, v)
 	return v
 }
@@ -54,6 +46,7 @@ func (s *Swarm) addView(n *neighbour, f *file) *view {
 func (s *Swarm) dropView(v *view) {
 	this := func(other *view) bool { return other == v }
 	v.neighbour.views = slices.DeleteFunc(v.neighbour.views, this)
+	delete(v.neighbour.viewOf, v.file.key)
 	v.neighbour.used = s.now
 	v.file.views = slices.DeleteFunc(v.file.views, this)
 	v.file.invalidatePicks()
@@ -62,9 +55,11 @@ func (s *Swarm) dropView(v *view) {
 // invalidatePicks makes the next pick search every neighbour's copy of the file again.
 func (f *file) invalidatePicks() {
 	for _, v := range f.views {
-		v.exhausted = false
+		v.invalidatePick()
 	}
 }
+
+func (v *view) invalidatePick() { v.exhausted, v.neighbour.exhausted = false, false }
 
 // wanted reports whether this node wants the file from this neighbour. Another
 // site's nodes are asked for pieces only on links that a lease opened.
@@ -80,7 +75,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 	}
 	v.unannounced = nil
 	v.checked = 0
-	v.exhausted = false
+	v.invalidatePick()
 	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
@@ -130,6 +125,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	v.wants = m.Wants
 	v.gateway = m.Gateway
 	n.outside = s.Rack != "" && m.Rack != s.rack && !n.remote
+	n.partner = n.partner || v.partner()
 	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:
@@ -149,7 +145,7 @@ func (s *Swarm) hearHave(n *neighbour, m *wire.Have) {
 	for _, piece := range m.Pieces {
 		v.has.Set(uint(piece))
 		if held := v.file.held; held == nil || !held.Test(uint(piece)) {
-			v.exhausted = false
+			v.invalidatePick()
 		}
 	}
 }

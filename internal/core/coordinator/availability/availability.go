@@ -96,6 +96,7 @@ type Member struct {
 	accused, suspects, givenUp []wire.Addr
 	holdings                   map[source.Key]*Holding
 	starved                    []*Holding
+	supplied                   bag[uint64]
 	// pieces and wants are sums over holdings.
 	pieces, wants int
 	stored        row
@@ -108,11 +109,12 @@ func (m *Member) Present() bool { return m.present }
 // Holding returns what the member has of a file, or nil.
 func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
 
-// Starved returns the member's wanted files of which no neighbour has a piece that it lacks, and whether those are all
-// that it wants. The caller must neither change nor keep the list.
-func (m *Member) Starved() (holdings []*Holding, all bool) {
-	return m.starved, len(m.starved) == m.wants
-}
+// Starved returns the member's wanted files of which no neighbour has a piece that it lacks.
+// The caller must neither change nor keep the list.
+func (m *Member) Starved() []*Holding { return m.starved }
+
+// Supplied reports whether a neighbour has pieces for the member of any file of a release.
+func (m *Member) Supplied(release uint64) bool { return m.supplied.entries[release].count > 0 }
 
 // Holding is what one member has and wants of one file.
 type Holding struct {

@@ -57,6 +57,19 @@ func (c counter) other(f *File, n int) *bitset.BitSet {
 	return pieces
 }
 
+// unequal returns a new set of the pieces whose counts are higher than in a counter that is a part of this one.
+func (c counter) unequal(f *File, part counter) *bitset.BitSet {
+	pieces := f.None()
+	for k, words := range c {
+		differs := bitset.FromWithLength(pieces.Len(), words)
+		if k < len(part) {
+			differs = differs.SymmetricDifference(bitset.FromWithLength(pieces.Len(), part[k]))
+		}
+		pieces.InPlaceUnion(differs)
+	}
+	return pieces
+}
+
 func (c counter) clone() counter {
 	c = slices.Clone(c)
 	for k := range c {

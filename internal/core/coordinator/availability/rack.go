@@ -1,12 +1,18 @@
 package availability
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+)
 
 // Rack is the usable holdings of one file in one rack. The caller must neither change nor keep its lists.
 type Rack struct {
 	Holdings []*Holding
 	// Gateways are those that wait for the file, and may take it from other racks.
 	Gateways []*Holding
+
+	usable counter
 }
 
 // Rack returns the file's holdings in the member's rack, or nil if the member is in none.
@@ -24,6 +30,12 @@ func (h *Holding) Appoint() {
 // Exporters returns the usable holdings that members of other racks should be sent to: the gateways, those that do not
 // wait for the file, and those in no rack. The caller must neither change nor keep the list.
 func (f *File) Exporters() []*Holding { return f.list(asExporter) }
+
+// Beyond returns a new set of the pieces that a usable member outside a rack holds.
+func (f *File) Beyond(r *Rack) *bitset.BitSet {
+	f.discount()
+	return f.sums.usable.unequal(f, r.usable)
+}
 
 func (f *File) rack(name string) *Rack {
 	if name != "" && f.sums.racks[name] == nil {

@@ -68,6 +68,7 @@ type counted struct {
 	usable, proven, waiting, paid *bitset.BitSet
 	askers                        Askers
 	want                          wire.Want
+	supplied                      uint64 // the release, unless the file is starved
 	silentSealed                  bool
 }
 
@@ -98,7 +99,14 @@ func (h *Holding) count() {
 		now.want.Credential = 0
 		now.askers = Askers{Proven: one(m.Uplink.Proven), Slow: one(m.Uplink.Slow), Lasting: one(!m.Spot)}
 	}
+	if waits && !h.starved && !h.Opening && !h.Held().All() {
+		now.supplied = h.Want.Release
+	}
+	m.supplied.replace(h.counted.supplied, now.supplied)
 	f.sums.replace(h.counted, now)
+	if h.rack != nil {
+		h.rack.usable.replace(h.counted.usable, now.usable)
+	}
 	h.counted = now
 
 	for as, belongs := range [...]bool{

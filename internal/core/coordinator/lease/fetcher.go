@@ -15,15 +15,19 @@ const (
 	initialSpread   = 500 * time.Millisecond
 	// shortlist is how many candidates for a lease are compared, if one of them is sound.
 	shortlist = 256
+	// spotHandicap is how many leases a lasting machine gets before a spot machine gets any. Spot machines vanish
+	// together, and the slack could not replace all that they were fetching.
+	spotHandicap = 2 * uplink.MinSlots
 )
 
 // fetchers are the members that have had a lease.
 type fetchers struct {
 	records map[*availability.Member]*fetcher
+	racks   map[string]*fetcher // those that have been deprioritised as a whole
 	// laggards are those that lag although their uplinks are not slow, as of this round, in no order.
 	laggards []*availability.Member
-	// spread is how long a fetched run usually takes to reach a second member.
-	spread time.Duration
+	// spread is how long a fetched run usually takes to reach a second member, and exit to reach a second rack.
+	spread, exit time.Duration
 }
 
 // fetcher is how a member has done with its leases.
@@ -41,7 +45,7 @@ type fetcher struct {
 }
 
 func newFetchers() fetchers {
-	return fetchers{records: map[*availability.Member]*fetcher{}, spread: initialSpread}
+	return fetchers{records: map[*availability.Member]*fetcher{}, racks: map[string]*fetcher{}, spread: initialSpread, exit: initialSpread}
 }
 
 // of returns a member's record, starting one if need be.
@@ -52,8 +56,21 @@ func (fs *fetchers) of(m *availability.Member) *fetcher {
 	return fs.records[m]
 }
 
+func (fs *fetchers) ofRack(name string) *fetcher {
+	if fs.racks[name] == nil {
+		fs.racks[name] = &fetcher{}
+	}
+	return fs.racks[name]
+}
+
 func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
 	record := fs.records[m]
+	return (record != nil && now.Before(record.deprioritised)) || fs.confined(now, m)
+}
+
+// confined reports whether pieces have lately been slow to leave a member's rack.
+func (fs *fetchers) confined(now time.Time, m *availability.Member) bool {
+	record := fs.racks[m.Rack]
 	return record != nil && now.Before(record.deprioritised)
 }
 
@@ -115,7 +132,7 @@ func (f *fetcher) denied() bool {
 }
 
 // choose returns the best of the eligible members to take a lease, or nil. That is the one with the fewest leases,
-// after adding a handicap, counted in leases, for being deprioritised, resting, the coordinator or a weak
+// after adding a handicap, counted in leases, for being deprioritised, resting, the coordinator, a spot machine or a weak
 // uploader. Once there are as many fetchers as slots, members that have had no lease get a handicap too, since each new
 // fetcher costs the hub a request.
 func (p *plan) choose(
@@ -124,11 +141,14 @@ func (p *plan) choose(
 	if !slices.ContainsFunc(candidates, func(h *availability.Holding) bool { return !h.Opening }) {
 		return nil // A pull opens hundreds of files at once, so the leases are not counted for each.
 	}
-	load := p.loads(n)
+	load, rackLoad := p.loads(n), map[string]int{}
+	for _, l := range p.leases {
+		rackLoad[l.to.Rack]++
+	}
 	var best *availability.Member
-	var bestCost [4]int
+	var bestCost [5]int
 	for i, h := range candidates {
-		if i >= shortlist && best != nil && bestCost[0] < uplink.MaxSlots {
+		if i >= shortlist && best != nil && bestCost[0] < spotHandicap {
 			break
 		}
 		if !eligible(h) || h.Opening {
@@ -139,8 +159,10 @@ func (p *plan) choose(
 		untried := p.fetchers.records[m] == nil
 		cost := [...]int{
 			uplink.MaxSlots*(flag(unfit || resting)+flag(p.spares(m, n, len(candidates)))) + p.uploadHandicap(m, n) +
-				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) +
+				spotHandicap*flag(m.Spot && n.tally.Askers.Lasting > 0) + load[m],
 			2*flag(unfit) + flag(resting),
+			rackLoad[m.Rack],
 			flag(slices.Contains(p.Succession, m.Addr)), // so that one fault does not hit both a fetcher and a replica
 			flag(untried),
 		}

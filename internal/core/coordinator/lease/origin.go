@@ -54,7 +54,8 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		to := p.chooseWithinAllowance(o, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
 			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
-				!h.Held().IsSuperSet(run) && (o.urgency != secondCopy || !p.fetchers.lags(p.now, h.Member))
+				!h.Held().IsSuperSet(run) &&
+				(o.urgency != secondCopy || !(p.fetchers.lags(p.now, h.Member) || p.fetchers.confined(p.now, h.Member)))
 		})
 		if to == nil {
 			if o.source != nil && p.wholeOnly(o.need) {

@@ -13,7 +13,8 @@ import (
 // unreplicated finds the pieces of a file that are in the site but are not spreading, because their holders are slow to
 // upload. The site may spend slack to fetch a second copy of those.
 type unreplicated struct {
-	lone []loneRun
+	// lone are the runs that may have no second copy, and confined those that may not have left their fetcher's rack.
+	lone, confined []loneRun
 	// lingering are the pieces that have had only lagging or weak holders since the given time.
 	lingering *bitset.BitSet
 	since     time.Time
@@ -29,19 +30,22 @@ type loneRun struct {
 	since        time.Time
 }
 
-// awaited reports whether some other member has nearly all the pieces before the run. Members download a file mostly in
+// awaited reports whether a member that matches has nearly all the pieces before the run. Members download a file mostly in
 // order, so until then it is not the fetcher's fault that nobody has taken the run.
-func (r loneRun) awaited(f *availability.File) bool {
+func (r loneRun) awaited(f *availability.File, by func(*availability.Holding) bool) bool {
 	earlier := f.Run(0, r.first)
 	earlier.InPlaceIntersection(f.Tally().Once)
 	return slices.ContainsFunc(f.Tally().Wanters, func(h *availability.Holding) bool {
-		return h.Member != r.by && earlier.DifferenceCardinality(h.Held()) < near
+		return by(h) && earlier.DifferenceCardinality(h.Held()) < near
 	})
 }
 
 // follow starts to watch the run of a lease that has just ended.
 func (h *unreplicated) follow(now time.Time, l *lease) {
-	h.lone = append(h.lone, loneRun{first: l.First, count: l.Count, by: l.to, since: now})
+	run := loneRun{first: l.First, count: l.Count, by: l.to, since: now}
+	if h.lone = append(h.lone, run); l.to.Rack != "" {
+		h.confined = append(h.confined, run)
+	}
 }
 
 // review returns a new set of the pieces that are not spreading, and deprioritises the members that fetched them.
@@ -64,7 +68,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 			return true
 		}
 		if age > patience && r.by.Present() {
-			if !r.awaited(f) {
+			if !r.awaited(f, other) {
 				return true
 			}
 			fs.of(r.by).heldUp(now)
@@ -72,12 +76,41 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 		}
 		return false
 	})
+	unreplicatedPieces.InPlaceUnion(h.reviewRacks(now, f, fs))
 	// A second copy is no help if it is on a member as slow as the first.
 	h.linger(now, heldOnlyBy(f, slices.DeleteFunc(fs.laggingHolders(f), sharesAsSet)))
 	if now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
 	return unreplicatedPieces
+}
+
+// reviewRacks returns a new set of the pieces that spread in their fetcher's rack but do not leave it, and deprioritises
+// those racks. Their outgoing links are too thin for their part of the leases.
+func (h *unreplicated) reviewRacks(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+	stuck := f.None()
+	patience := max(time.Second, 4*fs.exit)
+	h.confined = slices.DeleteFunc(h.confined, func(r loneRun) bool {
+		own := r.by.Holding(f.Key)
+		if own == nil || own.Rack() == nil || len(own.Rack().Holdings) == len(f.Holdings) {
+			return true
+		}
+		pieces, age := f.Run(r.first, r.count).Intersection(own.Held()), now.Sub(r.since)
+		if pieces.InPlaceDifference(f.Beyond(own.Rack())); pieces.None() {
+			fs.exit += (min(age, patience) - fs.exit) / 16
+			return true
+		}
+		if pieces.InPlaceIntersection(f.Tally().Twice); age <= patience || pieces.None() {
+			return false
+		}
+		if !r.awaited(f, func(h *availability.Holding) bool { return h.Rack() != own.Rack() }) {
+			return true
+		}
+		fs.ofRack(r.by.Rack).deprioritise(now)
+		stuck.InPlaceUnion(pieces)
+		return false
+	})
+	return stuck
 }
 
 // sharesAsSet reports whether a member has the whole file, and is slow only as its operator has asked. That is no fault, so

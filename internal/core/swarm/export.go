@@ -1,0 +1,89 @@
+package swarm
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A rack in which a release starts is like a lone holder: its link should carry every piece out once before it repeats
+// any. So the gateways tell each other what has left. While one has pieces that have not, it meets a request for any
+// other with Busy, and names them in its Ready.
+
+// noteAbroad records that a piece is outside the rack.
+func (f *file) noteAbroad(piece int) { f.entry.abroad.Set(uint(piece)) }
+
+// export is called when a piece is sent to another rack.
+func (s *Swarm) export(f *file, piece int) {
+	if f.entry.abroad.Test(uint(piece)) {
+		return
+	}
+	f.noteAbroad(piece)
+	for _, n := range s.neighbours {
+		if n.partner {
+			n.link.Send(&wire.Exported{Key: f.key, Index: piece})
+		}
+	}
+}
+
+// unexported returns a new set of the held pieces that may be nowhere outside its rack.
+func (f *file) unexported() *bitset.BitSet {
+	pieces := f.held.Clone()
+	pieces.InPlaceDifference(&f.entry.abroad)
+	for _, v := range f.views {
+		if v.has != nil && v.neighbour.outside && !v.neighbour.slow {
+			pieces.InPlaceDifference(v.has)
+		}
+	}
+	return pieces
+}
+
+// exportsFor returns the first file that a neighbour in another rack wants, and of which pieces have yet to leave this
+// one, with those pieces. It returns nil if there is none.
+func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
+	for _, v := range n.views {
+		if !n.outside || !v.wants || v.file.entry.share == nil {
+			continue
+		}
+		if pieces := v.file.unexported(); pieces.Any() {
+			return v.file, pieces
+		}
+	}
+	return nil, nil
+}
+
+// wastesExport reports whether a request would use the rack's link for a piece that can wait.
+func (n *neighbour) wastesExport(f *file, piece int) bool {
+	if !n.outside || f.entry.share == nil || f.unexported().Test(uint(piece)) {
+		return false
+	}
+	first, _ := n.exportsFor()
+	return first != nil
+}
+
+// lacksExportSlot reports whether a neighbour in another rack must wait for the rack's link. The gateways divide between
+// them as many slots as one node has, since every upload more makes each piece take longer to cross.
+func (s *Swarm) lacksExportSlot(n *neighbour) bool {
+	if !n.outside {
+		return false
+	}
+	v := n.view(n.asked)
+	if v == nil || v.file.entry.gateways < 2 {
+		return false
+	}
+	free := max(witnesses, s.allSlots()/float64(v.file.entry.gateways))
+	for _, other := range s.neighbours {
+		if other.outside && other != n {
+			free -= s.slotsTaken(other)
+		}
+	}
+	waits := func(other *neighbour) bool { return other.outside && !other.slow && !other.queued.IsZero() }
+	return free < 0.5 || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, waits))
+}
+
+// exports reports whether other racks are waiting for pieces that only this node has.
+func (s *Swarm) exports() bool {
+	return slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.outside && n.unsentFile() != nil })
+}
