@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -138,8 +139,14 @@ func TestARolloutThatWaitsForReadinessCrossesABreakInTheProtocol(t *testing.T) {
 		c.Await("it has met both others", func() bool { return len(statusOf(c, n).OtherProtocols) == 2 })
 		var metrics string
 		c.Await("the metrics call it ready", func() bool { // That takes a synced write within two seconds, which a busy disk can miss.
+			began := time.Now()
 			_, metrics = get(c, n.URL+"/metrics")
-			return strings.Contains(metrics, "kettle_ready 1\n")
+			ready := strings.Contains(metrics, "kettle_ready 1\n")
+			if !ready && time.Since(began) < 2*time.Second {
+				_, why := get(c, n.URL+"/readyz")
+				t.Errorf("it has stopped being ready, and not for a slow disk: %s", why)
+			}
+			return ready
 		})
 		doctor := n.Start("kettle", "doctor", "--data", n.Data)().Stdout
 		nodes := n.Start("kettle", "nodes", "--data", n.Data)().Stdout
