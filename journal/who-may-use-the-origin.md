@@ -39,6 +39,8 @@ Real daemons on eight cores of a busy machine, one run each. Nine in ten fall si
 The 78 s was not expected. Each file has a slack of two pieces, and all of it was spent, so the site seems to have waited `--dead-after` for the rest: to a majority, a silent machine is alive for a minute. A group that goes on by itself
 drops the missing sooner. Treating silent spot machines likewise would let a short cut cost a copy, so it was left.
 
+With 1,000 daemons on 32 idle cores and a floor of 8 s, commit 525308ee took 36 s and 1.25 copies unmarked, and 70 s and 1.22 copies with `--spot`. Each is one run.
+
 `restless-site` kept its bound, at 1.035 copies. On eight cores it missed its time limit of 52 s both before and after, with 60.6 and 61.8 s. A third run, with no idle core, took 85.7 s.
 
 ## Choices, and wrong guesses

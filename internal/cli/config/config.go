@@ -97,6 +97,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Listen, "listen", "",
 		"`ADDRESS` at which other nodes reach this one: IP:PORT, INTERFACE:PORT, CIDR:PORT, HOST:PORT or just PORT")
 	f.StringSliceVar(&s.Join, "join", nil, "a few nodes of the site, as `HOST:PORT,...`; may include this one")
+	// Lets a new machine find a site that has lost every seed. Off because only the operator knows such a name. Set it wherever
+	// seeds can be replaced at other addresses. See journal/upgrades-without-an-operator.md.
 	f.StringSliceVar(&s.Discover, "discover", nil, "a name that lists the site's live machines, as `HOST:PORT`, for when every seed has gone")
 	// Keeps wiped seeds from starting a second site: of 10,000 simulated schedules, 4 broke the origin bound with it and 134
 	// without. Off because a lone node must start on its first day. Set it in every site that has more machines than seeds. See
