@@ -68,7 +68,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 		return err
 	}
 	defer cancel()
-	entries, folder, err := listAdditions(ctx, path)
+	entries, folder, err := listAdditions(ctx, path, source.Filter{})
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	var id manifest.Hash
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
 		display.Waiting("the node is storing and hashing " + path)
-		id, err = node.Add(ctx, files, folder, func() error { return checkUnchanged(ctx, path, entries) })
+		id, err = node.Add(ctx, files, folder, func() error { return checkUnchanged(ctx, path, source.Filter{}, entries) })
 		return err
 	})
 	if lacking := display.Close(); err != nil {
@@ -114,8 +114,8 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 
 // checkUnchanged fails unless a path still has the given files. The node checks the bytes of those that it was given,
 // but cannot see one come, go or be replaced.
-func checkUnchanged(ctx context.Context, path string, entries []scan.Entry) error {
-	if now, _, _ := listAdditions(ctx, path); !slices.EqualFunc(now, entries, scan.Entry.LooksLike) {
+func checkUnchanged(ctx context.Context, path string, filter source.Filter, entries []scan.Entry) error {
+	if now, _, _ := listAdditions(ctx, path, filter); !slices.EqualFunc(now, entries, scan.Entry.LooksLike) {
 		return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", path)
 	}
 	return nil
@@ -141,13 +141,15 @@ func openAdditions(entries []scan.Entry) (files []local.Addition, end func(), er
 	}, err
 }
 
-func listAdditions(ctx context.Context, path string) (entries []scan.Entry, folder bool, _ error) {
+func listAdditions(ctx context.Context, path string, filter source.Filter) (entries []scan.Entry, folder bool, _ error) {
 	info, err := os.Stat(path)
 	switch {
 	case os.IsNotExist(err):
 		return nil, false, errcode.New(errcode.FileNotFound, "%s does not exist", path)
 	case err != nil:
 		return nil, false, errcode.New(errcode.Disk, "%w", err)
+	case info.Mode().IsRegular() && !filter.Match(filepath.Base(path)):
+		return nil, false, errcode.New(errcode.Invalid, "--include and --exclude leave %s out", path)
 	case info.Mode().IsRegular():
 		name := filepath.Base(path)
 		if manifest.CheckPath(name) != nil { // a file's name is no part of its identifier
@@ -162,6 +164,9 @@ func listAdditions(ctx context.Context, path string) (entries []scan.Entry, fold
 	}
 	if len(entries) == 0 {
 		return nil, true, errcode.New(errcode.Invalid, "%s holds no files", path)
+	}
+	if entries = slices.DeleteFunc(entries, func(e scan.Entry) bool { return !filter.Match(e.Path) }); len(entries) == 0 {
+		return nil, true, errcode.New(errcode.Invalid, "no file of %s matches --include and --exclude; patterns match whole paths", path)
 	}
 	return entries, true, nil
 }

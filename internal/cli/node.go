@@ -116,19 +116,7 @@ func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool
 func (n controlled) Publish(ctx context.Context, target source.Target, files []local.Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (local.Publication, error) {
-	outcome, err := n.Node.Publish(ctx, target, additions(files), folder, waiting, confirm)
-	return local.Publication(outcome), err
-}
-
-func (n controlled) Unpublish(ctx context.Context, target source.Target, waiting func(reason string),
-) (local.Publication, error) {
-	outcome, err := n.Node.Unpublish(ctx, target, waiting)
-	return local.Publication(outcome), err
-}
-
-func (n controlled) Drain(ctx context.Context, undo bool, waiting func(reason string)) (local.Publication, error) {
-	outcome, err := n.Node.Drain(ctx, undo, waiting)
-	return local.Publication(outcome), err
+	return n.Node.Publish(ctx, target, additions(files), folder, waiting, confirm)
 }
 
 func additions(files []local.Addition) []node.Addition {

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/user"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
@@ -37,8 +39,22 @@ func (o *publishOptions) addFlags(cmd *cobra.Command) {
 	config.AddClientFlags(cmd.Flags())
 }
 
+// releaseOptions are the options of publish alone.
+type releaseOptions struct {
+	publishOptions
+	filter source.Filter
+	keep   int
+}
+
+// releaseReport is the JSON that those commands print.
+type releaseReport struct {
+	local.Publication
+	LeftOut []string `json:"left_out,omitempty"`
+	Retired []string `json:"retired,omitempty"`
+}
+
 func newPublishCommand() *cobra.Command {
-	var opts publishOptions
+	var opts releaseOptions
 	cmd := &cobra.Command{
 		Use:   "publish PATH NAMESPACE/NAME@TAG",
 		Short: "Give a file or folder a name that the whole fleet can pull",
@@ -56,10 +72,15 @@ and the command names each one.
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
 ` + publisherHelp + exitHelp,
-		Example: "  kettle publish checkpoints/900 team/policy@step-900",
-		Args:    cobra.ExactArgs(2),
-		RunE:    func(cmd *cobra.Command, args []string) error { return runPublish(cmd, opts, args[0], args[1]) },
+		Example: `  kettle publish checkpoints/900 team/policy@step-900
+  kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error { return runPublish(cmd, opts, args[0], args[1]) },
 	}
+	f := cmd.Flags()
+	f.StringArrayVar(&opts.filter.Include, "include", nil, "take only paths that match `GLOB`, in which * also matches /; repeatable")
+	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
+	f.IntVar(&opts.keep, "keep", 0, "then unpublish all but the latest `N` tags of the name (default all stay)")
 	opts.addFlags(cmd)
 	return cmd
 }
@@ -109,12 +130,15 @@ daemon's own user may run this.
 	return cmd
 }
 
-func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) error {
+func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) error {
 	target, err := source.ParsePublished(name)
 	if err != nil {
 		return err
 	}
-	entries, folder, err := listAdditions(cmd.Context(), path)
+	if cmd.Flags().Changed("keep") && opts.keep < 1 {
+		return errcode.New(errcode.Invalid, "--keep counts the new tag too, so it must be at least 1")
+	}
+	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
 	if err != nil {
 		return err
 	}
@@ -123,29 +147,47 @@ func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) erro
 	if err != nil {
 		return err
 	}
-	var leftOut []string
-	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
-	) (local.Publication, error) {
-		return node.Publish(ctx, target, files, folder, waiting, func() (err error) {
-			if err = checkUnchanged(ctx, path, entries); err == nil && folder {
-				leftOut, err = scan.LeftOut(ctx, path)
-			}
-			return err
-		})
+	var report releaseReport
+	retired, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	) (retired local.Publication, err error) {
+		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
+			report.Publication, err = node.Publish(ctx, target, files, folder, waiting, func() (err error) {
+				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
+					report.LeftOut, err = scan.LeftOut(ctx, path)
+				}
+				return err
+			})
+		}
+		if err != nil || opts.keep == 0 {
+			return retired, err
+		}
+		return node.Retire(ctx, target, opts.keep, waiting)
 	})
-	if err != nil {
+	if err != nil && report.Bindings != nil {
+		return fmt.Errorf("%s is published, but the older tags may be too: %w", target, err)
+	} else if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "Published %s. Every user of the fleet can read it. It is kept on %s and %s.\n",
-		target, outcome.Keepers[0], outcome.Keepers[1])
-	for _, skipped := range leftOut {
-		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %q was left out, since no release can have that name. "+
+	report.Retired = tagsOf(retired.Bindings)
+	report.Unanswered = slices.Compact(slices.Sorted(slices.Values(append(report.Unanswered, retired.Unanswered...))))
+	return opts.announce(cmd, target, report)
+}
+
+// announce prints the outcome of a publish.
+func (o releaseOptions) announce(cmd *cobra.Command, target source.Target, report releaseReport) error {
+	cmd.PrintErrf("Published %s. Every user of the fleet can read it. It is kept on %s and %s.\n",
+		target, report.Keepers[0], report.Keepers[1])
+	if len(report.Retired) > 0 {
+		cmd.PrintErrf("Unpublished %s.\n", english.WordSeries(report.Retired, "and"))
+	}
+	for _, skipped := range report.LeftOut {
+		cmd.PrintErrf("Warning: %q was left out, since no release can have that name. "+
 			"If you need it, keep it, or rename it and publish a new tag.\n", skipped)
 	}
-	if err := opts.report(cmd, outcome, leftOut...); err != nil || opts.json {
+	if err := o.report(cmd, report); err != nil || o.json {
 		return err
 	}
-	_, err = fmt.Fprintln(cmd.OutOrStdout(), outcome.Bindings[0].ID)
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), report.Bindings[0].ID)
 	return err
 }
 
@@ -164,7 +206,7 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 	for _, b := range outcome.Bindings {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Unpublished %s, which was %s.\n", b, b.ID)
 	}
-	return opts.report(cmd, outcome)
+	return opts.report(cmd, releaseReport{Publication: outcome})
 }
 
 func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
@@ -181,7 +223,7 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 	if !undo {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Drained. No published, pinned or added release depends on this machine.")
 	}
-	return opts.report(cmd, outcome)
+	return opts.report(cmd, releaseReport{Publication: outcome})
 }
 
 // change calls the daemon, and again if that restarts. All these commands are safe to repeat.
@@ -209,7 +251,7 @@ func (o publishOptions) change(cmd *cobra.Command,
 }
 
 // report names the sites that have not heard, and prints the JSON if that was asked for.
-func (o publishOptions) report(cmd *cobra.Command, outcome local.Publication, leftOut ...string) error {
+func (o publishOptions) report(cmd *cobra.Command, outcome releaseReport) error {
 	if len(outcome.Unanswered) > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s did not answer, and will hear of this later.\n",
 			progress.Printable(pull.NameSites(outcome.Unanswered)))
@@ -218,10 +260,7 @@ func (o publishOptions) report(cmd *cobra.Command, outcome local.Publication, le
 		fmt.Fprintf(cmd.ErrOrStderr(), "Note that %s.\n", progress.Printable(outcome.Caveat))
 	}
 	if o.json {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
-			local.Publication
-			LeftOut []string `json:"left_out,omitempty"`
-		}{outcome, leftOut})
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
 	}
 	return nil
 }

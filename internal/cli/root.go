@@ -74,7 +74,7 @@ crosses each site's link to the hub about once.`,
 	}
 	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(),
 		newPrefetchCommand(), newAddCommand())
-	addGroup(root, "Publishing your own releases:", newPublishCommand(), newUnpublishCommand())
+	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newUnpublishCommand())
 	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newNodesCommand(),
 		newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)

@@ -102,6 +102,22 @@ func (n *Node) Unpublish(ctx context.Context, target source.Target, waiting func
 	return n.names.Unpublish(ctx, target, waiting)
 }
 
+// Retire is [names.Service.Retire].
+func (n *Node) Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (names.Outcome, error) {
+	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
+		return names.Outcome{}, err
+	}
+	return n.names.Retire(ctx, target, keep, waiting)
+}
+
+// Tags is [names.Service.Tags].
+func (n *Node) Tags(ctx context.Context, name string, waiting func(reason string)) (names.Outcome, error) {
+	if err := n.names.Admit(ctx, name, waiting); err != nil {
+		return names.Outcome{}, err
+	}
+	return n.names.Tags(ctx, name)
+}
+
 // Drain is [names.Service.Drain], and then fails if the node has pins or additions that no keeper answers for. Nobody can know
 // that another copy of those will last, so only the operator can say that this one may go.
 func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {

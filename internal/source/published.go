@@ -60,6 +60,14 @@ func MeansLatest(revision string) bool {
 	return short == DefaultRevision || short == LatestTag
 }
 
+// CheckPublishedName returns an error unless text has the form NAMESPACE/NAME.
+func CheckPublishedName(text string) error {
+	if !validRepo(text) || Namespace(text) == "" {
+		return errcode.New(errcode.Invalid, "%q is not NAMESPACE/NAME, such as team/policy", text)
+	}
+	return nil
+}
+
 // ParsePublished reads NAMESPACE/NAME@TAG. The tag becomes the target's revision.
 func ParsePublished(text string) (Target, error) {
 	repo, tag, _ := strings.Cut(text, "@")

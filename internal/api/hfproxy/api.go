@@ -152,24 +152,6 @@ func (x *exchange) relayForDetail(p place) bool {
 	return false
 }
 
-// serveRefs answers the question with which llama.cpp starts. It wants only the commit of the default branch, so the
-// listing can stand in when the hub does not answer. Other callers want every branch and tag.
-func (x *exchange) serveRefs(p place) error {
-	if x.tryRelay(p) {
-		return nil
-	}
-	listing, err := x.lookUp(p.repo, source.DefaultRevision)
-	if err != nil {
-		return err
-	}
-	branch := map[string]string{
-		"name": source.DefaultRevision, "ref": "refs/heads/" + source.DefaultRevision, "targetCommit": listing.Commit,
-	}
-	x.set(incompleteHeader, "true")
-	x.reply(http.StatusOK, map[string][]any{"branches": {branch}, "tags": {}, "converts": {}})
-	return nil
-}
-
 func (x *exchange) serveTree(p place, listing source.Listing) error {
 	_, folder := p.revision()
 	query := x.r.URL.Query()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api"
@@ -178,12 +177,7 @@ func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 	}
 	x.asked = sh.value.asked
 	if found := sh.value.listing.Published; found != nil {
-		if len(found.Unanswered) > 0 {
-			x.set(unansweredHeader, strings.Join(found.Unanswered, ", "))
-		}
-		if found.Caveat != "" {
-			x.set(caveatHeader, found.Caveat)
-		}
+		x.setDoubts(found.Unanswered, found.Caveat)
 	}
 	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }

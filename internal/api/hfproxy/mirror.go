@@ -114,7 +114,7 @@ func (x *exchange) route(parts []string) error {
 		return x.relayWrite(p)
 	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
 		return x.serveWebseed(parts[1], parts[2:])
-	case p.asksRefs() && x.isLlama():
+	case p.asksRefs():
 		return x.serveRefs(p)
 	case p.asksFile(x.r.Method):
 		return x.serveFile(p)

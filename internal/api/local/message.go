@@ -14,7 +14,7 @@
 //	add, then each file   → id
 //	publish, then each file → waiting…, stored
 //	    then keep         → waiting…, publication
-//	unpublish, or drain   → waiting…, publication
+//	unpublish, retire, tags or drain → waiting…, publication
 //	expand                → waiting…, id
 //	manage                → report
 //	yield                 → (the end of the connection)
@@ -70,6 +70,8 @@ type request struct {
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
 	Publish      *publishRequest    `json:"publish,omitempty"`
 	Unpublish    string             `json:"unpublish,omitempty"`
+	Retire       *retireRequest     `json:"retire,omitempty"`
+	Tags         string             `json:"tags,omitempty"`
 	Drain        *drainRequest      `json:"drain,omitempty"`
 	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`

@@ -5,8 +5,8 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // Namer is a Node that deals in published names and short identifiers.
@@ -19,27 +19,27 @@ type Namer interface {
 		confirm func() error) (Publication, error)
 	// Unpublish ends a tag.
 	Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error)
+	// Retire ends all but the latest few tags of a name, and the target's own.
+	Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Publication, error)
+	// Tags lists the tags of a name, the latest last.
+	Tags(ctx context.Context, name string, waiting func(reason string)) (Publication, error)
 	// Drain returns once no published release depends on the node. With undo, it lets the node keep releases again.
 	Drain(ctx context.Context, undo bool, waiting func(reason string)) (Publication, error)
 	// Expand returns the identifier that starts with a prefix.
 	Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error)
 }
 
-// Publication is the outcome of a publish, an unpublish or a drain.
-type Publication struct {
-	// Bindings has one entry, unless a tag with a conflict was unpublished. After a drain it has what was handed over.
-	Bindings []wire.Binding `json:"bindings"`
-	// Keepers are the machines that have promised to keep a published release.
-	Keepers []wire.Addr `json:"keepers,omitempty"`
-	// Unanswered are the sites that will hear of the change only when they are back.
-	Unanswered []string `json:"unanswered,omitempty"`
-	// Caveat is as in [source.Publication].
-	Caveat string `json:"caveat,omitempty"`
-}
+// Publication is the outcome of a command on published names.
+type Publication = names.Outcome
 
 type publishRequest struct {
 	addRequest
 	Name string `json:"name"`
+}
+
+type retireRequest struct {
+	Name string `json:"name"`
+	Keep int    `json:"keep"`
 }
 
 type drainRequest struct {
@@ -62,6 +62,16 @@ func (c Client) Publish(ctx context.Context, target source.Target, files []Addit
 // Unpublish ends a tag.
 func (c Client) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error) {
 	return publication(c.await(ctx, request{Unpublish: target.String()}, nil, waiting, nil))
+}
+
+// Retire ends all but the latest few tags of a name, and the target's own.
+func (c Client) Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Publication, error) {
+	return publication(c.await(ctx, request{Retire: &retireRequest{target.String(), keep}}, nil, waiting, nil))
+}
+
+// Tags lists the tags of a published name, the latest last.
+func (c Client) Tags(ctx context.Context, name string, waiting func(reason string)) (Publication, error) {
+	return publication(c.await(ctx, request{Tags: name}, nil, waiting, nil))
 }
 
 // Drain has other machines take over the published releases that depend on the node, or undoes that.
@@ -126,7 +136,7 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 	}
 }
 
-// names answers Publish, Unpublish, Drain and Expand.
+// names answers the calls of a Namer.
 func (x *exchange) names(ctx context.Context, r request) error {
 	node, ok := x.node.(Namer)
 	if !ok {
@@ -150,31 +160,37 @@ func (x *exchange) names(ctx context.Context, r request) error {
 	if r.Drain != nil && !x.fromOperator() {
 		return errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle drain`; try sudo")
 	}
-	if uid, err := x.user(); err != nil || !x.fromOperator() && !node.MayPublish(uid) {
+	if uid, err := x.user(); err != nil || r.Tags == "" && !x.fromOperator() && !node.MayPublish(uid) {
 		return errcode.New(errcode.Denied, "only root, the daemon's own user and those that `kettle serve --publisher` "+
 			"lists may publish or unpublish; ask the operator to add you")
 	}
-	outcome, err := x.changeName(ctx, node, r, waiting)
+	outcome, err := x.actOnName(ctx, node, r, waiting)
 	if err != nil {
 		return err
 	}
 	return x.send(reply{Publication: &outcome}, nil)
 }
 
-func (x *exchange) changeName(ctx context.Context, node Namer, r request, waiting func(string),
+func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting func(string),
 ) (outcome Publication, err error) {
-	if r.Drain != nil {
-		return node.Drain(ctx, r.Drain.Undo, waiting)
-	}
 	name := r.Unpublish
-	if r.Publish != nil {
+	switch {
+	case r.Drain != nil:
+		return node.Drain(ctx, r.Drain.Undo, waiting)
+	case r.Tags != "":
+		return node.Tags(ctx, r.Tags, waiting)
+	case r.Publish != nil:
 		name = r.Publish.Name
+	case r.Retire != nil:
+		name = r.Retire.Name
 	}
 	target, err := source.ParsePublished(name)
-	if err != nil {
+	switch {
+	case err != nil:
 		return outcome, err
-	}
-	if r.Publish == nil {
+	case r.Retire != nil:
+		return node.Retire(ctx, target, max(r.Retire.Keep, 1), waiting)
+	case r.Publish == nil:
 		return node.Unpublish(ctx, target, waiting)
 	}
 	err = x.withAdditions(ctx, r.Publish.addRequest, func(files []Addition) (err error) {

@@ -191,7 +191,7 @@ func (x *exchange) tell(r reply) { _ = x.send(r, nil) }
 func (x *exchange) answer(ctx context.Context) error {
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
-	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Drain != nil || r.GiveUp || r.Volumes != nil) {
+	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil) {
 		err = x.checkWaiting() // A command that was interrupted while the node was paused must not undo a later one.
 	}
 	switch {
@@ -205,7 +205,7 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token, r.Resolve.Begun)
 	case r.Add != nil:
 		return x.add(ctx, *r.Add)
-	case r.Publish != nil, r.Unpublish != "", r.Drain != nil, r.Expand != nil:
+	case r.Publish != nil, r.Unpublish != "", r.Retire != nil, r.Tags != "", r.Drain != nil, r.Expand != nil:
 		return x.names(ctx, r.request)
 	case r.GiveUp:
 		return x.giveUp(ctx)

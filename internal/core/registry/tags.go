@@ -14,10 +14,40 @@ func (t *Table) Tagged(name, tag string) []wire.Binding {
 	return slices.DeleteFunc(t.Named(name), func(b wire.Binding) bool { return b.Tag != tag })
 }
 
+// Live returns the bindings of a name that are published at present, the latest first.
+func (t *Table) Live(name string) []wire.Binding {
+	return slices.DeleteFunc(t.Named(name), func(b wire.Binding) bool { return !b.Live() })
+}
+
+// Newest divides Live into the bindings of the latest few tags, and the rest.
+func (t *Table) Newest(name string, tags int) (newest, rest []wire.Binding) {
+	counted := map[string]bool{}
+	for _, b := range t.Live(name) {
+		if len(counted) < tags || counted[b.Tag] {
+			counted[b.Tag] = true
+			newest = append(newest, b)
+		} else {
+			rest = append(rest, b)
+		}
+	}
+	return newest, rest
+}
+
+// Conflicts returns the tags of a name that have been bound to more than one content.
+func (t *Table) Conflicts(name string) (tags []string) {
+	contents := map[string]int{}
+	for _, b := range t.Named(name) {
+		if contents[b.Tag]++; contents[b.Tag] == 2 {
+			tags = append(tags, b.Tag)
+		}
+	}
+	return tags
+}
+
 // Resolve returns the binding that a target means. Its revision is a tag, the start of an identifier, or a word for the
 // latest tag.
 func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
-	live := slices.DeleteFunc(t.Named(target.Repo), func(b wire.Binding) bool { return !b.Live() })
+	live := t.Live(target.Repo)
 	tag := target.Revision
 	if source.MeansLatest(tag) && len(live) > 0 {
 		i := slices.IndexFunc(live, func(b wire.Binding) bool { return !b.Tentative })
@@ -118,11 +148,11 @@ func (t *Table) OrderedByClocks(b wire.Binding) bool {
 	return b.Place > 0 && len(earlier) >= b.Place && slices.ContainsFunc(earlier, wire.Binding.Live)
 }
 
-// Unpublish returns what to merge in order to end a tag: each of its publishes that the table has, unpublished.
-func (t *Table) Unpublish(name, tag string) (ended []wire.Binding) {
+// Unpublish returns what to merge in order to end some tags: each of their publishes that the table has, unpublished.
+func (t *Table) Unpublish(name string, tags ...string) (ended []wire.Binding) {
 	for _, b := range t.Entered(name) {
 		for _, publish := range t.publishes(Key(b)) {
-			if b.Tag == tag {
+			if slices.Contains(tags, b.Tag) {
 				ended = append(ended, Unpublished(publish))
 			}
 		}

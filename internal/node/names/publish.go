@@ -13,15 +13,18 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Outcome is the result of Publish, Unpublish or Drain.
+// Outcome is the result of a command.
 type Outcome struct {
-	Bindings []wire.Binding
+	// Bindings are those that were published, unpublished, listed or handed over.
+	Bindings []wire.Binding `json:"bindings"`
+	// Conflicts are those tags of a listed name that have several contents, and so cannot be pulled.
+	Conflicts []string `json:"conflicts,omitempty"`
 	// Keepers are the machines that have promised to keep a published release.
-	Keepers []wire.Addr
+	Keepers []wire.Addr `json:"keepers,omitempty"`
 	// Unanswered are the sites that will hear of the change only when they are back.
-	Unanswered []string
+	Unanswered []string `json:"unanswered,omitempty"`
 	// Caveat is as in [source.Publication].
-	Caveat string
+	Caveat string `json:"caveat,omitempty"`
 }
 
 // Admit returns an error unless a name is in one of the fleet's namespaces.
@@ -82,7 +85,7 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err != nil {
 		return Outcome{}, err
 	}
-	return Outcome{[]wire.Binding{p.binding}, p.keepers(), unanswered, s.doubtAfter(unanswered).caveat}, nil
+	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: unanswered, Caveat: s.doubtAfter(unanswered).caveat}, nil
 }
 
 // Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once the voters of this site have
@@ -98,9 +101,18 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		return Outcome{}, s.doubtAfter(unheard).notFound(errcode.New(errcode.RevisionNotFound,
 			"%s was never published; check the name and the tag", target))
 	}
+	return s.end(ctx, tagged, unheard, waiting)
+}
+
+// end unpublishes the tags of some bindings of one name. Unheard are the sites that did not answer when those were chosen.
+func (s *Service) end(ctx context.Context, tagged []wire.Binding, unheard []string, waiting func(reason string)) (Outcome, error) {
+	var tags []string
+	for _, b := range tagged {
+		tags = append(tags, b.Tag)
+	}
 	for { // Whenever a site answers for the first time, another round ends what that knows besides.
 		var ended []wire.Binding
-		s.read(func(t *registry.Table) { ended = t.Unpublish(target.Repo, target.Revision) })
+		s.read(func(t *registry.Table) { ended = t.Unpublish(tagged[0].Name, tags...) })
 		if err := s.commit(ctx, waiting, ended...); err != nil {
 			return Outcome{}, err
 		}
