@@ -202,14 +202,14 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 type rift struct {
 	long           bool
 	amnesia        bool // it is no cut, but a second site founded by an amnesiac seed
-	newcomer       bool // a machine has run during it that no agreed roster on its disk lists
 	opened, healed time.Duration
 	excused        map[source.Key]int64
+	tenures        map[*machine]tenure
 }
 
 // openRift starts a rift. The silence runs on from any other that is still open.
 func (s *place) openRift(now time.Duration) *rift {
-	r := &rift{opened: now, excused: map[source.Key]int64{}}
+	r := &rift{opened: now, excused: map[source.Key]int64{}, tenures: map[*machine]tenure{}}
 	for _, other := range s.rifts {
 		if other.healed == 0 && !other.amnesia {
 			r.opened = min(r.opened, other.opened)
@@ -283,20 +283,12 @@ func (w *world) reviewLives(s *place) {
 			r.healed = w.now
 		}
 		r.long = r.long || (parted && r.healed == 0 && w.now-r.opened > w.DeadAfter-silenceMargin)
-		if r.healed == 0 {
-			r.newcomer = r.newcomer || slices.ContainsFunc(s.machines, (*machine).isNewcomer)
-			r.long = r.long || (r.newcomer && w.now-r.opened > w.RestartGrace-restartMargin && slices.ContainsFunc(s.machines, (*machine).hasSeceded))
+		if r.healed == 0 && !r.long {
+			r.noteTenures(s)
+			r.long = w.now-r.opened > w.RestartGrace-restartMargin && slices.ContainsFunc(s.machines, r.wentOnWithNewcomers)
 		}
 	}
 }
-
-func (m *machine) isNewcomer() bool {
-	saved := m.disk.roster
-	unconfirmed := slices.Contains(saved.Members, m.addr) && slices.Contains(saved.Unconfirmed, m.addr)
-	return m.process != nil && (saved.Edition.Number == 0 || !slices.Contains(saved.Listed(), m.addr) || unconfirmed)
-}
-
-func (m *machine) hasSeceded() bool { return m.process != nil && m.process.core.Seceded() }
 
 // overdue reports whether a machine has been silent, or refused connections, for long enough to be dead.
 func (w *world) overdue(heard, ran time.Duration) bool {
