@@ -16,6 +16,7 @@ const shortGiveUpAfter = 14 * time.Second
 // These are the random histories with the rules of minority.go on. A site may then have several sides that use the origin, but each
 // beyond the first must come from a group that was large enough, and had waited long enough.
 func TestEverySecondSideOfARandomHistoryWasAllowedToGoOn(t *testing.T) {
+	t.Parallel()
 	secessions := 0
 	for seed := *firstHistory; seed < *firstHistory+2**histories; seed++ {
 		s := newSides(seed)
