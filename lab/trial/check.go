@@ -17,44 +17,6 @@ func waive(responses []history.Response, free func(history.Response) bool) {
 	}
 }
 
-// waiveOtherOwners waives the one copy that a private file costs a site for each further source that it is asked of.
-func (r *record) waiveOtherOwners(responses []history.Response) {
-	waived := map[history.Cell]int64{}
-	for i, response := range slices.Backward(responses) {
-		cell := history.Cell{Site: response.Site, File: response.File}
-		free := min(response.Sent, r.furtherCopies(response.File)-waived[cell])
-		waived[cell] += free
-		responses[i].Sent, responses[i].Spared = response.Sent-free, response.Spared+free
-	}
-}
-
-// furtherCopies returns the bytes of one copy of a file for each of its owners but the first. On a hub without identifiers, a
-// repository is another each time that it turns public.
-func (r *record) furtherCopies(file string) int64 {
-	var size, owners int64
-	for _, heads := range r.heads {
-		listed := false
-		for i, h := range heads {
-			at := slices.IndexFunc(h.Files, func(e history.Entry) bool { return e.SHA256 == file })
-			if at < 0 {
-				continue
-			}
-			opened := i > 0 && !r.trial.Identifiers && slices.Contains(h.readers, "") && !slices.Contains(heads[i-1].readers, "")
-			if !listed || opened {
-				owners++
-			}
-			size, listed = h.Files[at].Size, true
-		}
-	}
-	if r.called(span{0, forever}, func(c *call) bool { return c.Do == "add" && len(c.Flags) > 0 && lists(c.asked, file) }) {
-		owners++
-	}
-	if !r.everPrivate() {
-		return 0
-	}
-	return size * max(owners-1, 0)
-}
-
 // waiveLostLoans waives what a site fetched only for another, if the other then lost it or fell silent before
 // this site had done with the file. Promise 3 lets those pieces be fetched again.
 func (r *record) waiveLostLoans(responses []history.Response) {

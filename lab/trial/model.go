@@ -578,7 +578,7 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 		}
 		has := map[string]bool{}
 		for _, e := range r.candidates(c)[0].Files {
-			has[e.SHA256] = e.Path != common || !r.everPrivate()
+			has[e.SHA256] = e.Path != common || r.furtherCopies(e.SHA256) == 0
 		}
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
