@@ -18,20 +18,17 @@ func withCutOffPublish(t *testing.T, test func(f *fleet, site []*machine, first 
 	t.Helper()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		hide := func(hidden bool) {
-			f.mu.Lock()
-			defer f.mu.Unlock()
 			for _, m := range site[2:] {
-				m.hidden = hidden
+				set(m, &m.hidden, hidden)
 			}
 		}
 		cut, first := sync.OnceFunc(func() { f.move(1, site[:2]...) }), make(chan error, 1)
-		synctest.Wait()
 		hide(true)
-		site[0].onKeep = func(request wire.KeepCopy) {
+		set(site[0], &site[0].onKeep, func(request wire.KeepCopy) {
 			if request.Binding.Tag == "v2" {
 				cut()
 			}
-		}
+		})
 		go func() { first <- f.publishOther(site[0], "v2") }()
 		time.Sleep(time.Second)
 		hide(false)
@@ -89,7 +86,7 @@ func TestASiteInWhichMostCannotBeCalledStillPublishes(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 5)
 		for _, m := range site[2:] {
-			m.closed = true
+			m.closed.Store(true)
 		}
 		f.boot(site...)
 		f.mustPublish(site[1], "v1")
