@@ -63,6 +63,7 @@ func (as *assemblies) join(file *storage.File, piece *wire.Piece) (*assembly, er
 	}
 	a = &assembly{set: as, piece: piece.Index, length: piece.Key.Layout().Length(piece.Index), hash: piece.Hash}
 	a.writer = file.Write(piece.Index, &storage.Claim{Hash: piece.Hash, Start: piece.Start})
+	a.writer.Hints = piece.Midstates
 	if as.pieces == nil {
 		as.pieces = map[int]*assembly{}
 		as.suspect = map[int]bool{}

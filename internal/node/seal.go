@@ -13,13 +13,18 @@ import (
 )
 
 // Seal implements core.Host.
-func (s *openFiles) Seal(key source.Key) {
+func (s *openFiles) Seal(key source.Key) { s.startSeal(key, true) }
+
+func (s *openFiles) startSeal(key source.Key, mayExtend bool) {
 	asked := s.wants.lastAsked(key)
-	s.operate(key, func(sl *slot) func() { return s.seal(sl, asked) })
+	s.operate(key, func(sl *slot) func() { return s.seal(sl, asked, mayExtend) })
 }
 
 // seal proves a file to the callers who had asked for it by a certain time.
-func (s *openFiles) seal(sl *slot, asked time.Time) (result func()) {
+//
+// Those who ask during the check need only the part of it that they missed. If mayExtend is set, that is read before
+// anybody is served, since the first delivery's hard link would cost the others a whole check.
+func (s *openFiles) seal(sl *slot, asked time.Time, mayExtend bool) (result func()) {
 	_, before := sl.file.Record()
 	began := time.Now()
 	sl.file.Distrust(asked)
@@ -44,7 +49,9 @@ func (s *openFiles) seal(sl *slot, asked time.Time) (result func()) {
 		s.load(sl, true)
 		if state == wire.Sealed {
 			s.loop.core.AwaitAgreement(sl.key, func() {
-				if later := s.wants.sealed(record, asked, sl.file.Path(), s.progress(sl.key)); later && s.slots[sl.key] == sl {
+				if mayExtend && s.slots[sl.key] == sl && s.wants.lastAsked(sl.key).After(asked) {
+					s.startSeal(sl.key, false)
+				} else if later := s.wants.sealed(record, asked, sl.file.Path(), s.progress(sl.key)); later && s.slots[sl.key] == sl {
 					s.Seal(sl.key)
 				}
 			})

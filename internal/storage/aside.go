@@ -157,7 +157,7 @@ func (p patchwork) ReadAt(b []byte, offset int64) (read int, err error) {
 
 // rereadPiece holds a piece if the data or the spare has it. The caller holds changing.
 func (f *File) rereadPiece(ctx context.Context, piece int, claim Claim) error {
-	found, fault := provePiece(ctx, f.data, f.layout, piece, claim)
+	found, fault := f.provePiece(ctx, f.data, piece, claim)
 	if fault == nil {
 		f.writing.Lock()
 		defer f.writing.Unlock()
@@ -174,7 +174,7 @@ func (f *File) rereadPiece(ctx context.Context, piece int, claim Claim) error {
 		return err
 	}
 	defer spare.Close()
-	if _, err := provePiece(ctx, spare, f.layout, piece, claim); err != nil {
+	if _, err := f.provePiece(ctx, spare, piece, claim); err != nil {
 		return err
 	}
 	if err := f.copyPiece(ctx, spare, piece, claim); err != nil {

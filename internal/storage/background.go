@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -38,8 +39,8 @@ func (f *File) relink() error {
 	if !held {
 		return nil
 	}
-	l := linker{state: start}
-	err := streamPiece(f.ctx, &l, watched{f, regrown{f}}, f.layout, piece)
+	l := manifest.NewLinker(f.layout, start)
+	err := streamPiece(f.ctx, l, watched{f, regrown{f}}, f.layout, piece)
 
 	f.writing.Lock()
 	defer f.writing.Unlock()
@@ -54,7 +55,8 @@ func (f *File) relink() error {
 		return err
 	}
 	_ = f.ledger.putClaim(piece, claim) // the Start only speeds up the next Open
-	f.hold(piece, proof{claim, l.end(f.layout, piece)})
+	f.annex().putMidstates(piece, l.Midstates())
+	f.hold(piece, proof{claim, l.End(piece)})
 	return nil
 }
 

@@ -25,7 +25,7 @@ func (s sample) receive(b *testing.B, f *File, order []int, starts bool) {
 				claim.Start = unknown
 			}
 			w := f.Write(piece, &claim)
-			for chunk := range slices.Chunk(s.piece(piece), chunkSize) {
+			for chunk := range slices.Chunk(s.piece(piece), spanLength) {
 				_, _ = w.Write(chunk) // Commit reports the error
 			}
 			_, err := w.Commit()

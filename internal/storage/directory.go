@@ -57,6 +57,7 @@ func (s *Store) mount(dir string) error {
 	if err := s.makeDir(s.content, 0o700); err != nil {
 		return err
 	}
+	s.secret = loadSecret(s.fs, filepath.Join(dir, "secret"))
 	return s.takeInventory()
 }
 

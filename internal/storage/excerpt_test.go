@@ -15,7 +15,7 @@ import (
 func newExcerpt(size int64) (Excerpt, []byte) {
 	data := make([]byte, size)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	f := Excerpt{Data: bytes.NewReader(data), Layout: manifest.Layout{Size: size, PieceLength: 4 * chunkSize}}
+	f := Excerpt{Data: bytes.NewReader(data), Layout: manifest.Layout{Size: size, PieceLength: 4 * spanLength}}
 	for piece := range slices.Chunk(data, int(f.Layout.PieceLength)) {
 		f.Layer = append(f.Layer, manifest.HashPiece(f.Layout, piece))
 	}
@@ -23,8 +23,8 @@ func newExcerpt(size int64) (Excerpt, []byte) {
 }
 
 func TestCopy(t *testing.T) {
-	f, data := newExcerpt(9*chunkSize + 1)
-	edges := []int64{0, 1, chunkSize, 4*chunkSize - 1, 4*chunkSize + 1, 9 * chunkSize, f.Layout.Size}
+	f, data := newExcerpt(9*spanLength + 1)
+	edges := []int64{0, 1, spanLength, 4*spanLength - 1, 4*spanLength + 1, 9 * spanLength, f.Layout.Size}
 	for i, start := range edges {
 		for _, end := range edges[i:] {
 			var got bytes.Buffer
@@ -44,8 +44,8 @@ func (w writerFunc) Write(p []byte) (int, error) {
 
 func TestNoChangedByteIsWritten(t *testing.T) {
 	// The change comes with the first write: after its piece was proven, or before.
-	for _, at := range []int64{2 * chunkSize, 7 * chunkSize} {
-		f, data := newExcerpt(9 * chunkSize)
+	for _, at := range []int64{2 * spanLength, 7 * spanLength} {
+		f, data := newExcerpt(9 * spanLength)
 		want, got := slices.Clone(data), []byte{}
 		n, err := f.Copy(writerFunc(func(p []byte) { got, data[at] = append(got, p...), ^want[at] }), 0, f.Layout.Size)
 		bad, ok := errors.AsType[*BadPieceError](err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -58,9 +59,11 @@ type File struct {
 	// Guarded by changing.
 	stamp  vfs.Info  // data, as it was before it was last proven
 	proven time.Time // when that was; zero if sealed data has yet to be hashed
-	// readBack is when the last hash of sealed data from the disk began. Seal needs one from after distrusted.
-	readBack, distrusted time.Time
-	spoilt               bool // the data is in doubt until it is hashed again
+	// readBack has the time at which each stripe of sealed data was last read from the disk and found good. Seal needs
+	// none to be before distrusted.
+	readBack   []time.Time
+	distrusted time.Time
+	spoilt     bool // the data is in doubt until it is checked again
 
 	table   *table
 	owners  map[int]*Writer // of pieces that are being written; never of a held piece
@@ -173,6 +176,16 @@ func (f *File) ReadAt(p []byte, off int64) (int, error) {
 		return n, io.EOF
 	}
 	return n, nil
+}
+
+// ReadChunk is ReadAt into a buffer, which the caller must release and not write to. The bytes are within one chunk.
+func (f *File) ReadChunk(offset, length int64) (chunk.Buffer, error) {
+	b := chunk.Get(int(length))
+	if n, err := f.ReadAt(b.Bytes, offset); n < len(b.Bytes) {
+		b.Release()
+		return chunk.Buffer{}, err
+	}
+	return b, nil
 }
 
 func (f *File) holds(from, to int64) bool {

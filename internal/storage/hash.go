@@ -1,25 +1,20 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// chunkSize is how much is read at a time. It divides every piece length.
-const chunkSize = manifest.MinPieceLength
-
-var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+// spanLength is how much is read at a time, and how much one tag covers. It divides every piece length.
+const spanLength = manifest.MinPieceLength
 
 // readError is a failure of the source of a stream, as opposed to its destination.
 type readError struct {
@@ -38,169 +33,104 @@ func unreadable(err error) bool {
 	return reading && !errors.Is(err, io.EOF)
 }
 
-// stream writes length bytes of src, from offset on, to dst.
-func stream(ctx context.Context, dst io.Writer, src io.ReaderAt, offset, length int64) error {
-	buffer := chunks.Get().(*[chunkSize]byte)
-	defer chunks.Put(buffer)
-	for end := offset + length; offset < end; offset += chunkSize {
+// spanFunc takes some bytes of a file, which it must not keep.
+type spanFunc func(span []byte, offset int64) error
+
+func ignore([]byte, int64) error { return nil }
+
+func writeTo(dst io.WriterAt) spanFunc {
+	return func(span []byte, offset int64) error {
+		_, err := dst.WriteAt(span, offset)
+		return err
+	}
+}
+
+// eachSpan passes length bytes of src, from offset on, to use, step bytes at a time.
+func eachSpan(ctx context.Context, src io.ReaderAt, offset, length, step int64, use spanFunc) error {
+	buffer := chunk.Get(int(min(step, length)))
+	defer buffer.Release()
+	for end := offset + length; offset < end; offset += step {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		chunk := buffer[:min(chunkSize, end-offset)]
-		if n, err := src.ReadAt(chunk, offset); n < len(chunk) {
+		span := buffer.Bytes[:min(step, end-offset)]
+		if n, err := src.ReadAt(span, offset); n < len(span) {
 			return &readError{offset, err}
 		}
-		if _, err := dst.Write(chunk); err != nil {
+		if err := use(span, offset); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// stream writes length bytes of src, from offset on, to dst.
+func stream(ctx context.Context, dst io.Writer, src io.ReaderAt, offset, length int64) error {
+	return eachSpan(ctx, src, offset, length, spanLength, func(span []byte, _ int64) error {
+		_, err := dst.Write(span)
+		return err
+	})
+}
+
 func streamPiece(ctx context.Context, dst io.Writer, src io.ReaderAt, layout manifest.Layout, piece int) error {
 	return stream(ctx, dst, src, layout.Offset(piece), layout.Length(piece))
 }
 
-// linker computes a piece's link: the state of the whole file's SHA-256 after the piece, given the state before it. It
-// takes chunks of any size. If the starting state is unknown it does no work, and the result is unknown too.
-type linker struct {
-	state sha256x.State
-	block [sha256x.BlockSize]byte
-	used  int // of block
-}
-
-func (l *linker) Write(p []byte) (int, error) {
-	total := len(p)
-	if l.state == unknown {
-		return total, nil
-	}
-	if l.used > 0 {
-		n := copy(l.block[l.used:], p)
-		if l.used += n; l.used < len(l.block) {
-			return total, nil
-		}
-		l.state, p = sha256x.Advance(l.state, l.block[:]), p[n:]
-	}
-	whole := len(p) - len(p)%sha256x.BlockSize
-	l.state = sha256x.Advance(l.state, p[:whole])
-	l.used = copy(l.block[:], p[whole:])
-	return total, nil
-}
-
-func (l *linker) end(layout manifest.Layout, piece int) sha256x.State {
-	if l.state == unknown || piece < layout.Pieces()-1 {
-		return l.state
-	}
-	return sha256x.Finish(l.state, l.block[:l.used], layout.Size)
-}
-
-// pieceHasher computes a piece's hash and its link in one pass.
+// pieceHasher computes a piece's hash, its link and its tags from the same buffers.
 type pieceHasher struct {
+	piece  int
+	offset int64 // in the file, of the next byte
 	start  sha256x.State
-	tree   *manifest.PieceHasher
-	linker linker
+	hasher *manifest.LinkedHasher
+	secret *secret
+	tags   []byte // unmasked
 }
 
-func newPieceHasher(layout manifest.Layout, start sha256x.State) *pieceHasher {
-	return &pieceHasher{start, manifest.NewPieceHasher(layout), linker{state: start}}
-}
-
-func (p *pieceHasher) Write(chunk []byte) (int, error) {
-	if l := &p.linker; l.state != unknown && l.used == 0 && len(chunk)%sha256x.BlockSize == 0 {
-		l.state = p.tree.Advance(l.state, chunk)
-		return len(chunk), nil
+func newPieceHasher(layout manifest.Layout, piece int, start sha256x.State, hints []byte, secret *secret) *pieceHasher {
+	return &pieceHasher{
+		piece: piece, offset: layout.Offset(piece), start: start, secret: secret,
+		hasher: manifest.NewLinkedHasher(layout, start, hints),
 	}
-	_, _ = p.tree.Write(chunk)
-	return p.linker.Write(chunk)
 }
 
-func (p *pieceHasher) proof(layout manifest.Layout, piece int) proof {
-	return proof{Claim{p.tree.Sum(), p.start}, p.linker.end(layout, piece)}
+// add takes the next whole spans.
+func (p *pieceHasher) add(spans []byte) {
+	_, _ = p.hasher.Write(spans)
+	p.tags = p.secret.appendTags(p.tags, spans, p.offset)
+	p.offset += int64(len(spans))
 }
 
-// eachPiece calls do for every piece, on all cores, until one call fails.
-func eachPiece(ctx context.Context, layout manifest.Layout, do func(piece int) error) error {
-	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.NumCPU())
-	for piece := 0; piece < layout.Pieces() && running.Err() == nil; piece++ {
-		group.Go(func() error { return do(piece) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+func (p *pieceHasher) proof() proof {
+	return proof{Claim{p.hasher.Sum(), p.start}, p.hasher.End(p.piece)}
 }
 
-// faults are the claimed pieces that could not be proven, each with the reason: ErrChanged if its bytes differ, or else
-// the error that reading it gave.
-type faults map[int]error
+func (p *pieceHasher) midstates() []byte { return p.hasher.Midstates() }
 
 // provePiece hashes a piece of data. It fails with ErrChanged if that does not match the claim.
-func provePiece(ctx context.Context, data io.ReaderAt, layout manifest.Layout, piece int, claim Claim) (proof, error) {
-	p := newPieceHasher(layout, claim.Start)
-	if err := streamPiece(ctx, p, data, layout, piece); errors.Is(err, io.EOF) {
-		return proof{}, ErrChanged
-	} else if err != nil {
+func (f *File) provePiece(ctx context.Context, data io.ReaderAt, piece int, claim Claim) (proof, error) {
+	p, err := f.excerptOf(data, nil).prove(ctx, piece, claim, ignore)
+	if err != nil {
 		return proof{}, err
 	}
-	if found := p.proof(layout, piece); found.Hash == claim.Hash {
-		return found, nil
-	}
-	return proof{}, ErrChanged
+	return p.proof(), nil
 }
 
-// prove hashes every claimed piece of data, and returns a table of those that match. It fails only if ctx ends.
-func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims []Claim) (*table, faults, error) {
-	t, failed := newTable(layout), faults{}
+// prover returns an empty table, and a test that hashes a claimed piece of data and enters it there if it matches.
+func (f *File) prover(data io.ReaderAt, claims []Claim) (*table, pieceTest) {
+	t := newTable(f.layout)
 	var mu sync.Mutex
-	err := eachPiece(ctx, layout, func(piece int) error {
+	return t, func(ctx context.Context, piece int) error {
 		if claims[piece].Hash.IsZero() {
 			return nil
 		}
-		found, err := provePiece(ctx, data, layout, piece, claims[piece])
-		mu.Lock()
-		defer mu.Unlock()
-		if err != nil {
-			failed[piece] = err
-		} else {
+		found, err := f.provePiece(ctx, data, piece, claims[piece])
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
 			t.set(piece, found)
 		}
-		return nil
-	})
-	return t, failed, err
-}
-
-// survey hashes data that has no claims, and returns a complete table. One goroutine computes the whole-file hash while
-// another computes the piece hashes. The first cannot be split and is never the faster, so more goroutines would gain
-// nothing.
-func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout) (*table, error) {
-	t, layer := newTable(layout), make([]manifest.Hash, layout.Pieces())
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		for piece := range layer {
-			l := linker{state: t.state}
-			if err := streamPiece(ctx, &l, data, layout, piece); err != nil {
-				return err
-			}
-			t.set(piece, proof{Claim{Start: t.state}, l.end(layout, piece)})
-		}
-		return nil
-	})
-	group.Go(func() error {
-		for piece := range layer {
-			tree := manifest.NewPieceHasher(layout)
-			if err := streamPiece(ctx, tree, data, layout, piece); err != nil {
-				return err
-			}
-			layer[piece] = tree.Sum()
-		}
-		return nil
-	})
-	err := group.Wait()
-	for piece, hash := range layer {
-		t.proofs[piece].Hash = hash
+		return err
 	}
-	return t, err
 }
 
 // gitKey returns the key of some kind that git's object name gives to data.
@@ -232,16 +162,4 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 		return ErrDigest
 	}
 	return err
-}
-
-// comparer is a writer that fails unless the bytes written to it are the next ones in other.
-type comparer struct{ other io.Reader }
-
-func (c comparer) Write(p []byte) (int, error) {
-	buffer := chunks.Get().(*[chunkSize]byte)
-	defer chunks.Put(buffer)
-	if _, err := io.ReadFull(c.other, buffer[:len(p)]); err != nil || !bytes.Equal(p, buffer[:len(p)]) {
-		return 0, ErrDigest
-	}
-	return len(p), nil
 }

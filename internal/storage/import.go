@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -41,16 +42,21 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 		return nil, err
 	}
 	unshared := func(twin source.Key) bool { return !s.Overwritable(twin) }
-	body := &spending{Reader: io.NewSectionReader(src, 0, in.Size), from: r, left: in.cost()}
-	temp, isTwin, err := s.stage(ctx, src, in, body, unshared)
+	body := &spending{ReaderAt: src, from: r, left: in.cost()}
+	temp, how, err := s.stage(ctx, src, in, unshared)
 	defer func() { _ = s.unlink(temp) }()
 	if err != nil {
 		return nil, err
 	}
-	if isTwin {
+	var copyFrom *io.SectionReader
+	switch how {
+	case asTwin:
 		unshared = nil
+	case byCopy:
+		copyFrom = io.NewSectionReader(body, 0, in.Size)
+	case asClone:
 	}
-	records, err := s.ingest(ctx, temp, unshared, extra, func(keys []source.Key) error {
+	records, err := s.ingest(ctx, temp, copyFrom, unshared, extra, func(keys []source.Key) error {
 		if after, err := src.Stat(); err != nil || after.Size() != in.Size || !after.ModTime().Equal(before.ModTime()) {
 			return errUnsteady
 		}
@@ -65,36 +71,44 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 
 var errUnsteady = errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
 
-// stage gives a temporary name the bytes of src in the cheapest way that works: as a reflink, as a link to a stored twin
-// if no room was reserved for a copy, or by copying body.
-func (s *Store) stage(ctx context.Context, src *os.File, in Import, body io.Reader, usable func(source.Key) bool,
-) (path string, isTwin bool, _ error) {
+// staging is how a temporary name gets the bytes of a file that is being imported.
+type staging int
+
+const (
+	byCopy staging = iota // which has yet to be made
+	asClone
+	asTwin
+)
+
+// stage finds the cheapest way that works to give a temporary name the bytes of src: as a reflink, as a link to a stored
+// twin if no room was reserved for a copy, or by a copy.
+func (s *Store) stage(ctx context.Context, src *os.File, in Import, usable func(source.Key) bool) (path string, _ staging, _ error) {
 	path = s.tempPath()
 	if s.fs.Clone(src, path) == nil {
-		return path, false, nil
+		return path, asClone, nil
 	}
-	if !in.Copy {
-		if key, err := ContentKey(ctx, src, in.Size); err != nil {
-			return path, false, err
-		} else if twin, _ := s.linkTwin(ctx, key.Digest, src, in.Size, usable); twin != "" {
-			return twin, true, nil
-		}
-		if err := s.Spare(in.Size); err != nil {
-			return path, false, err
-		}
+	if in.Copy {
+		return path, byCopy, nil
 	}
-	return path, false, s.spool(ctx, path, body)
+	key, err := ContentKey(ctx, src, in.Size)
+	if err != nil {
+		return path, byCopy, err
+	}
+	if twin, _ := s.linkTwin(ctx, key.Digest, src, in.Size, usable); twin != "" {
+		return twin, asTwin, nil
+	}
+	return path, byCopy, s.Spare(in.Size)
 }
 
 // spending is the source of a copy. It gives back a reservation's room on the disk as the copy takes that.
 type spending struct {
-	io.Reader
+	io.ReaderAt
 	from *Reservation
 	left evict.Room
 }
 
-func (s *spending) Read(p []byte) (int, error) {
-	n, err := s.Reader.Read(p)
+func (s *spending) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := s.ReaderAt.ReadAt(p, offset)
 	spent := evict.Room{Disk: min(int64(n), s.left.Disk)}
 	s.left = s.left.Minus(spent)
 	s.from.Spend(spent)
@@ -132,7 +146,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	if err := s.spool(ctx, temp, r); err != nil {
 		return Record{}, err
 	}
-	records, err := s.ingest(ctx, temp, func(source.Key) bool { return true }, nil, func([]source.Key) error { return nil })
+	records, err := s.ingest(ctx, temp, nil, func(source.Key) bool { return true }, nil, func([]source.Key) error { return nil })
 	if err != nil {
 		return Record{}, classify(err)
 	}
@@ -141,29 +155,40 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 
 // spool copies r to a new file, and makes that read-only and durable.
 func (s *Store) spool(ctx context.Context, path string, r io.Reader) error {
+	return s.create(path, func(write spanFunc) error {
+		buffer := chunk.Get(spanLength)
+		defer buffer.Release()
+		for size := int64(0); ctx.Err() == nil; {
+			n, readErr := r.Read(buffer.Bytes)
+			if err := write(buffer.Bytes[:n], size); err != nil || readErr == io.EOF { // only a bare EOF is a clean end
+				return err
+			} else if readErr != nil {
+				return readErr
+			}
+			size += int64(n)
+		}
+		return ctx.Err()
+	})
+}
+
+// create makes a file with what fill writes to it, in order, and then makes it read-only and durable.
+func (s *Store) create(path string, fill func(write spanFunc) error) error {
 	dst, err := s.fs.Open(path, vfs.Update)
 	if err != nil {
 		return vfs.Problem(err)
 	}
 	defer dst.Close()
-	buffer := chunks.Get().(*[chunkSize]byte)
-	defer chunks.Put(buffer)
-	for size := int64(0); ctx.Err() == nil; {
-		n, readErr := r.Read(buffer[:])
-		if _, err := dst.WriteAt(buffer[:n], size); err != nil {
-			return vfs.Problem(err)
-		}
-		if (size+int64(n))/writebackBytes > size/writebackBytes {
+	err = fill(func(span []byte, offset int64) error {
+		_, err := dst.WriteAt(span, offset)
+		if (offset+int64(len(span)))/writebackBytes > offset/writebackBytes {
 			dst.StartSync()
 		}
-		size += int64(n)
-		if readErr == io.EOF { // only a bare EOF is a clean end
-			return vfs.Problem(errors.Join(dst.Freeze(), dst.Sync()))
-		} else if readErr != nil {
-			return readErr
-		}
+		return vfs.Problem(err)
+	})
+	if err != nil {
+		return err
 	}
-	return ctx.Err()
+	return vfs.Problem(errors.Join(dst.Freeze(), dst.Sync()))
 }
 
 // staged is complete, hashed, durable data under a temporary name.
@@ -171,6 +196,7 @@ type staged struct {
 	path   string
 	data   vfs.File
 	table  *table
+	annex  annex
 	header header
 }
 
@@ -180,23 +206,39 @@ func (in staged) record(key source.Key) Record {
 	return record
 }
 
-// ingest hashes the data at path and seals it under all its keys, provided that accept takes those. The inode of a
-// usable twin takes its place. Usable is nil if linkTwin has made the path.
-func (s *Store) ingest(ctx context.Context, path string, usable func(source.Key) bool, extra []source.Key,
-	accept func([]source.Key) error,
+// ingest hashes the data at path and seals it under all its keys, provided that accept takes those. If copyFrom is set,
+// the data is copied from there in the same pass. The inode of a usable twin takes its place. Usable is nil if linkTwin
+// has made the path.
+func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionReader, usable func(source.Key) bool,
+	extra []source.Key, accept func([]source.Key) error,
 ) ([]Record, error) {
+	sv := surveyor{store: s}
+	defer sv.close()
+	if copyFrom != nil {
+		err := s.create(path, func(write spanFunc) error { return sv.survey(ctx, copyFrom, copyFrom.Size(), write) })
+		if errors.Is(err, io.EOF) {
+			return nil, errUnsteady
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	data, err := s.fs.Open(path, vfs.Read)
 	if err != nil {
 		return nil, err
 	}
 	defer data.Close()
 	info, err := data.Stat()
+	if err == nil && copyFrom == nil {
+		err = sv.survey(ctx, data, info.Size, ignore)
+	} else if err == nil { // What was hashed is what was written, which need not be what the copy has now.
+		err = Excerpt{Data: data, Layout: sv.table.layout, Layer: sv.table.layer(), annex: sv.annex}.Check(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	t, err := survey(ctx, data, manifest.LayoutOf(info.Size))
-	if err != nil {
-		return nil, err
+	t := sv.table
+	if info.Size != t.layout.Size {
+		return nil, ErrChanged
 	}
 	sum, _ := t.sum()
 	keys, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: sum, Size: info.Size}, extra)
@@ -206,7 +248,7 @@ func (s *Store) ingest(ctx context.Context, path string, usable func(source.Key)
 	if err := accept(keys); err != nil {
 		return nil, err
 	}
-	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
+	in := staged{path, data, t, sv.annex, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
 	twin, mark := path, in.header.closed
 	if usable != nil {
 		twin, mark = s.linkTwin(ctx, sum, data, info.Size, usable)

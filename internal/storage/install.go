@@ -25,7 +25,7 @@ func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 	}
 	defer s.release(key, nil)
 	// Write the ledger first. After a crash, recovery prefers the sealed data and needs the claims to verify it.
-	if err := s.writeLedger(key, in.header, in.table.claims()); err != nil {
+	if err := s.writeLedger(key, in.header, in.table.claims(), in.annex); err != nil {
 		return err
 	}
 	if err := s.publish(in.path, key); err != nil {

@@ -63,7 +63,7 @@ func (f *File) replaceInode(ctx context.Context, needed func() bool) error {
 		if err != nil {
 			return f.fail(err)
 		}
-		f.proven = time.Time{} // so that Seal hashes the copy
+		f.proven = time.Time{} // so that Seal reads the copy back
 		return nil
 	})
 }
@@ -75,7 +75,7 @@ func (f *File) checkCopy(ctx context.Context, path string) error {
 		return err
 	}
 	defer copied.Close()
-	failed, err := f.findFaultsIn(ctx, copied)
+	failed, err := f.findFaultsElsewhere(ctx, f.excerpt(copied).checkPiece)
 	if err == nil && len(failed) > 0 {
 		f.spoilt = true
 		return cmp.Or(failed.readError(), ErrChanged)

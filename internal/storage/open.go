@@ -14,7 +14,7 @@ import (
 )
 
 // Open opens the file that key names, or creates it. Whatever is on disk is
-// hashed again, and exactly the pieces that match their recorded claims are held.
+// checked again, and exactly the pieces that match their recorded claims are held.
 // Even a file that was sealed before counts as sealed only after Seal.
 //
 // It fails with ErrOpen if the key is open already, and with a NoSpace problem if
@@ -82,6 +82,7 @@ func (s *Store) newFile(key source.Key) *File {
 		store: s, key: key, layout: key.Layout(),
 		stalled: make(chan struct{}, 1), chained: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
 		owners: map[int]*Writer{}, aside: faults{}, record: Record{Key: key},
+		readBack: make([]time.Time, stripes(key.Layout())),
 	}
 	f.ctx, f.stop = context.WithCancelCause(context.Background())
 	f.closing = sync.OnceValue(f.close)
@@ -204,6 +205,7 @@ func (r refused) ReadAt([]byte, int64) (int, error)  { return 0, r.err }
 func (r refused) WriteAt([]byte, int64) (int, error) { return 0, r.err }
 func (r refused) Stat() (vfs.Info, error)            { return vfs.Info{}, r.err }
 func (refused) Evict()                               {}
+func (refused) EvictRange(_, _ int64)                {}
 func (refused) Close() error                         { return nil }
 
 func (f *File) openFiles() (err error) {
@@ -259,7 +261,7 @@ func (f *File) create() error {
 func (f *File) resetHeader() error {
 	h := header{used: now()}
 	f.setRecord(h.record(f.key))
-	if err := f.ledger.Truncate(int64(f.layout.Pieces()+1) * entrySize); err != nil {
+	if err := f.ledger.Truncate(ledgerLength(f.layout)); err != nil {
 		return err
 	}
 	return f.ledger.putHeader(h)

@@ -19,14 +19,13 @@ func (f *File) resume(h header) bool {
 		return false
 	}
 	f.durable = f.key.Size
-	f.proven = time.Time{} // so that Seal hashes what this process has not
+	f.proven = time.Time{} // so that Seal checks what this process has not
 	f.setRecord(h.record(f.key))
 	return true
 }
 
 // recover builds the table from what is on disk, and makes it durable.
 func (f *File) recover(ctx context.Context, serving bool) error {
-	f.readBack = f.evict()
 	h, err := f.rebuild(ctx)
 	if err != nil {
 		return err
@@ -54,12 +53,16 @@ func (f *File) recover(ctx context.Context, serving bool) error {
 	return f.flush() // what a killed process wrote may still be only in the cache
 }
 
-// rebuild makes the table by hashing the data, and returns the ledger's header.
+// rebuild makes the table by reading the data, and returns the ledger's header.
 func (f *File) rebuild(ctx context.Context) (header, error) {
 	h, headed, headerErr := f.ledger.readHeader()
 	claims, intact, claimsErr := f.ledger.readClaims(f.layout.Pieces())
 	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
 	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
+		began := time.Now()
+		if f.frozen { // The cache can hide decay.
+			f.data.Evict()
+		}
 		var err error
 		if f.table, err = f.salvage(ctx, watched{f, f.data}, h); err != nil {
 			return h, err
@@ -67,13 +70,16 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 		if f.table == nil && headerErr != nil && f.frozen && f.key.Kind == source.URL {
 			return h, headerErr // It has the only digest by which the data could be salvaged.
 		}
+		if f.table != nil && f.frozen {
+			f.readBack = slices.Repeat([]time.Time{began}, len(f.readBack))
+		}
 	}
 	if f.table != nil && f.readOnly {
 		return h, nil
 	} else if f.table != nil {
 		return h, f.ledger.putClaims(f.table.claims())
 	}
-	t, failed, err := prove(ctx, watched{f, f.data}, f.layout, claims)
+	t, failed, err := f.proveClaims(ctx, h, claims)
 	// The bytes of an irreplaceable file may be good although their claims are lost; see recoverClaims.
 	unproven := unclaimed && len(claims) > 1 && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
 		(f.frozen || f.stamp.Allocated >= f.key.Size || f.mayHaveSpare())
@@ -89,13 +95,35 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	return h, err
 }
 
+// proveClaims returns a table of the pieces that match their claims, and the faults of the rest. Tags are enough for a
+// file that this node has sealed, if all its pieces pass. Any other is hashed, since it needs true links to be sealed again.
+func (f *File) proveClaims(ctx context.Context, h header, claims []Claim) (*table, faults, error) {
+	var bad faults
+	if f.frozen && f.annex().vouches(f.key, h) {
+		if t := sealedTable(f.layout, h, claims); t != nil {
+			var err error
+			if bad, err = f.findFaults(ctx, always, f.excerptOf(f.data, claims).checkPiece); err != nil || len(bad) == 0 {
+				return t, bad, err
+			}
+		}
+	}
+	t, test := f.prover(f.data, claims)
+	failed, err := f.findFaults(ctx, always, func(ctx context.Context, piece int) error {
+		if bad[piece] != nil {
+			return bad[piece]
+		}
+		return test(ctx, piece)
+	})
+	return t, failed, err
+}
+
 // salvage hashes data whose claims have been lost. It returns a complete table if the data matches the file's digest,
 // and nil if it does not. A URL key has no digest, so the one that was saved when it was sealed is used.
 func (f *File) salvage(ctx context.Context, data io.ReaderAt, h header) (*table, error) {
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil, nil
 	}
-	t, err := survey(ctx, data, f.layout)
+	t, err := survey(ctx, data, f.layout, f.annex(), ignore)
 	sum, _ := t.sum()
 	if err == nil {
 		err = checkDigest(ctx, f.key, data, sum)

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -18,7 +17,7 @@ func (f *File) Recheck(piece int) (ok bool, err error) {
 		if !held {
 			return nil
 		}
-		_, fault := provePiece(ctx, f.data, f.layout, piece, Claim{Hash: claim.Hash})
+		_, fault := f.provePiece(ctx, f.data, piece, Claim{Hash: claim.Hash})
 		if ok = fault == nil; ok || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -38,7 +37,7 @@ func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 		if err != nil {
 			return err
 		}
-		failed, err := f.findFaults(ctx)
+		failed, err := f.findFaults(ctx, always, f.excerpt(f.data).hashPiece)
 		if err != nil {
 			return err
 		}
@@ -88,37 +87,6 @@ func differing(ours, theirs []manifest.Hash) (pieces []int) {
 		}
 	}
 	return pieces
-}
-
-// findFaults returns the held pieces that cannot be proven any more. The caller holds changing.
-func (f *File) findFaults(ctx context.Context) (faults, error) {
-	began := f.evict()
-	failed, err := f.findFaultsIn(ctx, f.data)
-	if err == nil {
-		f.readBack = began
-	}
-	return failed, err
-}
-
-// evict makes the next reads of sealed data come from the disk, since the cache can hide decay. It returns the time, or
-// zero if the data is not sealed.
-func (f *File) evict() time.Time {
-	if !f.frozen {
-		return time.Time{}
-	}
-	began := time.Now()
-	f.data.Evict()
-	return began
-}
-
-func (f *File) findFaultsIn(ctx context.Context, data io.ReaderAt) (faults, error) {
-	layer := f.Layer()
-	claims := make([]Claim, len(layer))
-	for piece, hash := range layer {
-		claims[piece].Hash = hash
-	}
-	_, failed, err := prove(ctx, watched{f, data}, f.layout, claims)
-	return failed, err
 }
 
 // giveUp stops holding the pieces that could not be proven and, if move is set, thaws the file if it can. Their claims

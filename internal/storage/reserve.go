@@ -46,7 +46,8 @@ type Import struct {
 }
 
 func (in Import) cost() evict.Room {
-	cost := evict.Room{Disk: importOverhead + 2*ledgerBytes(in.Size), Inodes: importInodes}
+	const ledgers = 3 // one for each key, and one for a moment before the keys are known
+	cost := evict.Room{Disk: importOverhead + ledgers*ledgerBytes(in.Size, in.Size), Inodes: importInodes}
 	if !in.Stored {
 		cost.Quota = in.Size
 	}
@@ -59,7 +60,11 @@ func (in Import) cost() evict.Room {
 // Footprint returns the room that an imported file of some size takes.
 func Footprint(size int64) evict.Room { return Import{Size: size, Copy: true}.cost() }
 
-func ledgerBytes(size int64) int64 { return size / manifest.MinPieceLength * entrySize }
+// ledgerBytes returns the part of a file's ledger that goes with so many bytes of its data.
+func ledgerBytes(size, bytes int64) int64 {
+	layout := manifest.LayoutOf(size)
+	return bytes / layout.PieceLength * ledgerLength(layout) / int64(max(layout.Pieces(), 1))
+}
 
 // Reservation is room that is set aside. Its files are not removed while it lasts. It is safe for concurrent use.
 type Reservation struct {
@@ -293,7 +298,7 @@ func (s *Store) diskCost(key source.Key, unwritten int64) int64 {
 	if unwritten == 0 || s.needsCopy[key] { // A repair has its ledger.
 		return unwritten
 	}
-	return unwritten + fileOverhead + ledgerBytes(unwritten)
+	return unwritten + fileOverhead + ledgerBytes(key.Size, unwritten)
 }
 
 // shortage returns by how much a cost exceeds the free room that is not set aside. A limit that the cost takes nothing

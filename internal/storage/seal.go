@@ -1,26 +1,20 @@
 package storage
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// proofLife is how long sealed data is trusted before Seal hashes it again, for callers that check each piece as they
-// read it. Any other calls Distrust.
-const proofLife = time.Hour
-
 // Seal verifies the whole file against its key, and makes it read-only and durable at Path. It fails with ErrIncomplete
 // unless every piece is held. It fails with ErrDigest, and keeps the pieces, if together they do not match the key's
 // digest.
 //
-// It costs one stat if nothing has touched the sealed data since a recent hash, and Distrust has not been called.
-// Otherwise it hashes the pieces again, and fails
-// with ErrChanged if they differ or ErrUnreadable if one cannot be read, until Verify has put that right.
+// It costs one stat if nothing has touched the sealed data since a recent check, and Distrust has not been called.
+// Otherwise it checks the pieces again, and fails with ErrChanged if they differ or ErrUnreadable if one cannot be read,
+// until Verify has put that right.
 func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
 		if held, _ := f.progress(); held < f.layout.Size {
@@ -41,16 +35,6 @@ func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	return record, err
 }
 
-// Distrust makes Seal read the sealed data back from the disk and hash it, unless it has done so since the given time.
-// Call it before every delivery: neither decay nor a write through a mapping need move a file's times.
-func (f *File) Distrust(before time.Time) {
-	f.changing.Lock()
-	defer f.changing.Unlock()
-	if before.After(f.distrusted) {
-		f.distrusted = before
-	}
-}
-
 // change runs do with changing held, and a context that also ends with the file.
 func (f *File) change(ctx context.Context, do func(context.Context) error) error {
 	f.changing.Lock()
@@ -68,37 +52,17 @@ func (f *File) change(ctx context.Context, do func(context.Context) error) error
 	return classify(err)
 }
 
-// confirm makes sure that the data has not changed since it was verified. A user who has a hard link to it can write to
-// it and forge the modification time, so any change to the inode, even a new link, causes it to be hashed again.
-func (f *File) confirm(ctx context.Context) error {
-	info, same, err := f.look()
-	if !same {
-		return cmp.Or(err, ErrChanged)
-	}
-	if !f.spoilt && (!f.frozen || info == f.stamp && time.Since(f.proven) < proofLife && !f.readBack.Before(f.distrusted)) {
-		return nil
-	}
-	failed, err := f.findFaults(ctx)
-	if err != nil {
-		return err
-	}
-	f.spoilt = len(failed) > 0
-	if err := failed.readError(); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnreadable, err)
-	} else if f.spoilt {
-		return ErrChanged
-	}
-	f.stamp, f.proven = info, time.Now()
-	return nil
-}
-
 func (f *File) seal(ctx context.Context) error {
 	sum, err := f.awaitSum(ctx)
 	if err != nil {
 		return err
 	}
-	if err := checkDigest(ctx, f.key, watched{f, f.data}, sum); err != nil {
-		return err
+	h := header{sum: sum, root: manifest.Root(f.layout, f.Layer()), used: now()}
+	vouched := f.annex().vouches(f.key, h)
+	if !vouched {
+		if err := checkDigest(ctx, f.key, checked{f.excerpt(f.data)}, sum); err != nil {
+			return err
+		}
 	}
 	var twin string
 	if !f.frozen {
@@ -109,12 +73,14 @@ func (f *File) seal(ctx context.Context) error {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
 	}
-	h := header{sum: sum, root: manifest.Root(f.layout, f.Layer()), used: now()}
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	old, _ := f.ledger.header()
 	if err := f.ledger.putHeader(h); err != nil && !f.readOnly && (old.sum != h.sum || old.root != h.root) {
 		return err // but a full disk need not stop a file that was sealed before
+	}
+	if !vouched {
+		f.annex().vouch(f.key, h)
 	}
 	if !f.frozen {
 		if err := f.freeze(twin); err != nil {
@@ -158,7 +124,7 @@ func (f *File) freeze(twin string) error {
 	if err := f.syncAll(); err != nil {
 		return err
 	}
-	f.readBack = time.Time{}
+	clear(f.readBack)
 	s, part := f.store, f.store.path(f.key, partSuffix)
 	if twin == "" {
 		if err := s.fs.Rename(part, f.Path()); err != nil {

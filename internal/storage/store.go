@@ -4,8 +4,8 @@
 // When all are held, [File.Seal] checks the whole file against the origin's digest and makes it read-only. Keys that
 // name the same bytes are called twins, and share one inode.
 //
-// Nothing on disk is trusted. After a crash every piece is hashed again, and Seal succeeds only on bytes that this
-// process has hashed. docs/reference/storage.md gives the format and explains the order of writes.
+// Nothing on disk is trusted. Seal succeeds only on bytes that this process has read, and has matched with their hash or
+// with a tag that only this store can make. docs/reference/storage.md gives the format and explains the order of writes.
 //
 // Everything is safe for concurrent use, except that a Writer is for one goroutine. Failures of the disk are returned
 // as errors of kind errcode.NoSpace or errcode.Disk.
@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -71,6 +73,9 @@ type Store struct {
 	fs      vfs.FS
 	content string // the directory that holds every file
 	lock    io.Closer
+	secret  *secret
+	// readers bounds the stripes that are being checked, and so their memory.
+	readers *semaphore.Weighted
 	temps   atomic.Int64 // numbers temporary names
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
@@ -115,6 +120,7 @@ type Store struct {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
 		fs:        fs,
+		readers:   NewReaders(),
 		Published: func(source.Key) bool { return false },
 		Pinned:    func(source.Key) bool { return false },
 		needsCopy: map[source.Key]bool{},

@@ -128,7 +128,9 @@ func (f *File) fillPart(ctx context.Context, inPlace bool) (fresh vfs.File, t *t
 		unread, err = f.copyHeld(ctx, fresh)
 	}
 	if err == nil { // The original may be changing even now.
-		t, lost, err = prove(ctx, watched{f, fresh}, f.layout, f.table.claims())
+		var test pieceTest
+		t, test = f.prover(fresh, f.table.claims())
+		lost, err = f.findFaultsElsewhere(ctx, test)
 	}
 	if err != nil {
 		_ = fresh.Close()

@@ -59,9 +59,9 @@ func (s *Store) borrow(key source.Key) bool {
 			continue
 		}
 		claims, _ := ledger{from}.claims(key.Layout().Pieces())
+		err = s.writeLedger(key, header{used: now()}, claims, s.annexOf(from, key.Layout()))
 		_ = from.Close()
-		if s.writeLedger(key, header{used: now()}, claims) == nil &&
-			s.fs.Link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
+		if err == nil && s.fs.Link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
 			return true
 		}
 	}
@@ -102,11 +102,12 @@ func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size i
 		return false
 	}
 	other.Evict() // Its copy is about to be dropped, so what counts is what the disk has.
-	return stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) == nil
+	return vfs.SameBytes(ctx, other, data, size)
 }
 
-// writeLedger writes and syncs the whole ledger of a key that is not open.
-func (s *Store) writeLedger(key source.Key, h header, claims []Claim) error {
+// writeLedger writes and syncs the whole ledger of a key that is not open. A header with hashes must be one that the
+// caller has proven.
+func (s *Store) writeLedger(key source.Key, h header, claims []Claim, from annex) error {
 	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Update)
 	if err != nil {
 		return err
@@ -117,6 +118,9 @@ func (s *Store) writeLedger(key source.Key, h header, claims []Claim) error {
 	}
 	if err := (ledger{file}).putHeader(h); err != nil {
 		return err
+	}
+	if from.copyTo(file); !h.sum.IsZero() {
+		s.annexOf(file, key.Layout()).vouch(key, h)
 	}
 	return syncFile(file)
 }

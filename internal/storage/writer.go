@@ -7,20 +7,26 @@ import (
 	"io"
 	"runtime"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Writer receives one piece, in order. After any error it is finished.
 type Writer struct {
+	// Hints may be set, before the first write, to the midstates that the piece's sender gave.
+	Hints []byte
+
 	file        *File
 	piece       int
 	claim       *Claim
-	pieceHasher *pieceHasher // nil until the first chunk
-	written     int64
-	// withheld is not nil if the piece was put aside. It has the chunks so far, which must not replace the old bytes
-	// before they have been verified.
-	withheld []byte
-	err      error
+	pieceHasher *pieceHasher // nil until the first write
+	written     int64        // what has been hashed: whole chunks, or the whole piece
+	partial     chunk.Buffer // what has come since
+	// withholding is set if the piece was put aside. Its chunks are then withheld, since they must not replace the old
+	// bytes before they have been verified.
+	withholding bool
+	withheld    []byte
+	err         error
 }
 
 // Write returns a writer for a piece that must match claim. A nil claim means that the bytes come from the origin, and
@@ -39,19 +45,78 @@ func (f *File) Write(piece int, claim *Claim) *Writer {
 	return w
 }
 
-// Write stores and hashes the next chunk of the piece. It does not keep chunk.
-func (w *Writer) Write(chunk []byte) (int, error) {
-	if w.err != nil || len(chunk) == 0 {
-		return 0, w.err
+// Write takes the next bytes of the piece, and copies them.
+func (w *Writer) Write(p []byte) (int, error) {
+	if err := w.admit(len(p)); err != nil {
+		return 0, err
 	}
-	if w.written+int64(len(chunk)) > w.file.layout.Length(w.piece) {
-		return 0, w.finish(fmt.Errorf("%w: piece %d is too long", ErrClaim, w.piece))
+	for rest := p; len(rest) > 0; {
+		length := w.nextLength()
+		if w.partial.Bytes == nil {
+			w.partial = chunk.Get(length).Slice(0, 0)
+		}
+		n := min(len(rest), length-len(w.partial.Bytes))
+		w.partial.Bytes, rest = append(w.partial.Bytes, rest[:n]...), rest[n:]
+		if len(w.partial.Bytes) < length {
+			break
+		}
+		if err := w.add(w.partial); err != nil {
+			return 0, err
+		}
+		w.dropPartial()
 	}
-	if err := w.put(chunk); err != nil {
-		return 0, w.finish(err)
+	return len(p), nil
+}
+
+// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength. It may retain b.
+func (w *Writer) WriteChunk(b chunk.Buffer) error {
+	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) != w.nextLength() || len(b.Bytes) == 0 {
+		_, err := w.Write(b.Bytes)
+		return err
 	}
-	w.written += int64(len(chunk))
-	return w.pieceHasher.Write(chunk)
+	if err := w.admit(len(b.Bytes)); err != nil {
+		return err
+	}
+	return w.add(b)
+}
+
+// nextLength returns the length of the chunk that is being received.
+func (w *Writer) nextLength() int {
+	return int(min(w.file.layout.ChunkLength(), w.file.layout.Length(w.piece)-w.written))
+}
+
+func (w *Writer) dropPartial() {
+	w.partial.Release()
+	w.partial = chunk.Buffer{}
+}
+
+// admit fails unless the writer may take so many more bytes.
+func (w *Writer) admit(length int) error {
+	if w.err != nil || length == 0 {
+		return w.err
+	}
+	if w.written+int64(len(w.partial.Bytes)+length) > w.file.layout.Length(w.piece) {
+		return w.finish(fmt.Errorf("%w: piece %d is too long", ErrClaim, w.piece))
+	}
+	if w.pieceHasher == nil { // A repair that is under way decides what is held, and whether the file takes pieces.
+		w.file.writing.Lock()
+		defer w.file.writing.Unlock()
+		w.file.watch()
+	}
+	if err := w.own(); err != nil {
+		return w.finish(err)
+	}
+	return nil
+}
+
+// add stores and hashes the next chunk.
+func (w *Writer) add(b chunk.Buffer) error {
+	if err := w.put(b.Bytes); err != nil {
+		return w.finish(err)
+	}
+	w.written += int64(len(b.Bytes))
+	w.pieceHasher.add(b.Bytes)
+	return nil
 }
 
 // put writes a chunk if w owns the piece. The kernel would serialise the writes
@@ -65,7 +130,7 @@ func (w *Writer) put(chunk []byte) error {
 	if err := w.own(); err != nil {
 		return err
 	}
-	if w.withheld != nil {
+	if w.withholding {
 		w.withheld = append(w.withheld, chunk...)
 		return nil
 	}
@@ -111,6 +176,7 @@ func (w *Writer) own() error {
 	if err := f.Err(); err != nil {
 		return err
 	}
+	secret := f.annex().secret
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
@@ -121,7 +187,7 @@ func (w *Writer) own() error {
 	case f.frozen || f.readOnly:
 		return classify(ErrShut)
 	case w.pieceHasher == nil:
-		if f.aside[w.piece] != nil {
+		if w.withholding = f.aside[w.piece] != nil; w.withholding {
 			w.withheld = make([]byte, 0, f.layout.Length(w.piece))
 		}
 		hint := unknown
@@ -129,7 +195,7 @@ func (w *Writer) own() error {
 			hint = w.claim.Start
 		}
 		f.owners[w.piece] = w
-		w.pieceHasher = newPieceHasher(f.layout, f.table.start(w.piece, hint))
+		w.pieceHasher = newPieceHasher(f.layout, w.piece, f.table.start(w.piece, hint), w.Hints, secret)
 	}
 	return nil
 }
@@ -144,14 +210,14 @@ func (w *Writer) Commit() (Claim, error) {
 	if w.written < f.layout.Length(w.piece) {
 		return Claim{}, w.finish(fmt.Errorf("%w: piece %d is too short", ErrClaim, w.piece))
 	}
-	found := w.pieceHasher.proof(f.layout, w.piece)
+	found := w.pieceHasher.proof()
 	if w.claim != nil && w.claim.Hash != found.Hash {
 		return Claim{}, w.finish(ErrClaim)
 	}
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	err := w.own()
-	if err == nil && w.withheld != nil {
+	if err == nil && w.withholding {
 		f.watch()
 		err = f.writeAt(w.withheld, f.layout.Offset(w.piece))
 	}
@@ -161,6 +227,7 @@ func (w *Writer) Commit() (Claim, error) {
 	if err != nil {
 		return Claim{}, w.finish(err)
 	}
+	f.annex().put(w.piece, found.Hash, w.pieceHasher.tags, w.pieceHasher.midstates())
 	f.hold(w.piece, found) // A cache frees a piece that is neither owned nor held, so this comes first.
 	_ = w.finish(ErrHeld)
 	if f.store != nil { // A cache has none.
@@ -198,6 +265,7 @@ func (w *Writer) finish(err error) error {
 	if f.owners[w.piece] == w {
 		delete(f.owners, w.piece)
 	}
+	w.dropPartial()
 	w.err, w.pieceHasher, w.withheld = err, nil, nil
 	return err
 }

@@ -66,6 +66,8 @@ type File interface {
 	Sync() error
 	// Evict asks that later reads come from the disk and not from a cache.
 	Evict()
+	// EvictRange is Evict for the whole pages in a part of the file.
+	EvictRange(offset, length int64)
 	// StartSync begins to write changes out and promises nothing.
 	StartSync()
 	// Freeze makes the file read-only and backdates it, so that any later write

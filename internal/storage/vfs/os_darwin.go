@@ -30,6 +30,8 @@ func (osFile) StartSync() {}
 
 func (osFile) Evict() {}
 
+func (osFile) EvictRange(_, _ int64) {}
+
 func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespec.Unix()) }
 
 // Cloned implements FS. Nothing here makes clones.

@@ -49,7 +49,11 @@ func CreateUnnamed(dir *os.File, mode os.FileMode) (*os.File, error) {
 
 func (f osFile) StartSync() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }
 
-func (f osFile) Evict() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+func (f osFile) Evict() { f.EvictRange(0, 0) } // To the kernel, that length means all.
+
+func (f osFile) EvictRange(offset, length int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED)
+}
 
 func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctim.Unix()) }
 

@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 
@@ -112,13 +113,22 @@ func (f *file) Sync() error {
 	return err
 }
 
-func (f *file) Evict() {
+func (f *file) Evict() { f.EvictRange(0, math.MaxInt64) }
+
+func (f *file) EvictRange(offset, length int64) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
 	n := f.inode
-	n.live.sectors = maps.Clone(n.saved.sectors)
+	disk := n.saved.clone()
 	for _, w := range n.writes {
-		n.live.apply(w)
+		disk.apply(w)
+	}
+	for _, sectors := range []map[int64]*sector{n.live.sectors, disk.sectors} {
+		for index := range sectors {
+			if at := index*vfs.SectorSize - offset; at >= 0 && at < length {
+				n.live.apply(write{index, disk.sectors[index]})
+			}
+		}
 	}
 }
 

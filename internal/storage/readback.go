@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Invariant: Seal succeeds only if every byte of sealed data has been read from the disk since the time that Distrust was
+// given, and has matched its tag or its hash.
+//
+// That time is kept for each stripe. So a request that comes while a check is under way shares the rest of that check, and
+// only the stripes from before it are read again.
+
+// proofLife is how long sealed data is trusted before Seal checks it again, for callers that check each piece as they
+// read it. Any other calls Distrust.
+const proofLife = time.Hour
+
+// Distrust makes Seal read back from the disk, and check, all sealed data that it has not read since the given time.
+// Call it before every delivery: neither decay nor a write through a mapping need move a file's times.
+func (f *File) Distrust(before time.Time) {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if before.After(f.distrusted) {
+		f.distrusted = before
+	}
+}
+
+// confirm makes sure that the data has not changed since it was verified. A user who has a hard link to it can write to
+// it and forge the modification time, so any change to the inode, even a new link, causes all of it to be checked again.
+func (f *File) confirm(ctx context.Context) error {
+	info, same, err := f.look()
+	if !same {
+		return cmp.Or(err, ErrChanged)
+	}
+	stale := f.distrusted.After
+	if f.spoilt || f.frozen && (info != f.stamp || time.Since(f.proven) >= proofLife) {
+		stale = always
+	} else if !f.frozen || !slices.ContainsFunc(f.readBack, stale) {
+		return nil
+	}
+	failed, err := f.findFaults(ctx, stale, f.excerpt(f.data).checkPiece)
+	if err != nil {
+		return err
+	}
+	f.spoilt = len(failed) > 0
+	if err := failed.readError(); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	} else if f.spoilt {
+		return ErrChanged
+	}
+	f.stamp, f.proven = info, time.Now()
+	return nil
+}
+
+func always(time.Time) bool { return true }
+
+// findFaults tests the pieces of each stripe of the data whose last read-back is stale. It fails only if ctx ends. The
+// caller holds changing.
+func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test pieceTest) (faults, error) {
+	found := make([]faults, len(f.readBack))
+	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
+		if !stale(f.readBack[s.index]) {
+			return nil
+		}
+		began := time.Now()
+		if f.frozen { // The cache can hide decay.
+			f.data.EvictRange(int64(s.index)*stripeLength, stripeLength)
+		}
+		if found[s.index] = s.faults(ctx, test); f.frozen && len(found[s.index]) == 0 {
+			f.readBack[s.index] = began
+		}
+		return nil
+	})
+	return joinFaults(found), err
+}
+
+// findFaultsElsewhere is findFaults for a test that reads a copy of the data.
+func (f *File) findFaultsElsewhere(ctx context.Context, test pieceTest) (faults, error) {
+	found := make([]faults, stripes(f.layout))
+	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
+		found[s.index] = s.faults(ctx, test)
+		return nil
+	})
+	return joinFaults(found), err
+}

@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/chunk"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// survey reads data that has no claims once, fills in its annex, and returns a complete table. It passes each span to
+// also, in order.
+//
+// The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself.
+func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, also spanFunc) (*table, error) {
+	// ends returns the piece of a span, and whether the span is its last.
+	ends := func(span []byte, offset int64) (int, bool) {
+		piece := int(offset / layout.PieceLength)
+		return piece, offset+int64(len(span)) == layout.Offset(piece)+layout.Length(piece)
+	}
+	t := newTable(layout)
+	linker := manifest.NewLinker(layout, t.state)
+	link := func(span []byte, offset int64) error {
+		_, _ = linker.Write(span)
+		if piece, last := ends(span, offset); last {
+			a.putMidstates(piece, linker.Midstates())
+			t.set(piece, proof{Claim{Start: t.state}, linker.End(piece)})
+			linker = manifest.NewLinker(layout, t.state)
+		}
+		return nil
+	}
+	layer, tree := make([]manifest.Hash, layout.Pieces()), manifest.NewPieceHasher(layout)
+	var tags []byte
+	hash := func(span []byte, offset int64) error {
+		_, _ = tree.Write(span)
+		tags = a.secret.appendTags(tags, span, offset)
+		if piece, last := ends(span, offset); last {
+			layer[piece] = tree.Sum()
+			a.put(piece, layer[piece], tags, nil)
+			tree.Reset()
+			tags = tags[:0]
+		}
+		return nil
+	}
+	err := fanOut(ctx, data, layout.Size, link, hash, also)
+	for piece, hash := range layer {
+		t.proofs[piece].Hash = hash
+	}
+	return t, err
+}
+
+// fanOut reads the first bytes of src once, and passes each span to all users, in order. They run side by side.
+func fanOut(ctx context.Context, src io.ReaderAt, size int64, users ...spanFunc) error {
+	const readAhead = 8 // spans
+	group, ctx := errgroup.WithContext(ctx)
+	queues := make([]chan chunk.Buffer, len(users))
+	for i, use := range users {
+		queues[i] = make(chan chunk.Buffer, readAhead)
+		group.Go(func() error {
+			var offset int64
+			for span := range queues[i] {
+				if err := use(span.Bytes, offset); err != nil {
+					return err // The buffers that are left go to the garbage collector.
+				}
+				span.Release()
+				offset += spanLength
+			}
+			return nil
+		})
+	}
+	group.Go(func() error {
+		defer func() {
+			for _, queue := range queues {
+				close(queue)
+			}
+		}()
+		for offset := int64(0); offset < size && ctx.Err() == nil; offset += spanLength {
+			span := chunk.Get(int(min(spanLength, size-offset)))
+			if n, err := src.ReadAt(span.Bytes, offset); n < len(span.Bytes) {
+				return &readError{offset, err}
+			}
+			for _, queue := range queues {
+				span.Retain()
+				select {
+				case queue <- span:
+				case <-ctx.Done():
+				}
+			}
+			span.Release()
+		}
+		return ctx.Err()
+	})
+	return group.Wait()
+}
+
+// surveyor surveys a file whose keys are not known yet, and keeps its annex in a temporary file meanwhile.
+type surveyor struct {
+	store *Store
+	table *table
+	annex annex
+	path  string // of the annex, if there is one
+}
+
+func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, also spanFunc) (err error) {
+	layout := manifest.LayoutOf(size)
+	if layout.Pieces() > 1 {
+		sv.path = sv.store.tempPath()
+		file, err := sv.store.fs.Open(sv.path, vfs.Update)
+		if err != nil {
+			return err
+		}
+		sv.annex = sv.store.annexOf(file, layout)
+	}
+	sv.table, err = survey(ctx, data, layout, sv.annex, also)
+	return err
+}
+
+func (sv *surveyor) close() {
+	if sv.annex.file != nil {
+		_ = sv.annex.file.Close()
+		_ = sv.store.unlink(sv.path) // or the next start will
+	}
+}
