@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -73,22 +74,22 @@ func (as *assemblies) join(file *storage.File, piece *wire.Piece) (*assembly, er
 }
 
 // write stores the part of a chunk that no other peer has sent yet.
-func (a *assembly) write(from *sink, chunk []byte, offset int64) error {
+func (a *assembly) write(from *sink, data chunk.Buffer, offset int64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	known := a.written.Load() - offset
-	if a.err != nil || known >= int64(len(chunk)) {
+	if a.err != nil || known >= int64(len(data.Bytes)) {
 		return a.err
 	}
 	if a.first == nil {
 		a.first = from
 	}
 	a.mixed = a.mixed || from != a.first
-	if _, err := a.writer.Write(chunk[known:]); err != nil {
+	if err := a.writer.WriteChunk(data.Slice(int(known), len(data.Bytes))); err != nil {
 		a.end(err)
 		return err
 	}
-	a.written.Store(offset + int64(len(chunk)))
+	a.written.Store(offset + int64(len(data.Bytes)))
 	return nil
 }
 

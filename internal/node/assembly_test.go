@@ -6,6 +6,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -42,7 +43,7 @@ func (s *twoSenders) send(bytesFrom func(offset int64) []byte) *assembly {
 	offset := s.begun(0)
 	a, err := s.join(s.file, &wire.Piece{Key: s.key, Hash: manifest.HashPiece(s.key.Layout(), s.data), Offset: offset})
 	if err == nil {
-		err = a.write(&sink{}, bytesFrom(offset), offset)
+		err = a.write(&sink{}, chunk.Buffer{Bytes: bytesFrom(offset)}, offset)
 	}
 	if err != nil {
 		s.t.Fatal(err)

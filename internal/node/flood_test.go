@@ -185,7 +185,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 	_, key := s.content(weights.Path)
 	// settle returns once the node has read all that was sent, or has hung up.
 	settle := func(c conn) {
-		c.CloseWrite()
+		c.Socket.CloseWrite()
 		wantHangUp(t, c)
 	}
 	attacks := map[string]func(r *rogue){
@@ -201,7 +201,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 					links.Go(func() {
 						for i := 0; i < 300 && c.send(chatter(i, key, r.addr)...); i++ {
 						}
-						c.CloseWrite()
+						c.Socket.CloseWrite()
 					})
 				}
 			}

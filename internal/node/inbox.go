@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -100,17 +101,17 @@ type sink struct {
 	storing time.Duration
 }
 
-func (s *sink) Write(chunk []byte) {
+func (s *sink) Write(data chunk.Buffer) {
 	if s.err == nil {
 		began := time.Now()
-		s.err = s.assembly.write(s, chunk, s.offset)
-		s.offset += int64(len(chunk))
+		s.err = s.assembly.write(s, data, s.offset)
+		s.offset += int64(len(data.Bytes))
 		s.storing += time.Since(began)
 	}
 }
 
-// WriteCoded fails the piece if the blocks cannot be decoded. What came before them is kept, to be resumed.
-func (s *sink) WriteCoded(room, blocks []byte) {
+// Decode fails the piece if the blocks cannot be decoded. What has been written is kept, to be resumed.
+func (s *sink) Decode(room, blocks []byte) {
 	saving := swarm.Saving{Bytes: int64(len(room) - len(blocks) - wire.CodedPrefix)}
 	if s.err == nil {
 		var bases []uint64
@@ -119,7 +120,6 @@ func (s *sink) WriteCoded(room, blocks []byte) {
 		s.bases = append(s.bases, bases...)
 	}
 	s.saving.Add(saving)
-	s.Write(room)
 }
 
 // Abort leaves what has arrived in the assembly, for the next transfer of the piece to resume.

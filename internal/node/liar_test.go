@@ -47,6 +47,7 @@ func (s seed) piece(id uint32, index int) []byte {
 	for i := range claim.Start { // A wrong chaining state must cost time only.
 		claim.Start[i] = byte(rand.N(256))
 	}
+	claim.Midstates = slices.Repeat(claim.Start[:], layout.MidstatesLength()/len(claim.Start))
 	return pieceFrames(claim, s.data[layout.Offset(index):][:layout.Length(index)])
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/transport/seal"
+	"github.com/kettle-swarm/kettle/internal/transport/seal/sealtest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -31,16 +33,16 @@ func (s *testSite) rogue() *rogue {
 
 // conn is a rogue's end of a link. Its writes fail silently: being hung up on is
 // what a rogue should expect.
-type conn struct{ *tls.Conn }
+type conn struct{ *sealtest.Conn }
 
-func (r *rogue) own(c *tls.Conn) conn {
-	context.AfterFunc(r.site.t.Context(), func() { c.NetConn().Close() })
-	c.SetDeadline(time.Now().Add(2 * patience))
-	return conn{c}
+func (r *rogue) own(socket net.Conn, side func(net.Conn, *tls.Config) *seal.Handshake) conn {
+	context.AfterFunc(r.site.t.Context(), func() { socket.Close() })
+	socket.SetDeadline(time.Now().Add(2 * patience))
+	return conn{&sealtest.Conn{Handshake: side(socket, r.tls), Socket: socket.(*net.TCPConn)}}
 }
 
 func (r *rogue) connect(to *testNode) conn {
-	return r.own(tls.Client(must(net.Dial("tcp", to.cfg.Listen.String())), r.tls))
+	return r.own(must(net.Dial("tcp", to.cfg.Listen.String())), seal.Client)
 }
 
 func (r *rogue) hello(purpose wire.Purpose) *wire.Hello {
@@ -59,7 +61,7 @@ func (r *rogue) listen(react func(conn, wire.Message)) {
 	context.AfterFunc(r.site.t.Context(), func() { listener.Close() })
 	r.running.Go(func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			c := r.own(tls.Server(socket, r.tls))
+			c := r.own(socket, seal.Server)
 			r.running.Go(func() {
 				c.send(r.hello(0))
 				c.hear(react)

@@ -4,8 +4,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -29,17 +31,30 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	piece.From = sl.provenance.of(piece.Index, claim.Hash)
 	piece.Hash = claim.Hash
 	piece.Start = claim.Start
-	checked := false
-	transport.Upload(to, &piece, func(chunk []byte, offset int64) bool {
-		sound := checked || !u.openFiles.wary() || matches(sl.file, piece)
-		if checked = true; sound {
-			if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
-				return true
-			}
-		}
-		u.openFiles.conclude(sl, func() { u.openFiles.Recheck(piece.Key, piece.Index) })
-		return false
-	}, u.coded.coder(to, piece.Key, sl.file))
+	from := &sending{File: sl.file, openFiles: u.openFiles, slot: sl, piece: piece}
+	transport.Upload(to, &piece, from, u.coded.coder(to, piece.Key, sl.file))
+}
+
+// sending is the transport.Source of one upload.
+type sending struct {
+	*storage.File
+	openFiles *openFiles
+	slot      *slot
+	piece     wire.Piece
+	checked   bool
+}
+
+// ReadChunk has the file checked if the piece cannot be read right.
+func (s *sending) ReadChunk(offset, length int64) (data chunk.Buffer, err error) {
+	if !s.checked && s.openFiles.wary() && !matches(s.File, s.piece) {
+		err = storage.ErrChanged
+	} else {
+		data, err = s.File.ReadChunk(offset, length)
+	}
+	if s.checked = true; err != nil {
+		s.openFiles.conclude(s.slot, func() { s.openFiles.Recheck(s.piece.Key, s.piece.Index) })
+	}
+	return data, err
 }
 
 // waryTime is how long a node hashes each piece before it sends it, once any piece of any file has been doubted. Checking a

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -14,13 +15,13 @@ import (
 type mill struct{ arrived sync.WaitGroup }
 
 func (*mill) Received(link wire.Link, m wire.Message) {
-	Upload(link, &wire.Piece{ID: m.(*wire.Request).ID, Key: key}, func([]byte, int64) bool { return true }, Coder{})
+	Upload(link, &wire.Piece{ID: m.(*wire.Request).ID, Key: key}, filler(func([]byte, int64) bool { return true }), Coder{})
 }
 
 func (m *mill) Sink(wire.Link, *wire.Piece) Sink { return m }
 func (m *mill) Commit()                          { m.arrived.Done() }
-func (*mill) Write([]byte)                       {}
-func (*mill) WriteCoded(_, _ []byte)             {}
+func (*mill) Write(chunk.Buffer)                 {}
+func (*mill) Decode(_, _ []byte)                 {}
 func (*mill) Abort()                             {}
 func (*mill) Drain()                             {}
 func (*mill) Closed(wire.Link, wire.Cause)       {}

@@ -83,19 +83,19 @@ func (l *link) ownShare(waited time.Duration) time.Duration {
 	return waited / time.Duration(max(l.transport.siteWriters.Load(), 1))
 }
 
-// code returns a buffer with the body of a coded frame after its headroom, or nil if the chunk should go raw.
+// code returns the body of a coded frame, or nil if the data should go raw.
 func (s *stream) code(buffer *[bufferLength]byte, coder Coder, chunk []byte, offset int64) []byte {
 	if !s.costs.worthCoding(coder.Ceiling) {
 		return nil
 	}
 	began := time.Now()
-	empty := binary.BigEndian.AppendUint32(buffer[:headroom], uint32(len(chunk)))
+	empty := binary.BigEndian.AppendUint32(buffer[:0], uint32(len(chunk)))
 	frame := coder.Append(empty, chunk, offset)
-	if len(frame) == len(empty) || len(frame)-headroom >= len(chunk) {
+	if len(frame) == len(empty) || len(frame) >= len(chunk) {
 		s.costs.coded(len(chunk), len(chunk), time.Since(began))
 		return nil
 	}
-	s.costs.coded(len(chunk), len(frame)-headroom, time.Since(began))
+	s.costs.coded(len(chunk), len(frame), time.Since(began))
 	return frame
 }
 
@@ -109,13 +109,11 @@ func (r *reader) readCoded(length int) error {
 		return err
 	}
 	decoded := int64(binary.BigEndian.Uint32(buffer[:]))
-	if decoded <= int64(length) || decoded > wire.MaxData || !r.expects(int(decoded)) {
+	if decoded <= int64(length) || decoded > wire.MaxData || !r.piece.expects(int(decoded)) {
 		return fmt.Errorf("%w: coded data of the wrong length", wire.ErrGarbled)
 	}
 	r.link.progress.Add(decoded - int64(length))
-	chunk := buffers.Get().(*[bufferLength]byte)
-	defer buffers.Put(chunk)
-	r.sink.WriteCoded(chunk[:decoded], buffer[wire.CodedPrefix:length])
-	r.advance(decoded)
+	r.piece.sink.Decode(r.piece.room(int(decoded)), buffer[wire.CodedPrefix:length])
+	r.advance(int(decoded))
 	return nil
 }

@@ -5,12 +5,12 @@ import (
 	"sync"
 )
 
-// credentials holds the current TLS configuration, and the TLS state of each open link. Links last for weeks, so
+// credentials holds the current TLS configuration, and the open links. Links last for weeks, so
 // withdrawing a key must close the links that were made with it.
 type credentials struct {
 	mu     sync.Mutex
 	config *tls.Config
-	peers  map[*stream]tls.ConnectionState
+	peers  map[*stream]struct{}
 }
 
 func (c *credentials) current() *tls.Config {
@@ -24,13 +24,12 @@ func (c *credentials) admit(s *stream) {
 	if s.session == nil {
 		return
 	}
-	state := s.session.ConnectionState()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.peers == nil {
-		c.peers = map[*stream]tls.ConnectionState{}
+		c.peers = map[*stream]struct{}{}
 	}
-	c.peers[s] = state
+	c.peers[s] = struct{}{}
 	c.review(s)
 }
 
@@ -41,7 +40,7 @@ func (c *credentials) forget(s *stream) {
 }
 
 func (c *credentials) review(s *stream) {
-	if verify := c.config.VerifyConnection; verify != nil && verify(c.peers[s]) != nil {
+	if verify := c.config.VerifyConnection; verify != nil && verify(*s.session) != nil {
 		s.close()
 	}
 }

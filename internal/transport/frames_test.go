@@ -33,7 +33,7 @@ func TestALinkThatSlowsDownShortensItsFrames(t *testing.T) {
 	var last atomic.Int64 // the length of the last frame, unless the end of the piece cut it short
 	measured := func(chunk []byte, offset int64) bool {
 		if offset+int64(len(chunk)) < key.Layout().Length(0) {
-			last.Store(int64(len(chunk)))
+			last.Store(int64(len(chunk)) / framesPerRead)
 		}
 		return true
 	}
@@ -41,7 +41,7 @@ func TestALinkThatSlowsDownShortensItsFrames(t *testing.T) {
 		holder.SetRates(rate, 0)
 		near.Send(&wire.Request{ID: uint32(id) + 2, Key: key})
 		expect[*wire.Request](holder)
-		Upload(far, &wire.Piece{ID: uint32(id) + 2, Key: key}, measured, Coder{})
+		Upload(far, &wire.Piece{ID: uint32(id) + 2, Key: key}, filler(measured), Coder{})
 		expect[committed](asker)
 	}
 	if last.Load() >= wire.MaxData {

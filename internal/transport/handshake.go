@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/transport/seal"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 		_ = tcp.SetKeepAliveConfig(handshakeKeepAlive)
 		defer func() { _ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) }()
 	}
-	s := secure(conn, tls.Client, t.credentials.current())
+	s := secure(conn, seal.Client, t.credentials.current())
 	hello, err := t.greet(ctx, s, l.Purpose())
 	if err == nil && hello.Site != l.Site() {
 		s.close()
@@ -80,17 +80,10 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 	if err := wire.Encode(&buf, ours); err != nil {
 		return hello, err
 	}
-	if _, err := s.Write(buf.Bytes()); err != nil {
+	if _, err := s.handshake.Write(buf.Bytes()); err != nil {
 		return hello, err
 	}
-	frame, length, err := s.readHeader()
-	if err != nil {
-		return hello, err
-	}
-	if length > wire.SmallMessage {
-		return hello, errVersion
-	}
-	m, err := s.readMessage(frame, length)
+	m, err := s.readHello()
 	if err != nil {
 		return hello, err
 	}
@@ -107,7 +100,7 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 	if theirs.Site != t.cfg.Site {
 		tolerateLoss(s.socket)
 	}
-	return *theirs, nil
+	return *theirs, s.leaveTLS()
 }
 
 func causeOf(err error) wire.Cause {

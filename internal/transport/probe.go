@@ -37,9 +37,7 @@ func Probe(ctx context.Context, cfg Config, peer wire.Addr, site string) (wire.H
 // sendPadding waits until the peer's kernel has acknowledged a frame that its node will skip. A port with too small an MTU
 // drops such packets without a word, and lets every message of a site's idle life through.
 func sendPadding(ctx context.Context, s *stream) error {
-	frame := make([]byte, wire.HeaderLength+paddingLength)
-	wire.PutHeader(frame, wire.PaddingFrame, paddingLength)
-	_, err := s.Write(frame)
+	_, err := s.socket.Write(s.appendFrame(nil, wire.PaddingFrame, make([]byte, paddingLength)))
 	for err == nil {
 		if d := inspect(s.socket); d.Sent == d.Acknowledged {
 			err = ctx.Err() // A socket that has been closed tells nothing.

@@ -6,8 +6,10 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/transport/seal"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -28,9 +30,8 @@ type reader struct {
 	link   *link
 	stream *stream
 
-	piece *wire.Piece // the piece under way, if any
-	sink  Sink
-	left  int64
+	piece      *arrival // nil between pieces
+	committing sync.WaitGroup
 }
 
 func (r *reader) readFrame() error {
@@ -43,10 +44,10 @@ func (r *reader) readFrame() error {
 		return r.readData(length)
 	case frame == wire.CodedFrame:
 		return r.readCoded(length)
-	case length > wire.SmallMessage && wire.Known(frame):
+	case length > wire.SmallMessage:
 		return r.readBulk(frame, length)
 	default:
-		return r.readMessage(r.stream, frame, length)
+		return r.readMessage(r.stream.incoming, frame, length)
 	}
 }
 
@@ -56,7 +57,7 @@ func (r *reader) readBulk(frame byte, length int) error {
 		return err
 	}
 	defer t.bulk.Release(cost)
-	if err := r.readMessage(&paced{Reader: r.stream, socket: r.stream.socket}, frame, length); err != nil {
+	if err := r.readMessage(&paced{Reader: r.stream.incoming, socket: r.stream.socket}, frame, length); err != nil {
 		return err
 	}
 	t.cfg.Handler.Drain()
@@ -88,7 +89,7 @@ func (r *reader) readMessage(from io.Reader, frame byte, length int) error {
 	if length > wire.SmallMessage && r.link.Purpose() == wire.ForSite { // Heartbeats wait behind it.
 		from = counted{from, &r.link.progress}
 	}
-	m, err := readMessage(from, frame, length)
+	m, err := r.stream.readMessage(from, frame, length)
 	if m == nil {
 		return err
 	}
@@ -100,13 +101,13 @@ func (r *reader) readMessage(from io.Reader, frame byte, length int) error {
 		if r.piece != nil || !answers(m, r.link.answered(m.ID)) {
 			return fmt.Errorf("%w: piece out of turn", wire.ErrGarbled)
 		}
-		r.piece, r.sink, r.left = m, handler.Sink(r.link, m), m.Key.Layout().Length(m.Index)-m.Offset
+		r.piece = newArrival(m, handler.Sink(r.link, m))
 		return nil
 	case *wire.Busy:
 		r.link.answered(m.ID)
 	case *wire.Refuse:
 		r.link.answered(m.ID)
-		if r.piece != nil && r.piece.ID == m.ID {
+		if r.piece != nil && r.piece.id == m.ID {
 			r.abort()
 		}
 	}
@@ -119,53 +120,55 @@ func answers(piece *wire.Piece, request *wire.Request) bool {
 		(piece.Offset == 0 || (piece.Offset == request.Offset && piece.Index == request.Index))
 }
 
-// expects reports whether a data frame of some length may come next in the piece under way.
-func (r *reader) expects(length int) bool {
-	part := length > 0 && int64(length) < r.left && length%wire.MinData == 0
-	return r.piece != nil && (part || int64(length) == r.left)
-}
-
 func (r *reader) readData(length int) error {
-	if !r.expects(length) {
+	if !r.piece.expects(length) {
 		return fmt.Errorf("%w: data that no piece announced", wire.ErrGarbled)
 	}
-	buffer := buffers.Get().(*[bufferLength]byte)
-	defer buffers.Put(buffer)
-	if err := r.fill(buffer[:length]); err != nil {
+	if err := r.fill(r.piece.room(length)); err != nil {
 		return err
 	}
-	r.sink.Write(buffer[:length])
-	r.advance(int64(length))
+	r.advance(length)
 	return nil
 }
 
-// fill reads a frame's data, no faster than the download rate. To the sender, that looks like a slower link.
-func (r *reader) fill(data []byte) error {
-	for len(data) > 0 {
-		n, err := r.link.transport.downloadLimit.Load().take(r.link.ctx, len(data))
-		if err == nil {
-			err = r.stream.readData(data[:n], &r.link.progress)
+// fill reads a frame's body, no faster than the download rate. To the sender, that looks like a slower link. Bytes count as
+// progress as they come, so that a slow link is not taken for a stalled one.
+func (r *reader) fill(body []byte) error {
+	buffer := buffers.Get().(*[bufferLength]byte)
+	defer buffers.Put(buffer)
+	record := buffer[:len(body)+seal.Overhead]
+	for have, allowed := 0, 0; have < len(record); {
+		if have == allowed {
+			more, err := r.link.transport.downloadLimit.Load().take(r.link.ctx, len(record)-have)
+			if err != nil {
+				return err
+			}
+			allowed += more
 		}
-		if err != nil {
+		n, err := r.stream.incoming.Read(record[have:allowed])
+		r.link.progress.Add(int64(min(have+n, len(body)) - min(have, len(body))))
+		if have += n; err != nil && have < len(record) {
 			return err
 		}
-		data = data[n:]
 	}
-	return nil
+	_, err := r.stream.in.Open(body[:0], record)
+	return err
 }
 
-// advance counts some bytes of the piece under way, and commits it if they were its last.
-func (r *reader) advance(length int64) {
-	r.left -= length
-	if r.left == 0 {
-		r.sink.Commit()
-		r.piece, r.sink = nil, nil
+// advance counts some bytes of the piece under way, and commits it if they were its last. A commit waits for the disk, so
+// the next piece is read meanwhile.
+func (r *reader) advance(length int) {
+	if r.piece.advance(length) {
+		r.committing.Wait()
+		r.committing.Go(r.piece.sink.Commit)
+		r.piece = nil
 	}
 }
 
 func (r *reader) abort() {
 	if r.piece != nil {
-		r.sink.Abort()
-		r.piece, r.sink = nil, nil
+		r.piece.flush()
+		r.piece.sink.Abort()
+		r.piece = nil
 	}
 }

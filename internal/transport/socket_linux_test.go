@@ -95,7 +95,7 @@ func TestPieceDataWaitsInTheLinksQueueAndNotInTheKernel(t *testing.T) {
 		expect[*wire.Request](holder)
 	}
 	for id := range uint32(pieces) {
-		Upload(far, &wire.Piece{ID: id + 1, Key: key}, watched, Coder{})
+		Upload(far, &wire.Piece{ID: id + 1, Key: key}, filler(watched), Coder{})
 	}
 	for range pieces {
 		time.Sleep(20 * time.Millisecond) // The peer reads more slowly than the link could send.

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bufio"
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -8,67 +10,117 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/transport/seal"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
-	// headroom holds a data frame's header and the few messages that go with it. It
-	// is whole pages, so that the data starts on one: on AMD's Zen 3, the kernel's
-	// copy from a file to a few bytes past a page boundary is much slower.
-	headroom     = 8 << 10
-	bufferLength = headroom + wire.MaxData
+	// bufferLength holds a sealed data frame, and the few messages that go with it.
+	bufferLength = wire.MaxData + 16<<10
+	// readAhead lets one system call fetch a few small frames. Every link keeps this much memory.
+	readAhead = 1 << 10
 )
 
 // Buffers are borrowed only while a piece moves, so idle links cost none.
 var buffers = sync.Pool{New: func() any { return new([bufferLength]byte) }}
 
-// stream is a connection that frames can be read from and written to.
+// stream is a connection that sealed frames can be read from and written to.
 type stream struct {
-	io.ReadWriter // plaintext
-	socket        net.Conn
-	session       *tls.Conn // nil on a link to the node itself
-	header        [wire.HeaderLength]byte
-	frames        framer       // It belongs to the goroutine that writes.
-	costs         costs        // So does this.
-	heard         atomic.Int64 // when the last frame began, in Unix nanoseconds
+	socket    net.Conn
+	handshake *seal.Handshake      // nil once the hellos have passed
+	session   *tls.ConnectionState // nil until then, and on a link to the node itself
+	heard     atomic.Int64         // when the last frame began, in Unix nanoseconds
+
+	// These belong to the goroutine that reads.
+	incoming io.Reader
+	in       *seal.Direction
+	header   [wire.HeaderLength + seal.Overhead]byte
+
+	// These belong to the goroutine that writes.
+	out    *seal.Direction
+	frames framer
+	costs  costs
 }
 
-func plain(conn net.Conn) *stream { return &stream{ReadWriter: conn, socket: conn} }
+// local returns an end of a link inside the process. Nobody else sees its bytes, so its key need be no secret.
+func local(conn net.Conn) *stream {
+	return &stream{socket: conn, incoming: conn, in: seal.NewDirection(seal.Secret{}), out: seal.NewDirection(seal.Secret{})}
+}
 
-func secure(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) *stream {
+func secure(conn net.Conn, side func(net.Conn, *tls.Config) *seal.Handshake, cfg *tls.Config) *stream {
 	limitUnsent(conn, 2*wire.MaxData)
-	below := &batcher{Conn: conn}
-	session := side(below, cfg)
-	return &stream{ReadWriter: batched{session, below}, socket: conn, session: session}
+	return &stream{socket: conn, handshake: side(conn, cfg)}
 }
 
-// close closes the socket without TLS's closing alert, which can block. Frames carry their lengths, so the peer notices
-// a truncated one anyway.
-func (s *stream) close() { _ = s.socket.Close() }
-
-func (s *stream) readHeader() (frame byte, length int, err error) {
-	if _, err := io.ReadFull(s, s.header[:]); err != nil {
-		return 0, 0, err
-	}
-	s.heard.Store(time.Now().UnixNano())
-	return wire.ParseHeader(s.header[:])
-}
-
-// readMessage returns a nil message for a frame type of a later release.
-func (s *stream) readMessage(frame byte, length int) (wire.Message, error) {
-	return readMessage(s, frame, length)
-}
-
-func readMessage(s io.Reader, frame byte, length int) (wire.Message, error) {
-	if !wire.Known(frame) {
-		_, err := io.CopyN(io.Discard, s, int64(length))
+// readHello reads the one frame that comes through TLS, as it does in every version of the protocol.
+func (s *stream) readHello() (wire.Message, error) {
+	if _, err := io.ReadFull(s.handshake, s.header[:wire.HeaderLength]); err != nil {
 		return nil, err
 	}
-	body, err := wire.ReadBody(s, length)
+	frame, length, err := wire.ParseHeader(s.header[:])
+	if err != nil {
+		return nil, err
+	}
+	if length > wire.SmallMessage {
+		return nil, errVersion
+	}
+	body, err := wire.ReadBody(s.handshake, length)
 	if err != nil {
 		return nil, err
 	}
 	return wire.Decode(frame, body)
+}
+
+// leaveTLS follows the hellos.
+func (s *stream) leaveTLS() (err error) {
+	s.out, s.in, err = s.handshake.Finish()
+	s.session, s.handshake = new(s.handshake.ConnectionState()), nil
+	s.incoming = bufio.NewReaderSize(s.socket, readAhead)
+	return err
+}
+
+// close sends no goodbye. A link that ends says nothing by that, and a frame that is cut short is never opened.
+func (s *stream) close() { _ = s.socket.Close() }
+
+func (s *stream) readHeader() (frame byte, length int, err error) {
+	if _, err := io.ReadFull(s.incoming, s.header[:]); err != nil {
+		return 0, 0, err
+	}
+	header, err := s.in.Open(s.header[:0], s.header[:])
+	if err != nil {
+		return 0, 0, err
+	}
+	s.heard.Store(time.Now().UnixNano())
+	return wire.ParseHeader(header)
+}
+
+// readMessage reads a body from incoming, by way of from. It returns a nil message for a frame type of a later release.
+func (s *stream) readMessage(from io.Reader, frame byte, length int) (wire.Message, error) {
+	body, err := wire.ReadBody(from, length+seal.Overhead)
+	if err != nil {
+		return nil, err
+	}
+	if body, err = s.in.Open(body[:0], body); err != nil {
+		return nil, err
+	}
+	return wire.Decode(frame, body)
+}
+
+// appendFrame seals a frame, which must then be sent.
+func (s *stream) appendFrame(dst []byte, frame byte, body []byte) []byte {
+	var header [wire.HeaderLength]byte
+	wire.PutHeader(header[:], frame, len(body))
+	return s.out.Seal(s.out.Seal(dst, header[:]), body)
+}
+
+// appendMessage does that for a message. It is encoded just where its body's record goes, so a large one is never copied.
+func (s *stream) appendMessage(dst []byte, m wire.Message) ([]byte, error) {
+	buf := bytes.NewBuffer(append(dst, make([]byte, seal.Overhead)...))
+	if err := wire.Encode(buf, m); err != nil {
+		return nil, err
+	}
+	frame := buf.Bytes()[len(dst)+seal.Overhead:]
+	return s.appendFrame(buf.Bytes()[:len(dst)], frame[0], frame[wire.HeaderLength:]), nil
 }
 
 // counted is a reader that counts bytes as they come.
@@ -81,17 +133,4 @@ func (c counted) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
 	c.progress.Add(int64(n))
 	return n, err
-}
-
-// readData fills p. It counts bytes as they come, so that a slow link is not
-// taken for a stalled one.
-func (s *stream) readData(p []byte, progress *atomic.Int64) error {
-	for len(p) > 0 {
-		n, err := s.Read(p)
-		progress.Add(int64(n))
-		if p = p[n:]; err != nil && len(p) > 0 {
-			return err
-		}
-	}
-	return nil
 }

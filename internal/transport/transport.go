@@ -1,5 +1,5 @@
-// Package transport connects nodes over TCP with mutual TLS. A link is one such connection, and carries both messages
-// and piece data. Messages go to a Handler, and are sent ahead of any queued piece data. Piece data is read from a
+// Package transport connects nodes over TCP, authenticated by mutual TLS. A link is one such connection, and carries both
+// messages and piece data. Messages go to a Handler, and are sent ahead of any queued piece data. Piece data is read from a
 // Source and written to a Sink on the link's own goroutines.
 package transport
 
@@ -15,7 +15,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
+	"github.com/kettle-swarm/kettle/internal/transport/seal"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -43,10 +45,12 @@ type Handler interface {
 // Sink receives the data of one piece. It returns no errors, because the link must read the rest of the piece anyway to
 // reach the frames after it.
 type Sink interface {
-	Write(chunk []byte)
-	// WriteCoded takes the next chunk as the blocks of a coded frame. Room is as long as the chunk, to decode it in.
-	WriteCoded(room, blocks []byte)
-	// Commit follows the last chunk; Abort comes instead if the piece is cut short.
+	// Write takes the next bytes, which are a whole chunk unless the link is slow.
+	Write(data chunk.Buffer)
+	// Decode fills room from the blocks of a coded frame. A later Write brings those bytes.
+	Decode(room, blocks []byte)
+	// Commit follows the last bytes; Abort comes instead if the piece is cut short. The link reads on during a Commit, but
+	// waits for it before the next one, and before Handler.Closed.
 	Commit()
 	Abort()
 }
@@ -140,8 +144,8 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 	if peer == t.cfg.Self {
 		t.spawn(func() {
 			near, far := net.Pipe()
-			l.start(plain(near))
-			t.newLink(l.peer).start(plain(far))
+			l.start(local(near))
+			t.newLink(l.peer).start(local(far))
 		})
 		return l
 	}
@@ -167,7 +171,7 @@ func (t *Transport) accept() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		s := secure(conn, tls.Server, t.credentials.current())
+		s := secure(conn, seal.Server, t.credentials.current())
 		t.handshakes.enter(s)
 		t.running.Go(func() { t.serve(s) })
 	}
@@ -188,8 +192,13 @@ func (t *Transport) serve(s *stream) {
 	l.start(s)
 }
 
-// Source fills chunk from an offset in a file, and reports whether it could.
-type Source func(chunk []byte, offset int64) bool
+// Source is a file that pieces are sent from.
+type Source interface {
+	// ReadChunk returns a part of one chunk, which the caller releases.
+	ReadChunk(offset, length int64) (chunk.Buffer, error)
+	// Midstates returns those of a piece, if they are known.
+	Midstates(piece int) []byte
+}
 
 // Upload queues a piece on one of this transport's links. If data cannot be
 // read, the request is refused.

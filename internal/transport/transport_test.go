@@ -10,14 +10,17 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/transport/seal/sealtest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -52,14 +55,11 @@ type recordingSink struct {
 	data   committed
 }
 
-func (s *recordingSink) Write(chunk []byte) { s.data = append(s.data, chunk...) }
-func (s *recordingSink) Commit()            { s.record(event{s.link, s.data}) }
+func (s *recordingSink) Write(data chunk.Buffer) { s.data = append(s.data, data.Bytes...) }
+func (s *recordingSink) Commit()                 { s.record(event{s.link, s.data}) }
 
-// WriteCoded undoes [firstByte].
-func (s *recordingSink) WriteCoded(room, blocks []byte) {
-	counting(room, int64(blocks[0]))
-	s.Write(room)
-}
+// Decode undoes [firstByte].
+func (s *recordingSink) Decode(room, blocks []byte) { counting(room, int64(blocks[0])) }
 
 func (s *recordingSink) Abort() { s.record(event{s.link, aborted{}}) }
 
@@ -151,8 +151,20 @@ func TestDeliveryIsKnownBeforeTheHandshakeEnds(t *testing.T) {
 	}
 }
 
+// filler is a Source that fills a buffer from an offset, and reports whether it could.
+type filler func(data []byte, offset int64) bool
+
+func (filler) Midstates(int) []byte { return []byte("midstates") }
+
+func (fill filler) ReadChunk(offset, length int64) (chunk.Buffer, error) {
+	if data := chunk.Get(int(length)); fill(data.Bytes, offset) {
+		return data, nil
+	}
+	return chunk.Buffer{}, io.ErrUnexpectedEOF
+}
+
 // counting is a file in which each byte tells where it is.
-func counting(chunk []byte, offset int64) bool {
+var counting filler = func(chunk []byte, offset int64) bool {
 	for i := range chunk {
 		chunk[i] = byte((offset + int64(i)) % 251)
 	}
@@ -179,9 +191,9 @@ func TestAPieceResumesInShortFramesOnANewLink(t *testing.T) {
 	asker, holder := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
 	asker.Dial(holder.cfg.Self, "a", wire.ForPieces).Send(&wire.Request{ID: 1, Key: key, Offset: offset})
 	_, far := expect[*wire.Request](holder)
-	Upload(far, &wire.Piece{ID: 1, Key: key, Offset: offset}, func(chunk []byte, at int64) bool {
-		return (at > offset || len(chunk) == firstFrame) && counting(chunk, at)
-	}, Coder{})
+	Upload(far, &wire.Piece{ID: 1, Key: key, Offset: offset}, filler(func(chunk []byte, at int64) bool {
+		return (at > offset || len(chunk) == framesPerRead*firstFrame) && counting(chunk, at)
+	}), Coder{})
 	want := make([]byte, key.Layout().Length(0)-offset)
 	counting(want, offset)
 	if got, _ := expect[committed](asker); !bytes.Equal(got, want) || far.Queued() != 0 {
@@ -196,13 +208,13 @@ func TestAPieceCanEndPartOfTheWayThrough(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			asker, _, _, far := request(t, 0)
-			Upload(far, &wire.Piece{ID: 1, Key: key}, func(_ []byte, offset int64) bool {
+			Upload(far, &wire.Piece{ID: 1, Key: key}, filler(func(_ []byte, offset int64) bool {
 				if offset == 0 {
 					far.Send(&wire.Have{Key: key}) // It need not wait for the piece.
 					return true
 				}
 				return interrupt(far)
-			}, Coder{})
+			}), Coder{})
 			expect[*wire.Have](asker)
 			expect[aborted](asker)
 			if expect[*wire.Refuse](asker); far.Queued() != 0 {
@@ -322,12 +334,19 @@ func FuzzReader(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var events []any
-		transport, _ := Listen(Config{Handler: recorder(func(ev event) { events = append(events, ev.what) })})
+		var mu sync.Mutex
+		transport, _ := Listen(Config{Handler: recorder(func(ev event) {
+			mu.Lock()
+			defer mu.Unlock()
+			events = append(events, ev.what)
+		})})
 		defer transport.Close()
 		l := transport.newLink(wire.Hello{Purpose: wire.ForPieces})
 		l.asked[1], l.asked[2] = &wire.Request{Key: small}, &wire.Request{Key: small, OrAny: true}
 		socket, _ := net.Pipe()
-		l.run(&stream{ReadWriter: bytes.NewBuffer(input), socket: socket})
+		s := local(socket)
+		s.incoming = sealtest.Seal(s.out, input)
+		l.run(s)
 
 		pieces := 0
 		for i, what := range events {
