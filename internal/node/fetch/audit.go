@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -184,9 +185,9 @@ func (a *audit) compareInOneResponse(ctx context.Context) error {
 	for piece := range layout.Pieces() {
 		content.Reset()
 		hasher := manifest.NewPieceHasher(layout)
-		err := readChunks(body, layout.Length(piece), func(chunk []byte) {
-			_, _ = hasher.Write(chunk)
-			content.Write(chunk)
+		err := readChunks(body, layout.Length(piece), func(data chunk.Buffer) {
+			_, _ = hasher.Write(data.Bytes)
+			content.Write(data.Bytes)
 		})
 		if err != nil {
 			return err
@@ -256,7 +257,7 @@ func (a *audit) hashPiece(ctx context.Context, piece int) (manifest.Hash, error)
 	body := a.open(ctx, a.job, layout.Offset(piece), layout.Length(piece))
 	defer func() { a.read.Add(body.received + body.close()) }()
 	hasher := manifest.NewPieceHasher(layout)
-	err := readChunks(body, layout.Length(piece), func(chunk []byte) { _, _ = hasher.Write(chunk) })
+	err := readChunks(body, layout.Length(piece), func(data chunk.Buffer) { _, _ = hasher.Write(data.Bytes) })
 	return hasher.Sum(), err
 }
 

@@ -6,10 +6,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -66,8 +66,6 @@ func (f *Fetcher) SetCutOff(cutOff bool) {
 // revoked first, since that is why the lease was late.
 var errSilent = errcode.New(errcode.Unavailable, "the origin has stopped sending")
 
-var chunks = sync.Pool{New: func() any { return new([wire.MaxData]byte) }}
-
 // Run carries out a job until it is done, it fails or ctx ends.
 func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	began := time.Now()
@@ -112,9 +110,9 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, err error) {
 	defer w.Abort()
 	var refused error
-	err = readChunks(body, length, func(chunk []byte) {
+	err = readChunks(body, length, func(data chunk.Buffer) {
 		if refused == nil {
-			_, refused = w.Write(chunk)
+			refused = w.WriteChunk(data)
 		}
 	})
 	if err != nil {
@@ -136,16 +134,13 @@ func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, er
 }
 
 // readChunks passes the data on in whole chunks, which hash twice as fast as short reads do.
-func readChunks(body io.Reader, length int64, use func([]byte)) error {
-	buffer := chunks.Get().(*[wire.MaxData]byte)
-	defer chunks.Put(buffer)
-	for length > 0 {
-		chunk := buffer[:min(length, wire.MaxData)]
-		if _, err := io.ReadFull(body, chunk); err != nil {
-			return err
+func readChunks(body io.Reader, length int64, use func(chunk.Buffer)) (err error) {
+	for ; length > 0 && err == nil; length -= chunk.MaxLength {
+		data := chunk.Get(int(min(length, chunk.MaxLength)))
+		if _, err = io.ReadFull(body, data.Bytes); err == nil {
+			use(data)
 		}
-		use(chunk)
-		length -= int64(len(chunk))
+		data.Release()
 	}
-	return nil
+	return err
 }
