@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,17 +112,21 @@ func (s *stream) readMessage(from io.Reader, frame byte, length int) (wire.Messa
 func (s *stream) appendFrame(dst []byte, frame byte, body []byte) []byte {
 	var header [wire.HeaderLength]byte
 	wire.PutHeader(header[:], frame, len(body))
+	dst = slices.Grow(dst, len(header)+len(body)+2*seal.Overhead)
 	return s.out.Seal(s.out.Seal(dst, header[:]), body)
 }
 
-// appendMessage does that for a message. It is encoded just where its body's record goes, so a large one is never copied.
+// appendMessage does that for every frame of a message's encoding.
 func (s *stream) appendMessage(dst []byte, m wire.Message) ([]byte, error) {
-	buf := bytes.NewBuffer(append(dst, make([]byte, seal.Overhead)...))
-	if err := wire.Encode(buf, m); err != nil {
+	var frames bytes.Buffer
+	if err := wire.Encode(&frames, m); err != nil {
 		return nil, err
 	}
-	frame := buf.Bytes()[len(dst)+seal.Overhead:]
-	return s.appendFrame(buf.Bytes()[:len(dst)], frame[0], frame[wire.HeaderLength:]), nil
+	for frames.Len() > 0 {
+		header := frames.Next(wire.HeaderLength)
+		dst = s.appendFrame(dst, header[0], frames.Next(int(binary.BigEndian.Uint32(header[1:]))))
+	}
+	return dst, nil
 }
 
 // counted is a reader that counts bytes as they come.
