@@ -78,7 +78,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 	})
 	unreplicatedPieces.InPlaceUnion(h.reviewRacks(now, f, fs))
 	// A second copy is no help if it is on a member as slow as the first.
-	h.linger(now, heldOnlyBy(f, slices.DeleteFunc(fs.laggingHolders(f), sharesAsSet)))
+	h.linger(now, patience, heldOnlyBy(f, slices.DeleteFunc(fs.laggingHolders(f), sharesAsSet)))
 	if now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
@@ -120,13 +120,16 @@ func sharesAsSet(h *availability.Holding) bool {
 }
 
 // linger narrows the lingering pieces to those in the given set. When none is left, it starts again with that set.
-func (h *unreplicated) linger(now time.Time, pieces *bitset.BitSet) {
+// Once some have outlasted the patience, others join them at once, or each holder that is found slow would cost another wait.
+func (h *unreplicated) linger(now time.Time, patience time.Duration, pieces *bitset.BitSet) {
 	if h.lingering != nil {
 		h.lingering.InPlaceIntersection(pieces)
 	}
 	if h.lingering == nil || h.lingering.None() {
 		h.lingering = pieces
 		h.since = now
+	} else if now.Sub(h.since) > patience {
+		h.lingering = pieces
 	}
 }
 
