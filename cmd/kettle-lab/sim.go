@@ -56,6 +56,9 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	// keeps a holder silent until it is dead. Use it after a change to who counts as alive. See
 	// journal/bugs/a-holder-on-its-way-back.md.
 	deep := cmd.Flags().Bool("deep-queues", false, "keep 64 KiB in flight on a thin link, as behind a deep queue")
+	// Tries gateways under every fault; its yield was not measured. Off so that a seed keeps its schedule. Use it after a change
+	// to the swarm or to introductions. See journal/one-copy-into-a-rack.md.
+	racks := cmd.Flags().Bool("racks", false, "put the machines in racks of random sizes")
 	draw := func(seed uint64) sim.Scenario {
 		switch {
 		case *loss:
@@ -80,6 +83,9 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 		s.GiveUpAfter = cmp.Or(*giveUpAfter, s.GiveUpAfter)
 		if *spot {
 			s = s.WithSpot()
+		}
+		if *racks {
+			s = s.WithRacks()
 		}
 		if *deep {
 			s.ThinWindow = 64 << 10

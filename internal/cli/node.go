@@ -40,7 +40,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		log.Warn("leaving out a seed until its name resolves", "error", err)
 	}
 	return node.Config{
-		Data: s.Data, Site: s.Site, Rack: s.Rack, Labels: s.Labels, Hub: s.Hub, Origins: origins,
+		Data: s.Data, Site: s.Site, Rack: s.RackAt(addresses.Listen.Addr()), Labels: s.Labels, Hub: s.Hub, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Contacts: addresses.Contacts,
 		Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,

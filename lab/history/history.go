@@ -55,6 +55,8 @@ type Site struct {
 	// FromSites is the payload that reached the site from the others while the clock ran, by the kernel's count. It is
 	// zero on loopback.
 	FromSites int64 `json:"from_sites,omitempty"`
+	// IntoRack is the most that entered any of its racks, counted likewise.
+	IntoRack int64 `json:"into_rack,omitempty"`
 }
 
 // Node is one machine.

@@ -35,6 +35,7 @@ func (l *loopback) OnHub(f func() error) error          { return f() }
 func (l *loopback) Limit(Host, Link) error              { return ErrUnshaped }
 func (l *loopback) Traffic(Host) (in, out Count)        { return Count{}, Count{} }
 func (l *loopback) FromSites(int) int64                 { return 0 }
+func (l *loopback) IntoRacks(int) []int64               { return nil }
 func (l *loopback) Close() error                        { return l.lock.Close() }
 
 func (l *loopback) Drop(_, _ []netip.Prefix) (func() error, error) { return nil, ErrUnshaped }

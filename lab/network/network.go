@@ -40,6 +40,8 @@ type Layout struct {
 	// Shared holds, by site, the rate each way of one link that all its traffic with the hub and with other sites must
 	// cross. A site that is not listed has no such link.
 	Shared map[int]int64
+	// Racks holds, by site, how its nodes are put in racks. A site that is not listed has none.
+	Racks map[int]Racks
 	// Congestion names TCP's congestion control. Empty means the machine's own.
 	Congestion string
 	// RoundTrip is that between two nodes of one site. It does not delay traffic with the hub or other sites.
@@ -71,6 +73,8 @@ type Network interface {
 	Traffic(h Host) (in, out Count)
 	// FromSites counts the payload that has reached a site from other sites, if there are links between them.
 	FromSites(site int) int64
+	// IntoRacks counts the payload that has entered each of a site's racks.
+	IntoRacks(site int) []int64
 	// Close releases the network.
 	Close() error
 }

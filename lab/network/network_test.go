@@ -299,3 +299,14 @@ func BenchmarkThousandNodes(b *testing.B) {
 		_ = n.Close()
 	}
 }
+
+func TestOnlyPacketsFromOtherRacksCrossARacksLink(t *testing.T) {
+	n := build(t, Layout{Nodes: [][]Link{make([]Link, 4)}, Racks: map[int]Racks{0: {Size: 2}}})
+	before := n.IntoRacks(0)
+	if !arrives(t, n, Host{0, 2}, Host{0, 3}) || n.IntoRacks(0)[1] != before[1] {
+		t.Errorf("a packet between mates was lost, or changed the counts from %v to %v", before, n.IntoRacks(0))
+	}
+	if !arrives(t, n, Host{0, 0}, Host{0, 3}) || n.IntoRacks(0)[1] == before[1] {
+		t.Errorf("a packet from another rack was lost, or left the counts at %v", before)
+	}
+}

@@ -23,6 +23,9 @@ type routed struct {
 	addresses Addresses
 	hub       *namespace
 	routers   []*namespace
+	// racks holds the routers of the racks, by site.
+	racks      map[int][]*namespace
+	rackLayout map[int]Racks
 	// borders holds, for each site, where its links to the hub and to other sites end. That is its router, unless they
 	// share a link, which then runs from here to the router.
 	borders []*namespace
@@ -50,7 +53,7 @@ const (
 // nothing in the machine's own network.
 func Namespaces(layout Layout) (Network, error) {
 	r := &routed{
-		addresses: Addresses{10, 0}, congestion: layout.Congestion,
+		addresses: Addresses{10, 0}, congestion: layout.Congestion, racks: map[int][]*namespace{}, rackLayout: layout.Racks,
 		roundTrip: layout.RoundTrip, packet: cmp.Or(layout.Packet, DefaultPacket),
 	}
 	if err := errors.Join(layout.Check(), r.build(layout)); err != nil {
@@ -67,6 +70,9 @@ func (r *routed) build(layout Layout) (err error) {
 		r.nodes = append(r.nodes, make([]*namespace, len(links)))
 		r.links = append(r.links, slices.Clone(links))
 		if err := r.addRouter(site, layout); err != nil {
+			return err
+		}
+		if err := r.addRacks(site, layout); err != nil {
 			return err
 		}
 	}
@@ -142,7 +148,7 @@ func (r *routed) addNode(h Host, link Link) (err error) {
 func (r *routed) ends(h Host) (node, router end) {
 	a := r.addresses
 	return end{r.nodes[h.Site][h.Index], "eth0", a.Node(h), a.All()},
-		end{r.routers[h.Site], fmt.Sprint("node", h.Index), a.router(h.Site), Only(a.Node(h))}
+		end{r.firstHop(h), fmt.Sprint("node", h.Index), a.router(h.Site), Only(a.Node(h))}
 }
 
 func (r *routed) Addresses() Addresses                { return r.addresses }
@@ -201,9 +207,11 @@ func (r *routed) Drop(from, to []netip.Prefix) (func() error, error) {
 }
 
 func (r *routed) onRouters(f func() error) error {
-	for _, router := range r.routers {
-		if err := router.do(f); err != nil {
-			return err
+	for site, main := range r.routers {
+		for _, router := range append([]*namespace{main}, r.racks[site]...) {
+			if err := router.do(f); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -219,9 +227,9 @@ func (r *routed) Close() error {
 	for _, router := range slices.Concat(r.routers, r.borders) {
 		router.close()
 	}
-	for _, site := range r.nodes {
-		for _, node := range site {
-			node.close()
+	for site, nodes := range r.nodes {
+		for _, ns := range slices.Concat(nodes, r.racks[site]) {
+			ns.close()
 		}
 	}
 	return errors.Join(errs...)

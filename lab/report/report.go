@@ -35,7 +35,9 @@ type Report struct {
 	// site, and WorstFile the highest for any one file in any site.
 	WorstOrigin float64 `json:"worst_origin_over_size"`
 	WorstFile   float64 `json:"worst_file_over_size"`
-	Sites       []Site  `json:"sites"`
+	// WorstRack is the most that entered any rack, over the bytes that its site wanted.
+	WorstRack float64 `json:"worst_rack_over_size,omitempty"`
+	Sites     []Site  `json:"sites"`
 	// Releases gives each target's part of [Report.Headline], if there are several.
 	Releases []Release `json:"releases,omitempty"`
 	// Total sums the traffic of the sites.
@@ -117,6 +119,7 @@ func New(h *history.History) *Report {
 		}
 		r.Sites = append(r.Sites, site)
 		r.WorstOrigin = max(r.WorstOrigin, site.OverSize())
+		r.WorstRack = max(r.WorstRack, divide(float64(s.IntoRack), float64(site.Wanted)))
 	}
 	for _, b := range r.Checks.Budgets {
 		r.WorstFile = max(r.WorstFile, b.Ratio())

@@ -78,8 +78,12 @@ func (r *Report) WriteTable(w io.Writer) error {
 }
 
 func (r *Report) summary() string {
-	return fmt.Sprintf("%s in %s, %s, %s delivered, seed %d",
-		plural(r.Nodes, "node"), plural(len(r.Sites), "site"), plural(r.All.Pulls, "pull"), formatBytes(r.Costs.Delivered), r.Seed)
+	var racks string
+	if r.WorstRack > 0 {
+		racks = fmt.Sprintf(", at most %.2f copies into a rack", r.WorstRack)
+	}
+	return fmt.Sprintf("%s in %s, %s, %s delivered%s, seed %d",
+		plural(r.Nodes, "node"), plural(len(r.Sites), "site"), plural(r.All.Pulls, "pull"), formatBytes(r.Costs.Delivered), racks, r.Seed)
 }
 
 func (r *Report) waitTable() table {

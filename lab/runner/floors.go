@@ -29,7 +29,7 @@ func (s *tracker) setFloors(pulls []history.Pull) {
 		p.Floor = longest
 		p.FloorBy = string(by)
 		if s.pooled() {
-			p.PooledFloor = max(s.started[p.Request].pooled, t[floor.Machine], t[floor.Uplinks], t[floor.Holders])
+			p.PooledFloor = max(s.started[p.Request].pooled, t[floor.Machine], t[floor.Uplinks], t[floor.Holders], t[floor.RackLink])
 		}
 	}
 }
@@ -42,6 +42,13 @@ func (s *tracker) site(index int, ends map[int]*history.Pull) (site floor.Site, 
 		if n.Site == index {
 			site.Up = append(site.Up, s.rates.node[i].Up)
 			site.Down = append(site.Down, floor.Slower(s.rates.node[i].Down, s.rates.disk))
+		}
+	}
+	if racks, ok := s.rates.racks[index]; ok {
+		site.Racks = make([]floor.Rack, racks.Of(len(site.Up)-1)+1)
+		for node := range site.Up {
+			rack := &site.Racks[racks.Of(node)]
+			rack.Nodes, rack.In, rack.Out = append(rack.Nodes, node), racks.Link.Down, racks.Link.Up
 		}
 	}
 	site.Sizes = make([]int64, len(s.items))

@@ -19,6 +19,7 @@ type rates struct {
 	node    []network.Link
 	between map[[2]int]network.WAN
 	shared  map[int]int64
+	racks   map[int]network.Racks
 	disk    int64
 }
 
@@ -36,7 +37,7 @@ func (r *run) openNetwork(context.Context) (err error) {
 		return ErrNeedsRoot
 	case cuts || r.plan.Shaped() && network.Privileged():
 		r.rates = rates{
-			shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between, shared: layout.Shared,
+			shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between, shared: layout.Shared, racks: layout.Racks,
 		}
 		r.lab.Network, err = network.Namespaces(layout)
 		return err
@@ -56,6 +57,7 @@ func (r *run) layout() network.Layout {
 		Nodes:      make([][]network.Link, len(r.plan.Sites)),
 		Between:    map[[2]int]network.WAN{},
 		Shared:     map[int]int64{},
+		Racks:      map[int]network.Racks{},
 		Congestion: r.plan.Links.Congestion,
 		RoundTrip:  r.plan.Links.SiteRoundTrip,
 		Packet:     r.plan.Links.Packet,
@@ -67,6 +69,9 @@ func (r *run) layout() network.Layout {
 		for a := range b {
 			rate, path := r.plan.Between(a, b)
 			layout.Between[[2]int{a, b}] = network.WAN{Rate: int64(rate), RoundTrip: path.RoundTrip, Loss: path.Loss}
+		}
+		if racks := r.plan.Sites[b].Racks; racks.Size > 0 {
+			layout.Racks[b] = network.Racks{Size: int(racks.Size), Link: network.Link(racks.Apply(scenario.NodeLink{}))}
 		}
 		if r.plan.Links.Shared {
 			layout.Shared[b] = int64(r.plan.OriginRate(b))

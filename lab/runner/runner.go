@@ -218,6 +218,7 @@ func (r *run) record() *history.History {
 			Name:       site.Name,
 			OriginRate: int64(r.plan.OriginRate(i)),
 			FromSites:  r.lab.Network.FromSites(i) - r.tracker.fromSitesBefore[i],
+			IntoRack:   r.tracker.intoRack(i),
 		})
 	}
 	for i, m := range r.machines {

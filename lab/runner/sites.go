@@ -89,6 +89,9 @@ func (r *run) node(n scenario.Node, peers [][]string) client.Node {
 	if r.plan.DeadAfter > 0 {
 		node.Flags = append([]string{"--dead-after", r.plan.DeadAfter.String()}, node.Flags...)
 	}
+	if size := r.plan.Sites[n.Site].Racks.Size; size > 0 {
+		node.Flags = append([]string{"--rack", fmt.Sprint("rack", uint(n.Index)/size)}, node.Flags...)
+	}
 	for i, other := range r.plan.Sites {
 		if r.plan.Remote && i != n.Site {
 			node.Remotes[other.Name] = joins(i)

@@ -26,6 +26,7 @@ type tracker struct {
 	sentBefore, sentDue int64
 	// fromSitesBefore holds what each site had received from the others before the clock started.
 	fromSitesBefore []int64
+	intoRacksBefore [][]int64
 }
 
 // An item is one content. Nodes and sites are indexes.
@@ -192,7 +193,16 @@ func (s *tracker) startClock() {
 	s.sentBefore = s.sent()
 	for site := range s.plan.Sites {
 		s.fromSitesBefore = append(s.fromSitesBefore, s.lab.Network.FromSites(site))
+		s.intoRacksBefore = append(s.intoRacksBefore, s.lab.Network.IntoRacks(site))
 	}
+}
+
+// intoRack returns the most that has entered any rack of a site since the clock started.
+func (s *tracker) intoRack(site int) (most int64) {
+	for rack, payload := range s.lab.Network.IntoRacks(site) {
+		most = max(most, payload-s.intoRacksBefore[site][rack])
+	}
+	return most
 }
 
 // progress is the share of its due that the hub has sent or, if that is more, the

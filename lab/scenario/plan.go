@@ -248,7 +248,8 @@ func (s *Scenario) Between(a, b int) (Bytes, Path) {
 
 // Shaped reports whether the scenario says anything of links but the origin's rate.
 func (s *Scenario) Shaped() bool {
-	return s.Links != Links{Origin: s.Links.Origin} || len(s.Overrides) > 0
+	racked := slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Racks.Size > 0 })
+	return s.Links != Links{Origin: s.Links.Origin} || len(s.Overrides) > 0 || racked
 }
 
 // Footprint returns the bytes that the nodes will store, at one copy of each

@@ -139,6 +139,13 @@ type Site struct {
 	Nodes int    `toml:"nodes"`
 	// Origin overrides the rate of the site's origin link.
 	Origin Bytes `toml:"origin"`
+	Racks  Racks `toml:"racks"`
+}
+
+// Racks puts a site's nodes, in order, into racks of Size. Shape is the link of each to the rest of the site.
+type Racks struct {
+	Size uint `toml:"size"`
+	Shape
 }
 
 // Repo is a repository on the hub.

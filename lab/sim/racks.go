@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -193,4 +194,19 @@ func smallRacks(seed uint64) []Workload {
 	holder.StartAtHolder()
 	holder.Stagger(time.Second / 4)
 	return []Workload{{"racks-cold-small", cold, rackTarget}, {"racks-holder-small", holder, Target{Ratio: 1.7, RackCopies: 1.25}}}
+}
+
+// WithRacks returns the scenario with most machines in racks of random sizes, whose links are as fast as a machine's.
+func (s Scenario) WithRacks() Scenario {
+	d := dice{rand.New(rand.NewPCG(s.Seed, 9))}
+	s.Sites = slices.Clone(s.Sites)
+	for i := range s.Sites {
+		site := &s.Sites[i]
+		for left := site.Nodes - d.IntN(2); left > 0; {
+			nodes := 1 + d.IntN(left)
+			site.Racks = append(site.Racks, Rack{Nodes: nodes, In: site.Link, Out: site.Link})
+			left -= nodes
+		}
+	}
+	return s
 }

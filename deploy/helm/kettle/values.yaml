@@ -49,6 +49,11 @@ spot:
   # cloud.google.com/gke-spot. Any number of them can then vanish without a pause. They are never seeds, so keep three others.
   nodeLabel: ""
 
+zone:
+  # Machines count as one rack, which each piece enters once, if they share a subnet and this label. From version 1.35
+  # Kubernetes copies the default one from each machine to its pods. Any other needs an admission webhook that does so.
+  podLabel: topology.kubernetes.io/zone
+
 # A Service that leads each pod to the hub endpoint on its own machine. The endpoint then listens on the machine's
 # address, without a key or encryption, and not just on loopback.
 endpoint:

@@ -38,6 +38,7 @@ const (
 // always set. Only a daemon needs the rest checked: see Settings.Daemon.
 type Settings struct {
 	Data, Site, Rack string
+	Zone             string
 	Labels           []string
 	Listen           string
 	Join, Remotes    []string
@@ -161,9 +162,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// Lets another host scrape the node without reaching the endpoint; there is no gain to measure. Off because it opens a port
 	// without a key. Set it for Prometheus or a kubelet. See journal/bugs/pages-and-the-metrics-port.md.
 	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")
-	// Keeps traffic inside racks, and a published release in two of them; the gain was not measured. Off because a node cannot
-	// know its rack. Set it where links between racks are scarce, or racks fail whole. See journal/bugs/both-copies-in-one-rack.md.
-	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
+	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack, which each piece enters once (default the zone and the subnet)")
+	f.StringVar(&s.Zone, "zone", "", "`NAME` of the cloud's zone, for the default of --rack")
 	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
 	// Any number of marked machines can vanish, and the site goes on at once. Off because a node cannot know how long its machine
 	// will last. Set it on spot instances, and in pools that scale down. See journal/who-may-use-the-origin.md.

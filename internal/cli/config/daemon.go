@@ -97,6 +97,9 @@ func (s Settings) checkPlain() error {
 			errs = append(errs, fmt.Errorf("--namespace: %w", err))
 		}
 	}
+	if len(s.Zone) > maxRack {
+		errs = append(errs, fmt.Errorf("--zone needs a name of up to %d bytes", maxRack))
+	}
 	if len(s.Rack) > maxRack {
 		errs = append(errs, fmt.Errorf("--rack needs a name of up to %d bytes", maxRack))
 	}

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -56,5 +57,50 @@ func TestAnIslandIsIntroducedToTheHolder(t *testing.T) {
 	}
 	if rescues := starve(); rescues == 0 || rescues == len(island) {
 		t.Errorf("%d of %d starved members were sent to the holder, want some but not all", rescues, len(island))
+	}
+}
+
+// askFor has a member report that it wants many files of one release, and has no neighbours.
+func (o *testSite) askFor(m *member, files int) {
+	var holdings []wire.Holding
+	for n := range files {
+		h := wanting
+		h.Key, h.Lonely, h.Starved = wiretest.Key(n, pieces), true, true
+		holdings = append(holdings, h)
+	}
+	o.report(m, holdings...)
+}
+
+func TestAMemberIsIntroducedOnceForAWholeRelease(t *testing.T) {
+	o := newSite(12)
+	for _, m := range o.members {
+		o.askFor(m, 50)
+	}
+	if met := wiretest.Take[wire.Introduce](o.members[11].Link); len(met) != 1 || len(met[0].Peers) != 4 {
+		t.Errorf("it had %d introductions, want one to four peers", len(met))
+	}
+}
+
+// BenchmarkASecondOfAWideRelease has every member ask for 200 shards, and then gain pieces of one. Each reports ten times a
+// second, which is far more often than in a real site of that size.
+func BenchmarkASecondOfAWideRelease(b *testing.B) {
+	for _, members := range []int{300, 3000} {
+		b.Run(fmt.Sprint(members), func(b *testing.B) {
+			o := newSite(members)
+			began := time.Now()
+			for _, m := range o.members {
+				o.askFor(m, 200)
+				o.Flush(o.now)
+			}
+			asking, gained := time.Since(began), wanting
+			for second := 0; b.Loop(); second++ {
+				gained.Held = wire.Pack(wiretest.Run(key, 0, second%pieces))
+				for _, m := range o.members {
+					o.report(m, gained)
+				}
+				o.pass(time.Second)
+			}
+			b.ReportMetric(asking.Seconds(), "s/asking")
+		})
 	}
 }

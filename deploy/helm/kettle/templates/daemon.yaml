@@ -70,6 +70,10 @@ spec:
             - name: HOST_IP
               valueFrom: { fieldRef: { fieldPath: status.hostIP } }
             - { name: KETTLE_SITE, value: {{ required "give the site a name, with --set site=NAME" .Values.site | quote }} }
+            {{- with .Values.zone.podLabel }}
+            - name: KETTLE_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['{{ . }}']" } }
+            {{- end }}
             - { name: KETTLE_DATA, value: /var/lib/kettle }
             - { name: KETTLE_KEY_FILE, value: /run/secrets/kettle/fleet.key }
             - { name: KETTLE_LISTEN, value: "{{ $host }}:{{ .Values.ports.peers }}" }

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// threeRacks has three racks of eight, whose links carry a third more than one machine's. The floor is 10 s from a
+// holder, and 13 s from the origin.
+func threeRacks() Scenario {
+	s := Cold(1, 24, 0, 12*MiB)
+	s.Sites[0].Link, s.Releases[0] = 16*MiB, sharded(4, 40*MiB)
+	s.InRacks(6, 8, 8, 8)
+	return s
+}
+
+func wantTarget(t *testing.T, w Workload) {
+	t.Helper()
+	f := Measure(w.Scenario, nil)
+	if misses := w.Misses(f); len(misses) > 0 {
+		t.Errorf("%vmisses %v: the worst wait is %v on a floor of %v, for %.2f copies into a rack and %.3f into the site; error: %v",
+			w.Scenario, misses, f.Worst().Wait, f.Worst().Floor, f.RackCopies, f.Origin, f.Err)
+	}
+}
+
+func TestEachPieceEntersARackOnce(t *testing.T) {
+	for name, change := range map[string]func(*Scenario){
+		"cold":              func(*Scenario) {},
+		"from a holder":     (*Scenario).StartAtHolder,
+		"two files at once": func(s *Scenario) { s.Window = 80 * MiB },
+		"late askers":       func(s *Scenario) { s.Stagger(20 * time.Second) },
+		"a thin link in":    func(s *Scenario) { s.Sites[0].Racks[1].In = 6 * MiB },
+		"gateways killed":   func(s *Scenario) { s.strikeFirstAskers(Kill, numbers(8, 12)) },
+		"uneven racks, and machines in none": func(s *Scenario) {
+			s.Sites[0].Racks = nil
+			s.InRacks(1, 1, 2, 17)
+		},
+		"the first to ask want only one file": func(s *Scenario) {
+			for node := range 4 {
+				s.Pulls[node].Files = []int{0}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := threeRacks()
+			change(&s)
+			wantTarget(t, Workload{name, s, rackTarget})
+		})
+	}
+}
+
+func TestARackGoesOnWithoutAllItsGateways(t *testing.T) {
+	for _, kind := range []Kind{Pause, Throttle} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			s := threeRacks()
+			s.strikeFirstAskers(kind, numbers(8, 12))
+			s.Faults[0].Rate = MiB / 8
+			wantTarget(t, Workload{string(kind), s, silentTarget})
+		})
+	}
+}
+
+func TestRacksKeepThePromisesUnderRandomFaults(t *testing.T) {
+	scenario := func(i int) Scenario { return Draw(uint64(i)).WithRacks() }
+	for i, r := range RunAll(60, scenario) {
+		if r.Err != nil {
+			t.Errorf("%v%v", scenario(i), r.Err)
+		}
+	}
+}
+
+func TestSpotMachinesTakeNoPiecesWithThem(t *testing.T) {
+	wantTarget(t, massLoss(1)[0])
+}
+
+func TestAHolderSharesItsUplinkBetweenReleasesAndNotAskers(t *testing.T) {
+	s := Cold(1, 18, 0, MiB)
+	s.Sites[0].Link, s.Releases = 16*MiB, slices.Repeat([][]int64{{100 * MiB}}, 2)
+	s.StartAtHolder()
+	s.Releases[1], s.Pulls[0].Release = []int64{40 * MiB}, 1
+	f := Measure(s, nil)
+	for _, p := range f.Pulls {
+		if limit := 6500 * time.Millisecond; p.pull.size == 40*MiB && p.Wait > limit {
+			t.Errorf("the only asker of a release waited %v, where half of the uplink would take 5 s", p.Wait)
+		}
+	}
+	if f.Err != nil {
+		t.Error(f.Err)
+	}
+}
+
+func TestFilesFinishInOrderWithoutIdlingALoneHolder(t *testing.T) {
+	for _, nodes := range []int{2, 16} {
+		s := Cold(1, nodes, 0, MiB)
+		s.Sites[0].Link, s.Releases[0] = 16*MiB, slices.Repeat([]int64{64 * MiB}, 3)
+		s.StartAtHolder()
+		f := Measure(s, nil)
+		if f.Err != nil {
+			t.Fatal(f.Err)
+		}
+		for _, c := range f.world.meter.site.Copies {
+			if floor := s.Pulls[0].At + time.Duration(c.File+1)*4*time.Second; c.At > floor+2*time.Second {
+				t.Errorf("of %d machines, one had file %d at %v, where the holder needs until %v", nodes, c.File, c.At, floor)
+			}
+		}
+	}
+}
