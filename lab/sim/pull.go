@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -55,6 +56,10 @@ type pull struct {
 func (m *machine) pull(spec Pull) {
 	w := m.world
 	p := &pull{release: w.releases[spec.Release], machine: m, began: w.now}
+	if spec.Files != nil { // As in the daemon, another set of files is another release.
+		p.release = new(*p.release)
+		p.want.Release += uint64(crc32.ChecksumIEEE(fmt.Append(nil, spec.Files)))
+	}
 	for i, e := range p.listing.Files {
 		if spec.Files != nil && !slices.Contains(spec.Files, i) {
 			continue

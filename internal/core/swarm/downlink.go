@@ -113,6 +113,11 @@ func (s *Swarm) easeDownlink() {
 
 func (n *neighbour) supplying() bool { return len(n.requests) > 0 && !n.remote && !n.slow }
 
+// awaited reports whether the node still needs what a supplier owes it. A paused one owes answers long after the download.
+func (n *neighbour) awaited() bool {
+	return n.supplying() && slices.ContainsFunc(n.requests, func(r *request) bool { return !r.cancelled })
+}
+
 func (s *Swarm) crawls(n *neighbour) bool {
 	return n.rate < crawlRate && s.now.Sub(n.measured) < forgetRateAfter
 }
