@@ -88,6 +88,9 @@ func notes(s inventory.Summary) (notes []string) {
 	if s.Published {
 		notes = append(notes, "published")
 	}
+	if s.Ordered {
+		notes = append(notes, "ordered")
+	}
 	notes = append(notes, describeHolds(s.Holds)...)
 	if s.InUse && len(s.Holds) == 0 {
 		notes = append(notes, "in use")

@@ -50,7 +50,7 @@ type Use struct {
 
 // Publications is what a node knows of published releases.
 type Publications interface {
-	// Kept returns the published releases that this node must keep. While it returns an error, nothing is removed.
+	// Kept returns the published and the ordered releases that this node must keep. While it returns an error, nothing is removed.
 	Kept() ([]inventory.Release, error)
 	// Titles returns the published names of the files with a [source.Listing.Sum], if they have any.
 	Titles(sum manifest.Hash) []inventory.Title

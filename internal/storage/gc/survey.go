@@ -22,7 +22,11 @@ func (g *Collector) reasons(entries []kept.Entry, published []inventory.Release)
 		}
 	}
 	for _, r := range published {
-		keep(inventory.Published, r.Wanted())
+		if r.Ordered {
+			keep(inventory.Ordered, r.Wanted())
+		} else {
+			keep(inventory.Published, r.Wanted())
+		}
 	}
 	for _, e := range entries {
 		keep(e.Reason, e.Files)

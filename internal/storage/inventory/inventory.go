@@ -62,12 +62,13 @@ const (
 	Pinned    Reason = "pinned"
 	Published Reason = "published"
 	Added     Reason = "added"
+	Ordered   Reason = "ordered"
 	OnHold    Reason = "held"
 	Shared    Reason = "part of another release"
 )
 
 // KeptReasons are the reasons for which a file is kept. A file that has several counts under the first.
-var KeptReasons = []Reason{Published, Pinned, Added, OnHold}
+var KeptReasons = []Reason{Published, Pinned, Added, Ordered, OnHold}
 
 // FirstReason returns the one of two reasons to keep a file under which it counts. Either may be empty.
 func FirstReason(a, b Reason) Reason {
@@ -123,9 +124,11 @@ type Summary struct {
 	// Adders are the users who have added the release on this node, which keeps it for them.
 	Adders []int `json:"adders,omitempty"`
 	// Published is set if this node is one of the keepers of a published release.
-	Published bool   `json:"published,omitempty"`
-	InUse     bool   `json:"in_use,omitempty"`
-	Holds     []Hold `json:"holds,omitempty"`
+	Published bool `json:"published,omitempty"`
+	// Ordered is set if a standing order has this node keep it.
+	Ordered bool   `json:"ordered,omitempty"`
+	InUse   bool   `json:"in_use,omitempty"`
+	Holds   []Hold `json:"holds,omitempty"`
 	// Delivered is the size of its files that share their blocks with users' copies. Deliveries says whose those may be.
 	Delivered  int64      `json:"delivered,omitempty"`
 	Deliveries []Delivery `json:"deliveries,omitempty"`

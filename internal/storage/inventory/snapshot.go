@@ -31,9 +31,10 @@ type Release struct {
 	Repeats bool `json:"repeats,omitempty"`
 	// Twins are further keys under which its files are stored, and that no release lists.
 	Twins []source.Key `json:"twins,omitempty"`
-	// Pinned, Published and Adders are as in Summary.
+	// Pinned, Published, Ordered and Adders are as in Summary.
 	Pinned    bool  `json:"-"`
 	Published bool  `json:"-"`
+	Ordered   bool  `json:"-"`
 	Adders    []int `json:"-"`
 	// Promised is set once the node's copy of a published release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
@@ -47,7 +48,7 @@ type Release struct {
 }
 
 // Kept reports whether a release is kept for as long as nobody says otherwise. A hold ends by itself.
-func (r Release) Kept() bool { return r.Pinned || r.Published || len(r.Adders) > 0 }
+func (r Release) Kept() bool { return r.Pinned || r.Published || r.Ordered || len(r.Adders) > 0 }
 
 // Wanted returns the files that were asked for, or else all.
 func (r Release) Wanted() []source.Key {
@@ -132,6 +133,7 @@ func (s *Snapshot) Add(r Release) {
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
+	known.Ordered = known.Ordered || r.Ordered
 	known.Parts, known.Asked = append(known.Parts, r.Parts...), append(known.Asked, r.Asked...)
 	known.Adders, known.Repeats = append(known.Adders, r.Adders...), known.Repeats || r.Repeats
 	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.
@@ -315,7 +317,7 @@ func Keys(releases []Release) map[source.Key]bool {
 func (s *Snapshot) Summarise(releases []Release) []Summary {
 	summaries := make([]Summary, len(releases))
 	for i, r := range releases {
-		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published, Adders: r.Adders}
+		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published, Ordered: r.Ordered, Adders: r.Adders}
 		for key := range r.Paths {
 			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
 			if f, ok := s.Files[key]; ok {

@@ -43,6 +43,7 @@ type Space struct {
 	Pinned    int64 `json:"pinned"`
 	Published int64 `json:"published"`
 	Added     int64 `json:"added"`
+	Ordered   int64 `json:"ordered"`
 	Held      int64 `json:"held"`
 	InUse     int64 `json:"in_use"`
 	// Delivered files can be evicted, but that frees nothing while users have links to them.
@@ -65,7 +66,7 @@ func DivideSpace(files []File, holds []Held, deliveries []Delivery) (s Space) {
 	for i, f := range files {
 		plain[i], reasons[f.Key] = f.File, f.KeptFor
 	}
-	kept := map[Reason]*int64{Published: &s.Published, Pinned: &s.Pinned, Added: &s.Added, OnHold: &s.Held}
+	kept := map[Reason]*int64{Published: &s.Published, Pinned: &s.Pinned, Added: &s.Added, Ordered: &s.Ordered, OnHold: &s.Held}
 	delivered := map[source.Key]bool{}
 	for _, f := range evict.Distinct(plain) {
 		switch size, total := f.Key.Size, kept[reasons[f.Key]]; {
@@ -109,6 +110,7 @@ func (s Space) Obstacles(name func(uid int) string) string {
 	add(s.Pinned, "pinned", "", nil)
 	add(s.Published, "of published releases", "", nil)
 	add(s.Added, "added", "by", s.Adders)
+	add(s.Ordered, "kept for standing orders", "", nil)
 	add(s.Held, "held", "by", s.Holders)
 	add(s.InUse, "in use", "", nil)
 	add(s.Reserved, "reserved for files under way", "", nil)
