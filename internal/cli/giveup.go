@@ -36,7 +36,7 @@ is a member again. Only root and the daemon's own user may run this.
 
 func runGiveUp(cmd *cobra.Command, opts publishOptions) error {
 	var gone []wire.Addr
-	_, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	_, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (none local.Publication, err error) {
 		gone, err = node.GiveUp(ctx, waiting)
 		return none, err

@@ -107,7 +107,7 @@ func (o prefetchOptions) check(target source.Target) error {
 
 // parse returns the argument's target. For an organisation, that is only a stand-in for its repositories.
 func (o prefetchOptions) parse(argument string) (target source.Target, org *prefetch.Organisation, err error) {
-	switch isOrganisation := prefetch.IsOrganisation(argument); {
+	switch isOrganisation := source.IsOrganisation(argument); {
 	case isOrganisation && !o.follow:
 		return target, nil, errcode.New(errcode.Invalid, "%s is many repositories; name one, or add --follow to "+
 			"prefetch those that appear from now on", argument)

@@ -15,7 +15,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -29,21 +28,12 @@ const (
 // deploy gets one listing onto the machines.
 func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error {
 	listing := resolved.Listing
-	order := wire.Order{
-		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
-		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.selection.Sites, Selector: p.selection.Selector,
-		Hosts: p.selection.Hosts,
+	if err := listing.Refuse(p.filter); err != nil {
+		return err
 	}
-	switch p.target.Origin() {
-	case source.HubOrigin:
-		order.Commit = listing.Commit
-	case source.S3Origin:
-		if err := listing.Refuse(p.filter); err != nil {
-			return err
-		}
-		order.Objects = p.target.URL
-		order.Target = source.Target{ID: listing.ObjectsSum()}
-	}
+	order := wire.SnapshotOf(p.target, listing).Order(p.filter.Include, p.filter.Exclude)
+	order.ID = rand.Uint64() | 1
+	order.Sites, order.Selector, order.Hosts = p.selection.Sites, p.selection.Selector, p.selection.Hosts
 	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, p.filter.Choose(listing.Files)
 	for _, e := range files {
 		terms.Size += e.Key.Size

@@ -148,7 +148,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		return err
 	}
 	var report releaseReport
-	retired, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
 			report.Publication, err = node.Publish(ctx, target, files, folder, waiting, func() (err error) {
@@ -196,7 +196,7 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 	if err != nil {
 		return err
 	}
-	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	outcome, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
 		return node.Unpublish(ctx, target, waiting)
 	})
@@ -210,7 +210,7 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 }
 
 func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
-	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	outcome, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
 		return node.Drain(ctx, undo, waiting)
 	})
@@ -226,15 +226,15 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 	return opts.report(cmd, releaseReport{Publication: outcome})
 }
 
-// change calls the daemon, and again if that restarts. All these commands are safe to repeat.
-func (o publishOptions) change(cmd *cobra.Command,
-	call func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error),
-) (outcome local.Publication, _ error) {
-	settings, err := clientSettings(cmd, cmd.Flags())
+// callDaemon calls the daemon, and again if that restarts. So the call must be safe to repeat.
+func callDaemon[T any](cmd *cobra.Command, timeout time.Duration,
+	call func(ctx context.Context, node local.Client, waiting func(string)) (T, error),
+) (outcome T, _ error) {
+	settings, err := clientSettings(cmd, clientFlags(cmd))
 	if err != nil {
 		return outcome, err
 	}
-	ctx, cancel, err := limit(cmd.Context(), o.timeout)
+	ctx, cancel, err := limit(cmd.Context(), timeout)
 	if err != nil {
 		return outcome, err
 	}
@@ -245,17 +245,14 @@ func (o publishOptions) change(cmd *cobra.Command,
 		return err
 	})
 	if lacking := display.Close(); err != nil {
-		return outcome, explainEnd(ctx, err, o.timeout, lacking)
+		return outcome, explainEnd(ctx, err, timeout, lacking)
 	}
 	return outcome, nil
 }
 
 // report names the sites that have not heard, and prints the JSON if that was asked for.
 func (o publishOptions) report(cmd *cobra.Command, outcome releaseReport) error {
-	if len(outcome.Unanswered) > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s did not answer, and will hear of this later.\n",
-			progress.Printable(pull.NameSites(outcome.Unanswered)))
-	}
+	noteUnheard(cmd, outcome.Unanswered)
 	if outcome.Caveat != "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Note that %s.\n", progress.Printable(outcome.Caveat))
 	}
@@ -263,6 +260,12 @@ func (o publishOptions) report(cmd *cobra.Command, outcome releaseReport) error 
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
 	}
 	return nil
+}
+
+func noteUnheard(cmd *cobra.Command, sites []string) {
+	if len(sites) > 0 {
+		cmd.PrintErrf("%s did not answer, and will hear of this later.\n", progress.Printable(pull.NameSites(sites)))
+	}
 }
 
 // userIDs reads the values of --publisher.

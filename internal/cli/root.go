@@ -73,7 +73,8 @@ crosses each site's link to the hub about once.`,
 		SilenceUsage:  true,
 	}
 	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(),
-		newPrefetchCommand(), newAddCommand())
+		newAddCommand())
+	addGroup(root, "Getting files onto many machines:", newPrefetchCommand(), newKeepCommand(), newUnkeepCommand())
 	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newUnpublishCommand())
 	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newNodesCommand(),
 		newDoctorCommand(), newDrainCommand(), newGiveUpCommand())

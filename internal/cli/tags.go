@@ -35,7 +35,7 @@ func runTags(cmd *cobra.Command, opts publishOptions, name string) error {
 	if err := source.CheckPublishedName(name); err != nil {
 		return err
 	}
-	found, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error) {
+	found, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error) {
 		return node.Tags(ctx, name, waiting)
 	})
 	switch {

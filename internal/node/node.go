@@ -43,6 +43,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -142,6 +143,7 @@ type Node struct {
 	console   *jobs.Console
 	fleet     *fleetEnds
 	names     *names.Service
+	orders    *orders.Service
 	table     *replica.Service
 	tableSite tableSite
 	roster    *rosterFile
@@ -243,6 +245,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
+	n.orders = openOrders(n)
 	n.openCollector(files)
 	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
@@ -281,7 +284,7 @@ func (n *Node) openCollector(files *storage.Store) {
 	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
-		Published: n.names, Meaning: n.meaning,
+		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
@@ -321,6 +324,7 @@ func (m machine) Flush() time.Time {
 	due := m.Node.Flush()
 	m.node.roster.tell(m.node.names, m.Node)
 	m.node.tellTable(m.Node)
+	m.node.tellOrders(m.Node)
 	return due
 }
 
@@ -333,6 +337,9 @@ func (n *Node) Run(ctx context.Context) error {
 	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
+	if !n.cfg.embedded() {
+		n.loop.Work(func() { n.orders.Run(n.loop.Context()) })
+	}
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

@@ -22,7 +22,8 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
 	s.Protocol, s.OtherProtocols = wire.Version, n.transport.OtherProtocols()
 	s.Sent, s.Control = n.transport.Sent()
-	var aboutNames []string
+	var aboutNames, aboutOrders []string
+	s.Orders, aboutOrders = n.orders.Status()
 	s.Names, aboutNames = n.names.Status()
 	err := n.loop.CallWithin(ctx, func() {
 		view := n.core.View()
@@ -30,7 +31,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.counters.received
 		s.Helping = view.Helping
 		s.Holdups = n.fleet.currentHoldups()
-		s.Warnings = slices.Concat(s.Warnings, aboutNames, n.collector.Warnings(), n.openFiles.troubles.warnings())
+		s.Warnings = slices.Concat(s.Warnings, aboutNames, aboutOrders, n.collector.Warnings(), n.openFiles.troubles.warnings())
 		s.Quorum = view.Isolated == ""
 		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
 			f := n.openFiles.shownTo(access.Owner{}, n.openFiles.progress(key))

@@ -74,7 +74,8 @@ type NameRequest struct {
 	Report *NameReport `cbor:"10,keyasint,omitzero"`
 	Notice *NameNotice `cbor:"11,keyasint,omitzero"`
 	// Refer asks a coordinator to send a Bind to the first site that answers. If that is its own, the reply is empty.
-	Refer *Binding `cbor:"12,keyasint,omitzero"`
+	Refer  *Binding   `cbor:"12,keyasint,omitzero"`
+	Orders *OrderCall `cbor:"20,keyasint,omitzero"`
 }
 
 // Reach is how far a search goes before it is answered.
@@ -207,7 +208,8 @@ type NameReply struct {
 	Position Position `cbor:"17,keyasint,omitzero"`
 	Recalled Position `cbor:"18,keyasint,omitzero"`
 	// News is set if the request had records that the sender lacked.
-	News bool `cbor:"15,keyasint,omitzero"`
+	News   bool       `cbor:"15,keyasint,omitzero"`
+	Orders OrderReply `cbor:"20,keyasint,omitzero"`
 }
 
 // Keeper is what a node says of its copies of published releases.
@@ -281,12 +283,12 @@ func (r *NameRequest) valid() bool {
 		r.Place != nil && !r.Place.Beside.valid():
 		return false
 	}
-	return r.Hops >= 0 && r.Report.valid() && r.Notice.valid()
+	return r.Hops >= 0 && r.Report.valid() && r.Notice.valid() && r.Orders.valid()
 }
 
 func (r *NameReply) valid() bool {
 	switch {
-	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(),
+	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(), !r.Orders.valid(),
 		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Contacts, validAddr),
 		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid):
 		return false

@@ -25,6 +25,7 @@
 //	volumes               → volumes
 //	resolve order         → waiting…, listing
 //	order                 → jobStatus…
+//	standing, list orders → waiting…, orders
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
@@ -37,6 +38,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
@@ -81,6 +83,8 @@ type request struct {
 	Lent         bool               `json:"lent,omitempty"` // comes with a descriptor
 	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
 	Order        *wire.Order        `json:"order,omitempty"`
+	Standing     *orders.Request    `json:"standing,omitempty"`
+	ListOrders   bool               `json:"list_orders,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
 }
 
@@ -118,6 +122,7 @@ type reply struct {
 	GivenUp      *givenUp          `json:"given_up,omitempty"`
 	Publication  *Publication      `json:"publication,omitempty"`
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
+	Orders       *orders.Report    `json:"orders,omitempty"`
 	Machine      *fleet.Machine    `json:"machine,omitempty"`
 	Fleet        *fleet.Report     `json:"fleet,omitempty"` // without its machines
 }

@@ -142,16 +142,11 @@ func (x *exchange) names(ctx context.Context, r request) error {
 	if !ok {
 		return errUnexpected
 	}
-	waiting := func(reason string) {
-		if reason != "" {
-			x.tell(reply{Waiting: reason})
-		}
-	}
 	if r.Expand != nil {
 		if !source.IsShortID(r.Expand.Prefix) {
 			return errUnexpected
 		}
-		id, err := node.Expand(ctx, r.Expand.Prefix, r.Expand.Token, waiting)
+		id, err := node.Expand(ctx, r.Expand.Prefix, r.Expand.Token, x.waiting)
 		if err != nil {
 			return err
 		}
@@ -164,7 +159,7 @@ func (x *exchange) names(ctx context.Context, r request) error {
 		return errcode.New(errcode.Denied, "only root, the daemon's own user and those that `kettle serve --publisher` "+
 			"lists may publish or unpublish; ask the operator to add you")
 	}
-	outcome, err := x.actOnName(ctx, node, r, waiting)
+	outcome, err := x.actOnName(ctx, node, r, x.waiting)
 	if err != nil {
 		return err
 	}

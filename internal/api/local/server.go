@@ -188,10 +188,17 @@ func (x *exchange) next(ctx context.Context) (received, error) {
 // tell sends a reply and ignores a failure, since read notices that the caller has left.
 func (x *exchange) tell(r reply) { _ = x.send(r, nil) }
 
+// waiting tells the caller why its request waits, if there is a reason.
+func (x *exchange) waiting(reason string) {
+	if reason != "" {
+		x.tell(reply{Waiting: reason})
+	}
+}
+
 func (x *exchange) answer(ctx context.Context) error {
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
-	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil) {
+	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil || r.Standing != nil) {
 		err = x.checkWaiting() // A command that was interrupted while the node was paused must not undo a later one.
 	}
 	switch {
@@ -213,6 +220,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:
 		return x.dispatch(ctx, r.request)
+	case r.Standing != nil, r.ListOrders:
+		return x.standingOrders(ctx, r.Standing)
 	case r.Volumes != nil:
 		return x.volumes(*r.Volumes)
 	case r.Fleet != nil:

@@ -95,6 +95,10 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 		gauge("releases_lacking_copies", "Published releases with fewer than two keepers; only the coordinator counts them.", int64(s.Names.Short))
 		gauge("releases_without_copies", "Those of them with no keeper at all.", int64(s.Names.Lost))
 	}
+	gauge("orders", "Standing orders that select this machine.", int64(s.Orders.Standing))
+	gauge("orders_behind", "Those of them of which it lacks a version.", int64(s.Orders.Behind))
+	gauge("orders_failed", "Those of them that it cannot meet; kettle status says why.", int64(s.Orders.Failed))
+	gauge("orders_lacking_bytes", "Bytes that it lacks of them.", s.Orders.Lacking)
 	gauge("leases", "Leases that the node is working on.", int64(s.Leases))
 	gauge("helping_files", "Files that the node is fetching or holding only for others.", int64(s.Helping))
 	gauge("neighbours", "Links on which the node trades pieces.", int64(s.Neighbours))

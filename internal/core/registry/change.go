@@ -18,6 +18,8 @@ import (
 // keeps and passes on the records that it does not know.
 type record struct {
 	Publish *wire.Binding `json:"publish,omitempty"`
+	Order   *Order        `json:"order,omitempty"`
+	Head    *Head         `json:"head,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, does no more than deciding
@@ -27,6 +29,8 @@ type Change struct {
 	Bind *wire.Binding `json:"bind,omitempty"`
 	// Commit has publishes that need no decision, only the voters' disks: those that another site has bound, and tombstones.
 	Commit []wire.Binding `json:"commit,omitempty"`
+	// Order is a standing order or its end, which needs no decision either.
+	Order *Order `json:"order,omitempty"`
 }
 
 // MaxProposalAge is how long after its copies were last renewed a proposal can be bound. Keepers hold the files for longer, so a
@@ -85,6 +89,8 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 		return Records(bound), encode(Verdict{Bound: bound})
 	case err == nil && len(c.Commit) > 0:
 		return Records(c.Commit...), encode(Verdict{})
+	case err == nil && c.Order != nil && c.Order.Check() == nil:
+		return [][]byte{encode(record{Order: c.Order})}, encode(Verdict{})
 	}
 	return nil, encode(Verdict{Problem: errcode.New(errcode.Invalid, "the voters' leader does not know this change; upgrade the voters")})
 }
@@ -92,21 +98,23 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 // MergeRecord takes in a record, and reports whether that was news.
 func (t *Table) MergeRecord(text []byte) (changed bool) {
 	var r record
-	if json.Unmarshal(text, &r) == nil && r.Publish != nil && r.Publish.Valid() && r.Publish.Sequence > 0 {
+	switch err := json.Unmarshal(text, &r); {
+	case err == nil && r.Publish != nil && r.Publish.Valid() && r.Publish.Sequence > 0:
 		_, changed = t.Merge(*r.Publish)
-		return changed
+	case err == nil && r.Order != nil && r.Order.Check() == nil:
+		if changed = t.setRegister(r.Order.Key(), r.Order.Generation, text); changed {
+			put(&t.orders, r.Order.Key(), *r.Order)
+		}
+	case err == nil && r.Head != nil:
+		if changed = t.setRegister(r.Head.key(), r.Head.Generation, text); changed {
+			heads := t.heads[r.Head.Order]
+			put(&heads, r.Head.key(), *r.Head)
+			put(&t.heads, r.Head.Order, heads)
+		}
+	default:
+		changed = t.addText(text)
 	}
-	key := hash(string(text))
-	in := &t.buckets[key%wire.NameBuckets]
-	if in.unknown[key] != nil || len(text) == 0 {
-		return false
-	}
-	if in.unknown == nil {
-		in.unknown = map[uint64][]byte{}
-	}
-	in.unknown[key] = text
-	in.digest ^= key
-	return true
+	return changed
 }
 
 // Records yields the records from which MergeRecord would rebuild the table.
@@ -122,7 +130,7 @@ func (t *Table) Differing(theirs []uint64, limit int) (records [][]byte) {
 			for _, publishes := range in.publishes {
 				records = append(records, Records(publishes...)...)
 			}
-			records = slices.AppendSeq(records, maps.Values(in.unknown))
+			records = slices.AppendSeq(records, maps.Values(in.texts))
 		}
 	}
 	return records

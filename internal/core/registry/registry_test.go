@@ -139,7 +139,7 @@ func TestAClockThatGoesBackDoesNotKeepATagFromBeingTheLatest(t *testing.T) {
 
 func TestWhatALaterReleaseAddsIsKeptAndPassedOnAndNeverDecided(t *testing.T) {
 	var here, there Table
-	later := []byte(`{"order":{"target":"org/model"}}`)
+	later := []byte(`{"alias":{"target":"org/model"}}`)
 	if _, err := decide(&here, later, time.Time{}); !errcode.Is(err, errcode.Invalid) || here.Digest() != 0 {
 		t.Errorf("an unknown command gives %v", err)
 	}

@@ -1,5 +1,6 @@
 // Package registry is the table of published names, as a state machine that a site's voters keep (change.go). It
-// decides what a name means and whether a tag may be bound (tags.go), and which machines keep a release (placement.go).
+// decides what a name means and whether a tag may be bound (tags.go), which machines keep a release (placement.go),
+// and which versions a standing order asks for (orders.go).
 //
 // The package does no I/O and reads no clock.
 package registry
@@ -40,11 +41,16 @@ type Table struct {
 	byName     map[string][]uint64
 	bySum      map[manifest.Hash][]uint64
 	namespaces map[string]bool
+
+	// registers has the text of each register, by key. The maps after it have their values.
+	registers map[uint64]register
+	orders    map[uint64]Order
+	heads     map[uint64]map[uint64]Head // by the order's key, and then their own
 }
 
 type bucket struct {
 	publishes map[uint64][]wire.Binding // by key
-	unknown   map[uint64][]byte         // records of a later release, by their hashes
+	texts     map[uint64][]byte         // registers and the records of a later release, by their hashes
 	digest    uint64                    // the exclusive or of the hashes of both
 }
 

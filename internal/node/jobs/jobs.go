@@ -65,22 +65,29 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 // run carries an order out. After it succeeds it keeps the files reserved until ctx ends. Otherwise later downloads
 // could evict them while the job is still reported as done. One that turns out damaged is fetched again.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
+	return WithToken(ctx, order, func(token string, from *origin.Credential) error { return c.fetch(ctx, order, token, job, from) })
+}
+
+// WithToken calls use with the daemon's own token, or with none if the order needs none.
+func WithToken(ctx context.Context, order wire.Order, use func(token string, from *origin.Credential) error) error {
 	credential := origin.CredentialFor(source.Address{Target: order.Named()})
 	if !order.Private && order.Objects == "" {
-		return c.fetch(ctx, order, "", job, credential) // Tokens stay out of it, since the hub is asked once for each that differs.
+		return use("", credential) // Tokens stay out of it, since the hub is asked once for each that differs.
 	}
 	return credential.Use(ctx, func(token string) error {
 		if token == "" {
 			return errcode.New(errcode.Denied,
 				"the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
 		}
-		return c.fetch(ctx, order, token, job, credential)
+		return use(token, credential)
 	})
 }
 
 // fetch is run, with one token.
 func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job *jobs.Job, from *origin.Credential) error {
-	listing, want, err := c.list(ctx, order, token, job)
+	listing, want, err := List(ctx, c.host.Resolve, order, token, func(reason string) {
+		c.locked(func(time.Time) { job.Wait(reason) })
+	})
 	if err != nil {
 		return err
 	}
@@ -118,12 +125,13 @@ func (c *Worker) awaitLoss(ctx context.Context, files []source.Entry) bool {
 	}
 }
 
-// list returns an order's listing, and the files that it chooses.
-func (c *Worker) list(ctx context.Context, order wire.Order, token string, job *jobs.Job,
+// Resolver is [Host.Resolve].
+type Resolver func(ctx context.Context, target source.Target, token string, waiting func(reason string)) (source.Listing, bool, error)
+
+// List returns an order's listing, and the files that it chooses.
+func List(ctx context.Context, resolve Resolver, order wire.Order, token string, waiting func(reason string),
 ) (listing source.Listing, want []source.Entry, err error) {
-	listing, _, err = c.host.Resolve(ctx, order.Pinned(), token, func(reason string) {
-		c.locked(func(time.Time) { job.Wait(reason) })
-	})
+	listing, _, err = resolve(ctx, order.Pinned(), token, waiting)
 	if err != nil {
 		return listing, nil, err
 	}
@@ -136,8 +144,8 @@ func (c *Worker) list(ctx context.Context, order wire.Order, token string, job *
 	if !order.Taken.IsZero() {
 		listing.Taken = order.Taken
 	}
-	want = source.Filter{Include: order.Include, Exclude: order.Exclude}.Choose(listing.Files)
-	if len(want) == 0 {
+	filter := source.Filter{Include: order.Include, Exclude: order.Exclude}
+	if want, err = filter.Choose(listing.Files), listing.Refuse(filter); err == nil && len(want) == 0 {
 		err = errcode.New(errcode.FileNotFound, "no file matches; check that this node's --hub has the same repository")
 	}
 	return listing, want, err

@@ -66,6 +66,9 @@ func NewWorker(cfg Config, l *loop.Queue, host Host) *Worker {
 	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), jobs: map[uint64]*job{}}
 }
 
+// Name returns the machine's host name, which may be empty.
+func (c *Worker) Name() string { return c.name }
+
 func (c *Worker) locked(f func(now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -191,6 +191,8 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		return s.serveSync(ctx, *r.Sync, link.Site(), r.Hops)
 	case r.Search != nil:
 		return s.search(ctx, *r.Search, r.Hops), nil
+	case r.Orders != nil:
+		return s.routeOrders(ctx, *r.Orders, r.Hops)
 	case r.Bind != nil:
 		bound, _, err := s.bind(ctx, *r.Bind)
 		if err == nil {

@@ -17,8 +17,10 @@
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
 //	publish.go      publish and unpublish
+//	tags.go         listing tags, and retiring old ones
 //	recruit.go      getting other nodes to keep a release, for a publish or a drain
 //	drain.go        retiring a node
+//	orders.go       what standing orders need of the table and the links
 //
 // In a fleet without namespaces, a member makes one call as it starts, and no more. Only the sites go on polling.
 package names
@@ -100,6 +102,7 @@ type Service struct {
 	calls   *caller
 	copies  *copies
 	finds   finds
+	orders  OrderHandler
 
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
@@ -233,9 +236,9 @@ func (s *Service) findCoordinator() (addr wire.Addr, own *coordinator, term cont
 	return s.site.Coordinator, s.own, s.term
 }
 
-// Status describes the site's voters, and what is wrong with its names. It is nil in a fleet without namespaces.
+// Status describes the site's voters, and what is wrong with its names. It is nil in a fleet without namespaces or orders.
 func (s *Service) Status() (_ *status.Names, warnings []string) {
-	if !s.inUse() || !s.cfg.Self.IsValid() {
+	if !s.hasVoters() || !s.cfg.Self.IsValid() {
 		return nil, nil
 	}
 	voters := s.replica.Status()

@@ -26,7 +26,8 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	if err != nil {
 		return source.Listing{}, err
 	}
-	files, err := s.filesOf(ctx, b, waiting)
+	b.Name = target.Repo // as the caller spells it
+	listing, err := s.Listing(ctx, b, waiting)
 	if errcode.Is(err, errcode.RevisionNotFound) && source.MeansLatest(target.Revision) { // Another tag is the latest now.
 		return s.Resolve(ctx, target, waiting)
 	}
@@ -39,14 +40,20 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 				"is the later one; the next publish settles that"
 		}
 	})
-	_, name := source.SplitRepo(target.Repo)
+	listing.Published = &source.Publication{
+		Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
+	}
+	return listing, nil
+}
+
+// Listing returns the files of a binding. It waits until a machine that has their list answers.
+func (s *Service) Listing(ctx context.Context, b wire.Binding, waiting func(reason string)) (source.Listing, error) {
+	files, err := s.filesOf(ctx, b, waiting)
+	_, name := source.SplitRepo(b.Name)
 	info, _ := json.Marshal(map[string]any{"id": name, "tags": []string{}}) // It is plain data.
 	return source.Listing{
-		Repo: target.Repo, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info,
-		Published: &source.Publication{
-			Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
-		},
-	}, nil
+		Repo: b.Name, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info, Published: &source.Publication{Tag: b.Tag},
+	}, err
 }
 
 // lookUp returns the binding that a target means, and why that may be behind. It waits for nobody for long: without the

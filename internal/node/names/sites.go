@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -37,9 +39,7 @@ func (c *coordinator) enlist() (sites []*poller) {
 			c.sites[site] = p
 			c.spawn(func() {
 				_, _ = c.syncSite(p, wire.NameSync{}) // It asks no voters, since those of a new site wait for its outcome.
-				for ok := true; ok; ok = pause(c.ctx, beatPause, p.wake) {
-					c.poll(p)
-				}
+				c.keepPolling(p)
 			})
 		} else if len(seeds) > 0 {
 			p.seeds = seeds
@@ -49,6 +49,20 @@ func (c *coordinator) enlist() (sites []*poller) {
 		sites = append(sites, c.sites[site])
 	}
 	return sites
+}
+
+// keepPolling polls a site now and then, and at once when the table has changed. It ends with the role.
+func (c *coordinator) keepPolling(p *poller) {
+	for c.ctx.Err() == nil {
+		changed := c.table.watch(func(*registry.Table) {})
+		c.poll(p)
+		select {
+		case <-c.ctx.Done():
+		case <-changed:
+		case <-p.wake:
+		case <-time.After(beatPause):
+		}
+	}
 }
 
 // syncSite is exchange for another site.

@@ -38,10 +38,12 @@ type Table struct {
 
 	mu    sync.RWMutex // is taken after every other lock
 	table registry.Table
+	// next is closed at the next change.
+	next chan struct{}
 }
 
 // NewTable returns an empty table.
-func NewTable() *Table { return &Table{changed: make(chan struct{}, 1)} }
+func NewTable() *Table { return &Table{changed: make(chan struct{}, 1), next: make(chan struct{})} }
 
 // Merge is [registry.Table.MergeRecord].
 func (t *Table) Merge(record []byte) (changed bool) {
@@ -49,6 +51,8 @@ func (t *Table) Merge(record []byte) (changed bool) {
 	defer t.mu.Unlock()
 	if changed = t.table.MergeRecord(record); changed {
 		signal(t.changed)
+		close(t.next)
+		t.next = make(chan struct{})
 	}
 	return changed
 }
@@ -72,10 +76,14 @@ func (t *Table) Decide(command []byte) (records [][]byte, answer []byte) {
 }
 
 // read calls f with the table, which f must neither change nor keep.
-func (t *Table) read(f func(t *registry.Table)) {
+func (t *Table) read(f func(t *registry.Table)) { t.watch(f) }
+
+// watch is read. Its result is closed at the next change.
+func (t *Table) watch(f func(t *registry.Table)) (changed <-chan struct{}) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	f(&t.table)
+	return t.next
 }
 
 func (s *Service) read(f func(t *registry.Table)) { s.table.read(f) }
@@ -96,9 +104,12 @@ func (s *Service) save(ctx context.Context) error {
 	return s.replica.Save(ctx)
 }
 
+// hasVoters reports whether the site is known to keep a table: for a namespace, or for a standing order.
+func (s *Service) hasVoters() bool { return s.inUse() || s.table.Digest() != 0 }
+
 // agree returns once this node has all that its site's voters had committed at the call.
 func (s *Service) agree(ctx context.Context) error {
-	if !s.inUse() {
+	if !s.hasVoters() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
@@ -140,6 +151,6 @@ func (s *Service) WithTrouble(reason string) string {
 }
 
 func (s *Service) errNoMajority() error {
-	return errcode.New(errcode.Unavailable, "a change of names needs a majority of the voters of site %s; %s",
+	return errcode.New(errcode.Unavailable, "a change of names or orders needs a majority of the voters of site %s; %s",
 		s.cfg.Site, cmp.Or(s.replica.Status().Trouble, "see `kettle status`"))
 }

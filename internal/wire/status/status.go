@@ -46,12 +46,23 @@ type Node struct {
 	// Diagnosis says, in a sentence, why pulls are no faster than they are.
 	Diagnosis string `json:"diagnosis,omitempty"`
 	Counts    Counts `json:"counts"`
-	// Kept has the bytes that are never evicted, by the reason: published, pinned, added or held.
+	// Kept has the bytes that are never evicted, by the reason: published, pinned, added, ordered or held.
 	Kept map[string]int64 `json:"kept,omitempty"`
 	// Holdups are the machines of the site that others are waiting for.
 	Holdups []Holdup `json:"holdups,omitempty"`
-	// Names is set in a fleet that has a namespace.
-	Names *Names `json:"names,omitempty"`
+	// Names is set in a fleet that has a namespace or a standing order.
+	Names  *Names `json:"names,omitempty"`
+	Orders Orders `json:"orders,omitzero"`
+}
+
+// Orders counts the standing orders that select a node.
+type Orders struct {
+	Standing int `json:"standing"`
+	// Behind are those of which it lacks something, and Failed those of them whose last attempt failed.
+	Behind int `json:"behind"`
+	Failed int `json:"failed"`
+	// Lacking is the bytes that it is known to lack.
+	Lacking int64 `json:"lacking"`
 }
 
 // Names describes a site's published names.

@@ -1,0 +1,117 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/jobs"
+	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/node/orders"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// This file connects the node to package orders, which carries out standing orders.
+
+func openOrders(n *Node) *orders.Service {
+	self := wire.MachineInfo{Addr: n.cfg.Listen, Name: n.jobWorker.Name(), Labels: n.cfg.Labels}
+	service := orders.Open(orders.Config{Data: n.cfg.Data, Site: n.cfg.Site, Self: self, Log: n.cfg.Log}, n.names, ordersHost{n})
+	n.names.ServeOrders(service.Serve)
+	return service
+}
+
+// tellOrders passes on the site's coordinator and size. Only the loop calls it.
+func (n *Node) tellOrders(node *core.Node) {
+	coordinator, _ := node.Coordinator()
+	n.orders.Observe(coordinator, len(n.roster.listed))
+}
+
+// ChangeOrder is [orders.Service.Change].
+func (n *Node) ChangeOrder(ctx context.Context, r orders.Request, waiting func(reason string)) (orders.Report, error) {
+	sites := append(slices.Sorted(maps.Keys(n.reloaded.Load().Remotes)), n.cfg.Site)
+	for _, site := range r.Order.Sites {
+		if !r.End && !slices.Contains(sites, site) {
+			return orders.Report{}, errcode.New(errcode.Invalid,
+				"there is no site %q; this one knows of %s, and learns of others from --remote", site, strings.Join(sites, ", "))
+		}
+	}
+	return n.orders.Change(ctx, r, waiting)
+}
+
+// ListOrders is [orders.Service.List].
+func (n *Node) ListOrders(ctx context.Context, operator bool, waiting func(reason string)) (orders.Report, error) {
+	return n.orders.List(ctx, operator, waiting)
+}
+
+// SurveyOrders is [orders.Service.Survey], for anyone to read.
+func (n *Node) SurveyOrders(ctx context.Context) (orders.Report, error) {
+	return n.orders.Survey(ctx, false)
+}
+
+// keptForFleet implements gc.Publications, for both published copies and standing orders.
+type keptForFleet struct {
+	*names.Service
+	orders *orders.Service
+}
+
+// Kept implements gc.Publications.
+func (k keptForFleet) Kept() ([]inventory.Release, error) {
+	published, err := k.Service.Kept()
+	return append(published, k.orders.Kept()...), err
+}
+
+// ordersHost implements orders.Host.
+type ordersHost struct{ *Node }
+
+// Repositories implements orders.Host.
+func (n ordersHost) Repositories(ctx context.Context, org source.Organisation, token string) ([]hf.Repository, error) {
+	return n.origin.Hub.Repositories(ctx, org.Kind, org.Owner, cmp.Or(token, origin.Token()))
+}
+
+// Has implements orders.Host.
+func (n ordersHost) Has(files []source.Entry) bool { return namesHost(n).Has(files) }
+
+// Roster implements orders.Host.
+func (n ordersHost) Roster(ctx context.Context) ([]wire.Addr, []wire.Addr, error) {
+	var members, present []wire.Addr
+	if err := n.loop.CallWithin(ctx, func() { members, present = n.roster.listed, n.core.Present() }); err != nil {
+		return nil, nil, err
+	}
+	return members, present, nil
+}
+
+// Get implements orders.Host.
+func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.Observer) error {
+	order, resolve := task.Order(task.Filter.Include, task.Filter.Exclude), jobs.Resolver(n.Resolve)
+	if task.Binding.Name != "" { // The table has just said what the tag means, so the voters need not be asked.
+		resolve = func(ctx context.Context, _ source.Target, _ string, waiting func(string)) (source.Listing, bool, error) {
+			listing, err := n.names.Listing(ctx, task.Binding, waiting)
+			return listing, false, err
+		}
+	}
+	waiting := func(reason string) { observer.Progress(status.File{Waiting: reason}) }
+	return jobs.WithToken(ctx, order, func(token string, from *origin.Credential) error {
+		listing, files, err := jobs.List(ctx, resolve, order, token, waiting)
+		if err != nil {
+			return err
+		}
+		waiting("")
+		observer.Listed(listing, files)
+		return jobHost(n).Fetch(ctx, order.Named(), listing, files, token,
+			func(f status.File) {
+				from.Holds(f.Key, f.Held)
+				observer.Progress(f)
+			},
+			func(source.Entry, storage.Record, string) error { return nil })
+	})
+}

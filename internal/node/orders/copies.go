@@ -1,0 +1,333 @@
+package orders
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+const (
+	// checkPause spaces the looks at whether the store still has the files.
+	checkPause = 2 * time.Second
+	// stallTime is how long a version may make no progress before the next of its order starts as well.
+	stallTime = 10 * time.Second
+	// A version that has failed is tried again after firstRetry, and then after twice as long each time, up to lastRetry.
+	firstRetry, lastRetry = time.Second, time.Minute
+)
+
+// copies are the versions that the orders have this machine keep.
+//
+// A version that is no longer wanted stays kept while it stands in for a newer one that is still on its way. So a machine
+// that has had N whole versions goes on having N, unless the newer one needs their room.
+type copies struct {
+	*Service
+	disk    disk
+	wake    chan struct{}
+	workers sync.WaitGroup
+
+	guard sync.Mutex // guards what follows, and the copies' fields; never held during I/O
+	byID  map[uint64]*orderedCopy
+	aims  []goal // as of the last review
+}
+
+// orderedCopy is one version that is kept, or being fetched, for one order.
+type orderedCopy struct {
+	// stored has no files until they have been listed. They are protected from then on.
+	stored
+	// whole is set while the store has every file, and saved while the disk has the record.
+	whole, saved bool
+	cancel       context.CancelFunc // is set while it is being fetched
+
+	held    map[string]int64 // by path
+	waiting map[string]string
+	moved   time.Time
+	// problem is why the last attempt failed. The next is due at retryAt.
+	problem error
+	backoff time.Duration
+	retryAt time.Time
+}
+
+// lacksRoom reports whether the version has turned out not to fit, and is not being tried again just now.
+func (k *orderedCopy) lacksRoom() bool {
+	return k.cancel == nil && !k.whole && errcode.Is(k.problem, errcode.NoSpace)
+}
+
+func openCopies(s *Service) *copies {
+	c := &copies{Service: s, disk: diskIn(s.cfg), wake: make(chan struct{}, 1), byID: map[uint64]*orderedCopy{}}
+	for id, record := range c.disk.load() {
+		c.byID[id] = &orderedCopy{stored: record, whole: true, saved: true}
+	}
+	return c
+}
+
+// run keeps the copies in line with the table and the store, until ctx ends.
+func (c *copies) run(ctx context.Context) {
+	defer c.workers.Wait()
+	for ctx.Err() == nil {
+		goals, changed := c.goals(func(o registry.Order) bool { return o.Selects(c.cfg.Site, c.cfg.Self) })
+		for again := true; again; {
+			c.inspect()
+			c.record(c.review(ctx, goals))
+			signal(c.news)
+			var check <-chan time.Time
+			if len(goals) > 0 {
+				check = time.After(checkPause)
+			}
+			select {
+			case <-c.wake:
+			case <-check:
+			case <-changed:
+				again = false
+			case <-ctx.Done():
+				again = false
+			}
+		}
+	}
+}
+
+// where returns the records of the copies that pass a test, by ID. Only run adds and removes copies, so they are still there
+// when it next takes the lock.
+func (c *copies) where(test func(*orderedCopy) bool) map[uint64]stored {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	found := map[uint64]stored{}
+	for id, k := range c.byID {
+		if test(k) {
+			found[id] = k.stored
+		}
+	}
+	return found
+}
+
+// inspect finds the copies that have lost a file.
+func (c *copies) inspect() {
+	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole }) {
+		if !c.host.Has(record.Files) {
+			c.guard.Lock()
+			c.byID[id].whole = false
+			c.guard.Unlock()
+		}
+	}
+}
+
+// record brings the disk into line with the copies. What fails is tried again after the next review.
+func (c *copies) record(ended []uint64) {
+	for _, id := range ended {
+		c.disk.remove(id)
+	}
+	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole && !k.saved }) {
+		err := c.disk.save(id, record)
+		c.guard.Lock()
+		c.byID[id].saved, c.byID[id].problem = err == nil, err
+		c.guard.Unlock()
+	}
+}
+
+// review starts the fetches that are due, and ends the copies that no goal needs. It returns those of them that are on the disk.
+func (c *copies) review(ctx context.Context, goals []goal) (ended []uint64) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	c.aims = goals
+	needed := map[uint64]bool{}
+	for _, g := range goals {
+		for _, id := range c.pursue(ctx, g) {
+			needed[id] = true
+		}
+	}
+	for id, k := range c.byID {
+		if needed[id] {
+			continue
+		}
+		if delete(c.byID, id); k.cancel != nil {
+			k.cancel()
+		}
+		if k.saved {
+			ended = append(ended, id)
+		}
+	}
+	for _, k := range c.byID {
+		if len(ended) > 0 && k.lacksRoom() {
+			k.retryAt = time.Time{}
+			signal(c.wake)
+		}
+	}
+	return ended
+}
+
+// pursue starts a goal's next fetch, and returns the IDs of the copies that it needs. Its versions are fetched one at a time, so
+// that the newest has the links and the room first. The caller holds guard.
+func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
+	key := g.order.Key()
+	busy, coming := false, 0
+	for _, task := range g.tasks {
+		id := g.id(task)
+		needed = append(needed, id)
+		k := c.byID[id]
+		if k == nil {
+			k = &orderedCopy{stored: stored{Order: key}}
+			c.byID[id] = k
+		}
+		if k.whole {
+			continue
+		}
+		if !errcode.Is(k.problem, errcode.NoSpace) {
+			coming++
+		}
+		if k.cancel == nil && !busy && !time.Now().Before(k.retryAt) {
+			c.fetch(ctx, g.order, task, k)
+		}
+		busy = busy || k.cancel != nil && time.Since(k.moved) < stallTime
+	}
+	var outdated []uint64
+	for id, k := range c.byID {
+		if k.Order == key && k.whole && !slices.Contains(needed, id) {
+			outdated = append(outdated, id)
+		}
+	}
+	slices.SortFunc(outdated, func(a, b uint64) int { return c.byID[b].Arrived.Compare(c.byID[a].Arrived) })
+	return append(needed, outdated[:min(coming, len(outdated))]...)
+}
+
+// fetch starts to get a copy's files. The caller holds guard.
+func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *orderedCopy) {
+	ctx, cancel := context.WithCancel(ctx)
+	k.cancel, k.moved = cancel, time.Now()
+	k.held, k.waiting = map[string]int64{}, map[string]string{}
+	c.workers.Go(func() {
+		defer signal(c.wake)
+		defer cancel()
+		err := c.host.Get(ctx, task, observer{c, k, task})
+		c.guard.Lock()
+		defer c.guard.Unlock()
+		log := c.cfg.Log.With("by", order.By, "release", task.Target, "version", task.Commit)
+		switch {
+		case err == nil:
+			k.Arrived, k.backoff = time.Now(), 0
+			log.Info("keeping a release for a standing order")
+		case ctx.Err() == nil && k.problem == nil:
+			log.Warn("cannot keep a release for a standing order", "error", err)
+		}
+		if err != nil {
+			k.backoff = min(max(2*k.backoff, firstRetry), lastRetry)
+			k.retryAt = time.Now().Add(k.backoff/2 + rand.N(k.backoff/2))
+		}
+		k.cancel, k.whole, k.problem, k.held, k.waiting = nil, err == nil, err, nil, nil
+	})
+}
+
+// observer implements Observer for one fetch.
+type observer struct {
+	*copies
+	copy *orderedCopy
+	task Task
+}
+
+func (o observer) Listed(listing source.Listing, files []source.Entry) {
+	var revisions []string
+	if tag := o.task.Binding.Tag; tag != "" {
+		revisions = []string{tag}
+	}
+	id := cmp.Or(o.task.Binding.ID, o.task.Target.ID)
+	title := inventory.NewRelease(listing, revisions, id).Title
+	o.guard.Lock()
+	defer o.guard.Unlock()
+	o.copy.Title, o.copy.ID, o.copy.Files = title, id, files
+}
+
+func (o observer) Progress(f status.File) {
+	o.guard.Lock()
+	defer o.guard.Unlock()
+	k := o.copy
+	if k.cancel == nil {
+		return
+	}
+	if f.Held > k.held[f.Path] {
+		k.held[f.Path], k.moved, k.problem = f.Held, time.Now(), nil
+	}
+	if k.waiting[f.Path] = f.Waiting; f.Waiting == "" {
+		delete(k.waiting, f.Path)
+	}
+}
+
+// standing is how far this machine is with one goal.
+type standing struct {
+	goal
+	wire.Progress
+}
+
+// progress describes each order that selects this machine.
+func (c *copies) progress() (all []standing) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for _, g := range c.aims {
+		p := wire.Progress{Phase: wire.Done}
+		for _, task := range g.tasks {
+			c.byID[g.id(task)].addTo(&p)
+		}
+		p.Size = min(p.Size, wire.MaxProgress)
+		p.Held, p.Why = min(p.Held, p.Size), jobs.Clip(p.Why)
+		all = append(all, standing{g, p})
+	}
+	return all
+}
+
+// addTo counts a copy in the progress of its order. A failure outranks a wait, and a newer version an older one.
+func (k *orderedCopy) addTo(p *wire.Progress) {
+	for _, e := range k.Files {
+		if p.Size += e.Key.Size; k.whole {
+			p.Held += e.Key.Size
+		} else {
+			p.Held += k.held[e.Path]
+		}
+	}
+	switch {
+	case p.Phase == wire.Failed, k.whole && k.saved:
+	case k.problem != nil:
+		p.Phase, p.Why = wire.Failed, k.problem.Error()
+	case len(k.waiting) > 0 && p.Why == "":
+		p.Phase, p.Why = wire.Working, slices.Min(slices.Collect(maps.Values(k.waiting)))
+	default:
+		p.Phase = wire.Working
+	}
+}
+
+// Kept returns the releases that the orders have this node keep. It does no I/O.
+func (s *Service) Kept() (releases []inventory.Release) {
+	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.Files != nil && (k.saved || !k.lacksRoom()) }) {
+		releases = append(releases, record.release())
+	}
+	return releases
+}
+
+// Status counts the orders that select this node, and warns of those that it has failed. Any user may read both.
+func (s *Service) Status() (counts status.Orders, warnings []string) {
+	for _, p := range s.copies.progress() {
+		counts.Standing++
+		counts.Lacking += p.Size - p.Held
+		if p.Phase != wire.Done {
+			counts.Behind++
+		}
+		if p.Phase != wire.Failed {
+			continue
+		}
+		counts.Failed++
+		if p.private() {
+			p.order.Target, p.Why = hidden, askOperator
+		}
+		warnings = append(warnings, fmt.Sprintf("this machine cannot keep %s as ordered: %s", p.order.Target, p.Why))
+	}
+	return counts, warnings
+}

@@ -1,0 +1,249 @@
+package orders
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// An origin cannot say when it has something new, so it has to be asked. The coordinator has one selected machine, the scout,
+// do that for the site, and puts what it saw into the table. The scout uses its own daemon's token, which it needs for the
+// files in any case.
+
+const (
+	// lookTime bounds one look, and answerTime the wait before the scout says that it is still looking.
+	lookTime, answerTime = 2 * time.Minute, 2 * time.Second
+	// sightingLife is how long the outcome of a look waits to be collected.
+	sightingLife = 2 * answerTime
+)
+
+// scouts is both sides of that: the coordinator's, and a scout's.
+type scouts struct {
+	*Service
+	// requests has the looks that run is to start.
+	requests chan *look
+
+	guard sync.Mutex // guards what follows, and the looks' replies
+	looks map[uint64]*look
+	// trouble has, on the coordinator, why the last look for each order may have missed something.
+	trouble map[uint64]string
+}
+
+// look is one round of asking the origin about the order with a key.
+type look struct {
+	key   uint64
+	reply wire.OrderReply
+	ended time.Time
+	done  chan struct{}
+}
+
+func newScouts(s *Service) *scouts {
+	return &scouts{Service: s, requests: make(chan *look), looks: map[uint64]*look{}, trouble: map[uint64]string{}}
+}
+
+// run makes the looks that this node is asked for and, while it coordinates, has every order watched. It ends with ctx.
+func (s *scouts) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	type terms struct{ key, generation uint64 }
+	watches := map[terms]context.CancelFunc{}
+	for ctx.Err() == nil {
+		orders, changed := s.standing()
+		ended := watches
+		watches = map[terms]context.CancelFunc{}
+		for _, o := range orders {
+			if s.observed().coordinator != s.cfg.Self.Addr || !o.Covers(s.cfg.Site) {
+				continue
+			}
+			id := terms{o.Key(), o.Generation}
+			if watches[id] = ended[id]; watches[id] == nil {
+				watching, cancel := context.WithCancel(ctx)
+				watches[id] = cancel
+				workers.Go(func() { s.watch(watching, o) })
+			}
+			delete(ended, id)
+		}
+		for _, cancel := range ended {
+			cancel()
+		}
+		select {
+		case l := <-s.requests:
+			workers.Go(func() { s.look(ctx, l) })
+		case <-changed:
+		case <-s.moved:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// watch has the origin asked about an order at its interval, until ctx ends. A scout stays one until it has trouble.
+func (s *scouts) watch(ctx context.Context, o registry.Order) {
+	defer s.setTrouble(o.Key(), "")
+	var scout wire.Addr // The first reports say who can be one.
+	backoff := firstRetry
+	for wait := reportPause; loop.Sleep(ctx, wait) == nil; {
+		if published, err := s.isPublished(ctx, o, func(string) {}); published || err != nil || !o.Single().ID.IsZero() {
+			return
+		}
+		if !scout.IsValid() {
+			if scout, wait = s.choose(ctx, o, backoff > firstRetry), min(firstRetry, o.Interval); !scout.IsValid() {
+				continue
+			}
+		}
+		if s.send(ctx, scout, o) {
+			wait, backoff = o.Interval, firstRetry
+		} else {
+			scout, wait, backoff = wire.Addr{}, min(backoff, o.Interval), min(2*backoff, lookTime)
+		}
+	}
+}
+
+// choose returns a selected machine that answers, if there is one. After a failure it may return this one instead, since a
+// firewall may keep it from calling any other.
+func (s *scouts) choose(ctx context.Context, o registry.Order, failed bool) wire.Addr {
+	_, present, _ := s.host.Roster(ctx) // Without it there is nobody to choose.
+	candidates := s.board.selected(s.cfg.Site, o, present)
+	const ownTurns = 4
+	switch {
+	case len(candidates) == 0:
+		return wire.Addr{}
+	case failed && rand.N(ownTurns) == 0:
+		return s.cfg.Self.Addr
+	}
+	return candidates[rand.N(len(candidates))]
+}
+
+// send has a scout make one look, and records what it saw. It reports whether that was everything.
+func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) (ok bool) {
+	for {
+		reply, _, err := s.fleet.CallOrders(ctx, scout, wire.OrderCall{Look: o.Key()})
+		if ctx.Err() != nil {
+			return false
+		}
+		if err != nil {
+			reply.Trouble = err.Error()
+		}
+		if reply.Trouble != "" {
+			s.setTrouble(o.Key(), jobs.Clip(fmt.Sprintf("on %s: %s", scout, reply.Trouble)))
+		} else if !reply.Pending {
+			s.setTrouble(o.Key(), "")
+		}
+		if !reply.Pending {
+			var records [][]byte
+			s.fleet.Read(func(t *registry.Table) { records = t.Sighted(s.cfg.Site, o, reply.Sightings, time.Now()) })
+			s.fleet.Learn(records...)
+			return reply.Trouble == ""
+		}
+	}
+}
+
+func (s *scouts) setTrouble(key uint64, trouble string) {
+	s.guard.Lock()
+	defer s.guard.Unlock()
+	if s.trouble[key] = trouble; trouble == "" {
+		delete(s.trouble, key)
+	}
+}
+
+func (s *scouts) troubleWith(key uint64) string {
+	s.guard.Lock()
+	defer s.guard.Unlock()
+	return s.trouble[key]
+}
+
+// serveLook starts a look unless one is under way, and waits a while for its outcome.
+func (s *scouts) serveLook(ctx context.Context, key uint64) wire.OrderReply {
+	s.guard.Lock()
+	maps.DeleteFunc(s.looks, func(_ uint64, l *look) bool { return !l.reply.Pending && time.Since(l.ended) > sightingLife })
+	l, running := s.looks[key]
+	if !running {
+		l = &look{key: key, reply: wire.OrderReply{Pending: true}, done: make(chan struct{})}
+		s.looks[key] = l
+	}
+	s.guard.Unlock()
+	if !running {
+		select {
+		case s.requests <- l:
+		case <-ctx.Done():
+			s.finish(l, nil, ctx.Err())
+		}
+	}
+	select {
+	case <-l.done:
+	case <-time.After(answerTime):
+	}
+	s.guard.Lock()
+	defer s.guard.Unlock()
+	if !l.reply.Pending {
+		delete(s.looks, key)
+	}
+	return l.reply
+}
+
+// look asks the origin.
+func (s *scouts) look(ctx context.Context, l *look) {
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	targets, problem := s.targets(ctx, l.key)
+	var seen []wire.Snapshot
+	for _, target := range targets {
+		listing, remembered, err := s.host.ResolveOrder(ctx, target, "", func(reason string) {
+			s.guard.Lock()
+			defer s.guard.Unlock()
+			l.reply.Trouble = jobs.Clip(reason)
+		})
+		if ctx.Err() != nil || err == nil && remembered { // An old listing must never roll the site back.
+			err = errcode.New(errcode.Unavailable, "the origin is failing, so the newest version of %s is not known", target)
+		}
+		if problem = cmp.Or(problem, err); err == nil {
+			seen = append(seen, wire.SnapshotOf(target, listing))
+		}
+	}
+	s.finish(l, seen, problem)
+}
+
+func (s *scouts) finish(l *look, seen []wire.Snapshot, problem error) {
+	s.guard.Lock()
+	defer s.guard.Unlock()
+	if l.reply, l.ended = (wire.OrderReply{Sightings: seen}), time.Now(); problem != nil {
+		l.reply.Trouble = jobs.Clip(problem.Error())
+	}
+	close(l.done)
+}
+
+// targets returns what to look up for an order. Of an organisation, that is only what has changed by the hub's list.
+func (s *scouts) targets(ctx context.Context, key uint64) (targets []source.Target, _ error) {
+	var o registry.Order
+	var known bool
+	if s.fleet.Read(func(t *registry.Table) { o, known = t.Order(key) }); !known || o.Ended {
+		return nil, errcode.New(errcode.Unavailable, "it has not heard of the order yet")
+	}
+	org, many := o.Organisation()
+	if !many {
+		return []source.Target{o.Single()}, nil
+	}
+	repos, err := s.host.Repositories(ctx, org, "")
+	for _, repo := range repos {
+		target, member := org.Member(repo.Name)
+		if !member || !repo.Modified.IsZero() && repo.Modified.Before(o.Dormant) || o.Skipped.Has(repo.Name) {
+			continue
+		}
+		s.fleet.Read(func(t *registry.Table) {
+			if !t.IsHead(s.cfg.Site, o, wire.Snapshot{Target: target, Commit: repo.Commit}) {
+				targets = append(targets, target)
+			}
+		})
+	}
+	return targets, err
+}

@@ -1,0 +1,206 @@
+package orders
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// testSite is some services that share one table and one hub. The first coordinates. Its tests run on a simulated clock.
+type testSite struct {
+	t        *testing.T
+	machines []*machine
+
+	mu      sync.Mutex // guards what follows, and the machines' fields
+	table   registry.Table
+	changed chan struct{}
+	repos   []hf.Repository
+	// remembered, if set, is the commit that stands in for the hub's answer.
+	remembered     string
+	lookups, calls int
+}
+
+// machine implements Fleet and Host. Each version has one file, which is named after its commit.
+type machine struct {
+	*testSite
+	service *Service
+	stored  map[string]bool
+	// stuck has the commits that never arrive, and failures the errors of those that fail.
+	stuck    map[string]bool
+	failures map[string]error
+	silent   bool
+}
+
+// onSite runs a test on a site whose hub has org/model at the commit "a".
+func onSite(t *testing.T, size int, test func(*testSite)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &testSite{t: t, changed: make(chan struct{}), repos: []hf.Repository{{Name: "org/model", Commit: "a"}}}
+		for i := range size {
+			m := &machine{testSite: s, stored: map[string]bool{}, stuck: map[string]bool{}, failures: map[string]error{}}
+			self := wire.MachineInfo{Addr: wiretest.Addr(i + 1)}
+			m.service = Open(Config{Data: t.TempDir(), Site: "here", Self: self, Log: slog.New(slog.DiscardHandler)}, m, m)
+			m.service.Observe(wiretest.Addr(1), size)
+			s.machines = append(s.machines, m)
+		}
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for _, m := range s.machines {
+			running.Go(func() { m.service.Run(t.Context()) })
+		}
+		test(s)
+	})
+}
+
+// do changes the site, and lets a few minutes pass.
+func (s *testSite) do(change func()) {
+	s.locked(change)
+	time.Sleep(3 * time.Minute)
+}
+
+func (s *testSite) locked(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
+
+func (s *testSite) push(commit string) { s.do(func() { s.repos[0].Commit = commit }) }
+
+func (s *testSite) keep(target string, newest int, since time.Duration) {
+	s.t.Helper()
+	r := Request{Order: wire.StandingOrder{Target: target, Newest: newest, Interval: 30 * time.Second}, Since: since}
+	if _, err := s.machines[0].service.Change(s.t.Context(), r, func(string) {}); err != nil {
+		s.t.Fatal(err)
+	}
+	s.do(func() {})
+}
+
+func (s *testSite) tally() wire.OrderTally {
+	s.t.Helper()
+	report, err := s.machines[0].service.Survey(s.t.Context(), true)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return report.Orders[0].Progress[0]
+}
+
+// wantKept checks which whole versions the machine protects.
+func (m *machine) wantKept(want ...string) {
+	m.t.Helper()
+	var got []string
+	for _, r := range m.service.Kept() {
+		if m.Has([]source.Entry{{Path: r.Version}}) {
+			got = append(got, r.Version)
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		m.t.Fatalf("%s keeps %q, not %q", m.service.cfg.Self.Addr, got, want)
+	}
+}
+
+func (s *testSite) Read(f func(*registry.Table)) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f(&s.table)
+	return s.changed
+}
+
+func (s *testSite) Learn(records ...[]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, record := range records {
+		if s.table.MergeRecord(record) {
+			close(s.changed)
+			s.changed = make(chan struct{})
+		}
+	}
+}
+
+func (*testSite) CatchUp(context.Context, func(string)) ([]string, error) { return nil, nil }
+
+func (s *testSite) ChangeOrders(_ context.Context, _ func(string), choose func(*registry.Table) ([]registry.Order, error),
+) (_ []string, err error) {
+	var orders []registry.Order
+	s.Read(func(t *registry.Table) { orders, err = choose(t) })
+	for _, o := range orders {
+		records, _ := new(registry.Table).Decide(registry.Change{Order: &o}.Encode(), time.Now())
+		s.Learn(records...)
+	}
+	return nil, err
+}
+
+func (s *testSite) CallOrders(ctx context.Context, member wire.Addr, call wire.OrderCall) (wire.OrderReply, []string, error) {
+	to := s.machines[0]
+	if call.Reach == wire.ReachNode {
+		to = s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.service.cfg.Self.Addr == member })]
+	}
+	var silent bool
+	if s.locked(func() { s.calls, silent = s.calls+1, to.silent }); silent {
+		return wire.OrderReply{}, nil, errors.New("it does not answer")
+	}
+	reply, err := to.service.Serve(ctx, call)
+	return reply, nil, err
+}
+
+func (*testSite) OwnsName(context.Context, string, func(string)) (bool, error) { return false, nil }
+
+func (s *testSite) ResolveOrder(_ context.Context, target source.Target, _ string, _ func(string)) (source.Listing, bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lookups++
+	repo := s.repos[slices.IndexFunc(s.repos, func(r hf.Repository) bool { return r.Name == target.Repo })]
+	return listingOf(repo.Name, cmp.Or(s.remembered, repo.Commit)), s.remembered != "", nil
+}
+
+func listingOf(repo, commit string) source.Listing {
+	return source.Listing{Repo: repo, Commit: commit, Files: []source.Entry{{Path: commit, Key: source.Key{Kind: source.SHA256, Size: 1}}}}
+}
+
+func (s *testSite) Repositories(context.Context, source.Organisation, string) (repos []hf.Repository, _ error) {
+	s.locked(func() { repos = slices.Clone(s.repos) })
+	return repos, nil
+}
+
+func (s *testSite) Roster(context.Context) (members, present []wire.Addr, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range s.machines {
+		if members = append(members, m.service.cfg.Self.Addr); !m.silent {
+			present = append(present, m.service.cfg.Self.Addr)
+		}
+	}
+	return members, present, nil
+}
+
+func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err error) {
+	listing := listingOf(task.Target.Repo, task.Commit)
+	observer.Listed(listing, listing.Files)
+	time.Sleep(time.Second)
+	var stuck bool
+	m.locked(func() {
+		stuck, err = m.stuck[task.Commit], m.failures[task.Commit]
+		m.stored[task.Commit] = !stuck && err == nil
+	})
+	if stuck {
+		observer.Progress(status.File{Path: task.Commit, Waiting: "nobody has it"})
+		<-ctx.Done()
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (m *machine) Has(files []source.Entry) (has bool) {
+	m.locked(func() { has = m.stored[files[0].Path] })
+	return has
+}

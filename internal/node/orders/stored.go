@@ -1,0 +1,81 @@
+package orders
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// stored is the record of a version that has been whole. With it, a node that restarts protects the files from its first
+// moment, and need not ask anybody what they are. One that is lost costs only that, since the table has the order.
+type stored struct {
+	// Order is the key of the order.
+	Order   uint64          `json:"order"`
+	Title   inventory.Title `json:"title"`
+	ID      manifest.Hash   `json:"id,omitzero"`
+	Files   []source.Entry  `json:"files"`
+	Arrived time.Time       `json:"arrived"`
+}
+
+func (s stored) release() inventory.Release {
+	r := inventory.NewRelease(source.Listing{Files: s.Files}, nil, s.ID)
+	r.Title, r.Ordered = s.Title, true
+	return r
+}
+
+// disk is the folder "orders" in a data folder, with a record for each copy. Its calls must not overlap.
+type disk struct {
+	dir string
+	log *slog.Logger
+}
+
+func diskIn(cfg Config) disk { return disk{filepath.Join(cfg.Data, "orders"), cfg.Log} }
+
+func (d disk) file(id uint64) record.File[stored] {
+	return record.At[stored](vfs.OS{}, filepath.Join(d.dir, fmt.Sprintf("%016x", id)))
+}
+
+// load returns the records that can be read, by ID.
+func (d disk) load() map[uint64]stored {
+	records := map[uint64]stored{}
+	names, problem := record.Names(vfs.OS{}, d.dir)
+	for _, name := range names {
+		id, err := strconv.ParseUint(name, 16, 64)
+		if err != nil {
+			continue
+		}
+		if records[id], err = d.file(id).Load(); err != nil {
+			delete(records, id)
+			problem = err
+		}
+		if errors.Is(err, record.ErrDamaged) {
+			d.remove(id)
+		}
+	}
+	if problem != nil {
+		d.log.Warn("cannot read what a standing order covers; its files are being listed again", "error", problem)
+	}
+	return records
+}
+
+func (d disk) save(id uint64, s stored) error {
+	if err := record.MakeFolder(vfs.OS{}, d.dir); err != nil {
+		return err
+	}
+	return d.file(id).Save(s)
+}
+
+func (d disk) remove(id uint64) {
+	if err := d.file(id).Remove(); err != nil {
+		d.log.Warn("cannot remove the record of a version that is no longer kept; it is tried again after a restart", "error", err)
+	}
+}
