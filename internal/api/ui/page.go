@@ -1,12 +1,16 @@
 // Package ui is the live view of a fleet: a static page, built into the binary,
-// that polls one JSON document.
+// that polls two JSON documents.
 package ui
 
 import (
+	"context"
 	"embed"
 	"encoding/json"
 	"net/http"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -26,6 +30,8 @@ var assets embed.FS
 type Source interface {
 	// Survey returns the node's site, and each site's summary, or nil for none.
 	Survey() (home string, sites map[string]*wire.Summary, err error)
+	// SurveyOrders says how far the standing orders are.
+	SurveyOrders(ctx context.Context) (orders.Report, error)
 }
 
 // Handler serves the page at "/", and what it needs under Prefix.
@@ -40,13 +46,22 @@ func Handler(source Source) http.Handler {
 	})
 	mux.HandleFunc("GET "+Prefix+"fleet.json", func(w http.ResponseWriter, _ *http.Request) {
 		home, sites, err := source.Survey()
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Cache-Control", "no-store")
-		_ = json.NewEncoder(w).Encode(map[string]any{"home": home, "sites": sites}) // The page asks again.
+		reply(w, map[string]any{"home": home, "sites": sites}, err)
+	})
+	var surveys singleflight.Group // Each costs the coordinators a pass over their members.
+	mux.HandleFunc("GET "+Prefix+"orders.json", func(w http.ResponseWriter, r *http.Request) {
+		report, err, _ := surveys.Do("", func() (any, error) { return source.SurveyOrders(context.WithoutCancel(r.Context())) })
+		reply(w, report, err)
 	})
 	return mux
+}
+
+func reply(w http.ResponseWriter, document any, err error) {
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(document) // The page asks again.
 }

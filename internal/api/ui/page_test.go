@@ -21,6 +21,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kettle-swarm/kettle/internal/api/ui"
+	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -37,6 +38,14 @@ func (f *fleet) Survey() (string, map[string]*wire.Summary, error) {
 		return "", nil, errors.New("stopping")
 	}
 	return "oslo", map[string]*wire.Summary{"oslo": site("oslo", 1000), "lima": site("lima", 40), "perth": nil}, nil
+}
+
+func (*fleet) SurveyOrders(context.Context) (orders.Report, error) {
+	behind := wire.Machine{Addr: netip.MustParseAddrPort("10.0.0.9:7400"), Name: "lima-9", Progress: wire.Progress{Why: hostile}}
+	return orders.Report{Orders: []orders.Standing{{
+		StandingOrder: wire.StandingOrder{Target: "team/policy@main", Selector: wire.Selector{"role=rollout"}},
+		Progress:      []wire.OrderTally{{Site: "lima", Versions: 2, Machines: 37, Done: 34, Behind: []wire.Machine{behind}}},
+	}}}, nil
 }
 
 func site(name string, machines int) *wire.Summary {
@@ -163,6 +172,8 @@ func TestAThousandMachinesInABrowser(t *testing.T) {
 	b.shows(".release", "24 GiB saved by coding")
 	b.shows("#history", "Private release")
 	b.shows(".stragglers tr", "failed: "+hostile)
+	b.shows("#orders", "34 of 37")
+	b.shows("#orders", "lima-9 (10.0.0.9:7400): "+hostile+"\nand 2 more")
 	b.do(chromedp.Click(".stragglers button"))
 	b.await("document.querySelectorAll('.stragglers tr').length", "6")
 	if elements := evaluate[int](b, "document.querySelectorAll('*').length"); elements > 400 {

@@ -173,6 +173,29 @@ function renderFound(summaries, all) {
   lines($("#found"), found.length > 0 ? texts : ["No machine has that in its name or address."]);
 }
 
+function renderOrders(report) {
+  const rows = report.orders.flatMap((order) => (order.progress ?? []).map((tally) => ({ order, tally })));
+  $("#orders").hidden = rows.length === 0;
+  repeat($("#orders tbody"), "order", rows, (row, { order, tally }) => {
+    const behind = (tally.behind ?? []).slice(0, fewStragglers), more = tally.machines - tally.done - behind.length;
+    fill(row, {
+      target: order.target, selection: list(...(order.selector ?? []), ...(order.hosts ?? [])), site: tally.site,
+      versions: number(tally.versions), done: `${number(tally.done)} of ${number(tally.machines)}`,
+    });
+    const reasons = behind.map(({ name, addr, progress: p }) => `${name ?? ""} (${addr}): ${p.why ?? percent(p.held, p.size)}`);
+    lines($("ul", row), [tally.trouble, ...reasons, more && `and ${number(more)} more`].filter(Boolean));
+  });
+}
+
+async function pollOrders() {
+  if (!document.hidden) {
+    await fetch("/-/page/orders.json", { signal: AbortSignal.timeout(10 * pollPause) })
+      .then((response) => response.json())
+      .then(renderOrders, () => {}); // The pulse says if the daemon does not answer.
+  }
+  setTimeout(pollOrders, 3 * pollPause);
+}
+
 function sample() {
   const time = performance.now();
   for (const [name, summary] of Object.entries(fleet.sites)) {
@@ -213,3 +236,4 @@ document.addEventListener("pointermove", (event) => {
 $("#find").addEventListener("input", render);
 addEventListener("resize", render);
 poll();
+pollOrders();
