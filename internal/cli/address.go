@@ -34,12 +34,12 @@ func locate(ctx context.Context, node local.Client, settings config.Settings, gi
 		return found, nil
 	}
 	// The URL is a plain file's only if the hub shows no such repository.
-	err = tryResolve(ctx, node, found, token, waiting)
+	_, err = resolveOnly(ctx, node, found, token, waiting)
 	problem, refused := errors.AsType[*errcode.Error](err)
 	if !refused || problem.Gated || problem.Kind != errcode.RepoNotFound && problem.Kind != errcode.Denied {
 		return found, err
 	}
-	if err := tryResolve(ctx, node, given, token, waiting); err != nil {
+	if _, err := resolveOnly(ctx, node, given, token, waiting); err != nil {
 		return given, fmt.Errorf("%w\nRead as a repository's page, the URL fails too: %s", err, problem.Message)
 	}
 	return given, nil
@@ -54,12 +54,16 @@ func credentialFor(address source.Address, token string) *origin.Credential {
 	return origin.CredentialFor(address)
 }
 
-func tryResolve(ctx context.Context, node local.Client, address source.Address, token string, waiting func(reason string)) error {
-	return credentialFor(address, token).Use(ctx, func(token string) error {
+// resolveOnly asks what an address means, and fetches nothing.
+func resolveOnly(ctx context.Context, node local.Client, address source.Address, token string, waiting func(reason string),
+) (resolved local.Resolved, err error) {
+	err = credentialFor(address, token).Use(ctx, func(token string) error {
 		remote, err := node.Resolve(ctx, address.Target, token, waiting)
 		if err == nil {
+			resolved = remote.Resolved
 			remote.Close()
 		}
 		return err
 	})
+	return resolved, err
 }

@@ -89,6 +89,7 @@ var (
 	_ local.Dispatcher = controlled{}
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}
+	_ local.Orderer    = controlled{}
 	_ local.Namer      = controlled{}
 	_ local.FleetAsker = controlled{}
 	_ local.HubUser    = controlled{}

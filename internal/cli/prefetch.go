@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -45,6 +46,7 @@ durable. Otherwise the machines that do not are listed, and the code is 5 if
 trying again may help, else 1. Interrupting the command stops the machines, and
 running it again resumes them.
 
+"kettle keep" does the same for every later version, with no command left running.
 With --follow, the target may also be an organisation, as ORG/ or 'ORG/NAME-*'.
 Each repository that appears there is prefetched, and so are its later commits.
 
@@ -267,30 +269,26 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 
 // awaitCommit returns when the branch has moved on from the deployed listing, or ctx ends.
 func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) local.Resolved {
-	for sleep(ctx, p.interval) == nil {
+	for seen := uint64(0); ; {
+		if news, ok := awaitNews(ctx, p.settings.Data, orders.Watch{Target: p.target, Seen: seen}, p.interval); ok {
+			seen = news.Digest
+		}
 		resolved, err := p.pin(ctx)
-		if err != nil && ctx.Err() == nil {
+		switch listing := resolved.Listing; {
+		case ctx.Err() != nil:
+			return local.Resolved{}
+		case err != nil:
 			p.view.Waiting(err.Error())
-		}
-		if err != nil {
 			continue
-		}
-		listing := resolved.Listing
-		if resolved.Remembered {
+		case resolved.Remembered:
 			p.view.Waiting("the origin is failing, and the newest version that any node remembers is " +
 				cmp.Or(listing.Commit, listing.Files[0].ETag))
-			// A remembered listing may be newer than the deployed one, if a slow lookup has ended since the last check.
-			// An older one must never roll the fleet back.
-			if !listing.Taken.After(deployed.Taken) || listing.Taken.After(time.Now()) {
-				continue
-			}
-		} else {
+		default:
 			p.view.Waiting("")
+			deployed.Taken = listing.Taken
 		}
-		if listing.Commit != deployed.Commit || listing.Sum() != deployed.Sum() {
+		if supersedes(resolved, deployed) {
 			return resolved
 		}
-		deployed.Taken = listing.Taken
 	}
-	return local.Resolved{}
 }

@@ -72,7 +72,7 @@ crosses each site's link to the hub about once.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(),
+	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(), newWatchCommand(),
 		newAddCommand())
 	addGroup(root, "Getting files onto many machines:", newPrefetchCommand(), newKeepCommand(), newUnkeepCommand())
 	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newUnpublishCommand())

@@ -58,6 +58,11 @@ func (n *Node) SurveyOrders(ctx context.Context) (orders.Report, error) {
 	return n.orders.Survey(ctx, false)
 }
 
+// AwaitNews is [orders.Service.AwaitNews].
+func (n *Node) AwaitNews(ctx context.Context, w orders.Watch, waiting func(reason string)) (orders.News, error) {
+	return n.orders.AwaitNews(ctx, w, waiting)
+}
+
 // keptForFleet implements gc.Publications, for both published copies and standing orders.
 type keptForFleet struct {
 	*names.Service

@@ -26,6 +26,7 @@
 //	resolve order         → waiting…, listing
 //	order                 → jobStatus…
 //	standing, list orders → waiting…, orders
+//	watch                 → waiting…, news
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
@@ -84,6 +85,7 @@ type request struct {
 	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
 	Order        *wire.Order        `json:"order,omitempty"`
 	Standing     *orders.Request    `json:"standing,omitempty"`
+	Watch        *orders.Watch      `json:"watch,omitempty"`
 	ListOrders   bool               `json:"list_orders,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
 }
@@ -123,6 +125,7 @@ type reply struct {
 	Publication  *Publication      `json:"publication,omitempty"`
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
 	Orders       *orders.Report    `json:"orders,omitempty"`
+	News         *orders.News      `json:"news,omitempty"`
 	Machine      *fleet.Machine    `json:"machine,omitempty"`
 	Fleet        *fleet.Report     `json:"fleet,omitempty"` // without its machines
 }

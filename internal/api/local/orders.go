@@ -14,6 +14,8 @@ type Orderer interface {
 	ChangeOrder(ctx context.Context, r orders.Request, waiting func(reason string)) (orders.Report, error)
 	// ListOrders says how far each order is. Only an operator is shown private names.
 	ListOrders(ctx context.Context, operator bool, waiting func(reason string)) (orders.Report, error)
+	// AwaitNews returns once a target's versions differ from those that the caller has seen.
+	AwaitNews(ctx context.Context, w orders.Watch, waiting func(reason string)) (orders.News, error)
 }
 
 // ChangeOrder gives or ends a standing order. Only root and the daemon's user may.
@@ -51,4 +53,25 @@ func (x *exchange) standingOrders(ctx context.Context, change *orders.Request) (
 		return err
 	}
 	return x.send(reply{Orders: &report}, nil)
+}
+
+// AwaitNews returns once a target's versions differ from those that the caller has seen.
+func (c Client) AwaitNews(ctx context.Context, w orders.Watch, waiting func(reason string)) (orders.News, error) {
+	r, err := c.await(ctx, request{Watch: &w}, nil, waiting, nil)
+	if err != nil || r.News == nil {
+		return orders.News{}, cmp.Or(err, errUnexpected)
+	}
+	return *r.News, nil
+}
+
+func (x *exchange) awaitNews(ctx context.Context, w orders.Watch) error {
+	node, ok := x.node.(Orderer)
+	if !ok {
+		return errUnexpected
+	}
+	news, err := node.AwaitNews(ctx, w, x.waiting)
+	if err != nil {
+		return err
+	}
+	return x.send(reply{News: &news}, nil)
 }

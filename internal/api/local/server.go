@@ -222,6 +222,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.dispatch(ctx, r.request)
 	case r.Standing != nil, r.ListOrders:
 		return x.standingOrders(ctx, r.Standing)
+	case r.Watch != nil:
+		return x.awaitNews(ctx, *r.Watch)
 	case r.Volumes != nil:
 		return x.volumes(*r.Volumes)
 	case r.Fleet != nil:

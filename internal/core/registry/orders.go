@@ -158,6 +158,17 @@ func (t *Table) Sighted(site string, o Order, versions []wire.Snapshot, now time
 	return records
 }
 
+// PublicCommits returns the newest commit of a public branch that a site has seen, for each order that covers it.
+func (t *Table) PublicCommits(site string, target source.Target) (commits []string) {
+	for _, o := range t.Orders() {
+		h := t.heads[o.Key()][Head{Site: site, Target: target, Order: o.Key()}.key()]
+		if h.Target.Revision == target.Revision && h.Target.URL == "" && len(h.Versions) > 0 && !h.Versions[0].Private {
+			commits = append(commits, h.Versions[0].Commit)
+		}
+	}
+	return commits
+}
+
 // Wanted is a version that an order asks for.
 type Wanted struct {
 	wire.Snapshot

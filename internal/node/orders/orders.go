@@ -7,6 +7,7 @@
 //	copies.go    getting and keeping what the orders ask of this machine
 //	stored.go    remembering that across restarts
 //	scout.go     asking the origin for new versions, once for the site
+//	news.go      waiting for a new version, for `kettle watch`
 //	reports.go   telling the coordinator how far this machine is, and adding that up there
 package orders
 
