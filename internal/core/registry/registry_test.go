@@ -230,3 +230,13 @@ func TestCoordinatorsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
 		}
 	})
 }
+
+func TestATagThatCannotBePulledIsNotOneOfTheNewest(t *testing.T) {
+	var table Table
+	for i, tag := range []string{"old", "sound", "conflict", "conflict", "tentative"} {
+		table.Merge(wire.Binding{Name: "team/policy", Tag: tag, ID: manifest.Hash{byte(i)}, Sequence: uint64(i + 1), Tentative: tag == "tentative"})
+	}
+	if _, rest := table.Newest("team/policy", 1); len(rest) != 1 || rest[0].Tag != "old" {
+		t.Errorf("keeping one tag would retire %v", rest)
+	}
+}

@@ -19,18 +19,18 @@ func (t *Table) Live(name string) []wire.Binding {
 	return slices.DeleteFunc(t.Named(name), func(b wire.Binding) bool { return !b.Live() })
 }
 
-// Newest divides Live into the bindings of the latest few tags, and the rest.
+// Newest divides Live after the latest few tags. One that has a conflict, or may yet lose its name, does not count.
 func (t *Table) Newest(name string, tags int) (newest, rest []wire.Binding) {
-	counted := map[string]bool{}
-	for _, b := range t.Live(name) {
-		if len(counted) < tags || counted[b.Tag] {
-			counted[b.Tag] = true
-			newest = append(newest, b)
-		} else {
-			rest = append(rest, b)
+	live, conflicts := t.Live(name), t.Conflicts(name)
+	for i, b := range live {
+		if tags == 0 {
+			return live[:i:i], live[i:]
+		}
+		if !b.Tentative && !slices.Contains(conflicts, b.Tag) {
+			tags--
 		}
 	}
-	return newest, rest
+	return live, nil
 }
 
 // Conflicts returns the tags of a name that have been bound to more than one content.
