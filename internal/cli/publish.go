@@ -44,6 +44,7 @@ type releaseOptions struct {
 	publishOptions
 	filter source.Filter
 	keep   int
+	part   string
 }
 
 // releaseReport is the JSON that those commands print.
@@ -71,15 +72,20 @@ and the command names each one.
 
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
+
+With --part, run one command for each part, at the same time, on any machines.
+Each waits until the whole is published, and prints the identifier of the whole.
 ` + publisherHelp + exitHelp,
 		Example: `  kettle publish checkpoints/900 team/policy@step-900
-  kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'`,
+  kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'
+  kettle publish checkpoints/902 team/policy@step-902 --part $((RANK + 1))/$WORLD_SIZE`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error { return runPublish(cmd, opts, args[0], args[1]) },
 	}
 	f := cmd.Flags()
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "take only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
+	f.StringVar(&opts.part, "part", "", "PATH is part `I/N` of the release, and other commands have the rest")
 	f.IntVar(&opts.keep, "keep", 0, "then unpublish all but the latest `N` tags of the name (default all stay)")
 	opts.addFlags(cmd)
 	return cmd
@@ -138,6 +144,12 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 	if cmd.Flags().Changed("keep") && opts.keep < 1 {
 		return errcode.New(errcode.Invalid, "--keep counts the new tag too, so it must be at least 1")
 	}
+	var part source.Part
+	if cmd.Flags().Changed("part") {
+		if part, err = source.ParsePart(opts.part); err != nil {
+			return err
+		}
+	}
 	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
 	if err != nil {
 		return err
@@ -151,7 +163,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
-			report.Publication, err = node.Publish(ctx, target, files, folder, waiting, func() (err error) {
+			report.Publication, err = node.Publish(ctx, target, part, files, folder, waiting, func() (err error) {
 				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
 					report.LeftOut, err = scan.LeftOut(ctx, path)
 				}

@@ -74,9 +74,9 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 // MayPublish reports whether the operator has made a user a publisher.
 func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publishers, uid) }
 
-// Publish stores a file, or the files of a folder, and then is [names.Service.Publish]. A tag is for good, so nothing is
+// Publish stores a file, or the files of a folder, and publishes them, whole or as a part. A tag is for good, so nothing is
 // bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
-func (n *Node) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
+func (n *Node) Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (names.Outcome, error) {
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
@@ -90,6 +90,9 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	}
 	if err != nil {
 		return names.Outcome{}, err
+	}
+	if part != (source.Part{}) {
+		return n.names.PublishPart(ctx, target, part, in.listing.Files, waiting)
 	}
 	return n.names.Publish(ctx, target, in.id, in.listing.Files, waiting)
 }

@@ -2,7 +2,9 @@ package source
 
 import (
 	"crypto/sha1"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -85,3 +87,32 @@ func ParsePublished(text string) (Target, error) {
 	}
 	return target, nil
 }
+
+// MaxParts is the most parts in which a release can be published.
+const MaxParts = 4096
+
+// Part is one of the parts in which a release is published. Index counts from 1. The zero value is the whole.
+type Part struct {
+	Index int `json:"index"`
+	Count int `json:"count"`
+}
+
+// ParsePart reads I/N.
+func ParsePart(text string) (Part, error) {
+	index, count, _ := strings.Cut(text, "/")
+	var p Part
+	p.Index, _ = strconv.Atoi(index) // Check refuses what that gives for anything but a number.
+	p.Count, _ = strconv.Atoi(count)
+	return p, p.Check()
+}
+
+// Check returns an error unless the part is within range.
+func (p Part) Check() error {
+	if p.Index < 1 || p.Index > p.Count || p.Count > MaxParts {
+		return errcode.New(errcode.Invalid, "a part is I/N, such as 2/8, where I counts from 1 and N is at most %d", MaxParts)
+	}
+	return nil
+}
+
+// String returns the part as ParsePart reads it.
+func (p Part) String() string { return fmt.Sprintf("%d/%d", p.Index, p.Count) }

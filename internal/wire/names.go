@@ -76,6 +76,9 @@ type NameRequest struct {
 	// Refer asks a coordinator to send a Bind to the first site that answers. If that is its own, the reply is empty.
 	Refer  *Binding   `cbor:"12,keyasint,omitzero"`
 	Orders *OrderCall `cbor:"20,keyasint,omitzero"`
+	Part   *PartCall  `cbor:"21,keyasint,omitzero"`
+	// Keepers asks a coordinator which lasting machines have promised a whole copy of the binding with this key.
+	Keepers uint64 `cbor:"22,keyasint,omitzero"`
 }
 
 // Reach is how far a search goes before it is answered.
@@ -210,6 +213,7 @@ type NameReply struct {
 	// News is set if the request had records that the sender lacked.
 	News   bool       `cbor:"15,keyasint,omitzero"`
 	Orders OrderReply `cbor:"20,keyasint,omitzero"`
+	Part   PartReply  `cbor:"21,keyasint,omitzero"`
 }
 
 // Keeper is what a node says of its copies of published releases.
@@ -283,14 +287,14 @@ func (r *NameRequest) valid() bool {
 		r.Place != nil && !r.Place.Beside.valid():
 		return false
 	}
-	return r.Hops >= 0 && r.Report.valid() && r.Notice.valid() && r.Orders.valid()
+	return r.Hops >= 0 && r.Report.valid() && r.Notice.valid() && r.Orders.valid() && r.Part.valid()
 }
 
 func (r *NameReply) valid() bool {
 	switch {
 	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(), !r.Orders.valid(),
 		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Contacts, validAddr),
-		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid):
+		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid), !validListing(&source.Listing{Files: r.Part.Whole}):
 		return false
 	}
 	return validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.Valid())

@@ -15,8 +15,10 @@ import (
 
 // Bounds on standing orders.
 const (
-	// MaxStanding is how many a fleet takes, and MaxNewest how many versions one can keep of a repository.
-	MaxStanding, MaxNewest = 256, 100
+	// MaxStanding is how many a fleet takes.
+	MaxStanding = 256
+	// MaxNewest is how many versions one can keep of a repository.
+	MaxNewest = 100
 	// MinInterval is the least time between two looks at an origin.
 	MinInterval = 100 * time.Millisecond
 )

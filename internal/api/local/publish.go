@@ -15,7 +15,7 @@ type Namer interface {
 	MayPublish(uid int) bool
 	// Publish returns once a tag is bound to the files, and two machines have both on their disks. It calls confirm
 	// after storing the files and before binding the tag.
-	Publish(ctx context.Context, target source.Target, files []Addition, folder bool, waiting func(reason string),
+	Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool, waiting func(reason string),
 		confirm func() error) (Publication, error)
 	// Unpublish ends a tag.
 	Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error)
@@ -34,7 +34,10 @@ type Publication = names.Outcome
 
 type publishRequest struct {
 	addRequest
-	Name string `json:"name"`
+	// A part has PartOf in place of Name, so that a daemon which knows nothing of parts cannot take it for the whole.
+	Name   string      `json:"name"`
+	PartOf string      `json:"part_of,omitempty"`
+	Part   source.Part `json:"part,omitzero"`
 }
 
 type retireRequest struct {
@@ -52,11 +55,14 @@ type expandRequest struct {
 }
 
 // Publish gives files a name in the fleet, unless confirm, which is called once the node has stored them, fails.
-func (c Client) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
+func (c Client) Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (Publication, error) {
-	first := request{Publish: &publishRequest{addRequest{len(files), folder}, target.String()}}
-	return publication(c.await(ctx, first, files, waiting, confirm))
+	r := publishRequest{addRequest: addRequest{len(files), folder}, Name: target.String()}
+	if part != (source.Part{}) {
+		r.Name, r.PartOf, r.Part = "", r.Name, part
+	}
+	return publication(c.await(ctx, request{Publish: &r}, files, waiting, confirm))
 }
 
 // Unpublish ends a tag.
@@ -174,6 +180,10 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 		return node.Drain(ctx, r.Drain.Undo, waiting)
 	case r.Tags != "":
 		return node.Tags(ctx, r.Tags, waiting)
+	case r.Publish != nil && r.Publish.Part != (source.Part{}):
+		if name, err = r.Publish.PartOf, r.Publish.Part.Check(); err != nil {
+			return outcome, err
+		}
 	case r.Publish != nil:
 		name = r.Publish.Name
 	case r.Retire != nil:
@@ -189,7 +199,7 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 		return node.Unpublish(ctx, target, waiting)
 	}
 	err = x.withAdditions(ctx, r.Publish.addRequest, func(files []Addition) (err error) {
-		outcome, err = node.Publish(ctx, target, files, r.Publish.Folder, waiting, func() error { return x.confirmStored(ctx) })
+		outcome, err = node.Publish(ctx, target, r.Publish.Part, files, r.Publish.Folder, waiting, func() error { return x.confirmStored(ctx) })
 		return err
 	})
 	return outcome, err

@@ -82,6 +82,8 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
+	// isPart is set, for the reader, if the call publishes a part of a release.
+	isPart bool
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }
@@ -160,10 +162,15 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 			if err = x.account.additions.Acquire(ctx, 1); err == nil {
 				x.held.additions++
 			}
+			x.isPart = r.Publish != nil && r.Publish.PartOf != ""
 		}
 		return r, err
 	}
-	if r.file, err = x.receive(&r.request); r.file == nil || r.Lent && r.File == nil {
+	if r.file, err = x.receive(&r.request); r.Keep && x.isPart { // It is stored, and waits for parts that may need its turn.
+		x.account.additions.Release(x.held.additions)
+		x.held.additions = 0
+	}
+	if r.file == nil || r.Lent && r.File == nil {
 		return r, err // What is lent is closed before the next is taken.
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {

@@ -193,6 +193,8 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		return s.search(ctx, *r.Search, r.Hops), nil
 	case r.Orders != nil:
 		return s.routeOrders(ctx, *r.Orders, r.Hops)
+	case r.Part != nil:
+		return s.routePart(ctx, *r.Part, r.Hops)
 	case r.Bind != nil:
 		bound, _, err := s.bind(ctx, *r.Bind)
 		if err == nil {
@@ -213,7 +215,7 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		s.takeNotice(*r.Notice, nil)
 		reply.Report = s.report()
 		return reply, nil
-	case r.Report == nil && r.Place == nil && r.Refer == nil:
+	case r.Report == nil && r.Place == nil && r.Refer == nil && r.Keepers == 0:
 		return reply, errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self)
 	}
 	switch _, own, _ := s.findCoordinator(); {
@@ -221,6 +223,9 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		return reply, errNoCoordinator
 	case r.Report != nil:
 		reply.Notice = own.serveReport(ctx, *r.Report, link)
+		return reply, nil
+	case r.Keepers != 0:
+		reply.Keepers = registry.NewCopyIndex(own.keepers()).Having(r.Keepers, wire.CopyWhole)
 		return reply, nil
 	case r.Place != nil:
 		return own.place(ctx, *r.Place)

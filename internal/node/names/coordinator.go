@@ -23,7 +23,8 @@ type coordinator struct {
 	// lacking has the bindings with too few whole copies. Only run uses it.
 	lacking map[uint64]*lack
 	// fresh has, for each live binding, until when its keepers may not have reported it. Only run uses it.
-	fresh map[uint64]time.Time
+	fresh    map[uint64]time.Time
+	meetings meetings
 
 	guard sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
 	// reports are those of the members that have any copy.

@@ -17,6 +17,8 @@
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
 //	publish.go      publish and unpublish
+//	parts.go        publishing one part of a release
+//	meeting.go      where the parts wait for each other
 //	tags.go         listing tags, and retiring old ones
 //	recruit.go      getting other nodes to keep a release, for a publish or a drain
 //	drain.go        retiring a node

@@ -165,22 +165,38 @@ func (c *coordinator) silentSites() (sites []string) {
 
 // refer has a proposal bound by the first site that answers, if that comes before this one in order of name.
 func (c *coordinator) refer(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
-	for _, p := range c.enlist() {
-		c.guard.Lock()
-		tried, answered := p.tried, p.answered
-		c.guard.Unlock()
-		if p.site > c.cfg.Site || tried && !answered {
-			continue
-		}
-		reply, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
-			return c.calls.call(ctx, to, wire.NameRequest{Bind: &proposal})
-		})
-		if errors.Is(err, errSilent) { // It may have bound the tag. The next attempt either hears so, or finds the site silent.
-			err = errcode.New(errcode.Unavailable, "site %s has stopped answering", p.site)
-		}
-		return wire.NameReply{Bound: reply.Bound}, err
+	first := c.firstSite()
+	if first == nil {
+		return wire.NameReply{}, nil
 	}
-	return wire.NameReply{}, nil
+	reply, err := c.callFirstSite(ctx, first, func(ctx context.Context, to peer) (wire.NameReply, error) {
+		return c.calls.call(ctx, to, wire.NameRequest{Bind: &proposal})
+	})
+	return wire.NameReply{Bound: reply.Bound}, err
+}
+
+// firstSite returns the first site, in order of name, that answers. It is nil if that is this one.
+func (c *coordinator) firstSite() *poller {
+	sites := c.enlist()
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for _, p := range sites {
+		if p.site <= c.cfg.Site && (p.answered || !p.tried) {
+			return p
+		}
+	}
+	return nil
+}
+
+// callFirstSite is callSite for a request that may have taken effect even if the site falls silent. The next attempt either
+// hears so, or finds that another site is the first.
+func (c *coordinator) callFirstSite(ctx context.Context, p *poller, call func(context.Context, peer) (wire.NameReply, error),
+) (wire.NameReply, error) {
+	reply, err := c.callSite(ctx, p, call)
+	if errors.Is(err, errSilent) {
+		err = errcode.New(errcode.Unavailable, "site %s has stopped answering", p.site)
+	}
+	return reply, err
 }
 
 // callSite calls the nodes of another site in turn, until one answers. The one that answered is tried first next time,

@@ -35,6 +35,8 @@ const (
 	namespaceLife = time.Hour
 	// proposalLife is how long a keeper holds the files of a publish that has not been heard from.
 	proposalLife = 2 * registry.MaxProposalAge
+	// partLife is how long a part of a release is taken to be waiting after its command was last heard.
+	partLife = 5 * beatPause
 	// stallTime is how long a copy may make no progress before another machine is asked as well.
 	stallTime = 30 * time.Second
 	// queueTime is the same for a copy on a node whose other copies do make progress, and may be ahead of it.

@@ -1,0 +1,164 @@
+package names
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// maxJoinedFiles bounds the files of all parts of one release, so that their list fits in a message.
+	maxJoinedFiles = 100_000
+	// maxMeetingFiles bounds those of all meetings together.
+	maxMeetingFiles = 10 * maxJoinedFiles
+)
+
+// meetings are the parts that are waiting for each other at a coordinator. It saves nothing, since each part's command
+// repeats its call. The zero value is ready, and is safe for concurrent use.
+type meetings struct {
+	mu    sync.Mutex
+	byTag map[source.Target]meeting
+}
+
+// meeting has the parts of one tag.
+type meeting map[source.Part]*waitingPart
+
+type waitingPart struct {
+	sum   manifest.Hash
+	files []source.Entry
+	heard time.Time
+	// problem is set once the publishing of the whole has failed for good.
+	problem *errcode.Error
+}
+
+// attend answers a part's call.
+func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, error) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	tag := source.Target{Repo: strings.ToLower(call.Name), Revision: call.Tag}
+	held := ms.expire(now)
+	m := ms.byTag[tag]
+	own := m[call.Part]
+	if own != nil && own.sum != call.Sum {
+		own = nil
+	}
+	switch {
+	case call.Withdrawn:
+		if own != nil {
+			m.leave(call)
+		}
+		return wire.PartReply{}, nil
+	case own != nil && own.problem != nil:
+		return wire.PartReply{}, own.problem
+	case own != nil:
+		own.heard = now
+		return m.describe(call), nil
+	case call.Files == nil:
+		return wire.PartReply{NeedsFiles: true}, nil
+	case held+len(call.Files) > maxMeetingFiles:
+		return wire.PartReply{}, errcode.New(errcode.Unavailable, "too many other parts are waiting at the coordinator")
+	}
+	if err := m.check(call, now); err != nil {
+		return wire.PartReply{}, err
+	}
+	if m == nil {
+		m = meeting{}
+		ms.byTag[tag] = m
+	}
+	m[call.Part] = &waitingPart{sum: call.Sum, files: call.Files, heard: now}
+	return m.describe(call), nil
+}
+
+// expire forgets the parts whose commands have fallen silent, and counts the files of the rest.
+func (ms *meetings) expire(now time.Time) (files int) {
+	if ms.byTag == nil {
+		ms.byTag = map[source.Target]meeting{}
+	}
+	for tag, m := range ms.byTag {
+		maps.DeleteFunc(m, func(_ source.Part, p *waitingPart) bool { return now.Sub(p.heard) > partLife })
+		if files += m.countFiles(); len(m) == 0 {
+			delete(ms.byTag, tag)
+		}
+	}
+	return files
+}
+
+func (m meeting) countFiles() (files int) {
+	for _, p := range m {
+		files += len(p.files)
+	}
+	return files
+}
+
+func (m meeting) leave(call wire.PartCall) {
+	delete(m, call.Part)
+	for _, p := range m {
+		p.problem = cmp.Or(p.problem, call.Problem)
+	}
+}
+
+// check returns an error if a new part does not go with those that are there. That is final only if the other has been heard
+// since the new one first came, because its machine may have died.
+func (m meeting) check(call wire.PartCall, now time.Time) error {
+	if m.countFiles()+len(call.Files) > maxJoinedFiles {
+		return errcode.New(errcode.Invalid, "the parts of %s@%s have more than %d files", call.Name, call.Tag, maxJoinedFiles)
+	}
+	keys := map[string]source.Key{}
+	for _, e := range call.Files {
+		keys[e.Path] = e.Key
+	}
+	for part, other := range m {
+		i := slices.IndexFunc(other.files, func(e source.Entry) bool { return keys[e.Path].Valid() && keys[e.Path] != e.Key })
+		var difference string
+		switch {
+		case part.Count != call.Part.Count:
+			difference = "the number of parts"
+		case i >= 0:
+			difference = strconv.Quote(other.files[i].Path)
+		case part == call.Part:
+			difference = "which files it has"
+		default:
+			continue
+		}
+		kind := errcode.Invalid
+		if other.problem != nil || now.Sub(other.heard) >= call.Waited {
+			kind = errcode.Unavailable
+		}
+		return errcode.New(kind, "another command is publishing part %s of %s@%s, and disagrees with this one about %s",
+			part, call.Name, call.Tag, difference)
+	}
+	return nil
+}
+
+// describe says which parts are missing. If none is, it gives the first part the whole.
+func (m meeting) describe(call wire.PartCall) (reply wire.PartReply) {
+	for index := 1; index <= call.Part.Count; index++ {
+		if p := m[source.Part{Index: index, Count: call.Part.Count}]; p != nil && p.problem == nil {
+			continue
+		}
+		if reply.Lacking++; reply.Lacking <= maxSample {
+			reply.Missing = append(reply.Missing, index)
+		}
+	}
+	if reply.Lacking > 0 || call.Part.Index != 1 {
+		return reply
+	}
+	var whole source.Listing
+	for _, p := range m {
+		whole.Files = append(whole.Files, p.files...)
+	}
+	slices.SortFunc(whole.Files, func(a, b source.Entry) int { return strings.Compare(a.Path, b.Path) })
+	if whole.Files = slices.Compact(whole.Files); whole.Sum() != call.Joining {
+		reply.Whole = whole.Files
+	}
+	return reply
+}

@@ -1,0 +1,141 @@
+package names
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// shard returns a file whose content a letter stands for.
+func shard(path string, content byte) source.Entry {
+	return source.Entry{Path: path, Key: source.Key{Kind: source.SHA256, Size: 1, Digest: manifest.Hash{content}}, Root: manifest.Hash{content}}
+}
+
+// rank is a command that publishes one part of v2.
+type rank struct {
+	t       *testing.T
+	stop    context.CancelFunc
+	done    chan struct{}
+	outcome Outcome
+	err     error
+}
+
+func (f *fleet) startPart(m *machine, index, count int, files ...source.Entry) *rank {
+	s := m.Service
+	ctx, stop := context.WithTimeout(s.ctx, 10*time.Minute)
+	r := &rank{t: f.t, stop: stop, done: make(chan struct{})}
+	go func() {
+		defer close(r.done)
+		r.outcome, r.err = s.PublishPart(ctx, source.Target{Repo: target.Repo, Revision: "v2"}, source.Part{Index: index, Count: count},
+			files, func(string) {})
+	}()
+	f.t.Cleanup(func() { stop(); <-r.done })
+	time.Sleep(time.Second)
+	return r
+}
+
+// wantWhole checks that the command has published some files, and that two machines keep them.
+func (r *rank) wantWhole(files ...source.Entry) {
+	r.t.Helper()
+	<-r.done
+	if id, _ := (source.Listing{Files: files}).ReleaseID(); r.err != nil || r.outcome.Bindings[0].ID != id || len(r.outcome.Keepers) < 2 {
+		r.t.Fatalf("a part ends with %+v and %v", r.outcome, r.err)
+	}
+}
+
+func (r *rank) wantError(kind errcode.Kind, says string) {
+	r.t.Helper()
+	if <-r.done; !errcode.Is(r.err, kind) || !strings.Contains(r.err.Error(), says) {
+		r.t.Fatalf("a part ends with %v", r.err)
+	}
+}
+
+// slowCopies has the machines take a while over each copy.
+func slowCopies(site []*machine, d time.Duration) {
+	for _, m := range site {
+		set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
+			pause(ctx, d, nil)
+			return ctx.Err()
+		})
+	}
+}
+
+func TestPartsInTwoSitesMakeOneReleaseAndMayBeRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 2), f.addSite("there", 2)
+		f.boot(here...)
+		f.boot(there...)
+		a, b, shared := shard("a", 'a'), shard("b", 'b'), shard("config", 'c')
+		ranks := []*rank{f.startPart(here[1], 2, 2, b, shared), f.startPart(there[0], 2, 2, b, shared)}
+		if len(here[0].tagged("v2")) > 0 {
+			t.Fatal("the tag is bound without its first part")
+		}
+		for _, r := range append(ranks, f.startPart(there[1], 1, 2, a, shared)) {
+			r.wantWhole(a, b, shared)
+		}
+		f.startPart(here[0], 2, 2, b, shared).wantWhole(a, b, shared)
+		f.startPart(here[0], 2, 2, shard("b", 'x')).wantError(errcode.Invalid, "for good")
+	})
+}
+
+func TestPartsThatDisagreeAreRefusedAndUseNoTagUp(t *testing.T) {
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		a, b := shard("a", 'a'), shard("b", 'b')
+		first := f.startPart(site[0], 1, 2, a)
+		f.startPart(site[1], 2, 2, b, shard("a", 'x')).wantError(errcode.Invalid, `about "a"`)
+		f.startPart(site[1], 2, 3, b).wantError(errcode.Invalid, "number of parts")
+		f.startPart(site[1], 1, 2, b).wantError(errcode.Invalid, "which files")
+		f.startPart(site[1], 2, 2, shard("a/inside", 'x')).wantError(errcode.Invalid, "one folder")
+		first.wantError(errcode.Invalid, "one folder")
+		f.startPart(site[0], 1, 2, a)
+		f.startPart(site[1], 2, 2, b).wantWhole(a, b)
+	})
+}
+
+func TestNoPartOfARunThatHasCrashedEntersTheNextRunsRelease(t *testing.T) {
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		interrupted := f.startPart(site[1], 2, 3, shard("b", 'x'))
+		f.startPart(site[3], 3, 3, shard("c", 'y'))
+		interrupted.stop()
+		f.kill(site[3])
+		time.Sleep(partLife)
+
+		a, b, c := shard("a", 'a'), shard("b", 'b'), shard("c", 'c')
+		f.startPart(site[0], 1, 3, a)
+		f.startPart(site[1], 2, 3, b)
+		f.startPart(site[2], 3, 3, c).wantWhole(a, b, c)
+	})
+}
+
+func TestAPartWhoseMachineDiesDuringTheCopyCanBeReplaced(t *testing.T) {
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		slowCopies(site, time.Hour)
+		a, b := shard("a", 'a'), shard("b", 'b')
+		first := f.startPart(site[1], 1, 2, a)
+		f.startPart(site[3], 2, 2, shard("b", 'x'))
+		f.kill(site[3])
+		slowCopies(site, time.Second)
+		f.startPart(site[2], 2, 2, b).wantWhole(a, b)
+		first.wantWhole(a, b)
+	})
+}
+
+func TestPartsOutliveTheirCoordinator(t *testing.T) {
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		slowCopies(site, 5*time.Second)
+		a, b := shard("a", 'a'), shard("b", 'b')
+		ranks := []*rank{f.startPart(site[2], 1, 2, a), f.startPart(site[3], 2, 2, b)}
+		f.kill(site[0])
+		f.agree(site, site[1:]...)
+		for _, r := range ranks {
+			r.wantWhole(a, b)
+		}
+	})
+}

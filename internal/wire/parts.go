@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// PartCall says that one part of a release is waiting for the others. It is repeated until the tag is safe.
+type PartCall struct {
+	Name string      `cbor:"1,keyasint"`
+	Tag  string      `cbor:"2,keyasint"`
+	Part source.Part `cbor:"3,keyasint"`
+	// Sum is that of the part's files, which are sent only when a reply has asked for them.
+	Sum   manifest.Hash  `cbor:"4,keyasint"`
+	Files []source.Entry `cbor:"5,keyasint,omitempty"`
+	// Waited is how long ago the first call was made.
+	Waited time.Duration `cbor:"6,keyasint,omitzero"`
+	// Joining is the sum of the whole that the sender is publishing, if it has the first part.
+	Joining manifest.Hash `cbor:"7,keyasint,omitzero"`
+	// Withdrawn says that the command has ended. Problem, if set, then ends those of the other parts.
+	Withdrawn bool           `cbor:"8,keyasint,omitzero"`
+	Problem   *errcode.Error `cbor:"9,keyasint,omitzero"`
+}
+
+// PartReply answers a PartCall.
+type PartReply struct {
+	NeedsFiles bool `cbor:"1,keyasint,omitzero"`
+	// Lacking counts the parts that are not waiting, and Missing has the numbers of the first few.
+	Lacking int   `cbor:"2,keyasint,omitzero"`
+	Missing []int `cbor:"3,keyasint,omitempty"`
+	// Whole has the files of all parts. Only the first part gets it, unless that is joining them already.
+	Whole []source.Entry `cbor:"4,keyasint,omitempty"`
+}
+
+func (c *PartCall) valid() bool {
+	return c == nil || short(c.Name) && short(c.Tag) && c.Part.Check() == nil && validProblem(c.Problem) &&
+		validListing(&source.Listing{Files: c.Files})
+}

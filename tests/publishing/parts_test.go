@@ -1,0 +1,61 @@
+package publishing
+
+import (
+	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+// parts writes a word's checkpoint into two folders. The second has the weights.
+func (f *fleet) parts(word string) (first, second string) {
+	const weights = "shards/model.safetensors"
+	files := checkpoint(word)
+	second = f.write(map[string][]byte{weights: files[weights], "LICENSE": files["LICENSE"]})
+	delete(files, weights)
+	return f.write(files), second
+}
+
+func startPart(n *cluster.Node, folder, part string, flags ...string) (wait func() cluster.Result) {
+	return n.Start("kettle", append([]string{"publish", "--data", n.Data, folder, "team/policy@v2", "--part", part}, flags...)...)
+}
+
+func TestAReleaseInPartsOutlivesEveryMachineThatHadOne(t *testing.T) {
+	f := start(t, 3, 0, "--bootstrap-expect", "2")
+	reader := f.here[0]
+	f.publish(reader, "one", "team/policy@v1")
+	ranks := []*cluster.Node{f.Me().Serve("--spot"), f.Me().Serve("--spot")}
+	first, second := f.parts("two")
+	f.refused(invalid, reader, "publish "+first+" team/policy@v2 --part 0/2", "counts from 1")
+
+	early := startPart(ranks[1], second, "2/2", "--keep", "1")
+	f.Await("the second part is stored", func() bool { return len(f.releases(ranks[1])) > 0 })
+	f.expect(reader, "team/policy", "one")
+	f.wipe(ranks[1])
+	late := startPart(ranks[0], first, "1/2", "--keep", "1")
+	f.Await("the first part is stored", func() bool { return len(f.releases(ranks[0])) > 0 })
+	f.wantTags(reader, "v1")
+	ranks[1].Boot()
+
+	want := reader.Run(0, "kettle", "hash", f.write(checkpoint("two"))).Stdout
+	for _, wait := range []func() cluster.Result{startPart(ranks[1], second, "2/2"), late} {
+		if r := wait(); r.Code != 0 || r.Stdout != want {
+			t.Fatalf("a part ends with %+v, not with %s", r, want)
+		}
+	}
+	early() // It has either gone on with the new daemon, or failed for lack of one.
+	f.wipe(ranks[0])
+	f.wipe(ranks[1])
+	f.wantTags(reader, "v2")
+	f.expect(reader, "team/policy", "two")
+}
+
+func TestEveryPartFailsIfTheWholeCannotFit(t *testing.T) {
+	f := start(t, 2, 0, "--quota", "3MiB", "--bootstrap-expect", "2")
+	_, second := f.parts("two")
+	for _, wait := range []func() cluster.Result{startPart(f.here[0], f.shards(1), "1/2"), startPart(f.here[1], second, "2/2")} {
+		if r := wait(); r.Code != noSpace {
+			t.Errorf("a part ends with %+v", r)
+		}
+	}
+	f.refused(notFound, f.here[0], "tags team/policy")
+}
