@@ -90,6 +90,7 @@ var (
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}
 	_ local.Orderer    = controlled{}
+	_ local.Logger     = controlled{}
 	_ local.Namer      = controlled{}
 	_ local.FleetAsker = controlled{}
 	_ local.HubUser    = controlled{}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"log/slog"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
@@ -74,6 +75,9 @@ func (n *Node) NoteDelivery(uid int, folder string, files []source.Entry) {
 
 // Hub returns the URL of the hub that the node uses.
 func (n *Node) Hub() string { return cmp.Or(n.cfg.Hub, origin.DefaultHub) }
+
+// Log returns the node's log.
+func (n *Node) Log() *slog.Logger { return n.cfg.Log }
 
 // Usage says how full the store is.
 func (n *Node) Usage() (inventory.Usage, error) { return n.collector.Usage() }

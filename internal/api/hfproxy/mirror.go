@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -45,6 +47,7 @@ type Mirror struct {
 	listings *shares[question, answer]
 	loans    *shares[loanName, storage.Excerpt]
 	traffic  *traffic
+	logged   *ttlcache.Cache[logLine, struct{}]
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
 	writes, unlistable *recentRepos
 
@@ -75,7 +78,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 	m := &Mirror{
 		node: n, hub: hub, transport: newTransport(), check: n.CheckURL, writesFrom: cfg.WritesFrom,
 		ledger: openLedger(filepath.Join(cfg.Data, "resumes")), timing: usualTiming, traffic: newTraffic(),
-		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), leads: newNameBook(),
+		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), leads: newNameBook(), logged: newLogged(),
 	}
 	m.resumes = newResumes(m.ledger.admit)
 	var ctx context.Context
@@ -98,6 +101,7 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{Mirror: m, w: w, r: r}
 	defer m.traffic.enter(x)()
 	if err := x.route(segments(r.URL)); err != nil {
+		x.logRefusal(parsePlace(segments(r.URL)), err)
 		x.fail(err)
 	}
 }

@@ -115,6 +115,7 @@ func (t *transfer) askAgain() {
 // Write sends checked bytes, beginning the response if need be.
 func (t *transfer) Write(p []byte) (int, error) {
 	if !t.begun {
+		t.logDelivery()
 		t.begin()
 	}
 	_ = http.NewResponseController(t.w).SetWriteDeadline(time.Now().Add(stallTimeout))

@@ -74,6 +74,7 @@ func (x *exchange) dispatch(ctx context.Context, r request) error {
 		return errcode.New(errcode.Denied, "only root and the daemon's user may prefetch; try sudo")
 	}
 	if r.Order != nil {
+		r.Order.By = x.caller()
 		return node.Order(ctx, *r.Order, func(home string, t wire.JobStatus) { x.tell(reply{JobStatus: &jobStatus{home, t}}) })
 	}
 	target, err := source.ParseTarget(r.ResolveOrder.Target.String())

@@ -45,6 +45,7 @@ func (x *exchange) askFleet(ctx context.Context, r fleet.Request) error {
 		return errcode.New(errcode.Denied,
 			"only root and the daemon's user may run `kettle %s` on other machines; try sudo", r.Manage.Action)
 	}
+	r.By = x.caller()
 	report, err := node.AskFleet(ctx, r)
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (x *exchange) endpoint(ctx context.Context) error {
 	}
 	c := &conn{UnixConn: socket.(*net.UnixConn), account: x.account}
 	dispose := sync.OnceFunc(func() { x.account.dispose(c, func() { x.account.connections.Release(1) }) })
-	if err := node.ServeEndpoint(ctx, &handed{c, x.account, dispose}); err != nil {
+	if err := node.ServeEndpoint(ctx, &handed{c, x.account, x.caller(), dispose}); err != nil {
 		return err
 	}
 	return x.send(reply{Endpoint: true}, theirs)
@@ -87,8 +87,12 @@ func (x *exchange) endpoint(ctx context.Context) error {
 type handed struct {
 	net.Conn
 	account *account
+	caller  string
 	dispose func()
 }
+
+// Caller is what api.NameCaller calls.
+func (h handed) Caller() string { return h.caller }
 
 // Reserve is what api.Reserve calls.
 func (h handed) Reserve(ctx context.Context, bytes int64) (release func(), err error) {

@@ -82,6 +82,7 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
+	event      event
 	// isPart is set, for the reader, if the call publishes a part of a release.
 	isPart bool
 
@@ -130,8 +131,9 @@ func (x *exchange) run(server context.Context) {
 		defer end()
 		x.read(ctx)
 	})
+	err := x.answer(ctx)
 	// A node that is stopping reports nothing, so that the caller comes back.
-	if err := x.answer(ctx); err != nil && server.Err() == nil {
+	if x.noteEnd(err); err != nil && server.Err() == nil {
 		x.tell(reply{Problem: errcode.From(err)})
 	}
 }
@@ -186,6 +188,7 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 func (x *exchange) next(ctx context.Context) (received, error) {
 	select {
 	case r := <-x.requests:
+		x.noteRequest(r.request)
 		return r, nil
 	case <-ctx.Done():
 		return received{}, ctx.Err()

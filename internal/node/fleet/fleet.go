@@ -50,6 +50,8 @@ type Request struct {
 	Manage *inventory.Request `json:"manage,omitempty"`
 	// Patience is how long to wait for a site's list, and then for the next answer from a machine.
 	Patience time.Duration `json:"patience"`
+	// By is the user and the machine that ask, for the other machines' logs.
+	By string `json:"-"`
 }
 
 // Report is the outcome of a Request.
@@ -109,6 +111,7 @@ type Answer struct {
 // command is the body of a wire.Command, as JSON.
 type command struct {
 	Manage *inventory.Request `json:"manage,omitempty"`
+	By     string             `json:"by,omitempty"`
 	// Stamps are the latest that the recipients have sent.
 	Stamps []stamp `json:"stamps,omitempty"`
 }

@@ -59,7 +59,7 @@ func (i *Issuer) Do(ctx context.Context, r Request) (Report, error) {
 	if err := r.Selection.Check(); err != nil {
 		return Report{}, err
 	}
-	body, err := json.Marshal(command{Manage: r.Manage})
+	body, err := json.Marshal(command{Manage: r.Manage, By: r.By})
 	if err != nil || len(body) > wire.MaxCommand-(wire.MaxRecipients+1)*maxStampText {
 		return Report{}, errcode.New(errcode.Invalid, "that is too many names for one command; give fewer at a time")
 	}
@@ -241,7 +241,7 @@ func (x *exchange) repeat(now time.Time, pending recipients) (acting time.Time) 
 		if len(to) == 0 {
 			continue
 		}
-		c := command{Manage: x.Manage}
+		c := command{Manage: x.Manage, By: x.By}
 		for _, addr := range to {
 			if r := waiting[addr]; r.stamp != nil {
 				c.Stamps = append(c.Stamps, *r.stamp)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type Host interface {
 	Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error)
 	// SharedSettings returns the settings that all machines of a site should have alike.
 	SharedSettings() map[string]string
+	Log() *slog.Logger
 }
 
 // Responder carries out the commands that reach a node. The loop owns it.
@@ -142,7 +144,11 @@ func (r *Responder) answer(ctx context.Context, c command, hooks inventory.Calle
 	case c.Manage == nil:
 		return r.describe(ctx), nil
 	case c.changesStore():
-		return r.manage(ctx, *c.Manage, hooks)
+		answer, err := r.manage(ctx, *c.Manage, hooks)
+		if err == nil {
+			r.host.Log().Info("carried out a command", "by", c.By, "command", c.Manage.Action, "release", c.Manage.Subject())
+		}
+		return answer, err
 	default:
 		return r.manage(ctx, *c.Manage, inventory.Caller{})
 	}

@@ -50,6 +50,7 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 	ctx, cancel := context.WithCancel(c.loop.Context())
 	e = &job{job: jobs.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(jobLapse, cancel), cancel: cancel}
 	c.jobs[order.ID] = e
+	c.cfg.Log.Info("carrying out a command", "by", order.By, "command", "prefetch", "release", order.Named(), "version", order.Commit)
 	c.loop.Work(func() {
 		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
 			c.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)

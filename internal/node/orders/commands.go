@@ -47,9 +47,8 @@ func (s *Service) Change(ctx context.Context, r Request, waiting func(reason str
 	if err := r.Order.Check(); err != nil {
 		return report, err
 	}
-	choose, event := r.ended, "ended a standing order"
+	choose := r.ended
 	if !r.End {
-		event = "gave a standing order"
 		if choose, err = s.prepare(ctx, r, waiting); err != nil {
 			return report, err
 		}
@@ -64,7 +63,6 @@ func (s *Service) Change(ctx context.Context, r Request, waiting func(reason str
 	}
 	for _, o := range changed {
 		report.Orders = append(report.Orders, Standing{StandingOrder: o.StandingOrder})
-		s.cfg.Log.Info(event, "by", r.Order.By, "release", o.Target, "machines", Machines(o.StandingOrder), "newest", o.Newest)
 	}
 	return report, nil
 }

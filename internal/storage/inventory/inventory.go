@@ -6,6 +6,7 @@ package inventory
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,6 +32,18 @@ type Request struct {
 	// UnusedFor, if set, makes Collect take the files that have not been used for so long.
 	UnusedFor time.Duration `json:"unused_for,omitempty"`
 	DryRun    bool          `json:"dry_run,omitempty"`
+}
+
+// Changes reports whether the request may change what the node stores or keeps.
+func (r Request) Changes() bool { return r.Action != List && r.Action != Verify && !r.DryRun }
+
+// Subject returns the request's names for a log. It leaves out the query of a URL, which may be a secret.
+func (r Request) Subject() string {
+	names := make([]string, len(r.Names))
+	for i, name := range r.Names {
+		names[i], _, _ = strings.Cut(name, "?")
+	}
+	return strings.Join(names, " ")
 }
 
 // Report is the outcome of an action.
