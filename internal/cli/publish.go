@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/cli/watch"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -149,6 +150,10 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		if part, err = source.ParsePart(opts.part); err != nil {
 			return err
 		}
+		// The part of a trainer that has been killed must not wait on for the parts of its next run.
+		ctx, cancel := watch.WhileRead(cmd.Context(), cmd.OutOrStdout())
+		defer cancel()
+		cmd.SetContext(ctx)
 	}
 	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
 	if err != nil {

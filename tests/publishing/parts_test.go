@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -58,4 +59,16 @@ func TestEveryPartFailsIfTheWholeCannotFit(t *testing.T) {
 		}
 	}
 	f.refused(notFound, f.here[0], "tags team/policy")
+}
+
+func TestAPartEndsWithTheProgramThatStartedIt(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	part := n.Command("kettle", "publish", "--data", n.Data, f.shards(1), "team/policy@v1", "--part", "1/2", "--timeout", "1m")
+	output, err := part.StdoutPipe()
+	f.Must(err)
+	f.Must(errors.Join(part.Start(), output.Close()))
+	if err := part.Wait(); part.ProcessState.ExitCode() != 130 {
+		t.Errorf("it ends with %v", err)
+	}
 }

@@ -4,22 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
 // These space the looks at the pipe: while it has a line in it, and otherwise.
 const unreadPause, idlePause = 10 * time.Millisecond, time.Second
-
-// ErrNoReader reports that the other end of the pipe has been closed.
-var ErrNoReader = errors.New("nobody reads the output any more")
 
 // Line is one version.
 type Line struct {
@@ -46,13 +40,7 @@ type Printer struct {
 
 // NewPrinter returns a printer whose holds last for linger beyond their reader's need. Run must follow.
 func NewPrinter(out io.Writer, asJSON bool, linger time.Duration) *Printer {
-	p := &Printer{out: out, asJSON: asJSON, linger: linger, lines: make(chan Line)}
-	if file, ok := out.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
-			p.pipe = file
-		}
-	}
-	return p
+	return &Printer{out: out, pipe: pipeOf(out), asJSON: asJSON, linger: linger, lines: make(chan Line)}
 }
 
 // Print waits until the last line has been read, and has Run write the next.
@@ -69,11 +57,11 @@ func (p *Printer) Print(ctx context.Context, line Line) error {
 func (p *Printer) Run(ctx context.Context) error {
 	var inUse, written io.Closer
 	for {
-		unread, err := p.unread()
+		waiting, err := unread(p.pipe)
 		if err != nil {
 			return err
 		}
-		if written != nil && !unread {
+		if written != nil && !waiting {
 			if done := inUse; done != nil {
 				time.AfterFunc(p.linger, func() { _ = done.Close() }) // It was only locked.
 			}
@@ -102,17 +90,4 @@ func (p *Printer) write(line Line) error {
 	}
 	_, err := fmt.Fprintf(p.out, "%s\t%s\n", cmp.Or(line.Tag, line.Version), line.Path)
 	return err
-}
-
-// unread reports whether the reader has yet to take something.
-func (p *Printer) unread() (bool, error) {
-	if p.pipe == nil {
-		return false, nil
-	}
-	state := []unix.PollFd{{Fd: int32(p.pipe.Fd()), Events: unix.POLLOUT}}
-	if _, err := unix.Poll(state, 0); err == nil && state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0 {
-		return false, ErrNoReader
-	}
-	bytes, err := unix.IoctlGetInt(int(p.pipe.Fd()), countUnread)
-	return bytes > 0, err
 }

@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +33,8 @@ type relay struct {
 	acted atomic.Int64
 	sent  []*wire.Command
 }
+
+func (*relay) Log() *slog.Logger { return slog.New(slog.DiscardHandler) }
 
 type idle struct{}
 
