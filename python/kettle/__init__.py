@@ -1,0 +1,103 @@
+"""Pull, publish and watch model weights with Kettle.
+
+Each function runs the `kettle` command, which must be on PATH and finds its daemon
+as usual, such as by KETTLE_DATA. What the command reports goes to `sys.stderr`.
+"""
+
+import json
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from os import PathLike, fspath
+from pathlib import Path
+
+from kettle._command import KettleError, flags, output, running
+
+__all__ = ["KettleError", "Version", "hold", "publish", "pull", "watch"]
+
+Globs = str | Iterable[str]
+
+
+@dataclass(frozen=True)
+class Version:
+    """One version of a watched name."""
+
+    version: str
+    """The commit, as `kettle ls` shows it."""
+    path: Path
+    """A read-only folder with its files."""
+    tag: str | None
+    """Its tag, if it was published."""
+
+
+def pull(
+    target: str,
+    to: str | PathLike[str] | None = None,
+    *,
+    include: Globs = (),
+    exclude: Globs = (),
+    timeout: float | None = None,
+) -> Path:
+    """Get a verified copy, into `to` or else the Hugging Face cache. Return its path."""
+    options = flags(include, exclude, timeout)
+    if to is not None:
+        options.append(f"--to={fspath(to)}")
+    return Path(output("pull", *options, "--", target))
+
+
+def publish(
+    path: str | PathLike[str],
+    name: str,
+    *,
+    part: tuple[int, int] | None = None,
+    keep: int | None = None,
+    include: Globs = (),
+    exclude: Globs = (),
+    timeout: float | None = None,
+) -> str:
+    """Publish a file or folder as NAMESPACE/NAME@TAG, and return its identifier.
+
+    It returns once two machines keep the release. With `part=(rank + 1, world_size)`,
+    every rank must call it, and each returns once the whole is published.
+    `keep` then unpublishes all but so many of the latest tags.
+    """
+    options = flags(include, exclude, timeout)
+    if part is not None:
+        options.append(f"--part={part[0]}/{part[1]}")
+    if keep is not None:
+        options.append(f"--keep={keep}")
+    return output("publish", *options, "--", fspath(path), name)
+
+
+def watch(
+    name: str, *, skip: bool = False, include: Globs = (), exclude: Globs = ()
+) -> Generator[Version, None, None]:
+    """Yield the present version of a name or a branch, and then each new one.
+
+    A version's folder stays until the next has been yielded, or the loop ends.
+    With `skip`, a tag is left out if there is a later one already.
+    """
+    options = [*flags(include, exclude), f"--skip={skip}", "--linger=0", "--json"]
+    with running("watch", *options, "--", name) as command:
+        for line in command.stdout:
+            fields = json.loads(line)
+            yield Version(fields["version"], Path(fields["path"]), fields.get("tag"))
+        command.check()
+
+
+@contextmanager
+def hold(
+    target: str,
+    *,
+    include: Globs = (),
+    exclude: Globs = (),
+    timeout: float | None = None,
+) -> Iterator[Path]:
+    """Give a read-only folder with a release, which stays until the block ends."""
+    job = ["sh", "-c", 'printf "%s\\n" "$KETTLE_PATH"; read -r _']
+    with running("run", *flags(include, exclude, timeout), target, "--", *job) as run:
+        folder = run.stdout.readline().removesuffix("\n")
+        if not folder:
+            run.check()
+            raise ValueError(f"{target!r} is not a target")
+        yield Path(folder)

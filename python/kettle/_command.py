@@ -1,0 +1,89 @@
+"""Running the `kettle` command."""
+
+import subprocess
+import sys
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import IO
+
+
+class KettleError(Exception):
+    """The command failed. `code` is its exit code, which says what kind of failure."""
+
+    def __init__(self, code: int, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.message} (exit {self.code})"
+
+
+class Command:
+    """A running command. It passes on what that reports, and keeps its last error."""
+
+    def __init__(self, process: "subprocess.Popen[str]") -> None:
+        assert process.stdout and process.stderr
+        self.stdout: IO[str] = process.stdout
+        self._process = process
+        self._error = ""
+        self._relay = threading.Thread(
+            target=self._pass_on, args=(process.stderr,), daemon=True
+        )
+        self._relay.start()
+
+    def _pass_on(self, stderr: IO[str]) -> None:
+        with stderr:
+            for line in stderr:
+                print(line, end="", file=sys.stderr)
+                if line.startswith("kettle: "):
+                    self._error = line.removeprefix("kettle: ").strip()
+
+    def check(self) -> None:
+        """Wait for the command to end, and raise KettleError if it failed."""
+        code = self._process.wait()
+        self._relay.join()
+        if code:
+            raise KettleError(code, self._error or "kettle was killed")
+
+
+@contextmanager
+def running(*arguments: str) -> Iterator[Command]:
+    """Run the command for no longer than the block."""
+    process = subprocess.Popen(
+        ["kettle", *arguments],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        encoding="utf-8",
+        errors="surrogateescape",
+    )
+    assert process.stdin and process.stdout
+    with process.stdin, process.stdout:
+        try:
+            yield Command(process)
+        finally:
+            process.terminate()
+            process.wait()
+
+
+def output(*arguments: str) -> str:
+    """Run the command, and return the line that it prints."""
+    with running(*arguments) as command:
+        line = command.stdout.read()
+        command.check()
+    return line.removesuffix("\n")
+
+
+def flags(
+    include: str | Iterable[str],
+    exclude: str | Iterable[str],
+    timeout: float | None = None,
+) -> list[str]:
+    """Spell the options that the commands share."""
+    options = [] if timeout is None else [f"--timeout={timeout:f}s"]
+    for name, globs in ("include", include), ("exclude", exclude):
+        for glob in [globs] if isinstance(globs, str) else globs:
+            options.append(f"--{name}={glob}")
+    return options
