@@ -38,7 +38,8 @@ order to mean. The coordinator counts a machine as done only if that is its own 
 ## When an old version becomes cache
 
 At once would leave a machine with nothing kept if the hub fails just after a push. Only after its successor has arrived would stall for good a store with room for exactly N.
-So it stays until the successor is whole or has been refused for lack of room.
+My first rule kept it until the successor was whole or had been refused for lack of room. A reviewer then pushed 60 MiB at a quota of 50, and the machine gave up its last good version for nothing.
+Now the old version is cache only during the successor's second request for room, which evicts nothing unless it succeeds.
 
 ## How `watch` knows that its reader has moved on
 

@@ -31,7 +31,7 @@ const (
 // copies are the versions that the orders have this machine keep.
 //
 // A version that is no longer wanted stays kept while it stands in for a newer one that is still on its way. So a machine
-// that has had N whole versions goes on having N, unless the newer one needs their room.
+// that has had N whole versions goes on having N, unless their room is all that the newer one lacks.
 type copies struct {
 	*Service
 	disk    disk
@@ -50,6 +50,9 @@ type orderedCopy struct {
 	// whole is set while the store has every file, and saved while the disk has the record.
 	whole, saved bool
 	cancel       context.CancelFunc // is set while it is being fetched
+	// standIn is set if it is no longer wanted. Pressing is set while it asks for room again, after finding none. Its order's
+	// stand-ins are cache for that moment, and are evicted only if that makes it fit.
+	standIn, pressing bool
 
 	held    map[string]int64 // by path
 	waiting map[string]string
@@ -180,12 +183,10 @@ func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
 			k = &orderedCopy{stored: stored{Order: key}}
 			c.byID[id] = k
 		}
-		if k.whole {
+		if k.standIn = false; k.whole {
 			continue
 		}
-		if !errcode.Is(k.problem, errcode.NoSpace) {
-			coming++
-		}
+		coming++
 		if k.cancel == nil && !busy && !time.Now().Before(k.retryAt) {
 			c.fetch(ctx, g.order, task, k)
 		}
@@ -194,6 +195,7 @@ func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
 	var outdated []uint64
 	for id, k := range c.byID {
 		if k.Order == key && k.whole && !slices.Contains(needed, id) {
+			k.standIn = true
 			outdated = append(outdated, id)
 		}
 	}
@@ -220,11 +222,14 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 		case ctx.Err() == nil && k.problem == nil:
 			log.Warn("cannot keep a release for a standing order", "error", err)
 		}
-		if err != nil {
+		if mayPress := errcode.Is(err, errcode.NoSpace) && k.backoff == 0; mayPress {
+			k.backoff = firstRetry / 2
+		} else if err != nil {
 			k.backoff = min(max(2*k.backoff, firstRetry), lastRetry)
 			k.retryAt = time.Now().Add(k.backoff/2 + rand.N(k.backoff/2))
 		}
-		k.cancel, k.whole, k.problem, k.held, k.waiting = nil, err == nil, err, nil, nil
+		k.whole, k.problem = err == nil, err
+		k.cancel, k.pressing, k.held, k.waiting = nil, false, nil, nil
 	})
 }
 
@@ -245,6 +250,7 @@ func (o observer) Listed(listing source.Listing, files []source.Entry) {
 	o.guard.Lock()
 	defer o.guard.Unlock()
 	o.copy.Title, o.copy.ID, o.copy.Files = title, id, files
+	o.copy.pressing = errcode.Is(o.copy.problem, errcode.NoSpace)
 }
 
 func (o observer) Progress(f status.File) {
@@ -254,6 +260,7 @@ func (o observer) Progress(f status.File) {
 	if k.cancel == nil {
 		return
 	}
+	k.pressing = false // It has its room.
 	if f.Held > k.held[f.Path] {
 		k.held[f.Path], k.moved, k.problem = f.Held, time.Now(), nil
 	}
@@ -306,7 +313,14 @@ func (k *orderedCopy) addTo(p *wire.Progress) {
 
 // Kept returns the releases that the orders have this node keep. It does no I/O.
 func (s *Service) Kept() (releases []inventory.Release) {
-	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.Files != nil && (k.saved || !k.lacksRoom()) }) {
+	pressed := map[uint64]bool{}
+	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.pressing }) {
+		pressed[record.Order] = true
+	}
+	for _, record := range s.copies.where(func(k *orderedCopy) bool {
+		yields := k.standIn && pressed[k.Order]
+		return k.Files != nil && (k.saved || !k.lacksRoom()) && !yields
+	}) {
 		releases = append(releases, record.release())
 	}
 	return releases

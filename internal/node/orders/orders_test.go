@@ -40,8 +40,8 @@ func TestAnOldVersionStaysKeptUntilItsSuccessorIsWholeOrNeedsTheRoom(t *testing.
 		s.push("d")
 		m.wantKept("b", "d")
 		s.push("e")
-		m.wantKept("d")
-		s.do(func() { clear(m.failures) })
+		m.wantKept("b", "d") // Giving one up would not help.
+		s.do(func() { m.room, m.failures = 2, nil })
 		m.wantKept("d", "e")
 	})
 }

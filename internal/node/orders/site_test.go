@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -42,6 +43,8 @@ type machine struct {
 	stuck    map[string]bool
 	failures map[string]error
 	silent   bool
+	// room, if set, is how many versions fit.
+	room int
 }
 
 // onSite runs a test on a site whose hub has org/model at the commit "a".
@@ -189,8 +192,12 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 	observer.Listed(listing, listing.Files)
 	time.Sleep(time.Second)
 	var stuck bool
+	kept := m.service.Kept()
 	m.locked(func() {
 		stuck, err = m.stuck[task.Commit], m.failures[task.Commit]
+		if m.room > 0 && len(kept) > m.room {
+			err = errcode.New(errcode.NoSpace, "it is full")
+		}
 		m.stored[task.Commit] = !stuck && err == nil
 	})
 	if stuck {
