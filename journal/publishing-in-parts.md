@@ -27,4 +27,7 @@ A rank that is killed leaves its `kettle` child running, and that orphan is just
 
 An ordinary user may have only 32 additions under way, so the 33rd rank of a machine would have waited for the first 32, and they for it. A part now gives up its turn once it is stored.
 
-A part whose machine has died is still listed for 10 s, and its replacement would have been refused as disagreeing. A refusal is now final only if the other part has been heard since the new one came.
+A part whose machine has died is still listed for 10 s, and its replacement would have been refused as disagreeing. A refusal is now final only if the other part has been heard 2 s after the new one came.
+Without that margin a test failed 4 times in 40, when the dead machine's last call was still under way.
+
+A reviewer found two ways to leave ranks waiting for ever. A rank with only optimizer state was refused as empty, and of two parts that disagreed only the later failed.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/user"
 	"slices"
@@ -156,8 +157,8 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		cmd.SetContext(ctx)
 	}
 	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
-	if err != nil {
-		return err
+	if emptyPart := part.Count > 0 && errors.Is(err, errNoFiles); err != nil && !emptyPart {
+		return explainEnd(cmd.Context(), err, 0, "")
 	}
 	files, closeFiles, err := openAdditions(entries)
 	defer closeFiles()

@@ -82,6 +82,12 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
+	if len(files) == 0 { // Only a part can be empty.
+		if err := confirm(); err != nil {
+			return names.Outcome{}, err
+		}
+		return n.names.PublishPart(ctx, target, part, nil, waiting)
+	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
 	in, err := n.importFiles(ctx, files, folder, false)
 	defer in.Release()

@@ -16,7 +16,7 @@ type PartCall struct {
 	// Sum is that of the part's files, which are sent only when a reply has asked for them.
 	Sum   manifest.Hash  `cbor:"4,keyasint"`
 	Files []source.Entry `cbor:"5,keyasint,omitempty"`
-	// Waited is how long ago the first call was made.
+	// Waited comes with the files, and is then never zero. It is how long ago the first call was made.
 	Waited time.Duration `cbor:"6,keyasint,omitzero"`
 	// Joining is the sum of the whole that the sender is publishing, if it has the first part.
 	Joining manifest.Hash `cbor:"7,keyasint,omitzero"`

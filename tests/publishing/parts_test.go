@@ -72,3 +72,17 @@ func TestAPartEndsWithTheProgramThatStartedIt(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+func TestAPartMayBeEmptyButNotEveryPart(t *testing.T) {
+	f := start(t, 2, 0)
+	for _, c := range []struct {
+		exclude string
+		code    int
+	}{{"*", invalid}, {"0", 0}} {
+		first := startPart(f.here[0], f.shards(1), "1/2", "--exclude", c.exclude)
+		if a, b := startPart(f.here[1], f.write(checkpoint("two")), "2/2", "--exclude", c.exclude)(), first(); a.Code != c.code || b.Code != c.code {
+			t.Fatalf("without %s, the parts end with %+v and %+v", c.exclude, a, b)
+		}
+	}
+	f.expect(f.here[0], "team/policy", "two")
+}

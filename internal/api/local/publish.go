@@ -198,9 +198,14 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 	case r.Publish == nil:
 		return node.Unpublish(ctx, target, waiting)
 	}
-	err = x.withAdditions(ctx, r.Publish.addRequest, func(files []Addition) (err error) {
+	publish := func(files []Addition) (err error) {
 		outcome, err = node.Publish(ctx, target, r.Publish.Part, files, r.Publish.Folder, waiting, func() error { return x.confirmStored(ctx) })
 		return err
-	})
+	}
+	if r.Publish.Files == 0 && r.Publish.Part != (source.Part{}) {
+		err = publish(nil)
+	} else {
+		err = x.withAdditions(ctx, r.Publish.addRequest, publish)
+	}
 	return outcome, err
 }

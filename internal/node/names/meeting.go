@@ -54,7 +54,8 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	switch {
 	case call.Withdrawn:
 		if own != nil {
-			m.leave(call)
+			delete(m, call.Part)
+			m.fail(call.Problem)
 		}
 		return wire.PartReply{}, nil
 	case own != nil && own.problem != nil:
@@ -62,13 +63,16 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	case own != nil:
 		own.heard = now
 		return m.describe(call), nil
-	case call.Files == nil:
+	case call.Waited == 0:
 		return wire.PartReply{NeedsFiles: true}, nil
 	case held+len(call.Files) > maxMeetingFiles:
 		return wire.PartReply{}, errcode.New(errcode.Unavailable, "too many other parts are waiting at the coordinator")
 	}
-	if err := m.check(call, now); err != nil {
-		return wire.PartReply{}, err
+	if problem := m.check(call, now); problem != nil {
+		if !problem.Passing() {
+			m.fail(problem)
+		}
+		return wire.PartReply{}, problem
 	}
 	if m == nil {
 		m = meeting{}
@@ -99,16 +103,16 @@ func (m meeting) countFiles() (files int) {
 	return files
 }
 
-func (m meeting) leave(call wire.PartCall) {
-	delete(m, call.Part)
+// fail ends the commands of all parts that are waiting, unless the problem is nil.
+func (m meeting) fail(problem *errcode.Error) {
 	for _, p := range m {
-		p.problem = cmp.Or(p.problem, call.Problem)
+		p.problem = cmp.Or(p.problem, problem)
 	}
 }
 
 // check returns an error if a new part does not go with those that are there. That is final only if the other has been heard
-// since the new one first came, because its machine may have died.
-func (m meeting) check(call wire.PartCall, now time.Time) error {
+// well after the new one first came, because its machine may have died with a call under way.
+func (m meeting) check(call wire.PartCall, now time.Time) *errcode.Error {
 	if m.countFiles()+len(call.Files) > maxJoinedFiles {
 		return errcode.New(errcode.Invalid, "the parts of %s@%s have more than %d files", call.Name, call.Tag, maxJoinedFiles)
 	}
@@ -125,16 +129,18 @@ func (m meeting) check(call wire.PartCall, now time.Time) error {
 		case i >= 0:
 			difference = strconv.Quote(other.files[i].Path)
 		case part == call.Part:
-			difference = "which files it has"
+			difference = "which files that has"
 		default:
 			continue
 		}
 		kind := errcode.Invalid
-		if other.problem != nil || now.Sub(other.heard) >= call.Waited {
+		if other.problem != nil || call.Waited-now.Sub(other.heard) < memberTimeout {
 			kind = errcode.Unavailable
 		}
-		return errcode.New(kind, "another command is publishing part %s of %s@%s, and disagrees with this one about %s",
-			part, call.Name, call.Tag, difference)
+		return errcode.New(kind, "the commands for parts %s and %s of %s@%s disagree about %s", part, call.Part, call.Name, call.Tag, difference)
+	}
+	if len(m)+1 == call.Part.Count && m.countFiles()+len(call.Files) == 0 {
+		return errcode.New(errcode.Invalid, "no part of %s@%s has any file", call.Name, call.Tag)
 	}
 	return nil
 }

@@ -130,7 +130,7 @@ func (p *participant) errMissing(reply wire.PartReply) error {
 func (p *participant) attend(ctx context.Context, call wire.PartCall) (wire.PartReply, error) {
 	reply, err := p.routePart(ctx, call, 0)
 	if err == nil && reply.Part.NeedsFiles {
-		call.Files, call.Waited = p.files, time.Since(p.began)
+		call.Files, call.Waited = p.files, max(time.Since(p.began), 1)
 		reply, err = p.routePart(ctx, call, 0)
 	}
 	return reply.Part, err

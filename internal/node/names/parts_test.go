@@ -88,12 +88,16 @@ func TestPartsInTwoSitesMakeOneReleaseAndMayBeRepeated(t *testing.T) {
 func TestPartsThatDisagreeAreRefusedAndUseNoTagUp(t *testing.T) {
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		a, b := shard("a", 'a'), shard("b", 'b')
-		first := f.startPart(site[0], 1, 2, a)
-		f.startPart(site[1], 2, 2, b, shard("a", 'x')).wantError(errcode.Invalid, `about "a"`)
-		f.startPart(site[1], 2, 3, b).wantError(errcode.Invalid, "number of parts")
-		f.startPart(site[1], 1, 2, b).wantError(errcode.Invalid, "which files")
-		f.startPart(site[1], 2, 2, shard("a/inside", 'x')).wantError(errcode.Invalid, "one folder")
-		first.wantError(errcode.Invalid, "one folder")
+		for says, second := range map[string]func() *rank{
+			`about "a"`:       func() *rank { return f.startPart(site[1], 2, 2, b, shard("a", 'x')) },
+			"number of parts": func() *rank { return f.startPart(site[1], 2, 3, b) },
+			"which files":     func() *rank { return f.startPart(site[1], 1, 2, b) },
+			"one folder":      func() *rank { return f.startPart(site[1], 2, 2, shard("a/inside", 'x')) },
+		} {
+			first := f.startPart(site[0], 1, 2, a)
+			second().wantError(errcode.Invalid, says)
+			first.wantError(errcode.Invalid, says)
+		}
 		f.startPart(site[0], 1, 2, a)
 		f.startPart(site[1], 2, 2, b).wantWhole(a, b)
 	})
