@@ -42,8 +42,8 @@ func (f *File) relink() error {
 	l := manifest.NewLinker(f.layout, start)
 	err := streamPiece(f.ctx, l, watched{f, regrown{f}}, f.layout, piece)
 
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.lockPiece(piece)
+	defer f.unlockPiece(piece)
 	f.mu.Lock()
 	claim, stale := Claim{f.table.proofs[piece].Hash, start}, f.drops != drops
 	f.mu.Unlock()

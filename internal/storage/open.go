@@ -82,7 +82,7 @@ func (s *Store) newFile(key source.Key) *File {
 		store: s, key: key, layout: key.Layout(),
 		stalled: make(chan struct{}, 1), chained: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
 		owners: map[int]*Writer{}, aside: faults{}, record: Record{Key: key},
-		readBack: make([]time.Time, stripes(key.Layout())),
+		readBack: make([]time.Time, stripes(key.Layout())), pieceLocks: make([]sync.Mutex, key.Layout().Pieces()),
 	}
 	f.ctx, f.stop = context.WithCancelCause(context.Background())
 	f.closing = sync.OnceValue(f.close)
@@ -154,7 +154,7 @@ func (f *File) loadReadOnly(ctx context.Context, serving bool) (err error) {
 	if f.stamp, err = f.data.Stat(); err != nil {
 		return err
 	}
-	f.written, f.proven = f.stamp.Touched, time.Now()
+	f.proven = time.Now()
 	if h, _ := f.ledger.header(); serving && f.frozen && h.showsUnchanged(f.stamp, f.key) && f.resume(h) {
 		return nil
 	}
@@ -224,7 +224,7 @@ func (f *File) openFiles() (err error) {
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()
-		f.written, f.proven = f.stamp.Touched, time.Now()
+		f.proven = time.Now()
 	}
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err

@@ -166,7 +166,6 @@ func (f *File) retireSealed(copied bool) (err error) {
 	if f.stamp, err = f.data.Stat(); err != nil {
 		return err
 	}
-	f.written, f.meddled = f.stamp.Touched, false
 	if err := f.syncAll(); err != nil {
 		return err
 	}
