@@ -25,7 +25,9 @@ type Writer struct {
 	// bytes before they have been verified.
 	withholding bool
 	withheld    []byte
-	err         error
+	// behind has the outcome of the write that is under way, if there is one.
+	behind chan error
+	err    error
 }
 
 // Write returns a writer for a piece that must match claim. A nil claim means that the bytes come from the origin, and
@@ -108,7 +110,22 @@ func (w *Writer) admit(length int) error {
 
 // add stores and hashes the next chunk.
 func (w *Writer) add(b chunk.Buffer) error {
-	if err := w.put(b.Bytes); err != nil {
+	offset := w.file.layout.Offset(w.piece) + w.written
+	err := w.catchUp()
+	if err == nil && writeBehind && !w.withholding && len(b.Bytes) >= spanLength {
+		done := make(chan error, 1)
+		w.behind = done
+		b.Retain()
+		go func() {
+			defer b.Release()
+			done <- w.put(b, offset)
+		}()
+	} else if err == nil && w.withholding {
+		w.withheld = append(w.withheld, b.Bytes...)
+	} else if err == nil {
+		err = w.put(b, offset)
+	}
+	if err != nil {
 		return w.finish(err)
 	}
 	w.written += int64(len(b.Bytes))
@@ -127,19 +144,33 @@ func (f *File) unlockPiece(piece int) {
 	f.writing.RUnlock()
 }
 
+// catchUp waits for the write that is under way.
+func (w *Writer) catchUp() (err error) {
+	if w.behind != nil {
+		err, w.behind = <-w.behind, nil
+	}
+	return err
+}
+
 // put writes a chunk if w owns the piece.
-func (w *Writer) put(chunk []byte) error {
+func (w *Writer) put(b chunk.Buffer, offset int64) error {
 	f := w.file
 	f.lockPiece(w.piece)
 	defer f.unlockPiece(w.piece)
-	if err := w.own(); err != nil {
+	if err := f.Err(); err != nil {
 		return err
 	}
-	if w.withholding {
-		w.withheld = append(w.withheld, chunk...)
-		return nil
+	f.mu.Lock()
+	owner := f.owners[w.piece]
+	f.mu.Unlock()
+	if owner != w {
+		return ErrSuperseded
 	}
-	return f.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
+	err := f.writeAt(b.Bytes, offset)
+	if err == nil && f.data.IsDirect() && !noRelay {
+		f.store.recent.put(f, offset, b)
+	}
+	return err
 }
 
 // writeAt writes to the data. The caller has locked the piece.
@@ -193,6 +224,9 @@ func (w *Writer) Commit() (Claim, error) {
 	found := w.pieceHasher.proof()
 	if w.claim != nil && w.claim.Hash != found.Hash {
 		return Claim{}, w.finish(ErrClaim)
+	}
+	if err := w.catchUp(); err != nil {
+		return Claim{}, w.finish(err)
 	}
 	f.lockPiece(w.piece)
 	defer f.unlockPiece(w.piece)

@@ -155,6 +155,8 @@ func (f *file) Settle() (undisturbed bool) {
 	return f.inode.writers == f.rank
 }
 
+func (f *file) IsDirect() bool { return false }
+
 func (f *file) HasWriter() bool { return false }
 
 func (f *file) Stat() (vfs.Info, error) {
