@@ -32,9 +32,7 @@ func compressWideFused(c tables) {
 // the stack, since two states leave no room for it in the registers.
 func wide(c tables, states ...Mem) {
 	p, stride := pointer("p"), Load(Param("stride"), GP64())
-	w := Mem{Base: GP64()}
-	LEAQ(AllocLocal(17*64).Offset(63), w.Base)
-	ANDQ(I8(-64), w.Base)
+	w := cacheLines(16)
 	v := make([][8]VecVirtual, len(states))
 	eachBlock([]Register{p.Base}, func() {
 		for t, wt := range transpose(c, loadBlocks(c, p, stride)) {
@@ -114,8 +112,9 @@ func round(v [8]VecVirtual, wk VecVirtual) [8]VecVirtual {
 	VPADDD(logic(ch, clone(e), f, g), h, h)
 	VPADDD(sigma(e, 6, 11, 25, VPRORD), h, h)
 	VPADDD(h, d, d)
-	VPADDD(logic(maj, clone(a), b, c), h, h)
-	VPADDD(sigma(a, 2, 13, 22, VPRORD), h, h)
+	t2 := logic(maj, clone(a), b, c)
+	VPADDD(sigma(a, 2, 13, 22, VPRORD), t2, t2)
+	VPADDD(t2, h, h)
 	return [8]VecVirtual{h, a, b, c, d, e, f, g}
 }
 
