@@ -74,8 +74,6 @@ type memory struct {
 	pieces map[int][]byte
 }
 
-func (*memory) IsDirect() bool { return false }
-
 func (m *memory) WriteAt(p []byte, offset int64) (int, error) {
 	piece := int(offset / m.layout.PieceLength)
 	within := offset - m.layout.Offset(piece)

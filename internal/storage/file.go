@@ -174,11 +174,6 @@ func (f *File) ReadAt(p []byte, off int64) (int, error) {
 
 // ReadChunk is ReadAt into a buffer, which the caller must release and not write to. The bytes are within one chunk.
 func (f *File) ReadChunk(offset, length int64) (chunk.Buffer, error) {
-	if f.store != nil && f.holds(offset, offset+length) {
-		if b, found := f.store.recent.get(f, offset, length); found {
-			return b, nil
-		}
-	}
 	b := chunk.Get(int(length))
 	if n, err := f.ReadAt(b.Bytes, offset); n < len(b.Bytes) {
 		b.Release()

@@ -215,9 +215,9 @@ func (f *File) openFiles() (err error) {
 	}
 	if f.frozen {
 		f.data, err = s.fs.Open(f.Path(), vfs.Read)
-	} else if f.data, err = s.fs.Open(s.path(f.key, partSuffix), f.partAccess()); err == nil {
+	} else if f.data, err = s.fs.Open(s.path(f.key, partSuffix), vfs.Guard); err == nil {
 		err = f.data.Truncate(f.key.Size) // sparse, so instant
-		if err == nil && (f.layout.Pieces() == 1 || f.data.IsDirect() || preallocate) {
+		if err == nil && f.layout.Pieces() == 1 {
 			// If this write found the disk full, the whole file would have to come from the origin again.
 			vfs.Reserve(f.data, f.key.Size)
 		}
@@ -236,13 +236,6 @@ func (f *File) openFiles() (err error) {
 	}
 	f.stamp, err = f.data.Stat()
 	return err
-}
-
-func (f *File) partAccess() vfs.Access {
-	if directWrites && stripes(f.layout) > 1 {
-		return vfs.GuardDirect
-	}
-	return vfs.Guard
 }
 
 // create starts an empty file. Nothing is synced until there is a piece to keep.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Invariant: Seal succeeds only if every byte of sealed data has been read from the disk since the time that Distrust was
@@ -43,14 +41,7 @@ func (f *File) confirm(ctx context.Context) error {
 	} else if !f.frozen || !slices.ContainsFunc(f.readBack, stale) {
 		return nil
 	}
-	data := f.data
-	if directReads && f.frozen {
-		if data, err = f.store.fs.Open(f.Path(), vfs.ReadDirect); err != nil {
-			return err
-		}
-		defer data.Close()
-	}
-	failed, err := f.findFaults(ctx, stale, f.excerpt(data).checkPiece)
+	failed, err := f.findFaults(ctx, stale, f.excerpt(f.data).checkPiece)
 	if err != nil {
 		return err
 	}

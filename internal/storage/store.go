@@ -76,7 +76,6 @@ type Store struct {
 	secret  *secret
 	// readers bounds the stripes that are being checked, and so their memory.
 	readers *semaphore.Weighted
-	recent  recent
 	temps   atomic.Int64 // numbers temporary names
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is

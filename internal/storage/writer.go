@@ -25,9 +25,7 @@ type Writer struct {
 	// bytes before they have been verified.
 	withholding bool
 	withheld    []byte
-	// behind has the outcome of the write that is under way, if there is one.
-	behind chan error
-	err    error
+	err         error
 }
 
 // Write returns a writer for a piece that must match claim. A nil claim means that the bytes come from the origin, and
@@ -110,22 +108,7 @@ func (w *Writer) admit(length int) error {
 
 // add stores and hashes the next chunk.
 func (w *Writer) add(b chunk.Buffer) error {
-	offset := w.file.layout.Offset(w.piece) + w.written
-	err := w.catchUp()
-	if err == nil && writeBehind && !w.withholding && len(b.Bytes) >= spanLength {
-		done := make(chan error, 1)
-		w.behind = done
-		b.Retain()
-		go func() {
-			defer b.Release()
-			done <- w.put(b, offset)
-		}()
-	} else if err == nil && w.withholding {
-		w.withheld = append(w.withheld, b.Bytes...)
-	} else if err == nil {
-		err = w.put(b, offset)
-	}
-	if err != nil {
+	if err := w.put(b.Bytes); err != nil {
 		return w.finish(err)
 	}
 	w.written += int64(len(b.Bytes))
@@ -144,33 +127,19 @@ func (f *File) unlockPiece(piece int) {
 	f.writing.RUnlock()
 }
 
-// catchUp waits for the write that is under way.
-func (w *Writer) catchUp() (err error) {
-	if w.behind != nil {
-		err, w.behind = <-w.behind, nil
-	}
-	return err
-}
-
 // put writes a chunk if w owns the piece.
-func (w *Writer) put(b chunk.Buffer, offset int64) error {
+func (w *Writer) put(chunk []byte) error {
 	f := w.file
 	f.lockPiece(w.piece)
 	defer f.unlockPiece(w.piece)
-	if err := f.Err(); err != nil {
+	if err := w.own(); err != nil {
 		return err
 	}
-	f.mu.Lock()
-	owner := f.owners[w.piece]
-	f.mu.Unlock()
-	if owner != w {
-		return ErrSuperseded
+	if w.withholding {
+		w.withheld = append(w.withheld, chunk...)
+		return nil
 	}
-	err := f.writeAt(b.Bytes, offset)
-	if err == nil && f.data.IsDirect() && !noRelay {
-		f.store.recent.put(f, offset, b)
-	}
-	return err
+	return f.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
 }
 
 // writeAt writes to the data. The caller has locked the piece.
@@ -224,9 +193,6 @@ func (w *Writer) Commit() (Claim, error) {
 	found := w.pieceHasher.proof()
 	if w.claim != nil && w.claim.Hash != found.Hash {
 		return Claim{}, w.finish(ErrClaim)
-	}
-	if err := w.catchUp(); err != nil {
-		return Claim{}, w.finish(err)
 	}
 	f.lockPiece(w.piece)
 	defer f.unlockPiece(w.piece)

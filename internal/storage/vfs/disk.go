@@ -20,15 +20,10 @@ type Access int
 
 // The ways to open a file.
 const (
-	Read        Access = iota // an existing file, for reading
-	Update                    // for reading and writing, created private if it is missing
-	Guard                     // as Update, and watched for other writers until File.Settle
-	GuardDirect               // as Guard, and past the page cache until File.Settle, where the filesystem can
-	ReadDirect                // as Read, and past the page cache where the filesystem can
+	Read   Access = iota // an existing file, for reading
+	Update               // for reading and writing, created private if it is missing
+	Guard                // as Update, and watched for other writers until File.Settle
 )
-
-// DirectAlignment divides the address, the offset and the length of each read or write that passes the page cache.
-const DirectAlignment = 4 << 10
 
 // FS is a filesystem. A change to a directory survives a power cut only after
 // SyncDir, and a change to a file only after its Sync. Until then each change
@@ -88,8 +83,6 @@ type File interface {
 	Settle() (undisturbed bool)
 	// HasWriter reports whether any process is known to have the file open or mapped for writing.
 	HasWriter() bool
-	// IsDirect reports whether reads and writes pass the page cache.
-	IsDirect() bool
 }
 
 // SectorSize is the unit that a disk writes whole or not at all.

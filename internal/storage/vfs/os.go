@@ -24,23 +24,17 @@ type OS struct{}
 // Open implements FS.
 func (OS) Open(name string, access Access) (File, error) {
 	flag := os.O_RDONLY
-	if access != Read && access != ReadDirect {
+	if access != Read {
 		flag = os.O_RDWR | os.O_CREATE
 	}
 	f, err := os.OpenFile(name, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	switch access {
-	case Guard:
+	if access == Guard {
 		return osFile{f, guard(f), new(writeQueue)}, nil
-	case GuardDirect:
-		return bypassCache(osFile{f, guard(f), new(writeQueue)}, flag), nil
-	case ReadDirect:
-		return bypassCache(osFile{File: f}, flag), nil
-	default:
-		return osFile{File: f}, nil
 	}
+	return osFile{File: f}, nil
 }
 
 // Stat implements FS.
@@ -197,8 +191,6 @@ func (f osFile) Freeze() error {
 	}
 	return f.Chmod(0o444)
 }
-
-func (osFile) IsDirect() bool { return false }
 
 func (f osFile) Unfreeze() error { return f.Chmod(0o600) }
 

@@ -20,8 +20,6 @@ func LinkOpen(_, _ *os.File, _ string) error { return errors.ErrUnsupported }
 // CreateUnnamed is not supported on this system.
 func CreateUnnamed(*os.File, os.FileMode) (*os.File, error) { return nil, errors.ErrUnsupported }
 
-func bypassCache(f osFile, _ int) File { return f }
-
 func guard(*os.File) (intruded func() bool) { return nil }
 
 func (osFile) Settle() (undisturbed bool) { return false }

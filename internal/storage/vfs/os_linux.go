@@ -59,7 +59,7 @@ func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctim.Uni
 
 // Reserve allocates the first bytes of a file on its disk, if the filesystem can, so that writing them needs no more space.
 func Reserve(f File, size int64) {
-	if file, ok := f.(interface{ Fd() uintptr }); ok {
+	if file, ok := f.(osFile); ok {
 		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
 	}
 }

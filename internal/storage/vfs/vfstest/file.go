@@ -155,8 +155,6 @@ func (f *file) Settle() (undisturbed bool) {
 	return f.inode.writers == f.rank
 }
 
-func (f *file) IsDirect() bool { return false }
-
 func (f *file) HasWriter() bool { return false }
 
 func (f *file) Stat() (vfs.Info, error) {
