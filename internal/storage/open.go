@@ -98,8 +98,10 @@ func (f *File) load(ctx context.Context, serving bool) error {
 	case noSealed == nil:
 		f.frozen = true
 		// An interrupted seal or repair leaves both, and the sealed one has all that the other has.
-		if err := s.unlink(s.path(f.key, partSuffix)); err != nil {
-			return err
+		if !errors.Is(noPart, fs.ErrNotExist) {
+			if err := s.unlink(s.path(f.key, partSuffix)); err != nil {
+				return err
+			}
 		}
 	case !errors.Is(noSealed, fs.ErrNotExist):
 		return noSealed
@@ -128,6 +130,7 @@ func (f *File) load(ctx context.Context, serving bool) error {
 		h.closed = mark{}
 		_ = f.ledger.putHeader(h) // a full disk must still serve
 	}
+	f.named = unchanged
 	if serving && unchanged && f.resume(h) {
 		return nil
 	}
@@ -231,7 +234,7 @@ func (f *File) openFiles() (err error) {
 	}
 	// A crash came between renaming the data and making it read-only. If this fails too, deliveries will be copies
 	// instead of links.
-	if s.fs.SyncDir(s.content) == nil {
+	if s.syncNames() == nil {
 		_ = f.data.Freeze()
 	}
 	f.stamp, err = f.data.Stat()
@@ -244,7 +247,10 @@ func (f *File) create() error {
 		return err
 	}
 	f.table = newTable(f.layout)
-	err := f.store.erase(f.key)
+	var err error
+	if f.store.Has(f.key) { // Its data was deleted by hand.
+		err = f.store.erase(f.key)
+	}
 	if err == nil {
 		err = f.openFiles()
 	}

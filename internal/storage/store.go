@@ -75,8 +75,9 @@ type Store struct {
 	lock    io.Closer
 	secret  *secret
 	// readers bounds the stripes that are being checked, and so their memory.
-	readers *semaphore.Weighted
-	temps   atomic.Int64 // numbers temporary names
+	readers   *semaphore.Weighted
+	nameSyncs nameSyncs
+	temps     atomic.Int64 // numbers temporary names
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
 	// opened.
@@ -121,6 +122,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
 		fs:        fs,
 		readers:   NewReaders(),
+		nameSyncs: nameSyncs{turn: make(chan struct{}, 1)},
 		Published: func(source.Key) bool { return false },
 		Pinned:    func(source.Key) bool { return false },
 		needsCopy: map[source.Key]bool{},
@@ -214,7 +216,7 @@ func (s *Store) Remove(key source.Key) error {
 	if err := s.giveUp(key); err != nil {
 		return vfs.Problem(err)
 	}
-	return vfs.Problem(s.fs.SyncDir(s.content))
+	return vfs.Problem(s.syncNames())
 }
 
 // Close closes the open files and unlocks the store. It waits for calls that are

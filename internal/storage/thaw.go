@@ -177,7 +177,7 @@ func (f *File) retireSealed(copied bool) (err error) {
 	if err := s.unlink(f.Path()); err != nil {
 		return err
 	}
-	if err := s.fs.SyncDir(s.content); err != nil {
+	if err := s.syncNames(); err != nil {
 		return err
 	}
 	return f.resetHeader()

@@ -67,7 +67,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength. It may retain b.
+// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength.
 func (w *Writer) WriteChunk(b chunk.Buffer) error {
 	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) != w.nextLength() || len(b.Bytes) == 0 {
 		_, err := w.Write(b.Bytes)
