@@ -3,9 +3,13 @@ package storage
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
 	"fmt"
+	"os"
 	"slices"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Invariant: Seal succeeds only if every byte of sealed data has been read from the disk since the time that Distrust was
@@ -41,7 +45,7 @@ func (f *File) confirm(ctx context.Context) error {
 	} else if !f.frozen || !slices.ContainsFunc(f.readBack, stale) {
 		return nil
 	}
-	failed, err := f.findFaults(ctx, stale, f.excerpt(f.data).checkPiece)
+	failed, err := f.findFaults(ctx, stale, f.byTags(f.excerpt(f.data)))
 	if err != nil {
 		return err
 	}
@@ -57,9 +61,31 @@ func (f *File) confirm(ctx context.Context) error {
 
 func always(time.Time) bool { return true }
 
-// findFaults tests the pieces of each stripe of the data whose last read-back is stale. It fails only if ctx ends. The
+// byTags returns the quickest test of an excerpt of the file's own data.
+func (f *File) byTags(e Excerpt) stripeTest {
+	return func(ctx context.Context, s stripe) faults {
+		start, end := f.layout.Offset(s.first), min(f.layout.Offset(s.end), f.layout.Size)
+		fits := func(data []byte) bool {
+			for piece := s.first; piece < s.end; piece++ {
+				offset := f.layout.Offset(piece)
+				found := e.annex.secret.appendTags(nil, data[offset-start:][:f.layout.Length(piece)], offset)
+				if !hmac.Equal(found, e.annex.tags(piece, e.Layer[piece])) {
+					return false
+				}
+			}
+			return true
+		}
+		if e.annex.file != nil && os.Getenv("TRIAL") != "nomap" && vfs.TestInMemory(f.data, start, end-start, fits) {
+			f.noteWork()
+			return nil
+		}
+		return pieceTest(e.checkPiece).stripe(ctx, s)
+	}
+}
+
+// findFaults tests each stripe of the data whose last read-back is stale. It fails only if ctx ends. The
 // caller holds changing.
-func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test pieceTest) (faults, error) {
+func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test stripeTest) (faults, error) {
 	found := make([]faults, len(f.readBack))
 	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
 		if !stale(f.readBack[s.index]) {
@@ -69,7 +95,7 @@ func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test 
 		if f.frozen { // The cache can hide decay.
 			f.data.EvictRange(int64(s.index)*stripeLength, stripeLength)
 		}
-		if found[s.index] = s.faults(ctx, test); f.frozen && len(found[s.index]) == 0 {
+		if found[s.index] = test(ctx, s); f.frozen && len(found[s.index]) == 0 {
 			f.readBack[s.index] = began
 		}
 		return nil
@@ -81,7 +107,7 @@ func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test 
 func (f *File) findFaultsElsewhere(ctx context.Context, test pieceTest) (faults, error) {
 	found := make([]faults, stripes(f.layout))
 	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
-		found[s.index] = s.faults(ctx, test)
+		found[s.index] = test.stripe(ctx, s)
 		return nil
 	})
 	return joinFaults(found), err

@@ -42,12 +42,17 @@ type watched struct {
 
 func (w watched) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := w.data.ReadAt(p, offset)
-	if s := w.file.store; n > 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, flag := range s.watches[w.file.key] {
-			flag.Store(true)
-		}
+	if n > 0 {
+		w.file.noteWork()
 	}
 	return n, err
+}
+
+func (f *File) noteWork() {
+	s := f.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, flag := range s.watches[f.key] {
+		flag.Store(true)
+	}
 }
