@@ -246,7 +246,7 @@ func (f *File) create() error {
 	if err := f.store.admit(f.key, f.key.Size); err != nil {
 		return err
 	}
-	f.table = newTable(f.layout)
+	f.table, f.unread = newTable(f.layout), true
 	var err error
 	if f.store.Has(f.key) { // Its data was deleted by hand.
 		err = f.store.erase(f.key)

@@ -3,9 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -21,6 +19,10 @@ import (
 // proofLife is how long sealed data is trusted before Seal checks it again, for callers that check each piece as they
 // read it. Any other calls Distrust.
 const proofLife = time.Hour
+
+// firstReaders is how many goroutines read new data on tmpfs. Its first read moves each page between the kernel's lists,
+// under one lock for all cores, so more would only spin.
+const firstReaders = 6
 
 // Distrust makes Seal read back from the disk, and check, all sealed data that it has not read since the given time.
 // Call it before every delivery: neither decay nor a write through a mapping need move a file's times.
@@ -45,7 +47,7 @@ func (f *File) confirm(ctx context.Context) error {
 	} else if !f.frozen || !slices.ContainsFunc(f.readBack, stale) {
 		return nil
 	}
-	failed, err := f.findFaults(ctx, stale, f.byTags(f.excerpt(f.data)))
+	failed, err := f.findFaults(ctx, stale, f.excerpt(f.data).checkPiece)
 	if err != nil {
 		return err
 	}
@@ -61,33 +63,15 @@ func (f *File) confirm(ctx context.Context) error {
 
 func always(time.Time) bool { return true }
 
-// byTags returns the quickest test of an excerpt of the file's own data.
-func (f *File) byTags(e Excerpt) stripeTest {
-	return func(ctx context.Context, s stripe) faults {
-		start, end := f.layout.Offset(s.first), min(f.layout.Offset(s.end), f.layout.Size)
-		fits := func(data []byte) bool {
-			for piece := s.first; piece < s.end; piece++ {
-				offset := f.layout.Offset(piece)
-				found := e.annex.secret.appendTags(nil, data[offset-start:][:f.layout.Length(piece)], offset)
-				if !hmac.Equal(found, e.annex.tags(piece, e.Layer[piece])) {
-					return false
-				}
-			}
-			return true
-		}
-		if e.annex.file != nil && os.Getenv("TRIAL") != "nomap" && vfs.TestInMemory(f.data, start, end-start, fits) {
-			f.noteWork()
-			return nil
-		}
-		return pieceTest(e.checkPiece).stripe(ctx, s)
-	}
-}
-
-// findFaults tests each stripe of the data whose last read-back is stale. It fails only if ctx ends. The
+// findFaults tests the pieces of each stripe of the data whose last read-back is stale. It fails only if ctx ends. The
 // caller holds changing.
-func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test stripeTest) (faults, error) {
-	found := make([]faults, len(f.readBack))
-	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
+func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test pieceTest) (faults, error) {
+	found, readers := make([]faults, len(f.readBack)), f.store.readers
+	if f.unread && len(found) > 1 && vfs.InMemory(f.data) {
+		readers = f.store.firstReaders
+	}
+	f.unread = false
+	err := eachStripe(ctx, f.layout, readers, func(s stripe) error {
 		if !stale(f.readBack[s.index]) {
 			return nil
 		}
@@ -95,7 +79,7 @@ func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test 
 		if f.frozen { // The cache can hide decay.
 			f.data.EvictRange(int64(s.index)*stripeLength, stripeLength)
 		}
-		if found[s.index] = test(ctx, s); f.frozen && len(found[s.index]) == 0 {
+		if found[s.index] = s.faults(ctx, test); f.frozen && len(found[s.index]) == 0 {
 			f.readBack[s.index] = began
 		}
 		return nil
@@ -107,7 +91,7 @@ func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test 
 func (f *File) findFaultsElsewhere(ctx context.Context, test pieceTest) (faults, error) {
 	found := make([]faults, stripes(f.layout))
 	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
-		found[s.index] = test.stripe(ctx, s)
+		found[s.index] = s.faults(ctx, test)
 		return nil
 	})
 	return joinFaults(found), err

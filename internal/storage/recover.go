@@ -104,18 +104,18 @@ func (f *File) proveClaims(ctx context.Context, h header, claims []Claim) (*tabl
 	if f.frozen && f.annex().vouches(f.key, h) {
 		if t := sealedTable(f.layout, h, claims); t != nil {
 			var err error
-			if bad, err = f.findFaults(ctx, always, f.byTags(f.excerptOf(f.data, claims))); err != nil || len(bad) == 0 {
+			if bad, err = f.findFaults(ctx, always, f.excerptOf(f.data, claims).checkPiece); err != nil || len(bad) == 0 {
 				return t, bad, err
 			}
 		}
 	}
 	t, test := f.prover(f.data, claims)
-	failed, err := f.findFaults(ctx, always, pieceTest(func(ctx context.Context, piece int) error {
+	failed, err := f.findFaults(ctx, always, func(ctx context.Context, piece int) error {
 		if bad[piece] != nil {
 			return bad[piece]
 		}
 		return test(ctx, piece)
-	}).stripe)
+	})
 	return t, failed, err
 }
 

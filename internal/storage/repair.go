@@ -37,7 +37,7 @@ func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 		if err != nil {
 			return err
 		}
-		failed, err := f.findFaults(ctx, always, pieceTest(f.excerpt(f.data).hashPiece).stripe)
+		failed, err := f.findFaults(ctx, always, f.excerpt(f.data).hashPiece)
 		if err != nil {
 			return err
 		}

@@ -53,11 +53,7 @@ type pieceTest func(ctx context.Context, piece int) error
 // the error that reading it gave.
 type faults map[int]error
 
-// stripeTest reads a stripe, and returns its faults.
-type stripeTest func(context.Context, stripe) faults
-
-// stripe is a stripeTest.
-func (test pieceTest) stripe(ctx context.Context, s stripe) faults {
+func (s stripe) faults(ctx context.Context, test pieceTest) faults {
 	failed := faults{}
 	for piece := s.first; piece < s.end; piece++ {
 		if err := test(ctx, piece); err != nil {

@@ -42,17 +42,12 @@ type watched struct {
 
 func (w watched) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := w.data.ReadAt(p, offset)
-	if n > 0 {
-		w.file.noteWork()
+	if s := w.file.store; n > 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, flag := range s.watches[w.file.key] {
+			flag.Store(true)
+		}
 	}
 	return n, err
-}
-
-func (f *File) noteWork() {
-	s := f.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, flag := range s.watches[f.key] {
-		flag.Store(true)
-	}
 }

@@ -96,7 +96,7 @@ func (f osFile) HasWriter() bool {
 
 func (f osFile) holed() bool {
 	// On tmpfs a seek visits every page, and the count of blocks is exact.
-	if f.inMemory() {
+	if InMemory(f) {
 		info, err := f.Stat()
 		return err != nil || info.Allocated < info.Size
 	}
