@@ -83,6 +83,9 @@ func (f *File) seal(ctx context.Context) error {
 	if !vouched {
 		f.annex().vouch(f.key, h)
 	}
+	if !recorded {
+		f.SetAudited(0)
+	}
 	if !f.frozen {
 		if err := f.freeze(twin); err != nil {
 			return f.fail(err)
