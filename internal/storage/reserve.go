@@ -62,8 +62,11 @@ func Footprint(size int64) evict.Room { return Import{Size: size, Copy: true}.co
 
 // ledgerBytes returns the part of a file's ledger that goes with so many bytes of its data.
 func ledgerBytes(size, bytes int64) int64 {
+	if bytes < manifest.MinPieceLength {
+		return 0
+	}
 	layout := manifest.LayoutOf(size)
-	return bytes / layout.PieceLength * ledgerLength(layout) / int64(max(layout.Pieces(), 1))
+	return bytes / layout.PieceLength * ledgerLength(layout) / int64(layout.Pieces())
 }
 
 // Reservation is room that is set aside. Its files are not removed while it lasts. It is safe for concurrent use.
