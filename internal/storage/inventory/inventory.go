@@ -6,6 +6,7 @@ package inventory
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,6 +32,18 @@ type Request struct {
 	// UnusedFor, if set, makes Collect take the files that have not been used for so long.
 	UnusedFor time.Duration `json:"unused_for,omitempty"`
 	DryRun    bool          `json:"dry_run,omitempty"`
+}
+
+// Changes reports whether the request may change what the node stores or keeps.
+func (r Request) Changes() bool { return r.Action != List && r.Action != Verify && !r.DryRun }
+
+// Subject returns the request's names for a log. It leaves out the query of a URL, which may be a secret.
+func (r Request) Subject() string {
+	names := make([]string, len(r.Names))
+	for i, name := range r.Names {
+		names[i], _, _ = strings.Cut(name, "?")
+	}
+	return strings.Join(names, " ")
 }
 
 // Report is the outcome of an action.
@@ -62,12 +75,13 @@ const (
 	Pinned    Reason = "pinned"
 	Published Reason = "published"
 	Added     Reason = "added"
+	Ordered   Reason = "ordered"
 	OnHold    Reason = "held"
 	Shared    Reason = "part of another release"
 )
 
 // KeptReasons are the reasons for which a file is kept. A file that has several counts under the first.
-var KeptReasons = []Reason{Published, Pinned, Added, OnHold}
+var KeptReasons = []Reason{Published, Pinned, Added, Ordered, OnHold}
 
 // FirstReason returns the one of two reasons to keep a file under which it counts. Either may be empty.
 func FirstReason(a, b Reason) Reason {
@@ -123,9 +137,11 @@ type Summary struct {
 	// Adders are the users who have added the release on this node, which keeps it for them.
 	Adders []int `json:"adders,omitempty"`
 	// Published is set if this node is one of the keepers of a published release.
-	Published bool   `json:"published,omitempty"`
-	InUse     bool   `json:"in_use,omitempty"`
-	Holds     []Hold `json:"holds,omitempty"`
+	Published bool `json:"published,omitempty"`
+	// Ordered is set if a standing order has this node keep it.
+	Ordered bool   `json:"ordered,omitempty"`
+	InUse   bool   `json:"in_use,omitempty"`
+	Holds   []Hold `json:"holds,omitempty"`
 	// Delivered is the size of its files that share their blocks with users' copies. Deliveries says whose those may be.
 	Delivered  int64      `json:"delivered,omitempty"`
 	Deliveries []Delivery `json:"deliveries,omitempty"`
