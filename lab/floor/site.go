@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -194,14 +195,13 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 // shareHolders lengthens the holders' terms where several releases start at the same machines, and share their uplinks.
 func (s Site) shareHolders(floors []Terms, releases []demand, releaseOf []int, copies [][]Copy) {
 	holdersOf := func(d demand) (nodes []int) {
-		for _, f := range d.files {
-			if len(copies[f]) == 0 || copies[f][0].At > d.start {
-				return nil
-			}
-			for _, c := range copies[f] {
-				if c.At <= d.start {
-					nodes = append(nodes, c.Node)
-				}
+		if len(d.files) == 0 {
+			return nil
+		}
+		largest := slices.MaxFunc(d.files, func(a, b int) int { return cmp.Compare(s.Sizes[a], s.Sizes[b]) })
+		for _, c := range copies[largest] {
+			if c.At <= d.start {
+				nodes = append(nodes, c.Node)
 			}
 		}
 		slices.Sort(nodes)
