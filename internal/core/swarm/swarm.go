@@ -90,9 +90,9 @@ type Swarm struct {
 
 	up uplink
 	// slots is how many neighbours a healthy uplink sends to at once.
-	slots float64
-	// quota is how many of them one release may take, or zero for all.
-	quota int
+	slots       float64
+	uploadQuota quota
+	intake      intake
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
 	usual  struct{ inside, outside float64 }
@@ -238,7 +238,7 @@ func (s *Swarm) Busy() bool {
 func (s *Swarm) Tick() {
 	s.measureUplink()
 	s.updateSlots()
-	s.updateQuota()
+	s.updateUploadQuota()
 	s.undersupplied = !s.resting() && !s.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
@@ -253,6 +253,7 @@ func (s *Swarm) Tick() {
 		}
 	}
 	s.reviewReleases()
+	s.updateDownloadQuota()
 	s.pursueSuspects()
 	s.expireOffenders()
 }
