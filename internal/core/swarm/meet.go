@@ -126,13 +126,13 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 // CPU may be the limit. One core decrypts, hashes and stores all that comes over a link, so more links are the way to
 // use more cores.
 func (s *Swarm) addConnections() {
-	var intake float64
+	s.intake = 0
 	for _, n := range s.neighbours {
 		if len(n.requests) > 0 && !n.remote {
-			intake += n.rate
+			s.intake += n.rate
 		}
 	}
-	wanted := min(int(intake/coreRate)+1, maxConnections)
+	wanted := min(int(s.intake/coreRate)+1, maxConnections)
 	if len(s.neighbours) >= wanted {
 		return
 	}

@@ -96,6 +96,8 @@ type Swarm struct {
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
 	usual  struct{ inside, outside float64 }
+	// intake is how fast all the suppliers in the site together send to this node.
+	intake float64
 	// crawling is set from when every supplier has crawled until data comes quickly again.
 	crawling bool
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to

@@ -28,9 +28,11 @@ const (
 	// coreRate, in bytes a second, is a speed at which a connection may be limited by the
 	// one core that serves each of its ends.
 	coreRate = 150e6
-	// maxConnections bounds the links that are opened for the sake of more cores, and
-	// maxNewConnections those that are opened at once beside each link that is working.
-	maxConnections    = 24
+	// fileRate, in bytes a second, is what one file easily takes. The kernel lets one write into it at a time.
+	fileRate = 700e6
+	// maxConnections bounds the links that are opened for the sake of more cores. About 30 fill 100 Gbit/s.
+	// maxNewConnections bounds those that are opened at once beside each link that is working.
+	maxConnections    = 40
 	maxNewConnections = 3
 )
 

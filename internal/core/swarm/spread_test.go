@@ -1,0 +1,33 @@
+package swarm
+
+import (
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestOnlyAFastDownloadTakesSeveralWholeFilesAtOnce(t *testing.T) {
+	const pieces = 100
+	for intake, want := range map[float64]int{250e6: 1, 1.25e9: 2, 3e9: 5} {
+		r := newRig(pieces, 0, 1)
+		link := r.meet(0, r.run(0, pieces))
+		for i := range 7 {
+			r.key = wiretest.Key(2+i, pieces)
+			r.Add(r.key)
+			r.Want(r.key, wire.Want{Release: 1})
+			r.Load(r.key, wire.Partial, r.run(0, 0))
+			r.offerOn(link, r.run(0, pieces))
+		}
+		r.intake, r.neighbours[0].rate = intake, intake
+		r.Flush()
+		asked := map[source.Key]bool{}
+		for _, request := range wiretest.Take[wire.Request](link) {
+			asked[request.Key] = true
+		}
+		if len(asked) != want {
+			t.Errorf("at %.0f bytes a second, %d files are asked for, want %d", intake, len(asked), want)
+		}
+	}
+}
