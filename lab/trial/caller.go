@@ -390,6 +390,19 @@ func (c *caller) meddle() {
 
 func (c *caller) manage() { c.kettle(append([]string{c.Do, c.Target}, c.Flags...)...) }
 
+// pin notes how many files of each of the target's versions were there throughout the call.
+func (c *caller) pin() {
+	before, _ := c.fleet.list(c.ctx, c.on)
+	c.manage()
+	after, _ := c.fleet.list(c.ctx, c.on)
+	c.pinnedFiles = map[string]int{}
+	for _, r := range after.Releases {
+		if c.ok() && r.Name == c.Target {
+			c.pinnedFiles[r.Name+r.Version] = min(r.Sealed.Files, before.sealed(r))
+		}
+	}
+}
+
 func (c *caller) unpublish() { c.kettle("unpublish", c.Target, fmt.Sprint("--timeout=", c.timeout)) }
 
 func (c *caller) collect() { c.kettle(append([]string{"gc", "--unused-for=1s"}, c.Flags...)...) }

@@ -179,16 +179,40 @@ func (f *fleet) overreach(ctx context.Context, i int) string {
 	before, _ := f.list(ctx, i)
 	f.collect(ctx, i)
 	after, err := f.list(ctx, i)
-	left := map[string]int{}
-	for _, r := range after.Releases {
-		left[r.Name+r.Version] = r.Sealed.Files
-	}
 	for _, r := range before.Releases {
-		if err == nil && (r.Pinned || len(r.Adders) > 0) && left[r.Name+r.Version] < r.Sealed.Files {
-			return fmt.Sprintf("gc has left %d files of %+v", left[r.Name+r.Version], r)
+		if err == nil && after.sealed(r) < f.keptFiles(i, r) {
+			return fmt.Sprintf("gc has left %d files of %+v", after.sealed(r), r)
 		}
 	}
 	return ""
+}
+
+// sealed returns how many files of a release a store has.
+func (s store) sealed(release listed) int {
+	for _, r := range s.Releases {
+		if r.Name == release.Name && r.Version == release.Version {
+			return r.Sealed.Files
+		}
+	}
+	return 0
+}
+
+// keptFiles returns how many of a release's files a machine must keep. A pin does not cover those that came after it.
+func (f *fleet) keptFiles(machine int, r listed) int {
+	switch {
+	case len(r.Adders) > 0:
+		return r.Sealed.Files
+	case !r.Pinned:
+		return 0
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, c := range slices.Backward(f.calls) {
+		if files, pinned := c.pinnedFiles[r.Name+r.Version]; pinned && c.on == machine {
+			return min(files, r.Sealed.Files)
+		}
+	}
+	return r.Sealed.Files
 }
 
 // leftovers ends the additions and the holds that "path" made, and empties the cache. It says what a daemon then still

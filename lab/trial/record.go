@@ -113,6 +113,8 @@ type call struct {
 	exposed, writable bool
 	// ref is the commit of the default branch in the user's cache after a pull, and shown what a look printed.
 	ref, shown string
+	// pinnedFiles is how many files a pin found of each release, by its name and version.
+	pinnedFiles map[string]int
 	// hashed is the identifier that "kettle hash" gave the folder after a pull, if it was asked.
 	hashed string
 	// commit, gotID and remembered are what Kettle said of the files.

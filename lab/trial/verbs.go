@@ -48,7 +48,7 @@ func init() {
 		"miss":      {call: (*caller).miss},
 		"look":      {call: (*caller).look},
 		"rm":        {call: (*caller).remove, operator: true},
-		"pin":       {call: (*caller).manage, operator: true},
+		"pin":       {call: (*caller).pin, operator: true},
 		"unpin":     {call: (*caller).manage, operator: true},
 		"gc":        {call: (*caller).collect, operator: true},
 		"verify":    {call: func(c *caller) { c.kettle("verify") }, operator: true},
