@@ -23,6 +23,7 @@ func newSpeedCommand() *cobra.Command {
 
   late        a pull from holders that are not the limit   curl
   again       a second pull, into another folder           cp-stored
+  step        a pull of a successor with 2% changed        curl
   add         kettle add                                   the slower of cp and sha256
   publish     kettle publish, in a site of two             the same
   path        kettle path of a stored release              read
