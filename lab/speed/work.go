@@ -30,8 +30,8 @@ var Works = map[string]Work{
 	"step":      {References: []string{"curl"}, do: pullStep},
 	"add":       {References: []string{"cp", "sha256"}, NeedsAll: true, do: add},
 	"publish":   {References: []string{"cp", "sha256"}, NeedsAll: true, do: publish},
-	"path":      {References: []string{"read"}, do: holdFor(1)},
-	"path8":     {References: []string{"read"}, do: holdFor(crowd)},
+	"path":      {References: []string{"read", "read-direct"}, do: holdFor(1)},
+	"path8":     {References: []string{"read", "read-direct"}, do: holdFor(crowd)},
 	"endpoint":  {References: []string{"http"}, do: downloadBy(1)},
 	"endpoint8": {References: []string{"http8"}, do: downloadBy(crowd)},
 }
