@@ -33,12 +33,13 @@ var errNotAsPlaced = errors.New("it has other content now")
 type confirmation struct {
 	*Pull
 	// seen describes each file of the plan as it was when it was last found right.
-	seen []fs.FileInfo
+	seen      []fs.FileInfo
+	untouched untouchedFunc
 }
 
 // confirm checks every file, and makes all that leads to it durable. The result can check them again.
 func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
-	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files))}
+	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end()}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
@@ -125,8 +126,12 @@ func (c *confirmation) lookAt(ctx context.Context, e source.Entry, seen *fs.File
 	if err := checkSpelling(dir.root.FS(), name); err != nil {
 		return err
 	}
+	if c.untouched(e.Path, file, info) {
+		*seen = info
+		return nil
+	}
 	src := c.source(e, c.private)
-	src.ID, src.Distrust = c.placed[e.Path].ID, false
+	src.Root, src.ID, src.Distrust = c.placed[e.Path].Root, c.placed[e.Path].ID, false
 	if stamp, ok := dir.readStamp(src, name, file, info); !ok || !stamp.proof || stamp.id != src.ID {
 		if right, err := src.isIn(ctx, file, info); err != nil {
 			return err

@@ -16,11 +16,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -83,10 +85,13 @@ type Pull struct {
 	// unplaced has the paths of those weights. They need room even where they replace a file, which goes only afterwards.
 	unplaced sync.Map
 	written  sync.Map // as in folder
+	custody  custody
+	hashers  *semaphore.Weighted
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
-	listed      int // files in the listing, chosen or not
+	planned     map[string]source.Key // the plan's files, by path
+	listed      int                   // files in the listing, chosen or not
 	private     bool
 	published   *source.Publication
 	destination destination
@@ -97,7 +102,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer}
+	return &Pull{request: request, observer: observer, hashers: storage.NewReaders()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -305,7 +310,7 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 	weights := local.IsWeights(e)
 	return Source{
 		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
-		Distrust: p.request.Force,
+		Distrust: p.request.Force, path: e.Path, custody: &p.custody, hashers: p.hashers,
 	}
 }
 
@@ -352,6 +357,11 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if resolved.Listing.Origin() == source.HubOrigin {
 		p.plan.Commit = resolved.Listing.Commit
 	}
+	p.planned = make(map[string]source.Key, len(files))
+	for _, e := range files {
+		p.planned[e.Path] = e.Key
+	}
+	p.custody.end() // What it has is of another listing.
 	p.published = resolved.Listing.Published
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
 	if p.request.Hold == nil {
@@ -435,7 +445,7 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 
 // checkSealed refuses a file that is not the one asked for.
 func (p *Pull) checkSealed(s local.Sealed) error {
-	if !slices.ContainsFunc(p.plan.Files, func(e source.Entry) bool { return e.Path == s.Entry.Path && e.Key == s.Entry.Key }) {
+	if key, planned := p.planned[s.Entry.Path]; !planned || key != s.Entry.Key {
 		return errcode.New(errcode.Corrupt, "the node sent %q, which was not asked for", s.Entry.Path)
 	}
 	return p.request.checkDigest(s)
@@ -495,6 +505,7 @@ func (p *Pull) record(s local.Sealed, placed File) {
 	p.mu.Lock()
 	p.placed[s.Entry.Path] = s
 	p.mu.Unlock()
+	p.custody.done(s.Entry.Path)
 	p.observer.Placed(placed)
 }
 

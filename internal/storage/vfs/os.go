@@ -175,6 +175,9 @@ func HasWriter(f *os.File) bool { return osFile{File: f}.HasWriter() }
 // Evict is [File.Evict] for an open file of the machine's own filesystem.
 func Evict(f *os.File) { osFile{File: f}.Evict() }
 
+// StartSync is [File.StartSync] for an open file of the machine's own filesystem.
+func StartSync(f *os.File) { osFile{File: f}.StartSync() }
+
 // ReserveIn is [Reserve] for a file that is not in a store.
 func ReserveIn(f *os.File, size int64) { Reserve(osFile{File: f}, size) }
 
