@@ -82,6 +82,7 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
+	borrowing  sync.Mutex // keeps a borrow together with its answer
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }
@@ -164,7 +165,7 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 		return r, err
 	}
 	if r.file, err = x.receive(&r.request); r.file == nil || r.Lent && r.File == nil {
-		return r, err // What is lent is closed before the next is taken.
+		return r, err // The node borrows only a few at a time.
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {
 		x.held.files++

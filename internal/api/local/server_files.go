@@ -263,6 +263,8 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 
 // borrow has the caller open one of the files of its addition.
 func (x *exchange) borrow(ctx context.Context, index int, path string) (*os.File, error) {
+	x.borrowing.Lock()
+	defer x.borrowing.Unlock()
 	x.tell(reply{Borrow: &index})
 	r, err := x.next(ctx)
 	if err == nil && (!r.Lent || r.file == nil) {
