@@ -22,7 +22,7 @@ type Node interface {
 	// Resolve pins a target to a listing that the token may see.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
 	// Fetch gets the wanted files of a listing. It calls sealed once for each,
-	// with a path that is valid during that call.
+	// with a path that is valid during that call. The calls may overlap.
 	Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(s Sealed, path string) error) error
 	// Share calls link if a sealed file may be delivered to a recipient by hard link, and fails otherwise.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -122,21 +123,29 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if err := makeRoom(x.unlinked(placed, links)); err != nil {
 		return err
 	}
+	var placing receipts
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	reader.Go(func() { placing.read(reading, x) })
 	var sent atomic.Int64
-	return fetch(func(s Sealed, path string) error {
-		last := sent.Add(1) == int64(len(want))
-		if last {
+	err = fetch(func(s Sealed, path string) error {
+		number := sent.Add(1)
+		if number == int64(len(want)) {
 			noteRelease()
 		}
-		if err := x.sendSealed(ctx, s, path, links, listing.Private); err != nil {
-			return err
+		send := func() error { return x.sendSealed(ctx, s, path, links, listing.Private) }
+		if !r.Receipts {
+			return send()
 		}
-		// Returning would remove the handoff, so the last call lasts until the caller leaves.
-		if last {
-			<-ctx.Done()
-		}
-		return nil
+		s.Ticket = number
+		return placing.await(ctx, number, send)
 	})
+	if err == nil { // Returning would remove the handoff.
+		<-ctx.Done()
+	}
+	return err
 }
 
 // unlinked returns those of some files that will not be links.

@@ -251,6 +251,7 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	near := sameFilesystem(p.destination.contentDir(), node.Data)
 	remote.NoLinks = p.request.Copy || !near
 	if !near {
+		remote.Receipts = true
 		return p.fetch(ctx, remote, want)
 	}
 	remote.Folder, remote.Copies = p.destination.dir(), p.newFiles(remote.Listing, want)
@@ -432,6 +433,7 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 	defer context.AfterFunc(ctx, remote.Close)()
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
 		placing.Go(func() error {
+			defer remote.Done(s)
 			defer func() { _ = file.Close() }()
 			return p.place(ctx, s, file, remote.Listing.Private)
 		})
