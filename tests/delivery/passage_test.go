@@ -48,16 +48,22 @@ func TestAReleaseWithAShardThatCannotPassEvictsNothing(t *testing.T) {
 func TestSmallStoresThatPullTogetherKeepTheOriginBound(t *testing.T) {
 	const shards, size = 24, 2 << 20
 	repo := sharded(shards, size)
-	c := cluster.New(t, 0, repo)
-	var users []cluster.User
+	c := cluster.New(t, 16<<20, repo)
+	var nodes []*cluster.Node
 	for range 6 {
-		users = append(users, c.Me().With("KETTLE_DATA="+c.Me().Serve("--quota", "24MiB").Data))
+		nodes = append(nodes, c.Me().Serve("--quota", "24MiB"))
 	}
 	c.Settle()
+	begin := c.Inject(hub.Fault{Kind: hub.Stall})
 	var pulls []func() cluster.Result
-	for _, u := range users {
-		pulls = append(pulls, u.Start("kettle", "pull", repo.Name, "--to", elsewhere(c)))
+	for _, n := range nodes {
+		pulls = append(pulls, c.Me().Start("kettle", "pull", "--data", n.Data, repo.Name, "--to", elsewhere(c)))
+		c.Await("the pull is under way", func() bool {
+			begun, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "sha256-*"))
+			return len(begun) > 0
+		})
 	}
+	begin()
 	for _, wait := range pulls {
 		r := wait()
 		if r.Code != 0 {
