@@ -35,11 +35,12 @@ type confirmation struct {
 	// seen describes each file of the plan as it was when it was last found right.
 	seen      []fs.FileInfo
 	untouched untouchedFunc
+	found     *openFolders
 }
 
 // confirm checks every file, and makes all that leads to it durable. The result can check them again.
 func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
-	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end()}
+	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end(), newOpenFolders(openExisting)}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
@@ -88,8 +89,9 @@ func (c *confirmation) explain(e source.Entry, err error) error {
 }
 
 func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *fs.FileInfo) error {
+	d := c.destination
 	for try := 1; ctx.Err() == nil; try++ {
-		err := c.lookAt(ctx, e, seen)
+		err := c.found.use(d.contentDir(), path.Dir(d.contentPath(e)), func(dir parent) error { return c.lookAt(ctx, dir, e, seen) })
 		if err == nil || errors.Is(err, errNotAsPlaced) || try == confirmTries {
 			return err
 		}
@@ -101,13 +103,8 @@ func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *fs.Fil
 	return ctx.Err()
 }
 
-func (c *confirmation) lookAt(ctx context.Context, e source.Entry, seen *fs.FileInfo) error {
+func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, seen *fs.FileInfo) error {
 	d := c.destination
-	dir, err := openExisting(d.contentDir(), path.Dir(d.contentPath(e)))
-	if err != nil {
-		return err
-	}
-	defer dir.close()
 	name := path.Base(d.contentPath(e))
 	file, info, err := dir.openRegular(name)
 	if err != nil {

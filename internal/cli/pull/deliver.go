@@ -77,6 +77,7 @@ type Source struct {
 	// path is the file's in its release.
 	path string
 	// These are shared by all the files of a pull, and may be nil.
+	folders *openFolders
 	custody *custody
 	hashers *semaphore.Weighted
 }
@@ -137,7 +138,11 @@ func Place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	if !fs.ValidPath(relPath) || relPath == "." {
 		return "", errcode.New(errcode.Invalid, "%q is not a path inside the target folder", relPath)
 	}
-	method, err := place(ctx, src, dir, relPath)
+	var method Method
+	err := cmp.Or(src.folders, newOpenFolders(descend)).use(dir, path.Dir(relPath), func(folder parent) (err error) {
+		method, err = folder.place(ctx, src, path.Base(relPath))
+		return err
+	})
 	switch {
 	case err == nil:
 		return method, nil
@@ -148,18 +153,12 @@ func Place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	}
 }
 
-func place(ctx context.Context, src Source, dir, relPath string) (Method, error) {
+func (f parent) place(ctx context.Context, src Source, name string) (Method, error) {
 	info, err := src.check()
 	if err != nil {
 		return "", err
 	}
-	parent, err := descend(dir, path.Dir(relPath))
-	if err != nil {
-		return "", err
-	}
-	defer parent.close()
-	name := path.Base(relPath)
-	existing, err := parent.find(name)
+	existing, err := f.find(name)
 	if err != nil {
 		return "", err
 	}
@@ -170,14 +169,14 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	}
 	if existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info) {
 		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
-		err = parent.keepLink(ctx, src, name)
+		err = f.keepLink(ctx, src, name)
 	} else {
-		method, err = parent.put(ctx, src, name, info)
+		method, err = f.put(ctx, src, name, info)
 	}
 	if err == nil {
-		err = parent.clearClaims(ctx, name)
+		err = f.clearClaims(ctx, name)
 	}
-	return method, cmp.Or(err, parent.file.Sync())
+	return method, cmp.Or(err, f.file.Sync())
 }
 
 // keepLink checks and stamps a hard link to src that is there already. Its user may have written to it since the node's

@@ -31,9 +31,10 @@ const (
 	// maxRestarts bounds how often a pull starts over because content changed
 	// under it. Content that keeps changing can never be pulled.
 	maxRestarts = 3
-	// maxPlacing is how many files are delivered at once, so that their waits
-	// for the disk overlap.
-	maxPlacing = 8
+	// maxPlacing is how many large files are delivered at once, so that their waits for the disk overlap. Small ones do
+	// little but wait, and those that sync together share one commit of the journal.
+	maxPlacing      = 16
+	maxPlacingSmall = 64
 	// maxRecordedSingly is the most files for which a folder's record is written again after each.
 	maxRecordedSingly = 1024
 )
@@ -85,6 +86,7 @@ type Pull struct {
 	// unplaced has the paths of those weights. They need room even where they replace a file, which goes only afterwards.
 	unplaced sync.Map
 	written  sync.Map // as in folder
+	folders  *openFolders
 	custody  custody
 	hashers  *semaphore.Weighted
 
@@ -102,7 +104,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer, hashers: storage.NewReaders()}
+	return &Pull{request: request, observer: observer, folders: newOpenFolders(descend), hashers: storage.NewReaders()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -311,7 +313,7 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 	weights := local.IsWeights(e)
 	return Source{
 		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
-		Distrust: p.request.Force, path: e.Path, custody: &p.custody, hashers: p.hashers,
+		Distrust: p.request.Force, path: e.Path, folders: p.folders, custody: &p.custody, hashers: p.hashers,
 	}
 }
 
@@ -429,12 +431,19 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 // fetch delivers each wanted file as soon as the node has sealed it.
 func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error {
 	placing, ctx := errgroup.WithContext(ctx)
-	placing.SetLimit(maxPlacing)
+	placing.SetLimit(maxPlacingSmall)
+	large := semaphore.NewWeighted(maxPlacing)
 	defer context.AfterFunc(ctx, remote.Close)()
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
 		placing.Go(func() error {
 			defer remote.Done(s)
 			defer func() { _ = file.Close() }()
+			if s.Entry.Key.Size >= minStamped {
+				if err := large.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer large.Release(1)
+			}
 			return p.place(ctx, s, file, remote.Listing.Private)
 		})
 	})
