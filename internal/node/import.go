@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -63,7 +64,7 @@ type imported struct {
 // result, which after an error has the files that were stored before it.
 func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
-	plan, err := n.planImports(files)
+	plan, err := n.planImports(ctx, files)
 	if err != nil {
 		return in, err
 	}
@@ -110,23 +111,24 @@ type importPlan struct {
 }
 
 // planImports looks at each file's size, and asks once for each filesystem whether the store can reflink from it.
-func (n *Node) planImports(files []Addition) (*importPlan, error) {
+func (n *Node) planImports(ctx context.Context, files []Addition) (*importPlan, error) {
 	p := &importPlan{node: n, files: files, first: make([]storage.Import, len(files)), keys: make([]source.Key, len(files))}
-	clones := map[uint64]bool{} // by device
-	for i, f := range files {
-		err := f.use(func(f Addition) error {
+	var clones sync.Map // from a device to a function that gives the answer
+	return p, n.eachFile(ctx, len(files), func(_ context.Context, i int) error {
+		err := files[i].use(func(f Addition) error {
 			info, err := vfs.Describe(f.File)
-			if _, asked := clones[info.Device]; err == nil && !asked {
-				clones[info.Device] = n.openFiles.store.CanClone(f.File)
+			if err != nil {
+				return vfs.Problem(err)
 			}
-			p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device]}
-			return vfs.Problem(err)
+			canClone, _ := clones.LoadOrStore(info.Device, sync.OnceValue(func() bool { return n.openFiles.store.CanClone(f.File) }))
+			p.first[i] = storage.Import{Size: info.Size, Copy: !canClone.(func() bool)()}
+			return nil
 		})
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", f.Path, err)
+			return fmt.Errorf("%s: %w", files[i].Path, err)
 		}
-	}
-	return p, nil
+		return nil
+	})
 }
 
 // each is eachFile for the indexes of the files. The largest go first, since each file's SHA-256 can use only one core.

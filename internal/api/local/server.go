@@ -82,7 +82,9 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
-	borrowing  sync.Mutex // keeps a borrow together with its answer
+	borrowing  sync.Mutex // guards lastBorrow
+	// lastBorrow is closed once the latest borrow has had its answer.
+	lastBorrow chan struct{}
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }

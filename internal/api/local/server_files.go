@@ -270,11 +270,18 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 	return use(files)
 }
 
-// borrow has the caller open one of the files of its addition.
+// borrow has the caller open one of the files of its addition. Calls may overlap, and the caller answers them in order.
 func (x *exchange) borrow(ctx context.Context, index int, path string) (*os.File, error) {
+	answered := make(chan struct{})
+	defer close(answered)
 	x.borrowing.Lock()
-	defer x.borrowing.Unlock()
 	x.tell(reply{Borrow: &index})
+	earlier := x.lastBorrow
+	x.lastBorrow = answered
+	x.borrowing.Unlock()
+	if earlier != nil {
+		<-earlier
+	}
 	r, err := x.next(ctx)
 	if err == nil && (!r.Lent || r.file == nil) {
 		err = errUnexpected
