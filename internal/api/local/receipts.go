@@ -11,7 +11,18 @@ type receipts struct {
 	awaited sync.Map // Sealed.Ticket to a channel that its receipt closes
 }
 
-// read takes the caller's receipts until ctx ends.
+// readReceipts takes the caller's receipts until stop is called.
+func (x *exchange) readReceipts(ctx context.Context) (_ *receipts, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var r receipts
+	var reader sync.WaitGroup
+	reader.Go(func() { r.read(ctx, x) })
+	return &r, func() {
+		cancel()
+		reader.Wait()
+	}
+}
+
 func (r *receipts) read(ctx context.Context, x *exchange) {
 	for {
 		message, err := x.next(ctx)

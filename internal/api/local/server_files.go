@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -123,12 +122,8 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if err := makeRoom(x.unlinked(placed, links)); err != nil {
 		return err
 	}
-	var placing receipts
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	reading, stop := context.WithCancel(ctx)
+	placing, stop := x.readReceipts(ctx)
 	defer stop()
-	reader.Go(func() { placing.read(reading, x) })
 	var sent atomic.Int64
 	err = fetch(func(s Sealed, path string) error {
 		number := sent.Add(1)
