@@ -122,20 +122,27 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if err := makeRoom(x.unlinked(placed, links)); err != nil {
 		return err
 	}
+	send := func(s Sealed, path string) error { return x.sendSealed(ctx, s, path, links, listing.Private) }
+	return x.sendAll(ctx, fetch, len(want), r.Receipts, noteRelease, send)
+}
+
+// sendAll sends each of so many files as it is sealed, and then waits until the caller leaves.
+func (x *exchange) sendAll(ctx context.Context, fetch fetcher, files int, withReceipts bool, beforeLast func(),
+	send func(s Sealed, path string) error,
+) error {
 	placing, stop := x.readReceipts(ctx)
 	defer stop()
 	var sent atomic.Int64
-	err = fetch(func(s Sealed, path string) error {
+	err := fetch(func(s Sealed, path string) error {
 		number := sent.Add(1)
-		if number == int64(len(want)) {
-			noteRelease()
+		if number == int64(files) {
+			beforeLast()
 		}
-		send := func() error { return x.sendSealed(ctx, s, path, links, listing.Private) }
-		if !r.Receipts {
-			return send()
+		if !withReceipts {
+			return send(s, path)
 		}
 		s.Ticket = number
-		return placing.await(ctx, number, send)
+		return placing.await(ctx, number, func() error { return send(s, path) })
 	})
 	if err == nil { // Returning would remove the handoff.
 		<-ctx.Done()
