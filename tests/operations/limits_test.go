@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/busy"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -110,9 +111,17 @@ func TestASiteThatEvictsAtOnceKeepsALastCopy(t *testing.T) {
 	}
 }
 
+// huge is a release that cannot even pass through a store with less room than so many shards. Two of its files are shards,
+// and the third is that large.
+func huge(shards int, shard int64) hub.Repo {
+	r := repo("org/huge", 3, shard)
+	r.Files[2].Size *= int64(shards)
+	return r
+}
+
 func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 	const shard = 1 << 20
-	s := newSite(t, 0, nil, repo("org/linked", 2, shard), repo("org/copied", 4, shard), repo("org/new", 4, shard), repo("org/huge", 7, shard))
+	s := newSite(t, 0, nil, repo("org/linked", 2, shard), repo("org/copied", 4, shard), repo("org/new", 4, shard), huge(7, shard))
 	n := s.addNode()
 	s.check(os.Mkdir(n.data(), 0o755))
 	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, fmt.Sprint("mode=755,size=", 8*shard+shard/2)); err != nil {
@@ -123,7 +132,7 @@ func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 	n.run(0, "pull", "org/linked", "--to", "data/linked")
 	n.pull("org/copied")()
 
-	// Two of its shards are given space, which they must give back unwritten.
+	// Two of its shards would fit, and must keep no space.
 	s.link.SetLimit(8 << 10)
 	s.contains(n.run(6, "pull", "org/huge", "--to", "huge"), "shared with delivered copies")
 	s.await("the node has dropped that pull", func() bool { return len(n.status().Files) == 0 })
@@ -138,7 +147,7 @@ func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 
 func TestPullsLeaveAShareOfTheDiskFree(t *testing.T) {
 	const shard = 1 << 20
-	s := newSite(t, 0, nil, repo("org/old", 3, shard), repo("org/new", 3, shard), repo("org/huge", 6, shard))
+	s := newSite(t, 0, nil, repo("org/old", 3, shard), repo("org/new", 3, shard), huge(6, shard))
 	n := s.addNode()
 	s.check(os.Mkdir(n.data(), 0o755))
 	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, fmt.Sprint("mode=755,size=", 10*shard)); err != nil {
