@@ -82,6 +82,9 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
+	event      event
+	// isPart is set, for the reader, if the call publishes a part of a release.
+	isPart bool
 	borrowing  sync.Mutex // guards lastBorrow
 	// lastBorrow is closed once the latest borrow has had its answer.
 	lastBorrow chan struct{}
@@ -131,8 +134,9 @@ func (x *exchange) run(server context.Context) {
 		defer end()
 		x.read(ctx)
 	})
+	err := x.answer(ctx)
 	// A node that is stopping reports nothing, so that the caller comes back.
-	if err := x.answer(ctx); err != nil && server.Err() == nil {
+	if x.noteEnd(err); err != nil && server.Err() == nil {
 		x.tell(reply{Problem: errcode.From(err)})
 	}
 }
@@ -163,10 +167,15 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 			if err = x.account.additions.Acquire(ctx, 1); err == nil {
 				x.held.additions++
 			}
+			x.isPart = r.Publish != nil && r.Publish.PartOf != ""
 		}
 		return r, err
 	}
-	if r.file, err = x.receive(&r.request); r.file == nil || r.Lent && r.File == nil {
+	if r.file, err = x.receive(&r.request); r.Keep && x.isPart { // It is stored, and waits for parts that may need its turn.
+		x.account.additions.Release(x.held.additions)
+		x.held.additions = 0
+	}
+	if r.file == nil || r.Lent && r.File == nil {
 		return r, err // The node borrows only a few at a time.
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {
@@ -182,6 +191,7 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 func (x *exchange) next(ctx context.Context) (received, error) {
 	select {
 	case r := <-x.requests:
+		x.noteRequest(r.request)
 		return r, nil
 	case <-ctx.Done():
 		return received{}, ctx.Err()
@@ -191,10 +201,17 @@ func (x *exchange) next(ctx context.Context) (received, error) {
 // tell sends a reply and ignores a failure, since read notices that the caller has left.
 func (x *exchange) tell(r reply) { _ = x.send(r, nil) }
 
+// waiting tells the caller why its request waits, if there is a reason.
+func (x *exchange) waiting(reason string) {
+	if reason != "" {
+		x.tell(reply{Waiting: reason})
+	}
+}
+
 func (x *exchange) answer(ctx context.Context) error {
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
-	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil) {
+	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil || r.Standing != nil) {
 		err = x.checkWaiting() // A command that was interrupted while the node was paused must not undo a later one.
 	}
 	switch {
@@ -216,6 +233,10 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:
 		return x.dispatch(ctx, r.request)
+	case r.Standing != nil, r.ListOrders:
+		return x.standingOrders(ctx, r.Standing)
+	case r.Watch != nil:
+		return x.awaitNews(ctx, *r.Watch)
 	case r.Volumes != nil:
 		return x.volumes(*r.Volumes)
 	case r.Fleet != nil:

@@ -139,7 +139,7 @@ func TestAClockThatGoesBackDoesNotKeepATagFromBeingTheLatest(t *testing.T) {
 
 func TestWhatALaterReleaseAddsIsKeptAndPassedOnAndNeverDecided(t *testing.T) {
 	var here, there Table
-	later := []byte(`{"order":{"target":"org/model"}}`)
+	later := []byte(`{"alias":{"target":"org/model"}}`)
 	if _, err := decide(&here, later, time.Time{}); !errcode.Is(err, errcode.Invalid) || here.Digest() != 0 {
 		t.Errorf("an unknown command gives %v", err)
 	}
@@ -229,4 +229,14 @@ func TestCoordinatorsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
 			t.Fatalf("%d of %d keepers were trimmed", len(trimmed), len(nodes))
 		}
 	})
+}
+
+func TestATagThatCannotBePulledIsNotOneOfTheNewest(t *testing.T) {
+	var table Table
+	for i, tag := range []string{"old", "sound", "conflict", "conflict", "tentative"} {
+		table.Merge(wire.Binding{Name: "team/policy", Tag: tag, ID: manifest.Hash{byte(i)}, Sequence: uint64(i + 1), Tentative: tag == "tentative"})
+	}
+	if _, rest := table.Newest("team/policy", 1); len(rest) != 1 || rest[0].Tag != "old" {
+		t.Errorf("keeping one tag would retire %v", rest)
+	}
 }
