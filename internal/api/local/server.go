@@ -84,8 +84,8 @@ type exchange struct {
 	requests   chan received
 	event      event
 	// isPart is set, for the reader, if the call publishes a part of a release.
-	isPart bool
-	borrowing  sync.Mutex // guards lastBorrow
+	isPart    bool
+	borrowing sync.Mutex // guards lastBorrow
 	// lastBorrow is closed once the latest borrow has had its answer.
 	lastBorrow chan struct{}
 
