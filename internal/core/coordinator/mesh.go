@@ -46,7 +46,7 @@ type meeting struct {
 
 // introduce answers the report of one holding. Joined is set if the report is the first to call it a gateway's.
 func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined bool) {
-	if !h.Wants() {
+	if !h.Downloads() {
 		return
 	}
 	intro := wire.Introduce{Key: report.Key}

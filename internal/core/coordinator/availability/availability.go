@@ -155,6 +155,9 @@ func (h *Holding) Usable() bool {
 // Starved reports whether the member is waiting for the file, and no neighbour has a piece that it lacks.
 func (h *Holding) Starved() bool { return h.places[asStarved] != 0 }
 
+// Downloads reports whether the member may be taking the file from its peers, for itself or as a helper.
+func (h *Holding) Downloads() bool { return h.Wants() || h.Helping == wire.Stored }
+
 // Wants reports whether the member is waiting for the file.
 func (h *Holding) Wants() bool { return h.Want.Any() && h.State != wire.Sealed }
 
@@ -318,7 +321,7 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 		t.wanted = append(t.wanted, f)
 	}
 	h.starved = report.Starved
-	h.gateway = h.Wants() && (h.gateway || report.Gateway) // The report may have crossed the appointment.
+	h.gateway = h.Downloads() && (h.gateway || report.Gateway) // The report may have crossed the appointment.
 	h.count()
 	return f
 }

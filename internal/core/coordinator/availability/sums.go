@@ -129,7 +129,7 @@ func (h *Holding) count() {
 		h.place(&h.rack.Holdings, asMate, usable)
 		h.place(&h.rack.Gateways, asGateway, waits && h.gateway)
 	}
-	h.place(&m.starved, asStarved, attached && h.starved && h.Wants())
+	h.place(&m.starved, asStarved, attached && h.starved && h.Downloads())
 	f.tracker.touch(f)
 }
 
