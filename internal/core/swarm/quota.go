@@ -65,8 +65,8 @@ func (s *Swarm) overQuota(n *neighbour) bool {
 	return !s.uploadQuota.allows(uploads) || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, overdue))
 }
 
-// intake shares the downlink between releases.
-type intake struct {
+// downlink is the state for sharing that link between releases.
+type downlink struct {
 	// quota applies to all releases but first, the one with the least left of those that are behind their neighbours.
 	quota quota
 	first *release
@@ -80,7 +80,7 @@ type intake struct {
 
 // updateDownloadQuota gives no release many more suppliers than a shorter one has, while that one is behind.
 func (s *Swarm) updateDownloadQuota() {
-	in := &s.intake
+	in := &s.down
 	rate := float64(in.bytes) / s.now.Sub(in.counted).Seconds()
 	in.bytes, in.counted, in.first = 0, s.now, nil
 	if s.now.Sub(in.lifted) > restTime {
@@ -116,6 +116,6 @@ func (s *Swarm) suppliers(r *release) (count int) {
 
 // heldBack reports whether a file's release has all the suppliers that it may.
 func (s *Swarm) heldBack(f *file) bool {
-	in := &s.intake
+	in := &s.down
 	return in.quota != 0 && f.release.left > in.first.left && !in.quota.allows(s.suppliers(f.release))
 }

@@ -92,7 +92,7 @@ type Swarm struct {
 	// slots is how many neighbours a healthy uplink sends to at once.
 	slots       float64
 	uploadQuota quota
-	intake      intake
+	down        downlink
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
 	usual  struct{ inside, outside float64 }
