@@ -83,6 +83,8 @@ func (r *Roster) group() (g group) {
 func (r *Roster) siteSize(now time.Time) wire.SiteSize {
 	unconfirmed := len(r.line.newVoters())
 	listed := wire.SiteSize{Voters: r.tally.votes - unconfirmed, Machines: r.line.size() - unconfirmed}
+	// A site that is cut as it is founded may have confirmed only two of the machines that the operator said it has.
+	listed.Voters = max(listed.Voters, min(r.tally.votes, r.cfg.BootstrapExpect))
 	size := larger(larger(listed, r.edition.Size), r.minority.sizes.largest(now))
 	if r.tally.presentSpotVoters > 0 { // All count as lasting.
 		size.Voters = size.Machines
