@@ -134,7 +134,7 @@ type queue struct {
 // bid is a file's place in a queue. The release's own rank, which changes with every grant, is left out of the cost.
 type bid struct {
 	*offer
-	cost [7]int64
+	cost [8]int64
 	// made is how many leases the round had granted when the offer was made.
 	made int
 }
@@ -161,7 +161,7 @@ func (p *plan) queueOffers() (queues []*queue) {
 
 // enqueue adds a file to its release's queue, if it has an offer. The file with the least left to fetch goes first.
 // But a file yields to the others while more of it is exposed than its slack could replace, and if that is true of all
-// of them, the least exposed goes first.
+// of them, the least exposed goes first. It also yields while it comes faster than fileRate.
 func (p *plan) enqueue(q *queue, n *need) {
 	o := p.prudentOffer(n)
 	if o == nil {
@@ -173,11 +173,20 @@ func (p *plan) enqueue(q *queue, n *need) {
 		rankInCost: 0,
 		int64(o.urgency),
 		p.risk(n),
+		p.inflow(n) / fileRate,
 		n.Bytes(n.lacking),
 		int64(n.place),
 	}, p.originGrants}
 	at, _ := slices.BinarySearchFunc(q.bids, b, func(a, b bid) int { return slices.Compare(a.cost[:], b.cost[:]) })
 	q.bids = slices.Insert(q.bids, at, b)
+}
+
+// fileRate, in bytes a second, is about a third of what one file can take: its hash is serial, and so are writes to it.
+const fileRate = 500e6
+
+// inflow returns about how many bytes a second a file gets from the origin.
+func (p *plan) inflow(n *need) int64 {
+	return int64(p.leasesOf[n.Key].running((*lease).fetches)) * int64(p.origin.routeOf(n.release).Rate())
 }
 
 // prudentOffer returns a file's offer if the origin may be asked for it now, or else nil.
