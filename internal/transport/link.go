@@ -106,6 +106,5 @@ func (l *link) run(s *stream) {
 	}
 	r.abort()
 	l.cancel()
-	r.committing.Wait()
 	l.transport.cfg.Handler.Closed(l, causeOf(err))
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport/seal"
@@ -30,8 +29,7 @@ type reader struct {
 	link   *link
 	stream *stream
 
-	piece      *arrival // nil between pieces
-	committing sync.WaitGroup
+	piece *arrival // nil between pieces
 }
 
 func (r *reader) readFrame() error {
@@ -155,12 +153,10 @@ func (r *reader) fill(body []byte) error {
 	return err
 }
 
-// advance counts some bytes of the piece under way, and commits it if they were its last. A commit waits for the disk, so
-// the next piece is read meanwhile.
+// advance counts some bytes of the piece under way, and commits it if they were its last.
 func (r *reader) advance(length int) {
 	if r.piece.advance(length) {
-		r.committing.Wait()
-		r.committing.Go(r.piece.sink.Commit)
+		r.piece.sink.Commit()
 		r.piece = nil
 	}
 }

@@ -49,8 +49,7 @@ type Sink interface {
 	Write(data chunk.Buffer)
 	// Decode fills room from the blocks of a coded frame. A later Write brings those bytes.
 	Decode(room, blocks []byte)
-	// Commit follows the last bytes; Abort comes instead if the piece is cut short. The link reads on during a Commit, but
-	// waits for it before the next one, and before Handler.Closed.
+	// Commit follows the last bytes; Abort comes instead if the piece is cut short.
 	Commit()
 	Abort()
 }

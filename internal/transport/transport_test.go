@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -334,12 +333,7 @@ func FuzzReader(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var events []any
-		var mu sync.Mutex
-		transport, _ := Listen(Config{Handler: recorder(func(ev event) {
-			mu.Lock()
-			defer mu.Unlock()
-			events = append(events, ev.what)
-		})})
+		transport, _ := Listen(Config{Handler: recorder(func(ev event) { events = append(events, ev.what) })})
 		defer transport.Close()
 		l := transport.newLink(wire.Hello{Purpose: wire.ForPieces})
 		l.asked[1], l.asked[2] = &wire.Request{Key: small}, &wire.Request{Key: small, OrAny: true}
