@@ -73,7 +73,6 @@ func New(config Config) *Client {
 			MaxIdleConnsPerHost:    idleConnections,
 			MaxIdleConns:           min(4*idleConnections, 2*descriptors.PerOrigin()),
 			IdleConnTimeout:        90 * time.Second,
-			ReadBufferSize:         256 << 10,
 		},
 	}
 	c.slow = newSlowServers(c.transport)
