@@ -100,7 +100,7 @@ type Config struct {
 	Log             *slog.Logger
 	// Disk is the filesystem of the store. Nil means the machine's own.
 	Disk vfs.FS
-	// Pulse, if set, is called whenever the node's timer fires, which is often under load and seldom when idle. It must
+	// Pulse, if set, is called at each turn of the node's loop, which is often under load and seldom when idle. It must
 	// not block.
 	Pulse func(now time.Time)
 	// Fault, if set, says what is wrong with the daemon around the node. While there is something, the node is not ready, and
@@ -319,6 +319,14 @@ type machine struct {
 	node *Node
 }
 
+// Wake implements loop.Machine.
+func (m machine) Wake(now time.Time) {
+	if pulse := m.node.cfg.Pulse; pulse != nil {
+		pulse(now)
+	}
+	m.Node.Wake(now)
+}
+
 // Flush implements loop.Machine.
 func (m machine) Flush() time.Time {
 	due := m.Node.Flush()
@@ -352,9 +360,6 @@ func (n *Node) Run(ctx context.Context) error {
 		watcher.observe(now, n.core)
 		n.leases.fetcher.SetCutOff(n.core.CutOff())
 		n.counters.gauge.observe(now, n.counters.received.Total(), len(n.wants.byKey) == 0)
-		if n.cfg.Pulse != nil {
-			n.cfg.Pulse(now)
-		}
 	})
 	n.leases.abortAll() // The site is about to lease those pieces again.
 	if !n.cfg.embedded() {

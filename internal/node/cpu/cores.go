@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// window is the least time over which use is measured.
+	// window is the least time over which use is measured. A glance is enough to see that the cores are full while
+	// work waits, as when a fast transfer begins.
 	window = 80 * time.Millisecond
+	glance = 8 * time.Millisecond
+	full   = 0.75
 	// Cores are added when fewer than spare of them are idle, or when the share in use is above busy. Their number is
 	// halved when the share in use has stayed below quiet for the duration calm.
 	spare = 0.5
@@ -36,12 +39,17 @@ const (
 
 // Governor sets GOMAXPROCS, up to what it was at the start.
 type Governor struct {
-	background bool // see NewGovernor
-	most, now  int
-	measured   time.Time
-	used       time.Duration
-	needed     time.Time // when the cores were last more than quiet
-	ballast    []byte    // never touched; see ballastLength
+	background        bool // see NewGovernor
+	most, now         int
+	measured, glanced sample
+	needed            time.Time // when the cores were last more than quiet
+	ballast           []byte    // never touched; see ballastLength
+}
+
+// sample is how much CPU time the process had used at some moment.
+type sample struct {
+	at   time.Time
+	used time.Duration
 }
 
 // NewGovernor takes charge of the process's GOMAXPROCS and timer slack. Call it
@@ -52,21 +60,16 @@ type Governor struct {
 // process gets all of them whenever it is not idle.
 func NewGovernor(background bool) *Governor {
 	loosenTimers()
-	g := &Governor{background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
-	g.used = used()
-	return g
+	first := sample{time.Now(), used()}
+	return &Governor{background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: first, glanced: first}
 }
 
-// Adjust fits the cores to the use since the last call. Call it often under load.
+// Adjust fits the cores to their use. Call it often under load.
 func (g *Governor) Adjust(now time.Time) {
-	elapsed := now.Sub(g.measured)
-	if elapsed < window || g.most == 1 {
+	if now.Sub(g.glanced.at) < glance || g.most == 1 {
 		return
 	}
-	total := used()
-	share := float64(total-g.used) / float64(elapsed) / float64(g.now)
-	g.measured, g.used = now, total
-	next := g.fit(now, share, queued())
+	next := g.observe(sample{now, used()}, queued)
 	if next == g.now {
 		return
 	}
@@ -80,6 +83,22 @@ func (g *Governor) Adjust(now time.Time) {
 	if next == 1 { // The rush is over, and an idle process collects no garbage by itself.
 		debug.FreeOSMemory()
 	}
+}
+
+// observe returns how many cores to use. Waiting counts the goroutines that wait for one.
+func (g *Governor) observe(s sample, waiting func() int) int {
+	shareSince := func(earlier sample) float64 {
+		return float64(s.used-earlier.used) / float64(s.at.Sub(earlier.at)) / float64(g.now)
+	}
+	next := g.now
+	switch {
+	case shareSince(g.glanced) > full && waiting() >= g.now:
+		next, g.measured = g.fit(s.at, 1, 0), s
+	case s.at.Sub(g.measured.at) >= window:
+		next, g.measured = g.fit(s.at, shareSince(g.measured), waiting()), s
+	}
+	g.glanced = s
+	return next
 }
 
 // fit returns how many cores to use, given the share of the present ones in use

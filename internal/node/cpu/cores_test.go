@@ -61,3 +61,17 @@ func TestALowPriorityProcessGetsEveryCoreOnABusyMachine(t *testing.T) {
 		t.Errorf("idle again, the process kept %d cores", g.now)
 	}
 }
+
+func TestAFastTransferGetsItsCoresAtOnceAndABurstDoesNot(t *testing.T) {
+	for waiting, want := range map[int]int{0: 1, 8: 32} {
+		s := sample{at: time.Unix(0, 0)}
+		g := &Governor{most: 32, now: 1, measured: s, glanced: s}
+		for range 2 {
+			s = sample{s.at.Add(glance), s.used + time.Duration(g.now)*glance}
+			g.now = g.observe(s, func() int { return waiting })
+		}
+		if g.now != want {
+			t.Errorf("with %d goroutines waiting, got %d cores, want %d", waiting, g.now, want)
+		}
+	}
+}
