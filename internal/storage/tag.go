@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -13,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/storage/gmac"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -29,7 +28,7 @@ const tagLength = 16
 // secret is the key of a store's tags. It never leaves the daemon, so nobody who can write to a file can fit the change
 // to its tag.
 type secret struct {
-	gmac    cipher.AEAD
+	gmac    *gmac.Key
 	hmacKey []byte
 }
 
@@ -46,9 +45,7 @@ func randomSecret() (saved savedSecret) {
 }
 
 func (saved savedSecret) secret() *secret {
-	block, _ := aes.NewCipher(saved.GMAC[:]) // The length is right.
-	gmac, _ := cipher.NewGCM(block)
-	return &secret{gmac, saved.HMAC[:]}
+	return &secret{gmac.New(saved.GMAC), saved.HMAC[:]}
 }
 
 // loadSecret returns the secret that is saved at path, or else a new one. A new one costs a hash of each file when it
@@ -76,10 +73,10 @@ func (s *secret) appendTags(tags, data []byte, offset int64) []byte {
 	if s == nil {
 		return tags
 	}
-	nonce := make([]byte, s.gmac.NonceSize())
+	var nonce [gmac.NonceSize]byte
 	for span := range slices.Chunk(data, spanLength) {
-		binary.BigEndian.PutUint64(nonce, uint64(offset))
-		tags = s.gmac.Seal(slices.Grow(tags, tagLength), nonce, nil, span)
+		binary.BigEndian.PutUint64(nonce[:], uint64(offset))
+		tags = s.gmac.Append(tags, nonce, span)
 		offset += spanLength
 	}
 	return tags
