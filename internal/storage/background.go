@@ -40,7 +40,7 @@ func (f *File) relink() error {
 		return nil
 	}
 	l := manifest.NewLinker(f.layout, start)
-	err := streamPiece(f.ctx, l, watched{f, regrown{f}}, f.layout, piece)
+	err := f.feed(l, piece)
 
 	f.lockPiece(piece)
 	defer f.unlockPiece(piece)
@@ -58,6 +58,18 @@ func (f *File) relink() error {
 	f.annex().putMidstates(piece, l.Midstates())
 	f.hold(piece, proof{claim, l.End(piece)})
 	return nil
+}
+
+// feed writes a piece to a linker. A large file waits for this one hash, so another core does its reading.
+func (f *File) feed(l *manifest.Linker, piece int) error {
+	data, start := watched{f, regrown{f}}, f.layout.Offset(piece)
+	if f.layout.PieceLength == f.layout.ChunkLength() {
+		return streamPiece(f.ctx, l, data, f.layout, piece)
+	}
+	return fanOut(f.ctx, data, start, start+f.layout.Length(piece), func(span []byte, _ int64) error {
+		_, err := l.Write(span)
+		return err
+	})
 }
 
 // regrown reads zeros beyond the end of a file that someone has truncated. Seal notices the damage later, and then only

@@ -45,22 +45,22 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a ann
 		}
 		return nil
 	}
-	err := fanOut(ctx, data, layout.Size, link, hash, also)
+	err := fanOut(ctx, data, 0, layout.Size, link, hash, also)
 	for piece, hash := range layer {
 		t.proofs[piece].Hash = hash
 	}
 	return t, err
 }
 
-// fanOut reads the first bytes of src once, and passes each span to all users, in order. They run side by side.
-func fanOut(ctx context.Context, src io.ReaderAt, size int64, users ...spanFunc) error {
+// fanOut reads a range of src once, and passes each span to all users, in order. They run side by side.
+func fanOut(ctx context.Context, src io.ReaderAt, start, end int64, users ...spanFunc) error {
 	const readAhead = 8 // spans
 	group, ctx := errgroup.WithContext(ctx)
 	queues := make([]chan chunk.Buffer, len(users))
 	for i, use := range users {
 		queues[i] = make(chan chunk.Buffer, readAhead)
 		group.Go(func() error {
-			var offset int64
+			offset := start
 			for span := range queues[i] {
 				if err := use(span.Bytes, offset); err != nil {
 					return err // The buffers that are left go to the garbage collector.
@@ -77,8 +77,8 @@ func fanOut(ctx context.Context, src io.ReaderAt, size int64, users ...spanFunc)
 				close(queue)
 			}
 		}()
-		for offset := int64(0); offset < size && ctx.Err() == nil; offset += spanLength {
-			span := chunk.Get(int(min(spanLength, size-offset)))
+		for offset := start; offset < end && ctx.Err() == nil; offset += spanLength {
+			span := chunk.Get(int(min(spanLength, end-offset)))
 			if n, err := src.ReadAt(span.Bytes, offset); n < len(span.Bytes) {
 				return &readError{offset, err}
 			}
