@@ -1,11 +1,9 @@
 package node
 
 import (
-	"io"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -46,7 +44,7 @@ type sending struct {
 
 // ReadChunk has the file checked if the piece cannot be read right.
 func (s *sending) ReadChunk(offset, length int64) (data chunk.Buffer, err error) {
-	if !s.checked && s.openFiles.wary() && !matches(s.File, s.piece) {
+	if !s.checked && s.openFiles.wary() && !s.Sound(s.piece.Index) {
 		err = storage.ErrChanged
 	} else {
 		data, err = s.File.ReadChunk(offset, length)
@@ -65,15 +63,6 @@ const waryTime = 10 * time.Minute
 func (s *openFiles) wary() bool {
 	doubted := s.lastDoubt.Load()
 	return doubted != nil && time.Since(*doubted) < waryTime
-}
-
-// matches reports whether a stored piece has the hash with which it is to be sent.
-func matches(file io.ReaderAt, piece wire.Piece) bool {
-	layout := piece.Key.Layout()
-	hasher := manifest.NewPieceHasher(layout)
-	data := io.NewSectionReader(file, layout.Offset(piece.Index), layout.Length(piece.Index))
-	n, err := io.CopyBuffer(hasher, data, make([]byte, wire.MaxData))
-	return err == nil && n == data.Size() && hasher.Sum() == piece.Hash
 }
 
 // Begun implements swarm.Host.
