@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -30,46 +31,63 @@ func (f *File) follow() {
 	}
 }
 
-// relink hashes the piece at the frontier from the true starting state, so that the frontier can pass it.
+// errOvertaken ends a relink that is no longer at the frontier.
+var errOvertaken = errors.New("the frontier has moved")
+
+// relink hashes the held pieces at the frontier from the true state, so that the frontier can pass them. A large file waits
+// for this one hash, so another core does the reading.
 func (f *File) relink() error {
 	f.mu.Lock()
 	piece, start, drops := f.table.frontier, f.table.state, f.drops
-	held := f.table.has(piece)
+	end := piece
+	for f.table.has(end) && (end == piece || f.table.proofs[end].Start == unknown) {
+		end++
+	}
 	f.mu.Unlock()
-	if !held {
+	if end == piece {
 		return nil
 	}
 	l := manifest.NewLinker(f.layout, start)
-	err := f.feed(l, piece)
-
-	f.lockPiece(piece)
-	defer f.unlockPiece(piece)
+	link := func(span []byte, offset int64) error {
+		if _, _ = l.Write(span); offset+int64(len(span)) < f.layout.Offset(piece)+f.layout.Length(piece) {
+			return nil
+		}
+		if !f.cross(piece, start, l, drops) {
+			return errOvertaken
+		}
+		piece, start = piece+1, l.End(piece)
+		l = manifest.NewLinker(f.layout, start)
+		return nil
+	}
+	err := fanOut(f.ctx, watched{f, regrown{f}}, f.layout.Offset(piece), min(f.layout.Offset(end), f.layout.Size), link)
 	f.mu.Lock()
-	claim, stale := Claim{f.table.proofs[piece].Hash, start}, f.drops != drops
-	f.mu.Unlock()
-	if stale {
+	defer f.mu.Unlock()
+	if errors.Is(err, errOvertaken) || f.drops != drops {
 		signal(f.stalled)
 		return nil
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// cross gives the piece at the frontier its true link, unless any piece has been dropped since drops were counted. It reports
+// whether the next piece is now at the frontier.
+func (f *File) cross(piece int, start sha256x.State, l *manifest.Linker, drops int) bool {
+	f.lockPiece(piece)
+	defer f.unlockPiece(piece)
+	atFrontier := func(piece int) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return f.drops == drops && f.table.frontier == piece
 	}
+	if !atFrontier(piece) {
+		return false
+	}
+	claim, _ := f.Claim(piece)
+	claim.Start = start
 	_ = f.ledger.putClaim(piece, claim) // the Start only speeds up the next Open
 	f.annex().putMidstates(piece, l.Midstates())
 	f.hold(piece, proof{claim, l.End(piece)})
-	return nil
-}
-
-// feed writes a piece to a linker. A large file waits for this one hash, so another core does its reading.
-func (f *File) feed(l *manifest.Linker, piece int) error {
-	data, start := watched{f, regrown{f}}, f.layout.Offset(piece)
-	if f.layout.PieceLength == f.layout.ChunkLength() {
-		return streamPiece(f.ctx, l, data, f.layout, piece)
-	}
-	return fanOut(f.ctx, data, start, start+f.layout.Length(piece), func(span []byte, _ int64) error {
-		_, err := l.Write(span)
-		return err
-	})
+	return atFrontier(piece + 1)
 }
 
 // regrown reads zeros beyond the end of a file that someone has truncated. Seal notices the damage later, and then only
