@@ -7,7 +7,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -19,20 +18,17 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	ignore := func(status.File) {}
 	how := manner{expected: effortOf(listing.Files)} // A client that asks for one file at a time usually goes on to the rest.
 	return n.fetchPart(ctx, target, listing, []source.Entry{entry}, how, token, ignore, func(
-		_ source.Entry, r storage.Record, path string,
+		_ source.Entry, r storage.Record, _ string,
 	) error {
-		_, layer, err := n.sealedLayer(r)
+		excerpt, err := n.openFiles.store.Excerpt(r.Key)
 		if err != nil {
 			return err
 		}
-		data, err := os.Open(path)
-		if os.IsNotExist(err) {
+		defer excerpt.Close()
+		if manifest.Root(excerpt.Layout, excerpt.Layer) != r.Root { // A repair has changed it since it was sealed.
 			return storage.ErrChanged
-		} else if err != nil {
-			return vfs.Problem(err)
 		}
-		defer func() { _ = data.Close() }()
-		use(storage.Excerpt{Layout: r.Key.Layout(), Layer: layer, Data: data})
+		use(excerpt)
 		return nil
 	})
 }

@@ -262,6 +262,6 @@ func (t *transfer) sendHeld(held Release) (answered bool, err error) {
 	if excerpt.Data = file; len(excerpt.Layer) != excerpt.Layout.Pieces() {
 		return false, nil
 	}
-	_, err = excerpt.Copy(t, t.span.start, t.span.end)
+	err = t.send(excerpt)
 	return t.begun, err
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api"
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -83,13 +87,31 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 		return loan.err
 	}
 	t.saveNames()
-	n, err := loan.value.Copy(t, t.span.start+t.sent, t.span.end)
-	t.sent += n
+	err := t.send(loan.value)
 	if bad, ok := errors.AsType[*storage.BadPieceError](err); ok {
 		t.node.Doubt(t.entry.Key, bad.Piece)
 		loan.retire()
 		return storage.ErrChanged
 	}
+	return err
+}
+
+// send sends the rest of the response from a file. Another goroutine reads and checks the next bytes meanwhile, since that
+// takes as long as sending them.
+func (t *transfer) send(file storage.Excerpt) error {
+	start := t.span.start + t.sent
+	checked, checker := io.Pipe()
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer func() { _ = checked.Close() }()
+	reading.Go(func() {
+		_, err := file.Copy(checker, start, t.span.end)
+		checker.CloseWithError(err)
+	})
+	buffer := chunk.Get(manifest.MinPieceLength)
+	defer buffer.Release()
+	n, err := io.CopyBuffer(t, checked, buffer.Bytes)
+	t.sent += n
 	return err
 }
 
