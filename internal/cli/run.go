@@ -31,6 +31,7 @@ func (s commandStatus) Error() string { return fmt.Sprintf("exit status %d", int
 
 func newRunCommand() *cobra.Command {
 	var opts fetchOptions
+	opts.request.Hold = &hold.Terms{Job: true}
 	cmd := &cobra.Command{
 		Use:   "run TARGET... -- COMMAND...",
 		Short: "Hold releases while a command runs",
@@ -61,6 +62,10 @@ run, or 127 if it is not found.`,
 		},
 	}
 	opts.addFlags(cmd.Flags())
+	// Spares the copy that a pinned or added release costs on a disk without reflinks. Off because processes outside the job, such
+	// as Docker's daemon, then see an empty folder. Use it where the job reads the files itself. See journal/jobs-on-pinned-releases.md.
+	cmd.Flags().BoolVar(&opts.request.Hold.Mounted, "mount", false,
+		"show the files only to the command, by a read-only mount, so that pinned ones need no copy; needs root")
 	return cmd
 }
 
@@ -87,7 +92,12 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		return err
 	}
 	defer cancel()
-	opts.request.Hold = &hold.Terms{Job: true}
+	mounts := opts.request.Hold.Mounted
+	if mounts {
+		if err := job.OwnMounts(); err != nil {
+			return err
+		}
+	}
 	if opts.names, err = job.InheritedNames(); err != nil {
 		return err
 	}
@@ -104,6 +114,11 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 			return err
 		}
 		holds, locks = append(holds, held), append(locks, held.Lock)
+		if mounts {
+			if err := job.Mount(held.Folder); err != nil {
+				return err
+			}
+		}
 		opts.names.Add(held.Target.Repo, held.Target.Revision, held.Listing.Commit) // It may move before the next target.
 	}
 	hubs, err := jobHubs(ctx, cmd, opts.timeout)

@@ -97,7 +97,7 @@ func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {
 		return nil, errNoHolds
 	}
 	if volume && !x.fromOperator() {
-		return nil, errcode.New(errcode.Denied, "only root and the daemon's own user may manage volumes")
+		return nil, errcode.New(errcode.Denied, "only root and the daemon's own user may manage volumes, or use --mount")
 	}
 	return node.Holds(), nil
 }
@@ -108,7 +108,7 @@ type fetcher func(sealed func(s Sealed, path string) error) error
 func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Entry, terms hold.Terms,
 	makeRoom func(copies []source.Entry) error, fetch fetcher,
 ) error {
-	holds, err := x.holdsFor(terms.Volume != "")
+	holds, err := x.holdsFor(terms.ReadOnlyMount())
 	if err != nil {
 		return err
 	}

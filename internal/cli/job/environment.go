@@ -48,11 +48,12 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 			Listing: held.Listing, Revisions: revisions(held, repos), Folder: held.Folder, Files: held.Files, Token: held.Token,
 			Layers: held.Layers,
 		}
-		releases = append(releases, release)
 		for _, revision := range release.Revisions {
 			names.Add(held.Target.Repo, revision, held.Listing.Commit)
 		}
 		err = cmp.Or(err, addSnapshot(cache, release))
+		release.Folder = held.Source // The endpoint does not see the job's mounts.
+		releases = append(releases, release)
 	}
 	var address, namesPath string
 	var stop func()

@@ -6,12 +6,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
 
 // Held is what a pull with [Request.Hold] has been given.
 type Held struct {
 	// Folder belongs to the node, and is read-only.
 	Folder string
+	// Source is where its files are outside the job, which differs under [hold.Terms.Mounted].
+	Source string
 	// Lock is set for a job. The hold lasts until it is closed, or the process ends.
 	Lock    *os.File
 	Target  source.Target
@@ -48,6 +51,9 @@ func (p *Pull) hold(remote *local.Pull) error {
 		p.record(s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
 		return nil
 	})
-	p.held = Held{held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token}
+	p.held = Held{held.Folder, held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token}
+	if p.request.Hold.Mounted {
+		p.held.Source = hold.MountSource(held.Folder)
+	}
 	return err
 }

@@ -31,7 +31,15 @@ type Terms struct {
 	Job bool `json:"job,omitempty"`
 	// Volume names a read-only mount of the folder. The hold lasts until [Set.EndVolume].
 	Volume string `json:"volume,omitempty"`
+	// Mounted is for a job that mounts the files read-only itself. The folder is then empty, and they are in [MountSource].
+	Mounted bool `json:"mounted,omitempty"`
 }
+
+// ReadOnlyMount reports whether the files will be reached only through a read-only mount, which binds root too.
+func (t Terms) ReadOnlyMount() bool { return t.Volume != "" || t.Mounted }
+
+// MountSource returns where the files of a folder are, under [Terms.Mounted].
+func MountSource(folder string) string { return filepath.Join(filepath.Dir(folder), ".files") }
 
 // Draft is one caller's work on a hold. The files count as held from Begin to Close, whether or not it is kept.
 type Draft struct {
@@ -40,8 +48,9 @@ type Draft struct {
 	filling   *filling
 	terms     Terms
 	recipient storage.Recipient
-	folder    string
-	began     time.Time
+	// folder has the files, and shown is where the caller will see them.
+	folder, shown string
+	began         time.Time
 	// dirs are the folder and all that are under it, and files are the rest of what it should have.
 	dirs, files map[string]bool
 }
@@ -58,12 +67,14 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 	for _, e := range files {
 		release.Paths[e.Key] = e.Path
 	}
-	mounted := terms.Volume != ""
+	volume := terms.Volume != ""
 	sum := sha256.Sum256(fmt.Appendln(nil,
-		uid, mounted, release.Private, release.Name, release.Version, source.Listing{Files: files}.Sum()))
+		uid, volume, release.Private, release.Name, release.Version, source.Listing{Files: files}.Sum()))
 	id := hex.EncodeToString(sum[:12])
-	if mounted {
+	if volume {
 		id = volumePrefix + id
+	} else if terms.Mounted {
+		id = mountedPrefix + id
 	}
 	s.List() // A hold that has ended is not taken up again, with whatever its job has left in it.
 	h, err := s.join(id, uid, release)
@@ -71,10 +82,14 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 		return nil, err
 	}
 	// Any user of a container must be able to read a volume's files, so only the hold's subfolder keeps those private.
+	mounted := terms.ReadOnlyMount()
 	recipient := storage.Recipient{UID: uid, Private: release.Private && !mounted, Hold: true, ReadOnlyMount: mounted}
 	d := &Draft{
 		set: s, hold: h, filling: h.filling, terms: terms, recipient: recipient,
-		folder: filepath.Join(h.dir, folderName(listing)), began: time.Now(),
+		shown: filepath.Join(h.dir, folderName(listing)), began: time.Now(),
+	}
+	if d.folder = d.shown; terms.Mounted && !volume {
+		d.folder = MountSource(d.shown)
 	}
 	if err := s.withRoom(ctx, d.makeSubfolder); err != nil {
 		d.Close()
@@ -174,6 +189,11 @@ func (d *Draft) makeSubfolder() error {
 	if err := d.recordFirst(); err != nil {
 		return err
 	}
+	if d.shown != d.folder {
+		if err := os.MkdirAll(d.shown, 0o555); err != nil {
+			return err
+		}
+	}
 	if err := os.Chmod(d.set.dir, 0o711); err != nil {
 		return err
 	}
@@ -247,7 +267,7 @@ func (d *Draft) keep() (folder string, lock *os.File, err error) {
 		_ = lock.Close() // It may be nil.
 		return "", nil, err
 	}
-	return filepath.Join(Folder, filepath.Base(d.hold.dir), filepath.Base(d.folder)), lock, nil
+	return filepath.Join(Folder, filepath.Base(d.hold.dir), filepath.Base(d.shown)), lock, nil
 }
 
 // Close ends the draft. A hold that nobody has kept ends with its last draft.

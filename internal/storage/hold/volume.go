@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// volumePrefix starts the ID of a hold that was made for volumes.
-const volumePrefix = "v"
+// These start the ID of a hold that was made for volumes, or for jobs that mount it.
+const volumePrefix, mountedPrefix = "v", "m"
 
 // Volumes returns the names of all volumes.
 func (s *Set) Volumes() (names []string) {
