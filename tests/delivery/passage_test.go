@@ -45,6 +45,18 @@ func TestAReleaseWithAShardThatCannotPassEvictsNothing(t *testing.T) {
 	root.Run(0, "kettle", "pull", public.Name, "--to", "again", "--timeout", "1m")
 }
 
+func TestAReleaseThatMustBeWholeOnTheStoresDiskAndCannotEvictsNothing(t *testing.T) {
+	repo := sharded(30, 2<<20)
+	m, disk := newTightMachine(t, public, repo)
+	root := m.user(0)
+	root.Run(0, "kettle", "pull", public.Name, "--to", "old")
+	root.Run(6, "kettle", "path", repo.Name)
+	root.Run(6, "kettle", "run", repo.Name, "--", "true")
+	root.Run(6, "kettle", "pull", repo.Name, "--to", filepath.Join(disk, "got"))
+	m.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
+	root.Run(0, "kettle", "pull", public.Name, "--to", "again", "--timeout", "1m")
+}
+
 func TestSmallStoresThatPullTogetherKeepTheOriginBound(t *testing.T) {
 	const shards, size = 24, 2 << 20
 	repo := sharded(shards, size)
