@@ -127,6 +127,9 @@ func (f *File) unlockPiece(piece int) {
 	f.writing.RUnlock()
 }
 
+// minExtent is the smallest piece that is given its blocks at once. Smaller ones would leave the file in fragments.
+const minExtent = 4 << 20
+
 // put writes a chunk if w owns the piece.
 func (w *Writer) put(chunk []byte) error {
 	f := w.file
@@ -138,6 +141,9 @@ func (w *Writer) put(chunk []byte) error {
 	if w.withholding {
 		w.withheld = append(w.withheld, chunk...)
 		return nil
+	}
+	if w.written == 0 && f.layout.PieceLength >= minExtent {
+		vfs.Prepare(f.data, f.layout.Offset(w.piece), f.layout.Length(w.piece))
 	}
 	return f.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
 }

@@ -160,18 +160,22 @@ type writeQueue struct {
 	writers atomic.Int32 // that hold or await mu
 }
 
-func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
-	q := f.queue
+func (q *writeQueue) do(write func()) {
 	if q == nil {
-		return f.File.WriteAt(p, offset)
+		write()
+		return
 	}
 	q.writers.Add(1)
 	q.mu.Lock()
-	n, err := f.File.WriteAt(p, offset)
+	write()
 	q.mu.Unlock()
 	if q.writers.Add(-1) > 0 { // Go would leave the next writer waiting for this goroutine's core, and the file idle.
 		runtime.Gosched()
 	}
+}
+
+func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	f.queue.do(func() { n, err = f.File.WriteAt(p, offset) })
 	return n, err
 }
 

@@ -72,3 +72,6 @@ func NeedsBlocksToCreate(string) bool { return false }
 
 // InMemory reports whether a file is on Linux's tmpfs.
 func InMemory(File) bool { return false }
+
+// Prepare does nothing here.
+func Prepare(File, int64, int64) {}
