@@ -114,3 +114,19 @@ func BenchmarkSmallFiles(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds()*1e6/float64(b.N), unit)
 	}
 }
+
+// BenchmarkSpan sets a tag beside the hash that it stands for.
+func BenchmarkSpan(b *testing.B) {
+	span, secret := small.piece(0), randomSecret().secret()
+	for name, sum := range map[string]func(){
+		"tag":  func() { secret.appendTags(nil, span, 0) },
+		"hash": func() { manifest.HashPiece(small.layout, span) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(spanLength)
+			for b.Loop() {
+				sum()
+			}
+		})
+	}
+}
