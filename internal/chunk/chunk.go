@@ -31,6 +31,7 @@ type Buffer struct {
 type memory struct {
 	bytes      []byte
 	pool       *sync.Pool
+	huge       bool
 	references atomic.Int32
 }
 
@@ -38,7 +39,13 @@ type memory struct {
 func Get(length int) Buffer {
 	size := bits.Len(uint(max(length-1, 0) / Alignment))
 	m, _ := pools[size].Get().(*memory)
-	if m == nil {
+	huge := wantHuge.Load() && Alignment<<size >= minHuge
+	for huge && m != nil && !m.huge {
+		m, _ = pools[size].Get().(*memory)
+	}
+	if m == nil && huge {
+		m = fromHugePages(&pools[size], Alignment<<size)
+	} else if m == nil {
 		m = &memory{bytes: aligned(Alignment << size), pool: &pools[size]}
 	}
 	m.references.Store(1)

@@ -1,0 +1,3 @@
+package chunk
+
+func makeHuge([]byte) {}
