@@ -152,6 +152,10 @@ func (l *life) add() {
 
 var stories = map[string]func(*life){
 	"download": func(l *life) { l.download(small.key) },
+	"direct download": func(l *life) {
+		l.store.minDirectPiece = 0
+		l.download(small.key)
+	},
 	"drop": func(l *life) {
 		l.open(small.key)
 		l.write(0)

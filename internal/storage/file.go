@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -46,6 +47,11 @@ type File struct {
 	// readOnly is set if the disk refused the writes that opening makes. It changes with every lock held.
 	readOnly bool
 	data     vfs.File
+
+	// These change with data. Allocated is the disk space that it had before this process wrote to it.
+	allocated int64
+	direct    bool                      // it may be written past the page cache
+	lastRead  atomic.Pointer[time.Time] // by ReadAt
 
 	// frozen is set while data has the sealed name, and must not be written. It changes with changing and mu held.
 	frozen bool
@@ -157,6 +163,7 @@ func (f *File) ReadAt(p []byte, off int64) (int, error) {
 	if !f.holds(off, off+int64(len(want))) {
 		return 0, ErrMissing
 	}
+	f.lastRead.Store(new(time.Now()))
 	f.swapping.RLock()
 	n, err := f.data.ReadAt(want, off)
 	f.swapping.RUnlock()

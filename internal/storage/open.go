@@ -209,6 +209,7 @@ func (r refused) WriteAt([]byte, int64) (int, error) { return 0, r.err }
 func (r refused) Stat() (vfs.Info, error)            { return vfs.Info{}, r.err }
 func (refused) Evict()                               {}
 func (refused) EvictRange(_, _ int64)                {}
+func (r refused) Direct() (vfs.ReadWriterAt, bool)   { return r, false }
 func (refused) Close() error                         { return nil }
 
 func (f *File) openFiles() (err error) {
@@ -227,7 +228,7 @@ func (f *File) openFiles() (err error) {
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()
-		f.proven = time.Now()
+		f.proven, f.allocated = time.Now(), f.stamp.Allocated
 	}
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err
@@ -259,8 +260,10 @@ func (f *File) create() error {
 	}
 	if err != nil {
 		_ = f.store.erase(f.key)
+		return err
 	}
-	return err
+	f.allocate()
+	return nil
 }
 
 // resetHeader records that the file is not sealed.

@@ -47,7 +47,7 @@ func (f *File) confirm(ctx context.Context) error {
 	} else if !f.frozen || !slices.ContainsFunc(f.readBack, stale) {
 		return nil
 	}
-	failed, err := f.findFaults(ctx, stale, f.excerpt(f.data).checkPiece)
+	failed, err := f.findFaults(ctx, stale, f.excerpt(f.toReadBack(ctx)).checkPiece)
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	h, headed, headerErr := f.ledger.readHeader()
 	claims, intact, claimsErr := f.ledger.readClaims(f.layout.Pieces())
 	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
-	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
+	if unclaimed && (f.frozen || (!headed || !intact) && f.looksWhole()) {
 		began := time.Now()
 		if f.frozen { // The cache can hide decay.
 			f.data.Evict()
@@ -84,7 +84,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	t, failed, err := f.proveClaims(ctx, h, claims)
 	// The bytes of an irreplaceable file may be good although their claims are lost; see recoverClaims.
 	unproven := unclaimed && len(claims) > 1 && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
-		(f.frozen || f.stamp.Allocated >= f.key.Size || f.mayHaveSpare())
+		(f.frozen || f.looksWhole() || f.mayHaveSpare())
 	for piece, claim := range claims {
 		if claim.Hash.IsZero() && (claimsErr != nil || unproven) {
 			failed[piece] = cmp.Or(claimsErr, ErrChanged)
@@ -97,6 +97,9 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	return h, err
 }
 
+// looksWhole reports whether all of the data may have been written.
+func (f *File) looksWhole() bool { return f.stamp.Allocated >= f.key.Size && !f.data.Holed() }
+
 // proveClaims returns a table of the pieces that match their claims, and the faults of the rest. Tags are enough for a
 // file that this node has sealed, if all its pieces pass. Any other is hashed, since it needs true links to be sealed again.
 func (f *File) proveClaims(ctx context.Context, h header, claims []Claim) (*table, faults, error) {
@@ -104,7 +107,7 @@ func (f *File) proveClaims(ctx context.Context, h header, claims []Claim) (*tabl
 	if f.frozen && f.annex().vouches(f.key, h) {
 		if t := sealedTable(f.layout, h, claims); t != nil {
 			var err error
-			if bad, err = f.findFaults(ctx, always, f.excerptOf(f.data, claims).checkPiece); err != nil || len(bad) == 0 {
+			if bad, err = f.findFaults(ctx, always, f.excerptOf(f.toReadBack(ctx), claims).checkPiece); err != nil || len(bad) == 0 {
 				return t, bad, err
 			}
 		}

@@ -88,6 +88,8 @@ type fileClaim struct {
 
 // Reserve sets room aside, or fails with NoSpace. The caller must release it.
 func (s *Store) Reserve(need Need) (*Reservation, error) {
+	s.allocating.RLock()
+	defer s.allocating.RUnlock()
 	unwritten, free, err := s.measure(need.Files)
 	if err != nil {
 		return nil, err
@@ -188,6 +190,8 @@ func (s *Store) admit(key source.Key, bytes int64) error {
 	if bytes <= 0 {
 		return nil
 	}
+	s.allocating.RLock()
+	defer s.allocating.RUnlock()
 	free, err := s.freeRoom()
 	if err != nil {
 		return err
@@ -215,6 +219,8 @@ func (s *Store) Spare(bytes int64) error {
 
 // Shortage returns how much room must be made before a need can be met. Where there is enough, the amount is not positive.
 func (s *Store) Shortage(need Need) (evict.Room, error) {
+	s.allocating.RLock()
+	defer s.allocating.RUnlock()
 	unwritten, free, err := s.measure(need.Files)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -82,6 +82,8 @@ func (s *Store) Room(key source.Key, bytes int64) error {
 
 // Free returns the disk's free space, less what open files have yet to write.
 func (s *Store) Free() (int64, error) {
+	s.allocating.RLock()
+	defer s.allocating.RUnlock()
 	free, err := s.fs.Free(s.content)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -94,6 +94,12 @@ type Store struct {
 	// call the store.
 	Pinned func(source.Key) bool
 
+	// minDirectPiece is the constant of that name, except in tests.
+	minDirectPiece int64
+	// allocating is held while a file takes all its blocks, and for reading while the free space is set against what files
+	// have yet to write. That would otherwise count the file twice.
+	allocating sync.RWMutex
+
 	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
 
 	mu      sync.Mutex // guards the rest; never held during I/O
@@ -120,18 +126,19 @@ type Store struct {
 // no damage to the files in it makes it fail.
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
-		fs:           fs,
-		readers:      NewReaders(),
-		firstReaders: semaphore.NewWeighted(firstReaders),
-		nameSyncs:    nameSyncs{turn: make(chan struct{}, 1)},
-		Published:    func(source.Key) bool { return false },
-		Pinned:       func(source.Key) bool { return false },
-		needsCopy:    map[source.Key]bool{},
-		records:      newRecords(),
-		open:         map[source.Key]*File{},
-		busy:         map[source.Key]chan struct{}{},
-		unwritten:    map[source.Key]int64{},
-		claims:       map[source.Key]fileClaim{},
+		fs:             fs,
+		readers:        NewReaders(),
+		minDirectPiece: minDirectPiece,
+		firstReaders:   semaphore.NewWeighted(firstReaders),
+		nameSyncs:      nameSyncs{turn: make(chan struct{}, 1)},
+		Published:      func(source.Key) bool { return false },
+		Pinned:         func(source.Key) bool { return false },
+		needsCopy:      map[source.Key]bool{},
+		records:        newRecords(),
+		open:           map[source.Key]*File{},
+		busy:           map[source.Key]chan struct{}{},
+		unwritten:      map[source.Key]int64{},
+		claims:         map[source.Key]fileClaim{},
 	}
 	if err := s.mount(dir); err != nil {
 		if s.lock != nil {

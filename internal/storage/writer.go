@@ -21,6 +21,7 @@ type Writer struct {
 	pieceHasher *pieceHasher // nil until the first write
 	written     int64        // what has been hashed: whole chunks, or the whole piece
 	partial     chunk.Buffer // what has come since
+	direct      bool         // its chunks go past the page cache
 	// withholding is set if the piece was put aside. Its chunks are then withheld, since they must not replace the old
 	// bytes before they have been verified.
 	withholding bool
@@ -127,9 +128,6 @@ func (f *File) unlockPiece(piece int) {
 	f.writing.RUnlock()
 }
 
-// minExtent is the smallest piece that is given its blocks at once. Smaller ones would leave the file in fragments.
-const minExtent = 4 << 20
-
 // put writes a chunk if w owns the piece.
 func (w *Writer) put(chunk []byte) error {
 	f := w.file
@@ -142,15 +140,12 @@ func (w *Writer) put(chunk []byte) error {
 		w.withheld = append(w.withheld, chunk...)
 		return nil
 	}
-	if w.written == 0 && f.layout.PieceLength >= minExtent {
-		vfs.Prepare(f.data, f.layout.Offset(w.piece), f.layout.Length(w.piece))
-	}
-	return f.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
+	return w.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
 }
 
 // writeAt writes to the data. The caller has locked the piece.
-func (f *File) writeAt(p []byte, offset int64) error {
-	_, err := f.data.WriteAt(p, offset)
+func (w *Writer) writeAt(p []byte, offset int64) error {
+	_, err := w.destination().WriteAt(p, offset)
 	return vfs.Problem(err)
 }
 
@@ -180,7 +175,7 @@ func (w *Writer) own() error {
 		if w.claim != nil {
 			hint = w.claim.Start
 		}
-		f.owners[w.piece] = w
+		f.owners[w.piece], w.direct = w, f.direct && !f.beingRead()
 		w.pieceHasher = newPieceHasher(f.layout, w.piece, f.table.start(w.piece, hint), w.Hints, secret)
 	}
 	return nil
@@ -204,7 +199,7 @@ func (w *Writer) Commit() (Claim, error) {
 	defer f.unlockPiece(w.piece)
 	err := w.own()
 	if err == nil && w.withholding {
-		err = f.writeAt(w.withheld, f.layout.Offset(w.piece))
+		err = w.writeAt(w.withheld, f.layout.Offset(w.piece))
 	}
 	if err == nil {
 		err = vfs.Problem(f.ledger.putClaim(w.piece, found.Claim))
@@ -217,7 +212,7 @@ func (w *Writer) Commit() (Claim, error) {
 	_ = w.finish(ErrHeld)
 	if f.store != nil { // A cache has none.
 		held, _ := f.progress()
-		f.store.setUnwritten(f.key, f.layout.Size-held)
+		f.store.setUnwritten(f.key, max(f.layout.Size-max(held, f.allocated), 0))
 	}
 	signal(f.dirty)
 	return found.Claim, nil

@@ -83,6 +83,19 @@ type File interface {
 	Settle() (undisturbed bool)
 	// HasWriter reports whether any process is known to have the file open or mapped for writing.
 	HasWriter() bool
+	// Direct returns a way to read and write the file past the page cache, if there is one. It lasts until Settle. Such
+	// writes need Sync too.
+	Direct() (_ ReadWriterAt, ok bool)
+	// Allocate gives the first bytes of the file their blocks.
+	Allocate(size int64) error
+	// Holed reports whether some part of the file may never have been written.
+	Holed() bool
+}
+
+// ReadWriterAt is the content of a file.
+type ReadWriterAt interface {
+	io.ReaderAt
+	io.WriterAt
 }
 
 // SectorSize is the unit that a disk writes whole or not at all.

@@ -77,6 +77,7 @@ func (s *sentry) drain() {
 func (f osFile) Settle() (undisturbed bool) {
 	reader, err := os.Open(procPath(f.File))
 	intruded := f.intruded == nil || f.intruded()
+	f.bypass.close()
 	if err != nil {
 		return false
 	}
@@ -84,7 +85,7 @@ func (f osFile) Settle() (undisturbed bool) {
 	if unix.Dup3(int(reader.Fd()), int(f.Fd()), unix.O_CLOEXEC) != nil {
 		return false
 	}
-	return !f.HasWriter() && !intruded && !f.holed()
+	return !f.HasWriter() && !intruded && !f.Holed()
 }
 
 // HasWriter tries for a read lease, which the kernel refuses while there is a writer.
@@ -94,7 +95,7 @@ func (f osFile) HasWriter() bool {
 	return errors.Is(err, unix.EAGAIN)
 }
 
-func (f osFile) holed() bool {
+func (f osFile) Holed() bool {
 	// On tmpfs a seek visits every page, and the count of blocks is exact.
 	if InMemory(f) {
 		info, err := f.Stat()

@@ -32,9 +32,9 @@ func (OS) Open(name string, access Access) (File, error) {
 		return nil, err
 	}
 	if access == Guard {
-		return osFile{f, guard(f), new(writeQueue)}, nil
+		return osFile{f, guard(f), new(writeQueue), new(bypass)}, nil
 	}
-	return osFile{File: f}, nil
+	return osFile{File: f, bypass: new(bypass)}, nil
 }
 
 // Stat implements FS.
@@ -152,6 +152,7 @@ type osFile struct {
 	*os.File
 	intruded func() bool // ends the guard; nil if there is none
 	queue    *writeQueue // nil if it has one writer
+	bypass   *bypass
 }
 
 // writeQueue lets one goroutine at a time write to a file. So does the kernel, but there the others spin.
@@ -183,6 +184,7 @@ func (f osFile) Close() error {
 	if f.intruded != nil {
 		f.intruded()
 	}
+	f.bypass.close()
 	return f.File.Close()
 }
 

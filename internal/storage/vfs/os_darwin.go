@@ -73,5 +73,15 @@ func NeedsBlocksToCreate(string) bool { return false }
 // InMemory reports whether a file is on Linux's tmpfs.
 func InMemory(File) bool { return false }
 
-// Prepare does nothing here.
-func Prepare(File, int64, int64) {}
+type bypass struct{}
+
+func (*bypass) close() {}
+
+func (f osFile) Direct() (_ ReadWriterAt, ok bool) { return f, false }
+
+func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
+
+func (osFile) Holed() bool { return false }
+
+// CacheRoom knows no limit here.
+func CacheRoom() int64 { return unlimited }

@@ -60,7 +60,7 @@ func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctim.Uni
 // Reserve allocates the first bytes of a file on its disk, if the filesystem can, so that writing them needs no more space.
 func Reserve(f File, size int64) {
 	if file, ok := f.(osFile); ok {
-		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+		_ = file.Allocate(size)
 	}
 }
 
@@ -119,13 +119,4 @@ func InMemory(f File) bool {
 	var fs unix.Statfs_t
 	file, ok := f.(osFile)
 	return ok && unix.Fstatfs(int(file.Fd()), &fs) == nil && fs.Type == unix.TMPFS_MAGIC
-}
-
-// Prepare says that a part of a file is about to be written. ext4 then allocates it at once, since it would otherwise book
-// each block while it holds the lock for which all the file's writers wait.
-func Prepare(f File, offset, length int64) {
-	var fs unix.Statfs_t
-	if file, ok := f.(osFile); ok && unix.Fstatfs(int(file.Fd()), &fs) == nil && fs.Type == unix.EXT4_SUPER_MAGIC {
-		file.queue.do(func() { _ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length) })
-	}
 }

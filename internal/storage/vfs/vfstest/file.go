@@ -155,6 +155,33 @@ func (f *file) Settle() (undisturbed bool) {
 	return f.inode.writers == f.rank
 }
 
+// Direct gives the file itself. Until a sync, a direct write is as uncertain as any other.
+func (f *file) Direct() (_ vfs.ReadWriterAt, ok bool) { return f, true }
+
+// unwritten is every sector that has only been allocated.
+var unwritten = new(sector)
+
+func (f *file) Allocate(size int64) error {
+	return f.modify("Allocate", func(n *inode) error {
+		if f.fs.capacity-f.fs.used() < size-n.live.allocated() {
+			return syscall.ENOSPC
+		}
+		for index := int64(0); index*vfs.SectorSize < size; index++ {
+			if n.live.sectors[index] == nil {
+				n.write(write{index, unwritten})
+			}
+		}
+		return nil
+	})
+}
+
+func (f *file) Holed() bool {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	live := f.inode.live
+	return live.allocated() < live.size || slices.Contains(slices.Collect(maps.Values(live.sectors)), unwritten)
+}
+
 func (f *file) HasWriter() bool { return false }
 
 func (f *file) Stat() (vfs.Info, error) {
