@@ -146,9 +146,10 @@ func (s *openFiles) open(sl *slot, create bool) {
 	if create {
 		open = s.collector.Open
 	}
+	ctx := storage.InRelease(sl.ctx, s.releaseSize(sl.key))
 	s.turnsOf(sl.key).Take(s.loop.Queue, func() {
 		var err error
-		sl.file, err = open(sl.ctx, sl.key)
+		sl.file, err = open(ctx, sl.key)
 		s.conclude(sl, func() { s.opened(sl, create, err) })
 	})
 }

@@ -80,7 +80,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		release: releaseOf(n.origin.Owner(listing.Target(), ""), entries),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, maxHanding),
-		delivery: how.delivery, lent: how.expected > 0, later: max(how.expected, effortOf(entries)),
+		delivery: how.delivery, lent: how.expected > 0, later: max(how.expected, effortOf(entries)), size: int64(effortOf(entries)),
 	}
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
@@ -174,6 +174,7 @@ type pull struct {
 	note     jobs.Note
 
 	queue     *fileQueue
+	size      int64   // of all its files
 	later     uint64  // the bytes that have yet to be wanted
 	wants     []*want // that have yet to be granted
 	handing   int     // how many calls of sealed have yet to end in handed
@@ -234,7 +235,7 @@ func (p *pull) want() {
 		return
 	}
 	for _, x := range added {
-		x.window, x.later = &p.window, p.later
+		x.window, x.later, x.pullSize = &p.window, p.later, p.size
 	}
 	// The files that are under way need room together, because they are opened in any order.
 	current := p.queue.span(cap(p.granted))

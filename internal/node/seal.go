@@ -16,19 +16,27 @@ import (
 func (s *openFiles) Seal(key source.Key) { s.startSeal(key, true) }
 
 func (s *openFiles) startSeal(key source.Key, mayExtend bool) {
-	asked := s.wants.lastAsked(key)
-	s.operate(key, func(sl *slot) func() { return s.seal(sl, asked, mayExtend) })
+	asked, size := s.wants.lastAsked(key), s.releaseSize(key)
+	s.operate(key, func(sl *slot) func() { return s.seal(storage.InRelease(sl.ctx, size), sl, asked, mayExtend) })
+}
+
+// releaseSize returns the size of the largest pull that wants a file.
+func (s *openFiles) releaseSize(key source.Key) (bytes int64) {
+	for _, x := range s.wants.byKey[key] {
+		bytes = max(bytes, x.pullSize)
+	}
+	return bytes
 }
 
 // seal proves a file to the callers who had asked for it by a certain time.
 //
 // Those who ask during the check need only the part of it that they missed. If mayExtend is set, that is read before
 // anybody is served, since the first delivery's hard link would cost the others a whole check.
-func (s *openFiles) seal(sl *slot, asked time.Time, mayExtend bool) (result func()) {
+func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExtend bool) (result func()) {
 	_, before := sl.file.Record()
 	began := time.Now()
 	sl.file.Distrust(asked)
-	record, state, err := prove(sl.ctx, sl.file, s.log.With("key", sl.key))
+	record, state, err := prove(ctx, sl.file, s.log.With("key", sl.key))
 	took := time.Since(began).Round(time.Millisecond)
 	var audited int
 	if state == wire.Doubted {

@@ -44,6 +44,7 @@ type want struct {
 	credential uint64
 	release    uint64
 	later      uint64 // as in [wire.Want]
+	pullSize   int64  // of all the files of its pull
 	private    bool
 	// pinned is set if the caller's access rests on a pin, and not on the hub's word.
 	pinned bool
