@@ -39,7 +39,7 @@ type memory struct {
 func Get(length int) Buffer {
 	size := bits.Len(uint(max(length-1, 0) / Alignment))
 	m, _ := pools[size].Get().(*memory)
-	huge := wantHuge.Load() && Alignment<<size >= minHuge
+	huge := makeHuge.Load() != nil && Alignment<<size >= minHuge
 	for huge && m != nil && !m.huge {
 		m, _ = pools[size].Get().(*memory)
 	}

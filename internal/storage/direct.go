@@ -35,7 +35,7 @@ func (f *File) allocate() {
 		_ = f.ledger.Allocate(ledgerLength(f.layout)) // Its room is no longer set aside either.
 		f.allocated = f.key.Size
 		s.setUnwritten(f.key, 0)
-		chunk.UseHugePages()
+		chunk.UseHugePages(vfs.Collapse)
 	}
 }
 
@@ -68,7 +68,7 @@ func (f *File) toReadBack(ctx context.Context) io.ReaderAt {
 	release, _ := ctx.Value(releaseSizeKey{}).(int64)
 	if f.frozen && stripes(f.layout) > 1 && max(release, f.key.Size) > vfs.CacheRoom() {
 		if direct, ok := f.data.Direct(); ok {
-			chunk.UseHugePages()
+			chunk.UseHugePages(vfs.Collapse)
 			return direct
 		}
 	}

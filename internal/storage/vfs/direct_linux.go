@@ -85,3 +85,6 @@ func CacheRoom() int64 {
 	}
 	return kib << 10
 }
+
+// Collapse moves memory to huge pages, if the kernel has some.
+func Collapse(b []byte) { _ = unix.Madvise(b, unix.MADV_COLLAPSE) }

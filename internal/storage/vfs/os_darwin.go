@@ -85,3 +85,6 @@ func (osFile) Holed() bool { return false }
 
 // CacheRoom knows no limit here.
 func CacheRoom() int64 { return unlimited }
+
+// Collapse does nothing here.
+func Collapse([]byte) {}

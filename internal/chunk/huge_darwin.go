@@ -1,3 +1,0 @@
-package chunk
-
-func makeHuge([]byte) {}
