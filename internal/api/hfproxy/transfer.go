@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api"
-	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -96,21 +92,9 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 	return err
 }
 
-// send sends the rest of the response from a file. Another goroutine reads and checks the next bytes meanwhile, since that
-// takes as long as sending them.
+// send sends the rest of the response from a file.
 func (t *transfer) send(file storage.Excerpt) error {
-	start := t.span.start + t.sent
-	checked, checker := io.Pipe()
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	defer func() { _ = checked.Close() }()
-	reading.Go(func() {
-		_, err := file.Copy(checker, start, t.span.end)
-		checker.CloseWithError(err)
-	})
-	buffer := chunk.Get(manifest.MinPieceLength)
-	defer buffer.Release()
-	n, err := io.CopyBuffer(t, checked, buffer.Bytes)
+	n, err := copyAhead(t, file, t.span.start+t.sent, t.span.end)
 	t.sent += n
 	return err
 }
