@@ -3,14 +3,10 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"os/signal"
 	"runtime/debug"
-	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -139,51 +135,4 @@ func newSimReplayCommand() *cobra.Command {
 	}
 	draw = drawFlag(cmd)
 	return cmd
-}
-
-func newSimScaleCommand() *cobra.Command {
-	var sizes []int
-	var oldFiles int
-	cmd := &cobra.Command{
-		Use:   "scale",
-		Short: "Simulate one cold release in ever larger sites",
-		Long: `Scale has every node of a site pull 48 MiB over an origin link of 1.5 MiB/s: once in
-health, and once losing the coordinator and a fetcher half way. Processors are
-not simulated, so it shows the cost of the protocol alone. 10,000 nodes take some
-minutes and about 20 GB.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return simulateScale(cmd.OutOrStdout(), sizes, oldFiles)
-		},
-	}
-	cmd.Flags().IntSliceVar(&sizes, "nodes", []int{10, 30, 100, 300, 1000, 3000, 10_000}, "the sizes of site")
-	cmd.Flags().IntVar(&oldFiles, "old-files", 0, "how many other files each node stores; each takes about 300 bytes here")
-	return cmd
-}
-
-func simulateScale(out io.Writer, sizes []int, oldFiles int) error {
-	const size, rate = 48 * sim.MiB, 3 * sim.MiB / 2
-	const floor = size / rate * time.Second
-	if slices.Min(sizes) < 3 {
-		return fmt.Errorf("a site of %d cannot lose two nodes; give --nodes 3 or more", slices.Min(sizes))
-	}
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintf(out, "SIMULATED, not measured on real processes. The floor is %s.\n", floor)
-	fmt.Fprintln(table, "nodes\tfaults\tworst wait / floor\torigin / size\tcoordinator messages / s\t")
-	for _, nodes := range sizes {
-		for _, faults := range [][]sim.Fault{nil, {
-			{Kind: sim.Kill, Aim: sim.Coordinator, Count: 1, Progress: 0.5, For: sim.Forever},
-			{Kind: sim.Kill, Aim: sim.Fetcher, Count: 1, Progress: 0.5, For: sim.Forever},
-		}} {
-			scenario := sim.Cold(1, nodes, size, rate, faults...)
-			scenario.OldFiles = oldFiles
-			r := sim.Run(scenario, nil)
-			if r.Err != nil {
-				return fmt.Errorf("%d nodes: %w", nodes, r.Err)
-			}
-			fmt.Fprintf(table, "%d\t%d\t%.3f\t%.3f\t%.0f\t\n", nodes, len(faults),
-				slices.Max(r.Waits).Seconds()/floor.Seconds(), r.WorstRatio, float64(r.CoordinatorMessages)/r.Busy.Seconds())
-		}
-	}
-	return table.Flush()
 }

@@ -88,7 +88,7 @@ func (l *link) connect(deadline, retry time.Duration) {
 	case l.closed:
 	case w.now >= deadline:
 		l.end(wire.Broken)
-	case !w.network.joins(l.owner.machine, l.peer), l.peer.up.busyUntil > w.now+maxQueue:
+	case !w.network.joins(l.owner.machine, l.peer), l.peer.up.busyUntil > w.now+maxQueue, host != nil && host.backlogFull():
 		again(retry, 2*retry)
 	case host == nil:
 		l.end(wire.Refused)
@@ -102,6 +102,12 @@ func (l *link) connect(deadline, retry time.Duration) {
 		l.delivery.Accepted = true
 		trips := (2*handshakeTrips - 2) * w.latency(l.owner.machine, l.peer)
 		sending := max(w.send(l.owner.machine, l.peer, handshakeBytes), w.send(l.peer, l.owner.machine, handshakeBytes))
+		if l.owner != host {
+			sending += max(l.owner.shakeHands(), host.shakeHands())
+		}
+		if l.purpose == wire.ForSite {
+			w.result.Handshakes++
+		}
 		w.after(trips+sending, func() { l.establish(host) })
 	}
 }
@@ -185,6 +191,7 @@ func (l *link) transmit(s segment) {
 	if s.message != nil {
 		s.bytes = wireSize(s.message)
 		s.due += w.send(l.owner.machine, l.peer, packetOverhead+s.bytes)
+		s.due += l.owner.carry(s.bytes) + l.peer.process.carry(s.bytes)
 		l.delivery.Sent += s.bytes
 	}
 	l.outbox = append(l.outbox, s)

@@ -111,6 +111,7 @@ type machine struct {
 type process struct {
 	*machine
 	core *core.Node
+	processor
 
 	inbox     []func()
 	busyUntil time.Duration
@@ -254,6 +255,9 @@ func (p *process) rouse() {
 func (p *process) turn() {
 	w, inputs := p.world, p.inbox
 	p.inbox, p.busyUntil = nil, w.now+turnTime
+	if w.Processors.Timed {
+		defer p.timeTurn()()
+	}
 	p.core.Wake(w.date())
 	for _, input := range inputs {
 		input()

@@ -46,6 +46,10 @@ type Scenario struct {
 	OldFiles, InventoryPage int
 	// ThinWindow, if set, raises what a connection keeps in flight on a thin link, as behind a deep queue.
 	ThinWindow int64
+	// Processors says what work costs each daemon.
+	Processors Processors
+	// Deadline, if set, ends the run once no pull waits, and fails it if one still does after so long.
+	Deadline time.Duration
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }

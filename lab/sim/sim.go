@@ -36,6 +36,8 @@ type Result struct {
 	Sides int
 	// Events counts the simulation's steps.
 	Events int64
+	// Turmoil is measured only in a run with a Deadline.
+	Turmoil
 }
 
 // world is one run.

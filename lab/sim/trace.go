@@ -33,6 +33,7 @@ func (w *world) observe(l *link, m wire.Message) {
 	if l.purpose == wire.ForPieces {
 		return
 	}
+	w.result.count(m)
 	if w.waiting > 0 {
 		w.result.CoordinatorMessages++
 	}

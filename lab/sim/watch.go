@@ -21,6 +21,9 @@ func (w *world) watch() {
 	if w.waiting > 0 {
 		w.result.Busy += watchPause
 	}
+	if w.Deadline > 0 && w.racesDeadline() {
+		return
+	}
 	late := w.now-w.faults.last > w.patience()
 	if w.faults.awaited == 0 && (w.waiting == 0 || late) {
 		switch trouble := w.trouble(); {
@@ -35,6 +38,19 @@ func (w *world) watch() {
 		w.giveUp()
 	}
 	w.after(watchPause, w.watch)
+}
+
+// racesDeadline watches a run with a Deadline, and reports whether it has ended.
+func (w *world) racesDeadline() (ended bool) {
+	switch w.result.sample(w); {
+	case w.faults.awaited == 0 && w.waiting == 0 && len(w.result.Waits) > 0:
+		w.stop()
+	case w.now > w.Deadline:
+		w.fail("%d pulls still wait", w.waiting)
+	default:
+		return false
+	}
+	return true
 }
 
 // operatorWait is how long an operator takes to notice a site that has lost its majority.
