@@ -22,9 +22,9 @@ import (
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has two
-	// for each member.
-	maxAccepted = 1 << 15
+	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has up to
+	// three for each member.
+	maxAccepted = 1 << 16
 )
 
 // Handler is given what links receive. Each link calls it from a goroutine of its own, in order, and reads no further
@@ -91,7 +91,7 @@ type Transport struct {
 // Listen binds the node's address.
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
-		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes()), accepted: newStreamSet(maxAccepted),
+		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes(), handshakeTenure), accepted: newStreamSet(maxAccepted, linkTenure),
 		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS}, others: newOtherProtocols(),
 	}
 	t.SetRates(cfg.UploadRate, cfg.DownloadRate)
@@ -158,6 +158,7 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 }
 
 func (t *Transport) accept() {
+	greeting := make(turnstile, maxGreeting)
 	for {
 		conn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -168,8 +169,12 @@ func (t *Transport) accept() {
 			continue
 		}
 		s := secure(conn, tls.Server, t.credentials.current())
-		t.handshakes.enter(s)
-		t.running.Go(func() { t.serve(s) })
+		t.handshakes.await(t.ctx, s)
+		greeted := greeting.pass(t.ctx)
+		t.running.Go(func() {
+			defer greeted()
+			t.serve(s)
+		})
 	}
 }
 
@@ -181,7 +186,10 @@ func (t *Transport) serve(s *stream) {
 	if err != nil {
 		return
 	}
-	t.accepted.enter(s)
+	if !t.accepted.enter(s) {
+		s.close()
+		return
+	}
 	l := t.newLink(hello)
 	l.socket.Store(&s.socket)
 	context.AfterFunc(l.ctx, func() { t.accepted.leave(s) })
