@@ -38,7 +38,7 @@ func (n *Node) tellTable(node *core.Node) {
 		return
 	}
 	n.tableSite = tableSite{coordinator, time.Now()}
-	site := names.Site{Coordinator: coordinator, Size: len(n.roster.listed)}
+	site := names.Site{Coordinator: coordinator, Size: node.SiteSize()}
 	if coordinates {
 		site.Members = node.Present()
 		site.Majority = node.Majority() && !isolated && !node.Seceded()

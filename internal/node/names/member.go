@@ -131,7 +131,7 @@ func (s *Service) follow() {
 	)
 	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
 		addr, _, term := s.findCoordinator()
-		spread := callSpacing * time.Duration(len(s.observed().Members)+1)
+		spread := callSpacing * time.Duration(s.observed().Size+1)
 		if term != last {
 			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
 		}

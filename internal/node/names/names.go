@@ -64,8 +64,10 @@ type Site struct {
 	// Isolated is set while the coordinator lacks the quorum to use the origin. Majority is set only while it has most of
 	// the last roster that was agreed, however long it has waited for the rest.
 	Isolated, Majority bool
-	// Members are all that are not dead. The service does not change the list.
+	// Members are those that are not dead, and Size is how many there are. In a large site the list is sure to be whole only on a
+	// coordinator with a majority. The service does not change it.
 	Members []wire.Addr
+	Size    int
 	// Away is set if a machine that has left may know an identifier that no member does.
 	Away bool
 }
