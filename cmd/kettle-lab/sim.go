@@ -52,6 +52,9 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	// keeps a holder silent until it is dead. Use it after a change to who counts as alive. See
 	// journal/bugs/a-holder-on-its-way-back.md.
 	deep := cmd.Flags().Bool("deep-queues", false, "keep 64 KiB in flight on a thin link, as behind a deep queue")
+	// Has a dozen nodes act as thousands do, with stewards and abridged rosters. Off because the other draws would then leave out
+	// what small sites do. Use it, with 4 to 8, after any change to membership. See journal/ten-thousand-members.md.
+	head := cmd.Flags().Int("head", 0, "have sites of more than so many nodes abridge their rosters")
 	draw := func(seed uint64) sim.Scenario {
 		switch {
 		case *loss:
@@ -72,6 +75,7 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	}
 	return func(seed uint64) sim.Scenario {
 		s := draw(seed)
+		s.Head = *head
 		s.Operator = s.Operator || *operator
 		s.GiveUpAfter = cmp.Or(*giveUpAfter, s.GiveUpAfter)
 		if *spot {

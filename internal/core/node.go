@@ -167,6 +167,9 @@ func (n *Node) Flush() time.Time {
 	if soon := n.now.Add(busyTick); n.nextTick.After(soon) && n.busy() {
 		n.nextTick = soon
 	}
+	if next := n.now.Add(n.election.Interval()); n.nextTick.After(next) { // The node may just have become a steward.
+		n.nextTick = next
+	}
 	if due.IsZero() || due.After(n.nextTick) {
 		due = n.nextTick
 	}
@@ -182,6 +185,7 @@ func (n *Node) saveRoster() {
 
 // Remembered says that the roster of some serial number is on the disk.
 func (n *Node) Remembered(serial uint64) {
+	n.reporter.urgent = n.reporter.urgent || n.election.Abridged() // Its next report may be many seconds away.
 	n.election.Saved(n.now, serial)
 	n.reconcile()
 }

@@ -44,6 +44,9 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
 
+// SiteSize is [membership.Election.SiteSize].
+func (n *Node) SiteSize() int { return n.election.SiteSize() }
+
 // Seceded is [membership.Election.Seceded].
 func (n *Node) Seceded() bool { return n.election.Seceded() }
 

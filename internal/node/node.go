@@ -297,6 +297,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
+			MaxMembers: descriptors.Members(),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,

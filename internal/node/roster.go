@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -21,12 +22,10 @@ type rosterFile struct {
 	remembered func(serial uint64)
 	failing    bool
 
-	// listed are all members, with or without a vote.
+	// listed are the members that the roster names, the voters first.
 	listed  []wire.Addr
 	edition wire.Edition
-	// members are the voters of the latest roster. told is set once the service for names has been given the fields from
-	// here on as they are now.
-	members                  []wire.Addr
+	// told is set once the service for names has been given the fields from here on as they are now.
 	coordinator              wire.Addr
 	isolated, majority, told bool
 }
@@ -38,7 +37,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
-	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
+	r.listed, r.edition = slices.Concat(record.Members, record.Voteless), record.Edition
 	return record, err
 }
 
@@ -51,14 +50,15 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.coordinator = coordinator
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
-			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Away: r.edition.Away.Any() || node.Seceded(),
+			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Size: node.SiteSize(),
+			Away: r.edition.Away.Any() || node.Seceded(),
 		})
 	}
 }
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) (done bool) {
-	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
+	r.listed, r.edition = slices.Concat(record.Members, record.Voteless), record.Edition
 	r.told = false
 	if r.cfg.embedded() || record.Guess {
 		return true

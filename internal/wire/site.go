@@ -28,6 +28,24 @@ type CoordinatorInfo struct {
 	// coordinator sets them.
 	Edition  uint64 `cbor:"7,keyasint,omitzero"`
 	Minority bool   `cbor:"8,keyasint,omitzero"`
+	// Abridged is set by a coordinator whose own roster is; see Heartbeat.
+	Abridged bool `cbor:"10,keyasint,omitzero"`
+}
+
+// Summon spreads the news of a takeover. The new coordinator sends a member some Members to call, and that one sends each of
+// them the Coordinator.
+type Summon struct {
+	Members     []Addr `cbor:"1,keyasint,omitempty"`
+	Coordinator Addr   `cbor:"2,keyasint,omitzero"`
+}
+
+// MaxSummoned bounds Summon.Members.
+const MaxSummoned = 512
+
+func (Summon) limit() int { return SmallMessage }
+
+func (s Summon) valid() bool {
+	return len(s.Members) <= MaxSummoned && all(s.Members, validAddr) && (s.Coordinator == Addr{} || validAddr(s.Coordinator))
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -36,7 +54,8 @@ type Remind struct {
 	Roster   []Addr  `cbor:"1,keyasint,omitempty"`
 	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
 	Edition  Edition `cbor:"3,keyasint,omitzero"`
-	// Unconfirmed and Keepers are as in Heartbeat.
+	// Abridged, Unconfirmed and Keepers are as in Heartbeat.
+	Abridged    bool      `cbor:"6,keyasint,omitzero"`
 	Unconfirmed []Addr    `cbor:"4,keyasint,omitempty"`
 	Keepers     []Keeping `cbor:"5,keyasint,omitempty"`
 }
@@ -90,8 +109,9 @@ type Join struct {
 	// Spot is set if the machine may be taken away at any time.
 	Spot   bool   `cbor:"4,keyasint,omitzero"`
 	Tenure Tenure `cbor:"12,keyasint,omitzero"`
-	// Digest sums up the member's roster.
-	Digest uint64 `cbor:"3,keyasint,omitzero"`
+	// Digest sums up the member's roster. Abridged is as in Heartbeat.
+	Digest   uint64 `cbor:"3,keyasint,omitzero"`
+	Abridged bool   `cbor:"13,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat that the member has had.
 	Term uint64 `cbor:"5,keyasint,omitzero"`
 	// Behind is set from the member's start until it has had a Heartbeat with a term and without Behind. Until then it
@@ -113,6 +133,8 @@ type Join struct {
 type Goodbye struct {
 	// Heard is set in the coordinator's answer to a Goodbye, which the member sends back to acknowledge it.
 	Heard bool `cbor:"1,keyasint,omitzero"`
+	// Full is set in answer to a Join if the site has no room. It is how many members the coordinator takes.
+	Full int `cbor:"2,keyasint,omitzero"`
 }
 
 // GiveUp is the operator's word that the members which do not answer are gone for good.
@@ -140,6 +162,8 @@ type Heartbeat struct {
 	Joined   []Addr   `cbor:"4,keyasint,omitempty"`
 	Gone     []Addr   `cbor:"5,keyasint,omitempty"`
 	Warnings []string `cbor:"6,keyasint,omitempty"`
+	// Abridged is set with Reset if that roster has only the head of the line of succession, and the receiver.
+	Abridged bool `cbor:"25,keyasint,omitzero"`
 	// Term rises when a coordinator starts to lease, loses a replica, or may have been replaced for a while.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// From is the coordinator, which a relayed session cannot tell otherwise.

@@ -151,7 +151,7 @@ func (m *machine) boot() {
 		Site: membership.Config{
 			Self: m.addr, Name: m.site.name, Seeds: m.joinList(), Spot: m.spot,
 			DeadAfter: w.DeadAfter, SplitWait: w.nodesSplitWait(), RestartGrace: w.RestartGrace,
-			GiveUpAfter: cmp.Or(w.GiveUpAfter, membership.Forever), BootstrapExpect: w.BootstrapExpect,
+			GiveUpAfter: cmp.Or(w.GiveUpAfter, membership.Forever), BootstrapExpect: w.BootstrapExpect, Head: w.Head,
 		},
 		Hub:     "https://hub",
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts, Loans: m.disk.loans,

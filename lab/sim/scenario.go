@@ -36,8 +36,8 @@ type Scenario struct {
 	Private bool
 	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
 	Tokens int
-	// BootstrapExpect is as in membership.Config.
-	BootstrapExpect int
+	// BootstrapExpect and Head are as in membership.Config.
+	BootstrapExpect, Head int
 	// Ordered puts each site's machines in the line of succession by their numbers. Otherwise Seed decides the line.
 	Ordered bool
 	// MaxWait, if set, fails a run in which a machine that no fault touched waits longer.

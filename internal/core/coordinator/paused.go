@@ -8,7 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A paused member cannot tell a new coordinator what it holds. So the other members are sent a record of that, keep it on
+// A paused member cannot tell a new coordinator what it holds. So the stewards are sent a record of that, keep it on
 // disk, and hand it to each coordinator that they join. Whichever of them make up the next majority, one of them has it.
 //
 // A record is believed only from a node with the latest edition of the roster, and each change to it makes a new edition. A node
@@ -63,11 +63,10 @@ func (c *Coordinator) reviewPaused(now time.Time) {
 	if p.latest == nil && len(p.kept) == 0 {
 		return
 	}
-	present, _ := c.roster.Size()
 	if earliest := now.Add(-pauseRecordEvery); p.due.Before(earliest) {
 		p.due = earliest
 	}
-	for i, m := range c.roster.Present(present) {
+	for i, m := range c.roster.Stewards() {
 		switch {
 		case p.kept[m.Link] == p.latest:
 		case p.latest != nil && (i <= replicaCount || m.Addr == c.cfg.Self || !now.Before(p.due)):

@@ -27,7 +27,7 @@ func (r *Roster) MayKnowMore(now time.Time) bool {
 		stands := r.coverage.hasReported(m) && now.Sub(m.reported) < r.cfg.DeadAfter
 		return !stands || !kept[m.keeps] || r.holdsAlone(m)
 	}
-	return r.edition.Away.Any() || r.count(mayKnow) > 0
+	return r.abridged || r.edition.Away.Any() || r.count(mayKnow) > 0
 }
 
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
@@ -41,6 +41,9 @@ func (r *Roster) Announce(keeper *Entry) (known bool) {
 	r.spread(func(m *Entry) bool { return m.cursor < keeper.listed })
 	has := func(m *Entry) bool { return m.Addr == r.cfg.Self || m.knows >= keeper.listed }
 	lacks := func(m *Entry) bool { return !has(m) }
+	if r.large() { // Any one of the stewards may be the only one that the majority has left.
+		return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Stewards(), lacks)
+	}
 	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
 }
 
@@ -86,7 +89,7 @@ func (r *Roster) reviewAway() {
 
 // addEdition puts the edition in a heartbeat, unless the member has it. The list of those that are away changes far less often.
 func (r *Roster) addEdition(heartbeat *wire.Heartbeat, m *Entry) {
-	first, sent := m.nextHeartbeat.IsZero(), m.edition
+	first, sent := m.nextHeartbeat.IsZero() || m.cursor == noCursor && r.cfg.Self.IsValid(), m.edition
 	if !first && sent == r.edition.Edition {
 		return
 	}
@@ -99,7 +102,8 @@ func (r *Roster) addEdition(heartbeat *wire.Heartbeat, m *Entry) {
 
 // hearEdition is the other end of addEdition.
 func (m *memory) hearEdition(heartbeat *wire.Heartbeat) {
-	if heartbeat.Edition == nil {
+	// The stewards' edition runs ahead of the abridged one, and this node may have confirmed changes with it.
+	if heartbeat.Edition == nil || heartbeat.Abridged && heartbeat.Edition.Number < m.edition.Number {
 		return
 	}
 	away := m.edition.Away

@@ -94,9 +94,14 @@ func (c *Coverage) ForeignTerm() uint64 { return c.foreign }
 
 // Awaited counts the members that have not reported since the last gap. One whose process has exited counts, because
 // it may be restarting. A seed that is only presumed counts at a first boot, because it may have started the site.
-func (c *Coverage) Awaited() int {
+func (c *Coverage) Awaited() int { return c.roster.memos.awaited.of(c.roster, c.countAwaited) }
+
+func (c *Coverage) countAwaited() (unnamed int) {
+	if _, all := c.roster.Size(); c.roster.awaitsUnnamed() {
+		unnamed = all - len(c.roster.members)
+	}
 	firstBoot := c.roster.phase.firstBoot()
-	return c.roster.count(func(m *Entry) bool {
+	return unnamed + c.roster.count(func(m *Entry) bool {
 		return !c.hasReported(m) && !m.writtenOff() && !m.accounted && (m.role != presumedVoter || firstBoot)
 	})
 }
@@ -165,6 +170,7 @@ func (c *Coverage) TermAcknowledged() bool {
 
 func (c *Coverage) openTerm() {
 	c.stage = termOpened
+	c.roster.forgetCounts()
 	if c.latest == c.foreign {
 		c.latest |= termsPerCoordinator - 1
 	} else if c.covered == c.latest {
@@ -190,7 +196,8 @@ func (c *Coverage) countAcknowledgements() {
 	if c.stage == termNeeded || c.stage == termAcknowledged {
 		return
 	}
-	if c.roster.hasQuorum(func(m *Entry) bool { return c.reported[m.Addr] == c.latest }) {
+	acknowledges := func(m *Entry) bool { return c.reported[m.Addr] == c.latest }
+	if c.roster.memos.acknowledged.of(c.roster, func() bool { return c.roster.hasQuorum(acknowledges) }) {
 		c.stage = termAcknowledged
 		c.roster.authority = incumbent
 	}
@@ -244,6 +251,7 @@ func (c *Coverage) confirmed() bool { return c.gap == nil || c.roster.hasQuorum(
 // openGap starts a gap. If one is open already it goes on, and gains no witnesses.
 func (c *Coverage) openGap(since time.Time) {
 	clear(c.reported)
+	c.roster.forgetCounts()
 	c.basis = notCurrent
 	c.stage = termNeeded
 	if c.gap != nil {
@@ -258,20 +266,13 @@ func (c *Coverage) openGap(since time.Time) {
 }
 
 // electorate returns how many members a quorum in a gap may have been drawn from.
-func (c *Coverage) electorate() int {
-	n := 0
-	for _, entry := range c.roster.line.order {
-		if !entry.voteless {
-			n++
-		}
-	}
-	return max(n, 1)
-}
+func (c *Coverage) electorate() int { return max(c.roster.tally.electors, 1) }
 
 // closeGap ends the gap once no term in it can have been missed, or everyone who could have had a lease in it has
 // reported. It returns whether there is no gap.
 func (c *Coverage) closeGap(now time.Time) bool {
-	if c.gap != nil && (c.witnessed(now) || c.Awaited() == 0) {
+	witnessed := func() bool { return !c.roster.abridged && c.witnessed(now) }
+	if c.gap != nil && (c.roster.memos.witnessed.of(c.roster, witnessed) || c.Awaited() == 0) {
 		c.gap = nil
 	}
 	return c.gap == nil
@@ -279,7 +280,7 @@ func (c *Coverage) closeGap(now time.Time) bool {
 
 // woke takes a pause of the coordinator's. If it was long enough for members to look for another, it is a gap.
 func (c *Coverage) woke(now time.Time, pause time.Duration) {
-	if pause > silenceTimeout(c.roster.interval())/2 {
+	if pause > silenceTimeout(c.roster.pulse())/2 {
 		c.openGap(now)
 	}
 	if c.gap != nil {
@@ -316,7 +317,7 @@ func (c *Coverage) witnessed(now time.Time) bool {
 	})
 	age := now.Sub(c.gap.since)
 	if 2*witnesses == c.gap.voters {
-		return age < silenceTimeout(c.roster.interval())
+		return age < silenceTimeout(c.roster.pulse())
 	}
 	return 2*witnesses > c.gap.voters && age < c.roster.cfg.SplitWait
 }

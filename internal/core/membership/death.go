@@ -90,9 +90,16 @@ func (r *Roster) noteHandshakes(now time.Time) {
 
 // judgeSilences marks the members that have not been heard as silent, and later as dead.
 func (r *Roster) judgeSilences(now time.Time) {
-	silentAfter := silenceTimeout(r.interval())
-	var dead []*Entry
-	for _, m := range slices.Collect(r.all) {
+	r.unnamedWaived = r.abridged && r.unnamedQuietFor(now.Add(-r.minority.searched), r.cfg.SplitWait)
+	// Judging one may reorder the roster. Those that are present, and have been heard in time, need no judging.
+	var suspects, dead []*Entry
+	for m := range r.all {
+		if !m.Present() || m.exited() || now.Sub(m.heard) > silenceTimeout(r.intervalOf(m)) {
+			suspects = append(suspects, m)
+		}
+	}
+	for _, m := range suspects {
+		silentAfter := silenceTimeout(r.intervalOf(m))
 		m.departing = m.departing && now.Sub(m.heard) <= silentAfter
 		switch dormant := r.isDormant(now, m); {
 		case dormant && now.Sub(m.reported) > r.cfg.GiveUpAfter:

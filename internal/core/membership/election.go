@@ -28,15 +28,16 @@ type Election struct {
 	toldGoodbye wire.Link // the session on which it last said goodbye
 	repeats     int       // how often it has lost that while it saved the answer
 
-	askers []wire.Link // nodes that want to be told when this one follows another coordinator
-	probes probes      // to missing seeds
+	askers askers
+	probes probes // to missing seeds
+	calls  calls
 	relays relays
 }
 
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
-	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
+	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}, askers: askers{serials: map[wire.Link]int{}}}
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
@@ -87,6 +88,9 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 		e.relay(link)
 	case *wire.Join:
 		e.join(now, link, m)
+	case *wire.Summon:
+		link.Close()
+		e.hearCall(now, m.Coordinator)
 	default:
 		return false
 	}
@@ -100,14 +104,25 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
 	case *wire.Goodbye:
-		if m.Heard && e.leaving != staying {
+		switch {
+		case m.Heard && e.leaving != staying:
 			e.leaving = savingGoodbye
 			e.endSavedGoodbye(now)
-		} else {
+		case m.Full > 0 && e.leaving != staying:
+			e.leaving = left
+		case m.Full > 0:
+			e.turnedAway(now, m.Full)
+		default:
 			e.loseSession(now)
 		}
 	case *wire.CoordinatorInfo:
 		e.session.referral = m.Coordinator
+		if !e.session.doubted.IsZero() && m.Coordinator == e.session.coordinator {
+			e.session.doubted = time.Time{}
+			e.endSearch()
+		}
+	case *wire.Summon:
+		e.call(now, m.Members)
 	default:
 		return false
 	}
@@ -115,7 +130,7 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 }
 
 func (e *Election) relay(link wire.Link) {
-	e.askers = without(e.askers, link)
+	e.askers.remove(link)
 	if e.search != nil || e.roster != nil || e.session.coordinator == link.Peer() {
 		link.Close()
 		return
@@ -124,7 +139,7 @@ func (e *Election) relay(link wire.Link) {
 }
 
 func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
-	e.askers = without(e.askers, link)
+	e.askers.remove(link)
 	if e.roster == nil {
 		link.Send(&wire.Goodbye{})
 		link.Close()
@@ -135,7 +150,7 @@ func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
 
 // Closed takes the end of a ForSite link.
 func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
-	e.askers = without(e.askers, link)
+	e.askers.remove(link)
 	e.probes.finish(link)
 	e.relays.closed(link)
 	switch {
@@ -167,8 +182,9 @@ func (e *Election) Tick(now time.Time) {
 			e.stepDown(now)
 		}
 	case e.search != nil || e.session.silent(now):
-		e.seek(now)
+		e.seek(now, e.session.caller)
 	}
+	e.calls.expire(now)
 	e.probeSeeds(now)
 }
 
@@ -199,18 +215,39 @@ func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 		return
 	}
 	if e.search == nil {
-		e.search = newSearch(now, e.cfg, e.dialer, e.ahead(), replyTimeout(e.memory.line.size()), e.session.jitter)
-		e.search.reserve = e.inReserve()
-		e.search.setLast(now, &e.session)
-		if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
-			hints = slices.Concat(e.cfg.Contacts, hints)
-		}
-		for _, addr := range hints {
-			e.search.hint(addr)
-		}
-		e.tellAskers()
+		e.beginSearch(now, hints...)
 	}
 	e.advance(now)
+}
+
+func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
+	s := newSearch(now, e.cfg, e.dialer, e.ahead(), e.replyTimeout(), e.session.lag())
+	s.reserve = e.inReserve()
+	s.setLast(now, &e.session)
+	if crowd := time.Duration(e.SiteSize()) * joinTime; e.memory.abridged {
+		s.stride += crowd
+		if e.session.link == nil { // All have lost their sessions at once, and the stewards must get through first.
+			s.began = now.Add(spread(e.cfg.Self, crowd/4))
+		}
+	} else if crowd == 0 && !e.eligible() {
+		s.stride = crowdStride
+	}
+	if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
+		hints = slices.Concat(e.cfg.Contacts, hints)
+	}
+	for _, addr := range hints {
+		s.hint(addr)
+	}
+	e.search = s
+	e.tellAskers()
+}
+
+// replyTimeout is how long this node waits for an answer. The stewards ask before the crowd does.
+func (e *Election) replyTimeout() time.Duration {
+	if e.memory.abridged {
+		return replyTimeout(e.SiteSize())
+	}
+	return replyTimeout(min(e.memory.line.size(), watchedAs))
 }
 
 // advance follows the coordinator that the search has found, or becomes one if it is this node's turn.
@@ -234,7 +271,7 @@ func (e *Election) advance(now time.Time) {
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
-	e.session.open(now, link, theirs, replyTimeout(e.memory.line.size()))
+	e.session.open(now, link, theirs, e.replyTimeout())
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
 	e.memory.tenure.Secession = e.knownEdition().Secession.ID
@@ -243,7 +280,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Tenure: e.memory.tenure,
+		Tenure: e.memory.tenure, Abridged: e.memory.abridged,
 	})
 	e.endSearch()
 }
@@ -267,7 +304,7 @@ func (e *Election) resign() {
 	e.session.close()
 	e.session.coordinator = wire.Addr{}
 	e.memory.line, e.memory.informant = e.roster.line, wire.Addr{}
-	e.memory.edition = e.roster.edition.Edition
+	e.memory.edition, e.memory.abridged = e.roster.edition.Edition, e.roster.abridged
 	e.memory.presumed = e.roster.presumed()
 	e.roster = nil
 }

@@ -100,6 +100,17 @@ type Entry struct {
 	sentStamp   uint64 // of the roster at that cursor
 	knows       int    // how much of the changelog it has reported that it has
 	listed      int    // how much of the changelog it takes to have this entry as it is
+
+	// interval and standing are as in its last heartbeat.
+	interval time.Duration
+	standing standing
+	// steward is set if it is in Roster.stewards, and summoner once it has been told to call others.
+	steward, summoner bool
+	// abridged is set while it has an abridged roster, with this place.
+	abridged bool
+	place    place
+	// savedEdition is the number of the latest that it has reported to be on its disk.
+	savedEdition uint64
 }
 
 // Present reports whether the member can be reached.
@@ -144,6 +155,8 @@ type tally struct {
 	// votes counts Entry.hasVote, and voters Entry.mayVote.
 	votes, voters                    int
 	presentVoters, presentSpotVoters int
+	// electors counts the roles voter and presumedVoter, and presumed the latter.
+	electors, presumed int
 }
 
 func (t *tally) add(other tally, times int) {
@@ -151,6 +164,8 @@ func (t *tally) add(other tally, times int) {
 	t.voters += times * other.voters
 	t.presentVoters += times * other.presentVoters
 	t.presentSpotVoters += times * other.presentSpotVoters
+	t.electors += times * other.electors
+	t.presumed += times * other.presumed
 }
 
 func (m *Entry) tally() (t tally) {
@@ -165,6 +180,12 @@ func (m *Entry) tally() (t tally) {
 	}
 	if m.Spot {
 		t.presentSpotVoters = t.presentVoters
+	}
+	if m.role == presumedVoter {
+		t.presumed = 1
+	}
+	if m.role == presumedVoter || m.role == voter {
+		t.electors = 1
 	}
 	return t
 }
@@ -211,8 +232,11 @@ func (ms *memberSet) isPresent(addr wire.Addr) bool {
 	return m != nil && m.Present()
 }
 
-// interval is how often the members are asked to report.
-func (ms *memberSet) interval() time.Duration { return reportInterval(ms.present) + ms.stretch }
+// interval is how often the members are asked to report, unless they are stewards.
+func (ms *memberSet) interval() time.Duration { return reportInterval(len(ms.members)) + ms.stretch }
+
+// intervalOf is the interval by which a member's silence is judged. In a site that is shrinking, it may not have heard the latest.
+func (ms *memberSet) intervalOf(m *Entry) time.Duration { return max(ms.interval(), m.interval) }
 
 // findOrAdd returns the member with an address. If there is none, it adds a non-voter.
 func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
@@ -227,14 +251,23 @@ func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
 
 // addToLine gives a member a role in the line of succession.
 func (ms *memberSet) addToLine(m *Entry, as role) {
-	if m.role == nonVoter {
-		ms.nonVoters = without(ms.nonVoters, m)
-	}
+	ms.dropNonVoter(m)
 	ms.setRole(m, as)
 	ms.line.add(m.Addr)
 	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps = as == voteless, m.keeps })
 	ms.log.add(m.Addr)
 	m.listed = ms.log.end()
+}
+
+// dropNonVoter takes a member off that list, if it is there. They mostly leave it in the order in which they came.
+func (ms *memberSet) dropNonVoter(m *Entry) {
+	switch {
+	case m.role != nonVoter:
+	case len(ms.nonVoters) > 0 && ms.nonVoters[0] == m:
+		ms.nonVoters = ms.nonVoters[1:]
+	default:
+		ms.nonVoters = without(ms.nonVoters, m)
+	}
 }
 
 // setKeeps takes a member's word on what it keeps.
@@ -247,9 +280,9 @@ func (ms *memberSet) setKeeps(m *Entry, keeps uint64) {
 
 func (ms *memberSet) remove(m *Entry) {
 	ms.setPresence(m, Dead)
+	ms.dropNonVoter(m)
 	ms.setRole(m, nonVoter)
 	delete(ms.members, m.Addr)
-	ms.nonVoters = without(ms.nonVoters, m)
 	ms.line.remove(m.Addr)
 	ms.log.add(m.Addr)
 }

@@ -24,6 +24,10 @@ type session struct {
 	// Heartbeats that are read between a pause of this node's and drained may have waited in the socket.
 	drained time.Time
 
+	// doubted is when the node asked for a sign of life that has yet to come, because another coordinator, caller, had summoned it.
+	doubted time.Time
+	caller  wire.Addr
+
 	// progress is the link's, and stirred is when that last rose.
 	progress int64
 	stirred  time.Time
@@ -49,6 +53,7 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 }
 
 func (s *session) close() {
+	s.doubted, s.caller = time.Time{}, wire.Addr{}
 	if s.link != nil {
 		s.link.Close()
 		s.link = nil
@@ -65,7 +70,7 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silenceTimeout(s.interval()) {
 		s.jitter = max(late, s.jitter-s.jitter/16)
 	}
-	s.heard = now
+	s.heard, s.doubted = now, time.Time{}
 	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
 	if now.Before(s.drained) {
 		return
@@ -86,9 +91,21 @@ func (s *session) woke(now time.Time, pause time.Duration) {
 	}
 }
 
+// lag is how late answers may be because of this node's own link. Where heartbeats are seldom, urgent reports shift them by
+// seconds, which says nothing of that.
+func (s *session) lag() time.Duration {
+	if s.heartbeat.Members > watchedAs && s.interval() >= reportInterval(s.heartbeat.Members) {
+		return min(s.jitter, retryPause)
+	}
+	return s.jitter
+}
+
 // silent reports whether it is time to look for another coordinator. One whose heartbeats have been irregular gets
 // longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
+	if !s.doubted.IsZero() && min(now.Sub(s.doubted), s.quiet(now)) > replyTimeout(0) {
+		return true
+	}
 	return s.quiet(now) > silenceTimeout(s.interval())+2*s.jitter
 }
 

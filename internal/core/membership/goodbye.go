@@ -71,7 +71,7 @@ func (e *Election) endSavedGoodbye(now time.Time) {
 	case e.session.link != nil:
 		e.leaving = left
 		e.session.link.Send(&wire.Goodbye{Heard: true})
-	case slices.Contains(e.memory.line.unconfirmed(), e.cfg.Self) && e.repeats < maxRepeats: // Another coordinator must hear it.
+	case e.memory.line.pending[e.cfg.Self] > 0 && e.repeats < maxRepeats: // Another coordinator must hear it.
 		e.leaving = sayingGoodbye
 		e.repeats++
 	default:
@@ -108,8 +108,13 @@ func (r *Roster) leave(now time.Time) {
 }
 
 func (r *Roster) answerGoodbyes(now time.Time) {
-	waiting := slices.DeleteFunc(slices.Collect(r.all), func(m *Entry) bool { return m.goodbye.IsZero() })
-	for _, m := range waiting[:min(len(waiting), maxGoodbyes)] {
+	var waiting []*Entry
+	for m := range r.all {
+		if !m.goodbye.IsZero() && len(waiting) < maxGoodbyes {
+			waiting = append(waiting, m)
+		}
+	}
+	for _, m := range waiting {
 		r.answerGoodbye(now, m)
 	}
 	if !r.leaving.IsZero() {
@@ -180,6 +185,13 @@ func (r *Roster) mayDepart(now time.Time, leaver *Entry, said time.Time) bool {
 	if !r.hasMajority { // A new coordinator may need the leaver to make one, while the others are on their way.
 		return leaver.Addr == r.cfg.Self || now.Sub(r.began) >= goodbyeWait
 	}
+	if present := r.tally.presentVoters; r.large() {
+		// The majority must be so wide that it would outlast as many goodbyes again as there are changes.
+		wide := r.outnumber(present-len(r.line.changes), r.tally.voters)
+		if r.round.hurry = r.round.hurry || !wide || present <= r.cfg.head(); present > r.cfg.head() {
+			return wide
+		}
+	}
 	var voters, heard, unsure int
 	for _, m := range r.members {
 		if m == leaver || !m.hasVote() {
@@ -213,6 +225,10 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	if hadMajority {
 		r.secureMajority(now, leaver.Addr)
 	}
+	if r.large() { // The next tick does the rest.
+		r.NewEdition()
+		return
+	}
 	r.reviewEdition()
 	r.review(now)
 }
@@ -223,6 +239,9 @@ func (r *Roster) isLastVoter(m *Entry) bool { return m.hasVote() && r.tally.vote
 // alive, and vote again once they are back. A tie is not enough, because the coordinator may be the next to stop.
 func (r *Roster) secureMajority(now time.Time, leaver wire.Addr) {
 	present, voters := r.tally.presentVoters, r.tally.votes
+	if r.outnumber(present, voters) {
+		return
+	}
 	// The survivors also need a majority of the roster without those of them whose votes are unconfirmed.
 	unconfirmed := 0
 	for _, c := range r.line.changes {
@@ -267,6 +286,9 @@ func (r *Roster) GiveUp(now time.Time) {
 		if !m.Present() && m.Addr != r.cfg.Self && silent {
 			gone = append(gone, m)
 		}
+	}
+	if r.hasListened(now) {
+		r.dropUnnamed()
 	}
 	r.drop(now, gone)
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -95,9 +96,7 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	e.remind(link, theirs)
 	e.probes.answered(now, link)
 	if theirs.Ask {
-		if !slices.Contains(e.askers, link) {
-			e.askers = append(e.askers, link)
-		}
+		e.askers.add(link)
 		link.Send(e.Info())
 	}
 	switch {
@@ -111,13 +110,34 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	case e.search != nil:
 		e.search.hear(now, link, theirs)
 		e.advance(now)
+	case theirs.Ask && theirs.Coordinator == link.Peer():
+		e.hearCall(now, theirs.Coordinator)
 	}
+}
+
+// askers are the nodes that want to be told when this one follows another coordinator. They are numbered, so as to be told in order.
+type askers struct {
+	serials map[wire.Link]int
+	last    int
+}
+
+func (a *askers) add(link wire.Link) {
+	if a.serials[link] == 0 {
+		a.last++
+		a.serials[link] = a.last
+	}
+}
+
+func (a *askers) remove(link wire.Link) { delete(a.serials, link) }
+
+func (a *askers) inOrder() []wire.Link {
+	return slices.SortedFunc(maps.Keys(a.serials), func(x, y wire.Link) int { return a.serials[x] - a.serials[y] })
 }
 
 // tellAskers tells the nodes that have asked whom this node follows that the answer has changed.
 func (e *Election) tellAskers() {
 	info := e.Info()
-	for _, link := range e.askers {
+	for _, link := range e.askers.inOrder() {
 		link.Send(info)
 	}
 }

@@ -13,7 +13,8 @@ import (
 // Rank is an address's place in the line of succession: lowest first. It is a hash, so that the first few are
 // unlikely to share a rack or to have been started together.
 func Rank(addr wire.Addr) uint64 {
-	sum := sha256.Sum256([]byte(addr.String()))
+	var text [64]byte
+	sum := sha256.Sum256(addr.AppendTo(text[:0]))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
@@ -41,7 +42,10 @@ func (r ranked) mark() uint64 {
 }
 
 func compareRanks(a, b ranked) int {
-	return cmp.Or(cmp.Compare(a.rank, b.rank), a.addr.Compare(b.addr))
+	if a.rank != b.rank {
+		return cmp.Compare(a.rank, b.rank)
+	}
+	return a.addr.Compare(b.addr)
 }
 
 // line is a set of addresses in order of succession.
@@ -49,6 +53,8 @@ type line struct {
 	order []ranked
 	// changes led up to the votes in order, oldest first. Other nodes may not have heard of them; see unconfirmed.go.
 	changes []voteChange
+	// pending counts the changes of each address.
+	pending map[wire.Addr]int
 	// revision counts the times that changes has been altered.
 	revision int
 	digest   uint64 // the XOR of all marks
@@ -148,9 +154,20 @@ func (l *line) except(addrs []wire.Addr) *line {
 	if len(addrs) == 0 {
 		return l
 	}
-	rest := &line{order: slices.Clone(l.order), changes: l.changes, digest: l.digest}
+	rest := &line{order: slices.Clone(l.order), changes: l.changes, pending: l.pending, digest: l.digest}
 	rest.remove(addrs...)
 	return rest
+}
+
+// digestExcept returns the digest of the line without some addresses, and how many it then has.
+func (l *line) digestExcept(addrs []wire.Addr) (digest uint64, size int) {
+	digest, size = l.digest, l.size()
+	for i, addr := range addrs {
+		if at, listed := l.place(addr); listed && !slices.Contains(addrs[:i], addr) {
+			digest, size = digest^l.order[at].mark(), size-1
+		}
+	}
+	return digest, size
 }
 
 func (l *line) addrs() []wire.Addr {

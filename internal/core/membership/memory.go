@@ -13,7 +13,9 @@ import (
 type Record struct {
 	// Members are the voters, and Voteless the other members.
 	Members, Voteless []wire.Addr
-	Edition           wire.Edition
+	// Abridged is set if those are only the head of the line, and the node itself.
+	Abridged bool
+	Edition  wire.Edition
 	// Unconfirmed and Keepers are as in wire.Heartbeat.
 	Unconfirmed []wire.Addr
 	Keepers     []wire.Keeping
@@ -48,7 +50,7 @@ func (r Record) Listed() []wire.Addr {
 // MovedTo returns the record for a node that now has some address. A site's only voter takes its vote along, or it would
 // wait for itself. In a larger site, only a majority may replace a voter.
 func (r Record) MovedTo(addr wire.Addr) Record {
-	if r.Self != addr && slices.Equal(r.Members, []wire.Addr{r.Self}) {
+	if r.Self != addr && !r.Abridged && slices.Equal(r.Members, []wire.Addr{r.Self}) {
 		r.Members, r.Unconfirmed = []wire.Addr{addr}, renameAll(r.Unconfirmed, r.Self, addr)
 		r.Voteless = without(slices.Clone(r.Voteless), addr)
 		r.Edition.Number += editionsPerCoordinator
@@ -73,6 +75,7 @@ const (
 // tombstones outlast a restart.
 type memory struct {
 	line       line        // the roster, as last heard
+	abridged   bool        // as in Record
 	presumed   []wire.Addr // as in wire.Heartbeat
 	informant  wire.Addr   // the coordinator from which it was heard, if any
 	unsaved    int         // as in that one's last wire.Heartbeat
@@ -90,19 +93,20 @@ type memory struct {
 
 // summary tells one record from another.
 type summary struct {
-	digest  uint64
-	edition wire.Edition
-	seed    bool
-	largest wire.SiteSize
-	guess   bool
-	moving  bool // The record has the node under its old address.
+	digest   uint64
+	edition  wire.Edition
+	seed     bool
+	largest  wire.SiteSize
+	guess    bool
+	abridged bool
+	moving   bool // The record has the node under its old address.
 }
 
 func (m *memory) load(now time.Time, record Record) {
 	m.line.addAll(record.Members, record.Voteless)
 	m.line.setUnconfirmed(record.Unconfirmed)
 	m.line.setKeepers(record.Keepers)
-	m.edition, m.self = record.Edition, record.Self
+	m.edition, m.self, m.abridged = record.Edition, record.Self, record.Abridged
 	m.tenure, m.agreedAt = wire.Tenure{Seed: record.Seed}, now
 	m.sizes.note(now, record.Largest)                                                     // No clock says how long the node was down, so the hour starts again.
 	if n := m.line.size(); m.edition.Number != 0 && record.Largest == (wire.SiteSize{}) { // It does not say, so all may be lasting.
@@ -112,7 +116,7 @@ func (m *memory) load(now time.Time, record Record) {
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.tenure.Largest}
+	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.tenure.Largest, abridged: m.abridged}
 	if m.line.size() > 0 {
 		m.trust = remembered
 	}
@@ -120,7 +124,7 @@ func (m *memory) load(now time.Time, record Record) {
 
 func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) {
 	if heartbeat.Reset {
-		m.line = line{}
+		m.line, m.abridged = line{}, heartbeat.Abridged
 	}
 	room := max(0, maxMembers-m.line.size())
 	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
@@ -137,7 +141,7 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	if len(heartbeat.Unconfirmed) > 0 || heartbeat.Confirmed {
 		m.line.setUnconfirmed(heartbeat.Unconfirmed)
 	}
-	if !heartbeat.Doubtful && m.edition.Number != 0 {
+	if _, listed := m.line.place(self); listed && !heartbeat.Doubtful && m.edition.Number != 0 {
 		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !m.line.awaitsConfirmation(self), heartbeat.Seed
 	}
 	m.informant, m.unsaved = heartbeat.From, heartbeat.Unsaved
@@ -159,18 +163,29 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 func (e *Election) Term() uint64 { return e.memory.term }
 
 // Stamp returns the value for wire.Report's Roster.
-func (e *Election) Stamp() uint64 { return stamp(&e.memory.line, e.memory.edition, e.memory.term) }
+func (e *Election) Stamp() uint64 {
+	if e.memory.abridged {
+		return stamp(0, e.memory.edition, e.memory.term)
+	}
+	return stamp(e.memory.line.digest, e.memory.edition, e.memory.term)
+}
 
 // Stamp returns what a member reports once it has the roster as it is now.
-func (r *Roster) Stamp() uint64 { return stamp(&r.line, r.edition.Edition, r.coverage.latest) }
+func (r *Roster) Stamp() uint64 { return stamp(r.line.digest, r.edition.Edition, r.coverage.latest) }
 
-func stamp(l *line, edition wire.Edition, term uint64) uint64 {
-	return l.digest ^ edition.Number ^ bits.RotateLeft64(term, 32)
+func stamp(digest uint64, edition wire.Edition, term uint64) uint64 {
+	return digest ^ edition.Number ^ bits.RotateLeft64(term, 32)
 }
 
 // Unsaved returns the record if the roster has changed since the last call. Save it at once, call Saved, and pass it to
 // NewElection after a restart: a node does not wait for a member that its disk does not list.
 func (e *Election) Unsaved() (record Record, changed bool) {
+	if r := e.roster; r != nil && r.large() { // A record takes a pass over the roster, too.
+		if r.memos.recorded {
+			return Record{}, false
+		}
+		r.memos.recorded = true
+	}
 	current, dead := e.summary(), e.memory.tombstones
 	if changed = current != e.memory.saved; changed {
 		e.memory.writes.begun++
@@ -184,7 +199,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	}
 	latest := e.knownLine()
 	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
-	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
+	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Abridged: current.abridged, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
 	record.Keepers, record.Seed, record.Largest = latest.keepers(), current.seed, current.largest
 	record.Unconfirmed, record.Serial = latest.unconfirmed(), e.memory.writes.begun
@@ -193,12 +208,12 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 
 // summary stands for the record that the node would save now.
 func (e *Election) summary() summary {
-	latest := e.knownLine()
+	digest, size := e.knownDigest()
 	return summary{
-		digest: latest.digest, edition: e.knownEdition(),
+		digest: digest, edition: e.knownEdition(), abridged: e.Abridged(),
 		seed: e.memory.tenure.Seed, largest: e.memory.tenure.Largest,
 		moving: e.memory.self != e.cfg.Self && e.formerly().IsValid(),
-		guess:  e.roster != nil && latest.size() > 1 && e.roster.aloneAtFirstBoot(),
+		guess:  e.roster != nil && size > 1 && e.roster.aloneAtFirstBoot(),
 	}
 }
 
@@ -219,6 +234,14 @@ func (e *Election) knownLine() *line {
 		return e.roster.line.except(e.roster.presumed())
 	}
 	return e.memory.line.except(e.memory.presumed)
+}
+
+// knownDigest returns the digest and the size of knownLine, without making a copy.
+func (e *Election) knownDigest() (digest uint64, size int) {
+	if e.roster != nil {
+		return e.roster.line.digestExcept(e.roster.presumed())
+	}
+	return e.memory.line.digestExcept(e.memory.presumed)
 }
 
 // eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only

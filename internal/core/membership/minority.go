@@ -128,7 +128,7 @@ func (r *Roster) reviewMinority(now time.Time) {
 		return
 	}
 	wait, goesOn := r.patience(now)
-	if !goesOn {
+	if !goesOn || r.abridged && !r.unnamedQuietFor(now, wait.silent) {
 		return
 	}
 	var lost []*Entry
@@ -169,6 +169,7 @@ func (r *Roster) noteReturn(now time.Time, m *Entry) {
 // goOn makes the group a site of its own.
 func (r *Roster) goOn(now time.Time, lost []*Entry) {
 	r.secede(now, lost)
+	r.dropUnnamed()
 	var dead []*Entry
 	for _, m := range lost {
 		if m.Paused() { // What it holds stays paid; see isDormant.
@@ -191,7 +192,7 @@ func (r *Roster) goOn(now time.Time, lost []*Entry) {
 func (r *Roster) secede(now time.Time, lost []*Entry) {
 	g := r.group()
 	awaited := max(r.siteSize(now).Voters/2+1-(g.lasting-g.newcomers), r.edition.Secession.Awaited)
-	if slices.ContainsFunc(lost, func(m *Entry) bool { return m.hasVote() && !m.exited() }) {
+	if r.abridged || slices.ContainsFunc(lost, func(m *Entry) bool { return m.hasVote() && !m.exited() }) {
 		awaited = max(awaited, 1)
 	}
 	if awaited > 0 {

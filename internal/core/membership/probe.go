@@ -125,8 +125,13 @@ func (r *Roster) probeAbsent(now time.Time) {
 	}
 	r.probeInTurn(now, r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())])
 	r.probeInTurn(now, r.cfg.Contacts)
-	r.unprobed = r.absent(now)
-	slices.SortStableFunc(r.unprobed, r.probes.compareTurns)
+	if len(r.unprobed) > defaultHead { // So many are not sorted again until they have had their turns. A rival cannot wait for that.
+		r.probeInTurn(now, []wire.Addr{r.predecessor})
+		r.probeInTurn(now, []wire.Addr{r.rival.addr})
+	} else {
+		r.unprobed = r.absent(now)
+		slices.SortStableFunc(r.unprobed, r.probes.compareTurns)
+	}
 	r.probeNext(now)
 }
 

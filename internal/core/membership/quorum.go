@@ -46,7 +46,7 @@ func (m *Entry) mayVote() bool { return m.hasVote() && !m.waived }
 // majorityPresent reports whether the present members are a majority. A coordinator that has waived members wins no
 // tie, because it may have become the incumbent only by that.
 func (r *Roster) majorityPresent() bool {
-	if !r.quorumPresent() {
+	if r.abridged || !r.quorumPresent() {
 		return false
 	}
 	all := r.tally.votes
@@ -70,7 +70,7 @@ func (r *Roster) Majority() bool { return r.agreed() }
 
 // quorumPresent reports whether the present members are a quorum.
 func (r *Roster) quorumPresent() bool {
-	return r.isQuorum(r.tally.presentVoters, func(*Entry) bool { return true })
+	return r.memos.quorum.of(r, func() bool { return r.isQuorum(r.tally.presentVoters, func(*Entry) bool { return true }) })
 }
 
 // hasQuorum reports whether the present members that agree to something are a quorum in each roster that a member may have.
@@ -80,6 +80,9 @@ func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
 
 // isQuorum is hasQuorum, given how many voters of the latest roster agree.
 func (r *Roster) isQuorum(votes int, agrees func(*Entry) bool) bool {
+	if r.awaitsUnnamed() {
+		return false
+	}
 	voters := r.tally.voters
 	return r.outnumber(votes, voters) || (r.enough(votes, voters) && r.holdsInEarlierRosters(votes, voters, agrees))
 }
@@ -88,12 +91,13 @@ func (r *Roster) isQuorum(votes int, agrees func(*Entry) bool) bool {
 // hearing its members uses that time to withdraw the leases that it has drafted, while its replicas are still being
 // told. Otherwise its successor would have to spend slack on pieces that were never fetched.
 func (r *Roster) quorumHeardLately(now time.Time) bool {
-	const margin = 100 * time.Millisecond // for the tick that notices a silence
-	since := now.Add(r.interval() + margin - silenceTimeout(r.interval()))
-	// A starved coordinator's clock stands still for most of the time, and the other side's may not.
-	return r.hasQuorum(func(m *Entry) bool {
-		return m.heard.After(since) && now.Sub(m.heard)+m.slept < max(r.cfg.DeadAfter, now.Sub(since))
-	})
+	heardLately := func(m *Entry) bool {
+		interval := r.intervalOf(m)
+		lately, quiet := silenceTimeout(interval)-interval-tickMargin, now.Sub(m.heard)
+		// A starved coordinator's clock stands still for most of the time, and the other side's may not.
+		return quiet < lately && quiet+m.slept < max(r.cfg.DeadAfter, lately)
+	}
+	return r.memos.heardLately.of(r, func() bool { return r.hasQuorum(heardLately) })
 }
 
 func (r *Roster) enough(votes, voters int) bool {
@@ -117,6 +121,7 @@ func (r *Roster) winsTies() bool {
 
 // recount notes the loss and the return of the quorum.
 func (r *Roster) recount(now time.Time) {
+	r.forgetCounts()
 	if r.hasMajority = r.majorityPresent(); !r.hasMajority {
 		r.lackedMajority = now
 	}

@@ -20,9 +20,11 @@ func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	return missing
 }
 
-// Probing reports whether this node is one of the members that look for a missing seed. It must then be ticked often,
-// because a seed that returns with an empty disk may be in reach only for a moment before it starts a second site.
-func (e *Election) Probing() bool { return len(e.session.heartbeat.Missing) > 0 && e.probesSeeds() }
+// Probing reports whether this node doubts its coordinator, or is one of the members that look for a missing seed. It must then be
+// ticked often. A seed that returns with an empty disk may be in reach only for a moment before it starts a second site.
+func (e *Election) Probing() bool {
+	return !e.session.doubted.IsZero() || len(e.session.heartbeat.Missing) > 0 && e.probesSeeds()
+}
 
 func (e *Election) probesSeeds() bool {
 	ahead, listed := e.memory.line.place(e.cfg.Self)
@@ -48,13 +50,15 @@ func (e *Election) probeSeeds(now time.Time) {
 
 // remind sends the roster to a node that is syncing with a different one, or to a coordinator that may lack a majority
 // only because its roster is old. A guessed roster is not passed on, or a seed that was never started would be waited
-// for as if it were a member.
+// for as if it were a member. An abridged roster is passed on only to show that the other is older.
 func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
-	ours, edition := e.knownLine(), e.knownEdition()
+	digest, _ := e.knownDigest()
+	edition, abridged := e.knownEdition(), e.Abridged()
 	stranded := theirs.Minority && theirs.Edition <= edition.Number
-	differs := theirs.Roster != ours.digest || theirs.Edition < edition.Number
+	differs := theirs.Edition < edition.Number || !abridged && (theirs.Roster != digest || theirs.Abridged)
 	if e.memory.trust != guessed && (theirs.Syncing || stranded) && differs {
-		m := &wire.Remind{Edition: edition, Unconfirmed: ours.unconfirmed(), Keepers: ours.keepers()}
+		ours := e.knownLine()
+		m := &wire.Remind{Edition: edition, Abridged: abridged, Unconfirmed: ours.unconfirmed(), Keepers: ours.keepers()}
 		m.Roster, m.Voteless = ours.byVote()
 		link.Send(m)
 	}
@@ -70,13 +74,13 @@ func (e *Election) mayBootstrap() bool {
 func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 	size := len(m.Roster) + len(m.Voteless)
 	switch r := e.roster; {
-	case size == 0 || e.knownLine().size()+size > maxMembers:
+	case size == 0 || e.SiteSize()+size > maxMembers, m.Abridged && m.Edition.Number <= e.knownEdition().Number:
 		return
 	case e.mayBootstrap():
 		e.memory.line.addAll(m.Roster, m.Voteless)
 		e.memory.line.setUnconfirmed(m.Unconfirmed)
 		e.memory.line.setKeepers(m.Keepers)
-		e.memory.edition = m.Edition
+		e.memory.edition, e.memory.abridged = m.Edition, m.Abridged
 	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
 		r.reconcile(now, m)
 	default:
@@ -86,19 +90,22 @@ func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 }
 
 // reconcile combines another node's roster with this one. The members of both may hold pieces, so all are listed. The
-// later edition says who votes. Two rosters of one edition differ only by goodbyes, so a vote needs both.
+// later edition says who votes. Two rosters of one edition differ only by goodbyes, so a vote needs both. But a whole one
+// overrules an abridged one.
 func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 	later, earlier := theirs.Edition.Number > r.edition.Number, theirs.Edition.Number < r.edition.Number
-	var votes line
-	votes.add(r.renamed(theirs.Roster)...)
+	later = later || r.abridged && !earlier
+	votes := map[wire.Addr]bool{}
+	for _, addr := range r.renamed(theirs.Roster) {
+		votes[addr] = true
+	}
 	adopted := map[wire.Addr]bool{} // those that have a vote, or none, only on the other node's word
 	for _, addr := range r.renamed(slices.Concat(theirs.Roster, theirs.Voteless)) {
 		m := r.findOrAdd(now, addr)
-		_, hasVote := votes.place(addr)
 		had := m.role
 		switch unlisted := m.role == nonVoter || m.role == presumedVoter; {
-		case earlier && !unlisted:
-		case earlier || !hasVote:
+		case earlier && !unlisted, m.role == voteless && !votes[addr]:
+		case earlier || !votes[addr]:
 			r.addToLine(m, voteless)
 		case later || m.role != voteless:
 			r.addVoter(now, addr)
@@ -112,12 +119,16 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 	}
 	if later {
 		for _, addr := range r.line.addrs() {
-			if _, hasVote := votes.place(addr); !hasVote && r.members[addr].role != presumedVoter {
+			if !votes[addr] && r.members[addr].role == voter {
 				r.addToLine(r.members[addr], voteless)
 			}
 		}
 		r.edition = edition{Edition: theirs.Edition, heard: r.edition.heard, foreign: max(r.edition.foreign, theirs.Edition.Number)}
 		r.authority = min(r.authority, majority)
+		if theirs.Abridged && !r.abridged {
+			r.abridgedAt = now
+		}
+		r.abridged, r.abridgement = theirs.Abridged, nil
 	}
 	// The history of each vote comes from the roster that has decided it.
 	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })

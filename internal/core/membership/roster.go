@@ -43,6 +43,16 @@ type Roster struct {
 	// moved has the new address for each that followMoves has replaced.
 	moved map[wire.Addr]wire.Addr
 
+	stewardship
+	summons     summons
+	memos       memos
+	abridgement *abridgement // or nil
+	round       round
+	// abridged is set while the roster is itself an abridged one. Its unnamed members were last heard of at abridgedAt, and
+	// unnamedWaived is their Entry.waived.
+	abridged, unnamedWaived bool
+	abridgedAt              time.Time
+
 	strain     strain
 	uplinks    uplinks
 	probes     probes
@@ -65,7 +75,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
-		writes: &known.writes, stamps: map[uint64]time.Time{},
+		writes: &known.writes, stamps: map[uint64]time.Time{}, abridged: known.abridged,
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
@@ -93,6 +103,11 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	if r.phase == takingOver && last.heard.Before(now) {
 		r.minority.searched = now.Sub(last.heard)
 	}
+	r.abridgedAt = now.Add(-r.minority.searched)
+	r.round = round{edition: known.edition, cursor: r.log.end(), current: now}
+	r.round.edition.Number = 0 // The members' abridged rosters will do.
+	r.summons = r.newSummons(now, last)
+	r.forgetCounts()
 	r.hasMajority = r.majorityPresent()
 	r.promote(now)
 	r.probeAbsent(now)
@@ -109,8 +124,15 @@ func (r *Roster) Member(addr wire.Addr) *Entry { return r.members[addr] }
 // Present returns up to limit present members in order of succession. Spot machines come after the voters, and those with slow
 // uplinks last.
 func (r *Roster) Present(limit int) []*Entry {
+	if first := firstPresent(limit, slices.Values(r.stewards)); len(first) == limit {
+		return first
+	}
+	return firstPresent(limit, r.all)
+}
+
+func firstPresent(limit int, members iter.Seq[*Entry]) []*Entry {
 	var voters, spot, slow []*Entry
-	for m := range r.all {
+	for m := range members {
 		switch {
 		case len(voters) == limit:
 			return voters
@@ -139,7 +161,9 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 }
 
 // Unheard returns the members that are awaited and silent, and have never had a session with this coordinator.
-func (r *Roster) Unheard() (addrs []wire.Addr) {
+func (r *Roster) Unheard() []wire.Addr { return r.memos.unheard.of(r, r.listUnheard) }
+
+func (r *Roster) listUnheard() (addrs []wire.Addr) {
 	for m := range r.all {
 		if !m.Present() && !m.writtenOff() && m.role != presumedVoter && m.nextHeartbeat.IsZero() {
 			addrs = append(addrs, m.Addr)
@@ -149,7 +173,12 @@ func (r *Roster) Unheard() (addrs []wire.Addr) {
 }
 
 // Size returns how many members are present, and how many are not dead.
-func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }
+func (r *Roster) Size() (present, all int) {
+	if r.abridged {
+		return r.present, max(len(r.members)+1, r.edition.Size.Machines)
+	}
+	return r.present, len(r.members)
+}
 
 // Changes returns the changes of presence since the last call.
 func (r *Roster) Changes() []Change {
@@ -160,13 +189,21 @@ func (r *Roster) Changes() []Change {
 
 // Blocked says why this coordinator may not use the origin, or nothing if it may.
 func (r *Roster) Blocked(now time.Time) string {
+	return r.memos.blocked.of(r, func() string { return r.whyBlocked(now) })
+}
+
+func (r *Roster) whyBlocked(now time.Time) string {
+	voters := r.tally.voters
+	if r.awaitsUnnamed() {
+		voters = max(voters, r.edition.Size.Voters)
+	}
 	switch {
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
-			r.tally.presentVoters, r.tally.voters, r.rejection.by, r.rejection.cause, giveUpAdvice)
+			r.tally.presentVoters, voters, r.rejection.by, r.rejection.cause, giveUpAdvice)
 	case !r.quorumPresent():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; %s",
-			r.tally.presentVoters, r.tally.voters, r.minorityAdvice(now))
+			r.tally.presentVoters, voters, r.minorityAdvice(now))
 	case r.tooSmall():
 		return fmt.Sprintf("this node knows of only %d of the %d nodes that --bootstrap-expect asks for, and the "+
 			"site may be running without it; start more nodes, check the network, or lower that setting",
@@ -179,9 +216,10 @@ func (r *Roster) Blocked(now time.Time) string {
 }
 
 func (r *Roster) info() *wire.CoordinatorInfo {
+	digest, _ := r.line.digestExcept(r.presumed())
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest,
+		Syncing: r.phase.syncing(), Roster: digest, Abridged: r.abridged,
 		Edition: r.edition.Number, Minority: !r.hasMajority,
 	}
 }
@@ -194,6 +232,9 @@ func (r *Roster) tick(now time.Time) {
 	r.waiveChanges(now)
 	r.reviewMinority(now)
 	r.review(now)
+	r.briefStewards(now)
+	r.summon(now)
+	r.tellNews(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)
 }
@@ -201,9 +242,14 @@ func (r *Roster) tick(now time.Time) {
 // changed takes a change in who is present, or alive. A review goes through the whole roster, so in a large site the next tick
 // makes one for all such changes.
 func (r *Roster) changed(now time.Time) {
-	if len(r.members) <= reviewedAtOnce {
+	if !r.large() {
 		r.review(now)
-	} else {
+	}
+}
+
+// hungUp takes the end of a session, which in a large site also waits for the next tick.
+func (r *Roster) hungUp(now time.Time) {
+	if !r.large() {
 		r.recount(now)
 	}
 }
@@ -219,12 +265,14 @@ func (r *Roster) review(now time.Time) {
 	}
 	r.reviewEdition()
 	r.spreadChanges()
+	r.forgetCounts()
 }
 
 // woke takes a pause of the coordinator's, during which its members may have turned to another.
 func (r *Roster) woke(now time.Time, pause time.Duration) {
 	r.coverage.woke(now, pause)
-	if pause > silenceTimeout(r.interval())/2 {
+	r.forgetCounts()
+	if pause > silenceTimeout(r.pulse())/2 {
 		r.awake = now
 	}
 	for _, m := range r.members {
@@ -235,6 +283,7 @@ func (r *Roster) woke(now time.Time, pause time.Duration) {
 		r.startAgain(now)
 	}
 	// The members have gone without heartbeats, so the next report of each is answered.
+	r.nextBriefing = now
 	for _, m := range r.members {
 		if m.nextHeartbeat.After(now) {
 			m.nextHeartbeat = now

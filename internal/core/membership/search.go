@@ -12,8 +12,13 @@ import (
 type search struct {
 	cfg     Config
 	dialer  wire.Dialer
-	began   time.Time
+	began   time.Time // It asks nobody before then.
 	timeout time.Duration
+	// stride is how long it waits before it asks more nodes at once, or asks again one that has answered. In a crowd that must
+	// outlast the queue at the first in line, or all the others would get one too.
+	stride time.Duration
+	// refusal is why the site has turned the node away, if it has.
+	refusal string
 	// lag is how late heartbeats were before the search. If this node's own link is the cause, every answer will be as
 	// late, and asking more nodes sooner would only fill the link further.
 	lag time.Duration
@@ -49,7 +54,7 @@ type candidate struct {
 
 func newSearch(now time.Time, cfg Config, dialer wire.Dialer, ahead []wire.Addr, timeout, lag time.Duration) *search {
 	return &search{
-		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag,
+		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag, stride: retryPause,
 		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
 	}
 }
@@ -126,6 +131,9 @@ func (s *search) hint(addr wire.Addr) {
 
 // step returns a candidate through which to join a coordinator, or whether it is this node's turn to lead.
 func (s *search) step(now time.Time) (found *candidate, lead bool) {
+	if now.Before(s.began) {
+		return nil, false
+	}
 	for _, c := range s.candidates {
 		s.maintain(now, c)
 	}
@@ -159,13 +167,16 @@ func (s *search) awaitsHandshake(c *candidate) bool {
 // that coordinator for longer than it takes to notice a lost one.
 func (s *search) onlyRoute(now time.Time, c *candidate) bool {
 	direct := s.candidate(now, c.info.Coordinator)
+	if queued := direct.link != nil && direct.shakingHands(); queued && c.info.Members > defaultHead {
+		return false // A relay would only queue again.
+	}
 	return direct.failed && now.Sub(c.since) > s.timeout+silenceTimeout(reportInterval(c.info.Members))
 }
 
 // walk asks the nodes ahead of this one, and reports whether all of them have failed or are not eligible. It waits for
-// one silent node at a time at first, and for twice as many after each retryPause.
+// one silent node at a time at first, and for twice as many after each stride.
 func (s *search) walk(now time.Time) bool {
-	width := 1 << min(now.Sub(s.began)/(retryPause+2*s.lag), maxDoublings)
+	width := 1 << min(now.Sub(s.began)/(s.stride+2*s.lag), maxDoublings)
 	waiting := 0
 	for _, addr := range s.ahead {
 		switch c := s.candidate(now, addr); {
@@ -201,6 +212,7 @@ func (s *search) candidate(now time.Time, addr wire.Addr) *candidate {
 func (s *search) maintain(now time.Time, c *candidate) {
 	waited := now.Sub(c.asked)
 	switch {
+	case !c.pending && c.info != nil && waited <= s.stride:
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
 	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.shakingHands()):
@@ -271,6 +283,9 @@ func (s *search) trouble() string {
 		if c.failed && (worst == nil || c.cause > worst.cause) {
 			worst = c
 		}
+	}
+	if s.refusal != "" {
+		return s.refusal
 	}
 	if worst == nil {
 		return fmt.Sprintf("looking for the coordinator of site %q", s.cfg.Name)

@@ -11,9 +11,14 @@ import (
 
 // join starts a member's session, and ends any earlier one.
 func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
-	if r.sessions[link] != nil || len(r.members) > maxMembers || join.Member.IsValid() != r.cfg.Self.IsValid() {
+	if r.sessions[link] != nil || join.Member.IsValid() != r.cfg.Self.IsValid() {
 		link.Close()
 		r.closed(now, link, wire.Garbled)
+		return
+	}
+	if !r.admits(join.Member) {
+		link.Send(&wire.Goodbye{Full: r.cfg.maxMembers()})
+		link.Close()
 		return
 	}
 	if join.Tenure.Member {
@@ -23,8 +28,11 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
 	r.hangUp(m)
-	r.recount(now)
+	r.hungUp(now)
 	r.coverage.hearJoin(now, join)
+	if r.abridged && m.role == nonVoter && join.Tenure.Member && !join.Voteless { // It is one of the unnamed.
+		r.addVoter(now, m.Addr)
+	}
 
 	if m.role == presumedVoter && r.edition.Number != 0 {
 		r.addToLine(m, voteless)
@@ -51,10 +59,12 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
-	m.knows, m.sentStamp = noCursor, 0
-	if join.Digest == r.line.digest {
+	m.knows, m.sentStamp, m.savedEdition = noCursor, 0, 0
+	if join.Digest == r.line.digest && !join.Abridged {
 		m.cursor = r.log.end()
 	}
+	m.hearAbridged(join)
+	r.keepSteward(m, join)
 	r.sessions[link] = m
 }
 
@@ -78,6 +88,9 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}
+	if m.stamp == m.sentStamp && !m.saving && !first {
+		m.savedEdition = m.edition.Number
+	}
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if first {
@@ -89,8 +102,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	}
 	if !now.Before(m.nextHeartbeat) {
 		r.sampleDelivery(m)
-		r.sendHeartbeat(m)
-		m.nextHeartbeat = now.Add(r.interval() / 2)
+		r.beat(now, m)
 	}
 	return first
 }
@@ -107,27 +119,49 @@ func (r *Roster) noteArrivals(now time.Time) {
 			continue
 		}
 		m.heard, m.slept = now, 0
-		if now.Sub(m.nextHeartbeat) >= r.interval()/2 {
-			r.sendHeartbeat(m)
-			m.nextHeartbeat = now.Add(r.interval() / 2)
+		if now.Sub(m.nextHeartbeat) >= m.interval/2 {
+			r.beat(now, m)
 		}
 	}
 }
 
+// standing is what a heartbeat says of its coordinator's authority.
+type standing struct{ behind, noQuorum, doubtful bool }
+
+func (r *Roster) standing() standing {
+	return standing{behind: r.coverage.gap != nil, noQuorum: r.authority == minority, doubtful: !r.agreed()}
+}
+
+// beat sends a heartbeat, which also stands for the answer to any report that follows soon.
+func (r *Roster) beat(now time.Time, m *Entry) {
+	r.sendHeartbeat(m)
+	m.nextHeartbeat = now.Add(m.interval / 2)
+}
+
 func (r *Roster) sendHeartbeat(m *Entry) {
+	m.standing, m.interval = r.standing(), r.interval()
+	if m.steward {
+		m.interval = r.pulse()
+	}
+	present, all := r.Size()
 	heartbeat := &wire.Heartbeat{
-		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
-		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
+		From: r.cfg.Self, Term: r.coverage.latest, Behind: m.standing.behind, NoQuorum: m.standing.noQuorum,
+		Members: present, Interval: m.interval, Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
 		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(),
-		Doubtful: !r.agreed(), Absent: len(r.members) - r.present, Unsaved: r.unsavedChanges(),
+		Doubtful: m.standing.doubtful, Absent: all - present,
 	}
 	if r.agreed() && r.edition.Number != 0 && m.role != nonVoter {
 		heartbeat.Seed = r.isAgreedSeed(m)
 		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !r.line.awaitsConfirmation(m.Addr), heartbeat.Seed
 	}
-	r.addEdition(heartbeat, m)
-	if r.cfg.Self.IsValid() {
+	switch {
+	case r.abridged || !r.isSteward(m):
+		r.addAbridged(heartbeat, m)
+	case r.cfg.Self.IsValid():
+		r.addEdition(heartbeat, m)
 		r.addRosterChanges(heartbeat, m)
+	default:
+		r.addEdition(heartbeat, m)
 	}
 	m.Link.Send(heartbeat)
 }
@@ -135,7 +169,8 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 // addRosterChanges puts in a heartbeat what the member's copy of the roster lacks.
 func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	changed, complete := r.log.since(m.cursor)
-	m.cursor, m.sentStamp = r.log.end(), r.Stamp()
+	m.cursor, m.sentStamp, m.abridged = r.log.end(), r.Stamp(), false
+	heartbeat.Unsaved = r.unsavedChanges()
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()
@@ -161,7 +196,7 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.
-	if m.nextHeartbeat.IsZero() && m.Addr != r.cfg.Self {
+	if (m.nextHeartbeat.IsZero() || !complete) && m.Addr != r.cfg.Self {
 		for _, addr := range r.tombstones.fresh() {
 			if r.members[addr] == nil {
 				heartbeat.Gone = append(heartbeat.Gone, addr)
@@ -174,7 +209,7 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if m := r.sessions[link]; m != nil {
 		r.hangUp(m)
-		r.recount(now)
+		r.hungUp(now)
 	} else if r.probes.finish(link) {
 		// A member of another protocol supplies nothing, just as if it had stopped. But a presumed seed may be running the site.
 		m := r.members[link.Peer()]
@@ -200,6 +235,7 @@ func (r *Roster) hangUp(m *Entry) {
 
 // dissolve sends every member the final roster and closes its session, so that it looks for another coordinator.
 func (r *Roster) dissolve() {
+	r.appointStewards()
 	for m := range r.all {
 		if m.Link != nil {
 			r.sendHeartbeat(m)

@@ -2,7 +2,7 @@
 // origin.
 //
 // Every member keeps one session with the coordinator. The coordinator keeps the roster, which lists the members that
-// are not dead, and sends every member a copy. All nodes sort the roster into the same line of succession, so when the
+// are not dead, and sends them copies. All nodes sort the roster into the same line of succession, so when the
 // coordinator is lost they all turn to the first node in line that answers. There is no vote. Several coordinators
 // may exist for a while, but at most one of them has a quorum, and the smaller one yields when two meet.
 //
@@ -26,12 +26,21 @@
 //	away.go      which machines have left with files that nobody else has
 //	rival.go     which of two coordinators yields
 //
+// These keep the cost of a join, a report or a takeover from growing faster than the site:
+//
+//	steward.go   which few members of a large site keep the whole roster, and watch the coordinator
+//	abridge.go   what the others keep, and how their votes confirm changes
+//	summon.go    how they hear that the coordinator is lost
+//	memo.go      how often the roster is counted
+//	admission.go what happens when the site is full
+//
 // A coordinator whose link cannot carry its sessions hands over to another node; see uplink.go.
 //
 // The package does no I/O and reads no clock. The time that it is given stands still while the process is paused.
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +69,17 @@ type Config struct {
 	RestartGrace time.Duration
 	// BootstrapExpect is how many nodes the roster must list before a node that starts the site uses the origin.
 	BootstrapExpect int
+	// MaxMembers, if set, is how many members this node can coordinate. It is never more than LargestSite.
+	MaxMembers int
+	// Head is how many members an abridged roster lists, and so the size above which a site is large. Zero means the default.
+	// A simulation makes it small, so that a dozen nodes act as thousands do.
+	Head int
 }
+
+func (c *Config) head() int { return cmp.Or(c.Head, defaultHead) }
+
+// stewards is how many of the first in line keep a large site's whole roster.
+func (c *Config) stewards() int { return max(c.head()*defaultStewards/defaultHead, heirs) }
 
 func (c *Config) isSeed(addr wire.Addr) bool { return slices.Contains(c.Seeds, addr) }
 

@@ -25,7 +25,7 @@ type strain struct {
 
 // notePause takes a pause of the coordinator's.
 func (r *Roster) notePause(now time.Time, pause time.Duration) {
-	s, usual := &r.strain, reportInterval(r.present)
+	s, usual := &r.strain, r.usualPulse()
 	if pause <= silenceTimeout(usual)/2 {
 		return
 	}

@@ -48,14 +48,12 @@ const (
 	freshTombstones = 16
 	// maxMissingSeeds is how many seeds are probed at the pace that finds a wiped one in time. A name may list a whole site.
 	maxMissingSeeds = 16
-	// reviewedAtOnce is the most members for which each join or departure is reviewed by itself.
-	reviewedAtOnce = 64
 	// smallSite is the most members that are all sent a change of votes at once, and not in their next heartbeats.
 	smallSite = 8
 	// heirs is how many at the head of the line must know of an addition, since a successor starts from its own roster.
 	heirs = 4
-	// maxGoodbyes is how many goodbyes one tick looks at, since each takes several passes over the roster.
-	maxGoodbyes = 256
+	// maxGoodbyes is how many waiting goodbyes one tick looks at.
+	maxGoodbyes = 1024
 	// maxRepeats is how often a leaver begins its goodbye again, because its session has ended while it saved the answer.
 	maxRepeats = 3
 	// strayPatience is how many times Config.DeadAfter a member that answers probes has to join. Its link may be slow.
@@ -67,6 +65,33 @@ const (
 	maxMembers   = 1 << 16
 	maxHints     = 64
 	maxChangelog = 4096
+)
+
+// LargestSite is the most members that a coordinator admits.
+const LargestSite = 1 << 14
+
+// These are for large sites; see steward.go.
+const (
+	// If 90% of a site is lost, the head of the line has a survivor 999 times in 1,000. If half is lost, all the stewards are
+	// among them once in 16 million times.
+	defaultHead     = 64
+	defaultStewards = 24
+	// watchedAs is the size of site whose timeouts the stewards keep, however large theirs is.
+	watchedAs = 500
+	// roundShare is the part of the site that must have changed for a round to begin early.
+	roundShare = 32
+	// maxNews is how many heartbeats one tick sends ahead of their time.
+	maxNews = 500
+	// joinTime is about what one member's join takes of its coordinator's time.
+	joinTime = 400 * time.Microsecond
+	// callTimeout is how long a member has to take a summons.
+	callTimeout = 4 * time.Second
+	// crowdStride is the search.stride of a node that has never been in its site, and so may be one of thousands.
+	crowdStride = 2 * time.Second
+	// fullPause is the least time for which a node stays away from a site that is full.
+	fullPause = 10 * time.Second
+	// tickMargin allows for the time between two ticks.
+	tickMargin = 100 * time.Millisecond
 )
 
 // These decide when an uplink is too slow for a coordinator; see uplink.go.

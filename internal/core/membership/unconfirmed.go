@@ -33,12 +33,18 @@ type voteChange struct {
 	serial   uint64
 	// waived is set once a minority no longer waits for the member that has lost the vote; see Config.SplitWait.
 	waived bool
+	// inRound is set once a round has begun that will confirm it; see abridge.go.
+	inRound bool
 }
 
 // mark is the change's part in a line's digest.
 func (c voteChange) mark() uint64 { return bits.RotateLeft64(Rank(c.addr), 2) }
 
 func (l *line) addChange(c voteChange) {
+	if l.pending == nil {
+		l.pending = map[wire.Addr]int{}
+	}
+	l.pending[c.addr]++
 	l.changes = append(l.changes, c)
 	l.digest ^= c.mark()
 	l.revision++
@@ -49,6 +55,9 @@ func (l *line) confirm(match func(voteChange) bool) {
 	l.changes = slices.DeleteFunc(l.changes, func(c voteChange) bool {
 		if !match(c) {
 			return false
+		}
+		if l.pending[c.addr]--; l.pending[c.addr] == 0 {
+			delete(l.pending, c.addr)
 		}
 		l.digest ^= c.mark()
 		l.revision++
@@ -82,7 +91,7 @@ func (l *line) newVoters() map[wire.Addr]bool {
 
 // awaitsConfirmation reports whether an address has a vote that no majority has confirmed.
 func (l *line) awaitsConfirmation(addr wire.Addr) bool {
-	return slices.ContainsFunc(l.changes, func(c voteChange) bool { return c.addr == addr }) && l.votes(addr)
+	return l.pending[addr] > 0 && l.votes(addr)
 }
 
 // setUnconfirmed replaces the changes with some in that form, which have led to the line as it is.
@@ -111,6 +120,7 @@ func (r *Roster) noteChange(c voteChange) {
 	l := &r.line
 	if n := len(l.changes); n >= 2 && l.changes[n-1].addr == c.addr && l.changes[n-2].addr == c.addr {
 		l.changes = l.changes[:n-2] // Their marks cancel out.
+		l.pending[c.addr] -= 2
 	}
 	l.addChange(c)
 }
@@ -133,6 +143,10 @@ func (r *Roster) takeVote(now time.Time, m *Entry, leaver wire.Addr) {
 // confirmVotes confirms the changes that the majority has heard of. Either it has reported that it has this roster, or it
 // has stayed for longer than it takes to notice a cut.
 func (r *Roster) confirmVotes(now time.Time) {
+	if r.large() {
+		r.endRound(now)
+		return
+	}
 	if len(r.line.changes) == 0 || len(r.stamps) > maxChangelog {
 		clear(r.stamps)
 	}
@@ -167,7 +181,7 @@ func (r *Roster) spread(lacks func(*Entry) bool) {
 		return
 	}
 	for m := range r.all {
-		if m.Present() && !m.nextHeartbeat.IsZero() && lacks(m) {
+		if m.Present() && !m.nextHeartbeat.IsZero() && r.isSteward(m) && !r.abridged && lacks(m) {
 			r.sendHeartbeat(m)
 		}
 	}

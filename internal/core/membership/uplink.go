@@ -105,11 +105,12 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 // own download. It takes small steps, because the members' timeouts follow only with their next heartbeats.
 func (r *Roster) fitInterval(now time.Time, linkRate int64) {
 	var target time.Duration
-	if usual := reportInterval(r.present); linkRate > 0 {
+	if usual := reportInterval(len(r.members)); linkRate > 0 {
 		affordable := time.Duration(r.present) * reportBytes * time.Second / time.Duration(max(1, linkRate/reportShare))
 		target = min(max(0, affordable-usual), maxStretch*usual)
 	}
-	target = max(target, r.strainedInterval(now)-reportInterval(r.present))
+	r.strain.interval = r.strainedInterval(now)
+	target = max(target, r.strain.interval-r.usualPulse())
 	step := r.interval() / 5
 	r.stretch = min(max(target, r.stretch-step), r.stretch+step)
 }

@@ -36,6 +36,7 @@ const (
 	keepsLine     = "keeps %s %d"
 	awayLine      = "away %s %d"
 	moreAway      = "more away"
+	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
 	dead          = "dead "
 	voteless      = "voteless "
 	unconfirmed   = "unconfirmed "
@@ -61,6 +62,7 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 	if lines[0] != checked(heading) {
 		return "", record, nil
 	}
+	record.Abridged = strings.HasSuffix(heading, abridged)
 	whole := true
 	for _, line := range lines[1:] {
 		if entry, _, _ := strings.Cut(line, "\t"); line == checked(entry) {
@@ -180,7 +182,11 @@ func markOutdated(path string) error {
 }
 
 func replaceRoster(data, siteName string, record membership.Record) error {
-	text := fmt.Appendln(nil, checked(fmt.Sprintf(rosterHeading, rosterVersion, siteName)))
+	heading := fmt.Sprintf(rosterHeading, rosterVersion, siteName)
+	if record.Abridged {
+		heading += abridged
+	}
+	text := fmt.Appendln(nil, checked(heading))
 	text = fmt.Appendln(text, checked(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak)))
 	line := func(entry string) { text = fmt.Appendln(text, checked(entry)) }
 	write := func(prefix string, addrs []wire.Addr) {

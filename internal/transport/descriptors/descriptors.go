@@ -30,5 +30,8 @@ func PerCaller() int { return min(max(limit()/16, 64), 1024) }
 // request has found another connection, so a server that is slow to accept would collect one for every request.
 func PerOrigin() int { return min(max(limit()/16, 16), 1024) }
 
+// Members is how many a coordinator admits. The other shares are seldom all in use, so it may have most of the limit.
+func Members() int { return max(limit()-limit()/4, 1024) }
+
 // Handshakes is how many connections may have been accepted that have not yet proven the fleet key.
 func Handshakes() int { return min(max(limit()/8, 16), 2048) }

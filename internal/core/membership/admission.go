@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A site that is full turns newcomers away, and keeps its members.
+
+func (c *Config) maxMembers() int { return min(cmp.Or(c.MaxMembers, LargestSite), LargestSite) }
+
+// admits reports whether there is room for a node that wants to join. There always is for one that the roster lists.
+func (r *Roster) admits(addr wire.Addr) bool {
+	return r.members[addr] != nil || len(r.members) < r.cfg.maxMembers() || r.cfg.isSeed(addr)
+}
+
+// turnedAway has a node wait before it asks again, and say why.
+func (e *Election) turnedAway(now time.Time, limit int) {
+	advice := "divide it into two sites"
+	if limit < LargestSite {
+		advice = "raise its daemons' limit on open files"
+	}
+	why := fmt.Sprintf("site %q is full: its coordinator, %s, takes at most %d machines; %s", e.cfg.Name, e.session.coordinator, limit, advice)
+	e.session.close()
+	e.endSearch()
+	e.beginSearch(now, e.session.coordinator)
+	e.search.began, e.search.refusal = now.Add(fullPause+spread(e.cfg.Self, fullPause)), why
+}
+
+// spread returns a node's own time within some period, so that a crowd does not act at once. The first in line go first.
+func spread(addr wire.Addr, period time.Duration) time.Duration {
+	return time.Duration(float64(Rank(addr)) / math.MaxUint64 * float64(period))
+}

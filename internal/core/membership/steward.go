@@ -1,0 +1,114 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// If every member of a large site kept the roster, each join would be sent to all of them, and written by all. And if all
+// watched the coordinator closely, it would do little but answer them. So a few stewards do both for the rest: the
+// coordinator, the seeds, and the present members that are first in line. The others keep an abridged roster (abridge.go),
+// report seldom, and are called when the coordinator is lost (summon.go). In a small site, every member is a steward.
+
+// stewardship is the coordinator's record of its stewards. It is empty in a small site.
+type stewardship struct {
+	// stewards are in order of succession, but for the seeds and those that have joined since the last tick.
+	stewards     []*Entry
+	nextBriefing time.Time
+}
+
+// large reports whether only some of the members are stewards.
+func (r *Roster) large() bool { return r.abridged || len(r.members) > r.cfg.head() }
+
+// Stewards returns the present members that keep the whole roster, the first in line first.
+func (r *Roster) Stewards() []*Entry {
+	if !r.large() {
+		return r.Present(r.present)
+	}
+	return slices.DeleteFunc(slices.Clone(r.stewards), func(m *Entry) bool { return !m.Present() })
+}
+
+func (r *Roster) isSteward(m *Entry) bool { return m.steward || !r.large() }
+
+// usualPulse is the stewards' interval, unless it is stretched.
+func (r *Roster) usualPulse() time.Duration { return reportInterval(min(len(r.members), watchedAs)) }
+
+// pulse is how often the stewards report, and so decides how soon the coordinator is replaced. They are too few to fill a thin
+// link, so only starvation stretches it far.
+func (r *Roster) pulse() time.Duration {
+	usual := r.usualPulse()
+	return usual + min(r.stretch, max(maxStretch*usual, r.strain.interval-usual))
+}
+
+// keepSteward lets a member that joins with a whole roster keep it until the next tick has compared it with the rest.
+// Otherwise a takeover would leave the site with one copy for a moment.
+func (r *Roster) keepSteward(m *Entry, join *wire.Join) {
+	whole := !join.Abridged && join.Digest != 0 && len(r.stewards) < r.cfg.head()
+	if r.large() && !m.steward && (whole || m.Addr == r.cfg.Self) {
+		m.steward, r.stewards = true, append(r.stewards, m)
+	}
+}
+
+// appointStewards chooses them afresh, and reports whether any is new.
+func (r *Roster) appointStewards() (changed bool) {
+	var chosen []*Entry
+	if r.large() {
+		chosen = firstPresent(r.cfg.stewards(), func(yield func(*Entry) bool) {
+			r.all(func(m *Entry) bool { return r.isLeaving(m) || yield(m) })
+		})
+		for _, addr := range slices.Concat([]wire.Addr{r.cfg.Self}, r.cfg.Seeds[:min(len(r.cfg.Seeds), maxMissingSeeds)]) {
+			if m := r.members[addr]; m != nil && m.Link != nil && !slices.Contains(chosen, m) {
+				chosen = append(chosen, m)
+			}
+		}
+		for _, m := range r.stewards { // One that is leaving takes its copy along, since the whole site may be stopping.
+			if (m.joining() || m.Link != nil && r.isLeaving(m)) && !slices.Contains(chosen, m) {
+				chosen = append(chosen, m)
+			}
+		}
+	}
+	changed = slices.ContainsFunc(chosen, func(m *Entry) bool { return !m.steward })
+	for _, m := range r.stewards {
+		m.steward = false
+	}
+	for _, m := range chosen {
+		m.steward = true
+	}
+	r.stewards = chosen
+	return changed
+}
+
+// briefStewards sends each a heartbeat in every pulse. It does not wait for their reports, which may be queued behind those of
+// thousands. The abridged roster is renewed only here, so that no member has a later edition than the stewards were sent.
+func (r *Roster) briefStewards(now time.Time) {
+	if changed := r.appointStewards(); !r.large() {
+		r.abridgement, r.nextBriefing = nil, now
+		return
+	} else if !changed && now.Before(r.nextBriefing) {
+		return
+	}
+	r.nextBriefing = now.Add(r.pulse() - tickMargin)
+	r.abridgement = r.abridge()
+	r.beginRound(now)
+	for _, m := range r.stewards {
+		if m.Present() {
+			r.beat(now, m)
+		}
+	}
+}
+
+// tellNews sends a heartbeat to some of the other members, for whom there is something that should not wait for their reports.
+func (r *Roster) tellNews(now time.Time) {
+	if !r.large() {
+		return
+	}
+	left, standing := maxNews, r.standing()
+	for m := range r.all {
+		if left > 0 && m.Present() && (m.standing != standing || r.needsAbridged(m)) {
+			left--
+			r.beat(now, m)
+		}
+	}
+}
