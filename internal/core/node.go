@@ -68,6 +68,8 @@ type Config struct {
 	JobWorker JobWorker
 	// Operations, if set, is given each Command, CommandResult, MachineList and Holdups. It must not call back.
 	Operations func(wire.Message)
+	// Carry, if set, sends on a session the messages that may have a listing. It must not block or call back.
+	Carry func(session wire.Link, m wire.Message)
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
 	// limit.
 	MaxOpenFiles int
@@ -118,6 +120,9 @@ type Node struct {
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
 // the first Flush.
 func New(now time.Time, cfg Config, host Host) *Node {
+	if cfg.Carry == nil {
+		cfg.Carry = wire.Link.Send
+	}
 	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
 	n.paused = cfg.Paused
@@ -261,7 +266,7 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names,
+			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names, Carry: n.cfg.Carry,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}

@@ -176,7 +176,7 @@ func (n *Node) Send(msg wire.Message) {
 	}
 	if r := &n.reporter; r.session != nil && !r.first {
 		n.report() // An answer may name a file that this node has just stored.
-		r.session.Send(msg)
+		n.cfg.Carry(r.session, msg)
 	}
 	if _, ok := msg.(*wire.Probe); ok {
 		n.hubAnswered()

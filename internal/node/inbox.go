@@ -36,6 +36,9 @@ func (in *inbox) post(event func()) {
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
+	if in.courier.Received(link, m) {
+		return
+	}
 	if link.Purpose() == wire.ForNames {
 		in.names.Received(link, m)
 		return
@@ -54,6 +57,7 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
+	in.courier.Closed(link)
 	if link.Purpose() == wire.ForNames {
 		in.names.Closed(link)
 		return

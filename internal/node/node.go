@@ -37,6 +37,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/coding"
+	"github.com/kettle-swarm/kettle/internal/node/courier"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
@@ -135,6 +136,7 @@ type Node struct {
 	wants     *wants
 	windows   windows
 	listings  *listings.Service
+	courier   *courier.Courier
 	origin    *origin.Client
 	catalog   *catalog.Catalog
 	collector *gc.Collector
@@ -247,10 +249,12 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
+	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
+	n.courier = courier.New(n.loop.Context(), courier.Config{Self: cfg.Listen, Site: cfg.Site, Deliver: messages.Received})
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
-		Handler: &inbox{Node: n, queued: make(chan struct{}, maxQueued)},
+		Handler: messages,
 	})
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
@@ -300,7 +304,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			MaxMembers: descriptors.Members(),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
-		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct,
+		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
@@ -331,6 +335,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
+	n.loop.Work(func() { n.courier.Run(n.transport) })
 	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })

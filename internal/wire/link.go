@@ -36,6 +36,8 @@ const (
 	ForNames
 	// ForTable links keep a site's table of names: between its voters, and from each member to the coordinator.
 	ForTable
+	// ForParcels links carry long listings from one member to another.
+	ForParcels
 )
 
 // Link is an ordered, reliable conversation with one peer. No method blocks,

@@ -14,7 +14,13 @@ import (
 // lookupSite implements [lookup.Site] for a coordinator.
 type lookupSite struct{ *Coordinator }
 
-func (c lookupSite) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
+func (c lookupSite) Send(to wire.Addr, m wire.Message) {
+	if member := c.roster.Member(to); member != nil && member.Link != nil && c.cfg.Carry != nil {
+		c.cfg.Carry(member.Link, m)
+	} else {
+		c.send(to, m)
+	}
+}
 
 func (c lookupSite) SendToSites(m wire.Message) {
 	for _, s := range c.sites {

@@ -56,6 +56,9 @@ type Config struct {
 	// Directory is what earlier coordinators told this node of the machines' names.
 	Directory jobs.Directory
 
+	// Carry is as in core.Config.
+	Carry func(session wire.Link, m wire.Message)
+
 	Dialer wire.Dialer
 	Rand   *rand.Rand
 	// WallTime, if set, converts the coordinator's time to the time of day.

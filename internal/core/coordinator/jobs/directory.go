@@ -12,9 +12,9 @@ const (
 	// goneFor is how long a machine is still listed after it has left the roster.
 	goneFor = 24 * time.Hour
 	// maxDirectory bounds the machines that a coordinator remembers, and that a successor is told of.
-	maxDirectory = 8192
+	maxDirectory = 1 << 15
 	// copyPage is how many machines a successor is told of in a second. It keeps the copy from delaying heartbeats.
-	copyPage = 64
+	copyPage = 256
 )
 
 // Directory is a successor's copy of what its coordinator knows of the machines. The zero value is empty.

@@ -90,7 +90,7 @@ type query struct {
 	wire.Question
 	hub     string // the address that the askers use, if the question is about a repository
 	waiting []wire.Addr
-	askings map[wire.Addr]asking
+	askings map[wire.Addr]asking // of those who are waiting
 	touched time.Time
 	// moved is when waiting last became non-empty, or an agent last got further.
 	moved time.Time
@@ -183,8 +183,9 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 		b.queries = append(b.queries, q)
 	}
 	q.touched = now
+	waits := q.waits(from)
 	q.askings[from] = asking{m.Stamp, b.site.WallTime(now)}
-	if b.reusable(now, q, from) {
+	if !waits && b.reusable(now, q, from) {
 		if q.answer.Remembered && q.problem != nil {
 			// Tell the member why a saved listing is used.
 			b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
@@ -201,7 +202,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 			q.attempts, q.opinions = map[wire.Addr]attempt{}, opinions{}
 		}
 	}
-	if !slices.Contains(q.waiting, from) {
+	if !waits {
 		q.waiting = append(q.waiting, from)
 	}
 	if q.problem != nil {
@@ -261,10 +262,17 @@ func (b *Broker) Returned(now time.Time, addr wire.Addr) {
 	}
 }
 
+func (q *query) waits(member wire.Addr) bool {
+	_, waits := q.askings[member]
+	return waits
+}
+
 // drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
 func (q *query) drop(addr wire.Addr) {
-	q.waiting = without(q.waiting, addr)
-	delete(q.askings, addr)
+	if q.waits(addr) {
+		q.waiting = without(q.waiting, addr)
+		delete(q.askings, addr)
+	}
 	if slices.Contains(q.agents, addr) {
 		q.dismiss(addr)
 		q.makeLate(addr)

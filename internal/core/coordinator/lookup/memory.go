@@ -58,7 +58,7 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 			return memory{}, false // The repository has been closed since.
 		case m.Listing.Commit != last.Commit && !offered.remote && offered.taken.After(last.Taken):
 			offered.taken = last.Taken.Add(-1) // This member has missed the correction.
-		case m.Listing.Commit == last.Commit && m.Listing.Sum() != last.Sum:
+		case m.Listing.Commit == last.Commit && r.sumOf(m.Listing) != last.Sum:
 			return memory{}, false
 		case m.Listing.Commit == last.Commit:
 			offered.trusted = true

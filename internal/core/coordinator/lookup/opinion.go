@@ -65,7 +65,7 @@ func (b *Broker) seekOpinions(now time.Time, q *query) {
 	q.opinions.asked = now
 	consider := func(member wire.Addr) {
 		if sameHub(b.hubs.of[member].address, q.hub) && !b.hub.CutOff(member) && !b.silent[member] && !q.sent(member) &&
-			!slices.Contains(q.waiting, member) && !slices.Contains(q.opinions.pending, member) {
+			!q.waits(member) && !slices.Contains(q.opinions.pending, member) {
 			q.opinions.pending = append(q.opinions.pending, member)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -12,6 +13,9 @@ import (
 // recallTimeout is how long members have to reply. Other sites, which ask their
 // own members in turn, get twice that.
 const recallTimeout = time.Second
+
+// replyTime is added for each member that is asked, since the coordinator has all the replies to read.
+const replyTime = 200 * time.Microsecond
 
 // recall is a search of the nodes' saved listings for the best answer to a question.
 type recall struct {
@@ -32,7 +36,10 @@ type recall struct {
 	owned     bool // The question's file is among those that are owned.
 	pinHeard  bool
 	aliases   []wire.Alias
-	done      func(now time.Time, r *recall, found *wire.Memory, everyone bool)
+	// files are those of the last listing that was hashed, and sum is their hash.
+	files []source.Entry
+	sum   manifest.Hash
+	done  func(now time.Time, r *recall, found *wire.Memory, everyone bool)
 }
 
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
@@ -64,6 +71,7 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 	request := &wire.Recall{Question: question}
 	if !question.OfPins() || hub == "" || hub == b.hubs.usual() {
 		r.pending, r.everyone = b.site.Broadcast(request, remote)
+		r.deadline = r.deadline.Add(time.Duration(r.pending) * replyTime)
 		return
 	}
 	// Nodes stop offering a listing once they hear that the hub has refused it. So a refusal by a hub that is not the
@@ -73,6 +81,15 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 		b.site.Send(member, request)
 		r.pending++
 	}
+}
+
+// sumOf returns a listing's Sum. Most members offer the same files, and comparing them is far quicker than hashing them.
+func (r *recall) sumOf(l *source.Listing) manifest.Hash {
+	same := len(r.files) > 0 && len(r.files) == len(l.Files) && (&r.files[0] == &l.Files[0] || slices.Equal(r.files, l.Files))
+	if !same {
+		r.files, r.sum = l.Files, l.Sum()
+	}
+	return r.sum
 }
 
 // missed reports whether there are some members, and none of them has replied.

@@ -120,7 +120,7 @@ func (b *Broker) refuseAlone(now time.Time, q *query, agent wire.Addr, answer *w
 	}
 	b.forgetYesTo(q, answer.Problem)
 	q.answer = nil // An earlier yes is not passed on any more.
-	if slices.Contains(q.waiting, agent) {
+	if q.waits(agent) {
 		b.send(q, agent, *answer)
 		q.drop(agent)
 	}
