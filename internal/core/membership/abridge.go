@@ -1,14 +1,15 @@
 package membership
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A member that is no steward keeps an abridged roster: the head of the line, its own entry, and the edition. That is enough to
-// find the next coordinator, and to show one with an earlier edition that its roster is old; see remind.go. So the member's
+// A member that is no steward keeps an abridged roster: the head of the line, a few neighbours, itself, and the edition. That is
+// enough to find the next coordinator, and to show one with an earlier edition that its roster is old; see remind.go. So the member's
 // vote still confirms changes, although it never learns what they are.
 //
 // The abridged rosters are renewed in rounds, and each round confirms all the changes before it. One begins when a thirty-second
@@ -20,7 +21,25 @@ import (
 // abridgement is the part of the abridged roster that all members share.
 type abridgement struct {
 	edition          wire.Edition
+	digest uint64 // of the whole line
 	voters, voteless []wire.Addr
+	// nearby has the first few in line of each neighbourhood, so that one which is cut off still agrees on a coordinator.
+	nearby map[neighbourhood][]*Entry
+}
+
+// neighbourhood is a rack, or the subnet of a member that has named none.
+type neighbourhood struct {
+	rack   string
+	subnet netip.Prefix
+}
+
+func (m *Entry) neighbourhood() neighbourhood {
+	if m.Rack != "" {
+		return neighbourhood{rack: m.Rack}
+	}
+	const hostBits = 8
+	subnet, _ := m.Addr.Addr().Prefix(m.Addr.Addr().BitLen() - hostBits) // The length is in range.
+	return neighbourhood{subnet: subnet}
 }
 
 // round is one renewal of the abridged rosters.
@@ -44,7 +63,7 @@ func (r *Roster) placeOf(m *Entry) place {
 
 // abridge returns the head of the line. The voters come first, as they do in a search.
 func (r *Roster) abridge() *abridgement {
-	a, room := &abridgement{edition: r.edition.Edition}, r.cfg.head()
+	a, room := &abridgement{edition: r.edition.Edition, digest: r.line.digest, nearby: map[neighbourhood][]*Entry{}}, r.cfg.head()
 	presumed := r.presumed()
 	for _, entry := range r.line.order {
 		switch {
@@ -55,6 +74,11 @@ func (r *Roster) abridge() *abridgement {
 		}
 	}
 	a.voters, a.voteless = slices.Clip(a.voters), slices.Clip(a.voteless[:min(len(a.voteless), room-len(a.voters))])
+	for m := range r.All() {
+		if near := m.neighbourhood(); len(a.nearby[near]) < heirs {
+			a.nearby[near] = append(a.nearby[near], m)
+		}
+	}
 	return a
 }
 
@@ -68,9 +92,9 @@ func (m *Entry) hearAbridged(join *wire.Join) {
 }
 
 // needsAbridged reports whether a member is to be sent an abridged roster. A coordinator that has no more itself replaces no
-// agreed one.
+// agreed one. And with no edition, an abridged roster would say nothing.
 func (r *Roster) needsAbridged(m *Entry) bool {
-	if r.abridged && m.arrivedWith != 0 || !r.abridged && r.isSteward(m) {
+	if r.edition.Number == 0 || r.abridged && m.arrivedWith != 0 || !r.abridged && r.isSteward(m) {
 		return false
 	}
 	return !m.abridged || m.place != r.placeOf(m) || m.edition.Number < r.round.edition.Number
@@ -79,14 +103,14 @@ func (r *Roster) needsAbridged(m *Entry) bool {
 // addAbridged puts a member's abridged roster in a heartbeat, unless it has that.
 func (r *Roster) addAbridged(heartbeat *wire.Heartbeat, m *Entry) {
 	if r.needsAbridged(m) {
-		if r.abridgement == nil {
+		if r.abridgement == nil || r.abridgement.edition.Number == 0 {
 			r.abridgement = r.abridge()
 		}
 		a := r.abridgement
 		m.abridged, m.place, m.edition = true, r.placeOf(m), a.edition
 		heartbeat.Reset, heartbeat.Abridged = true, true
 		heartbeat.Edition, heartbeat.Joined, heartbeat.Voteless = &a.edition, a.voters, a.voteless
-		for _, own := range []*Entry{m, r.members[m.formerly]} {
+		for _, own := range append([]*Entry{m, r.members[m.formerly]}, a.nearby[m.neighbourhood()]...) {
 			switch {
 			case own == nil:
 			case own.role == voter:

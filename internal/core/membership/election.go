@@ -230,7 +230,7 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 			s.began = now.Add(spread(e.cfg.Self, crowd/4))
 		}
 	} else if crowd == 0 && !e.eligible() {
-		s.stride = crowdStride
+		s.stride, s.newcomer = crowdStride, true
 	}
 	if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
 		hints = slices.Concat(e.cfg.Contacts, hints)

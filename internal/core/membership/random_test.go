@@ -38,6 +38,20 @@ func TestNoRandomHistoryWithSlowDisksMakesTwoQuorums(t *testing.T) {
 	}
 }
 
+// The same, in a site where most rosters are abridged. Its stewards are so few that all of them are often lost, so it may
+// have to wait for a majority. It must never have two.
+func TestNoRandomHistoryOfALargeSiteMakesTwoQuorums(t *testing.T) {
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		h := newHistoryOf(seed, 7, 10, 4)
+		if seed%2 == 0 {
+			h.withSlowDisks(seed)
+		}
+		if err := h.run(); err != nil {
+			t.Errorf("seed %d: %v, after %s", seed, err, strings.Join(h.log, "; "))
+		}
+	}
+}
+
 func (h *history) withSlowDisks(seed uint64) *history {
 	random := rand.New(rand.NewPCG(seed, 1))
 	h.slowDisks = true
@@ -59,9 +73,12 @@ type history struct {
 
 const shortGrace, shortDeadAfter = 4 * time.Second, 8 * time.Second
 
-func newHistory(seed uint64) *history {
+func newHistory(seed uint64) *history { return newHistoryOf(seed, 3, 5, 0) }
+
+// newHistoryOf draws one of so many sizes from the least on. Head is as in membership.Config.
+func newHistoryOf(seed uint64, least, sizes, head int) *history {
 	h := &history{rand: rand.New(rand.NewPCG(seed, 0))}
-	size := 3 + h.rand.IntN(5)
+	size := least + h.rand.IntN(sizes)
 	order := h.rand.Perm(size)
 	running := 1 + h.rand.IntN(size)
 	seeds := order[:1+h.rand.IntN(min(running, 3))]
@@ -69,6 +86,7 @@ func newHistory(seed uint64) *history {
 	h.majorityOnly = true
 	for i, n := range h.nodes {
 		n.cfg.SplitWait, n.cfg.RestartGrace, n.cfg.DeadAfter = membership.DefaultSplitWait, shortGrace, shortDeadAfter
+		n.cfg.Head = head
 		h.start(i)
 	}
 	h.kill(order[running:]...)

@@ -17,6 +17,8 @@ type search struct {
 	// stride is how long it waits before it asks more nodes at once, or asks again one that has answered. In a crowd that must
 	// outlast the queue at the first in line, or all the others would get one too.
 	stride time.Duration
+	// newcomer is set if the node has never been in its site, and may not start it.
+	newcomer bool
 	// refusal is why the site has turned the node away, if it has.
 	refusal string
 	// lag is how late heartbeats were before the search. If this node's own link is the cause, every answer will be as
@@ -141,7 +143,7 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		s.candidate(now, s.last)
 	}
 	lead = true
-	for _, addr := range s.hints {
+	for _, addr := range s.dueHints(now) {
 		if c := s.candidate(now, addr); c.info == nil && (!c.failed || s.awaitsHandshake(c)) {
 			lead = false
 		}
@@ -156,6 +158,20 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		lead = false // Someone still hears a coordinator.
 	}
 	return nil, s.walk(now) && lead
+}
+
+// dueHints returns those that are to be asked by now. A name may list dozens, and a crowd of newcomers would ask them all. So each
+// begins with a few, and asks twice as many after each retryPause in which none has named a coordinator.
+func (s *search) dueHints(now time.Time) []wire.Addr {
+	if !s.newcomer {
+		return s.hints
+	}
+	namesOne := func(c *candidate) bool { return c.info != nil && c.info.Coordinator.IsValid() }
+	pause := retryPause
+	if slices.ContainsFunc(s.candidates, namesOne) {
+		pause = acceptedProbeTimeout
+	}
+	return s.hints[:min(len(s.hints), firstHints<<min(now.Sub(s.began)/pause, maxDoublings))]
 }
 
 // awaitsHandshake reports whether to go on waiting for a candidate whose time is up.

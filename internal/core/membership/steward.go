@@ -45,10 +45,18 @@ func (r *Roster) pulse() time.Duration {
 // keepSteward lets a member that joins with a whole roster keep it until the next tick has compared it with the rest.
 // Otherwise a takeover would leave the site with one copy for a moment.
 func (r *Roster) keepSteward(m *Entry, join *wire.Join) {
+	if r.large() && len(r.stewards) == 0 { // The site has just become large.
+		r.appointStewards()
+	}
 	whole := !join.Abridged && join.Digest != 0 && len(r.stewards) < r.cfg.head()
-	if r.large() && !m.steward && (whole || m.Addr == r.cfg.Self) {
+	if r.large() && !m.steward && (whole || slices.Contains(r.standingStewards(), m.Addr)) {
 		m.steward, r.stewards = true, append(r.stewards, m)
 	}
+}
+
+// standingStewards returns those that are stewards wherever they are in line.
+func (r *Roster) standingStewards() []wire.Addr {
+	return append([]wire.Addr{r.cfg.Self}, r.cfg.Seeds[:min(len(r.cfg.Seeds), maxMissingSeeds)]...)
 }
 
 // appointStewards chooses them afresh, and reports whether any is new.
@@ -58,7 +66,7 @@ func (r *Roster) appointStewards() (changed bool) {
 		chosen = firstPresent(r.cfg.stewards(), func(yield func(*Entry) bool) {
 			r.all(func(m *Entry) bool { return r.isLeaving(m) || yield(m) })
 		})
-		for _, addr := range slices.Concat([]wire.Addr{r.cfg.Self}, r.cfg.Seeds[:min(len(r.cfg.Seeds), maxMissingSeeds)]) {
+		for _, addr := range r.standingStewards() {
 			if m := r.members[addr]; m != nil && m.Link != nil && !slices.Contains(chosen, m) {
 				chosen = append(chosen, m)
 			}
@@ -90,7 +98,9 @@ func (r *Roster) briefStewards(now time.Time) {
 		return
 	}
 	r.nextBriefing = now.Add(r.pulse() - tickMargin)
-	r.abridgement = r.abridge()
+	if a := r.abridgement; a == nil || a.edition != r.edition.Edition || a.digest != r.line.digest {
+		r.abridgement = r.abridge()
+	}
 	r.beginRound(now)
 	for _, m := range r.stewards {
 		if m.Present() {

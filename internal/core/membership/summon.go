@@ -88,7 +88,7 @@ func (e *Election) hearCall(now time.Time, coordinator wire.Addr) {
 	case e.search != nil:
 		e.search.hint(coordinator)
 		e.advance(now)
-	case e.roster == nil && e.memory.abridged && s.link != nil && s.doubted.IsZero() &&
+	case e.roster == nil && (e.memory.abridged || e.memory.line.size() == 0) && s.link != nil && s.doubted.IsZero() &&
 		!slices.Contains([]wire.Addr{{}, s.coordinator}, coordinator):
 		s.doubted, s.caller = now, coordinator
 		s.link.Send(&wire.CoordinatorInfo{Ask: true})

@@ -88,6 +88,8 @@ const (
 	callTimeout = 4 * time.Second
 	// crowdStride is the search.stride of a node that has never been in its site, and so may be one of thousands.
 	crowdStride = 2 * time.Second
+	// firstHints is how many nodes it asks at first.
+	firstHints = 4
 	// fullPause is the least time for which a node stays away from a site that is full.
 	fullPause = 10 * time.Second
 	// tickMargin allows for the time between two ticks.

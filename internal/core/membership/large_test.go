@@ -1,0 +1,161 @@
+package membership_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+)
+
+// smallHead makes a site of a few dozen large, with four stewards besides its seeds.
+const smallHead = 8
+
+func span(from, to int) (nodes []int) {
+	for i := from; i < to; i++ {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+// bootLarge starts a site whose only seed is the first in line. The nodes that are off are not started.
+func bootLarge(size int, off ...int) *network {
+	net := boot(size, 0)
+	for _, n := range net.nodes {
+		n.cfg.Head, n.cfg.SplitWait, n.keeps = smallHead, membership.Forever, 0
+	}
+	net.start(span(0, size)...)
+	net.kill(off...)
+	net.pass(settle)
+	return net
+}
+
+func (net *network) writes() (serials []uint64) {
+	for _, n := range net.nodes {
+		serials = append(serials, n.disk.Serial)
+	}
+	return serials
+}
+
+func TestOnlyStewardsKeepTheWholeRoster(t *testing.T) {
+	net := bootLarge(40)
+	net.wantSite(t, "after booting", span(0, 40)...)
+	for i, n := range net.nodes {
+		listed := n.disk.Listed()
+		if steward := i < 4; n.disk.Abridged == steward || steward != (len(listed) == 40) || !slices.Contains(listed, n.cfg.Self) {
+			t.Errorf("node %d lists %d members, abridged: %v", i, len(listed), n.disk.Abridged)
+		}
+		if size := n.disk.Edition.Size.Voters; size != 40 || len(n.disk.Unconfirmed) > 0 {
+			t.Errorf("node %d has saved a size of %d, and the changes %v", i, size, n.disk.Unconfirmed)
+		}
+	}
+}
+
+func TestOneJoinIsWrittenOnlyByStewardsUntilTheNextRound(t *testing.T) {
+	net := bootLarge(70, 69)
+	before := net.writes()
+	net.start(69)
+	net.pass(settle)
+	net.wantSite(t, "after the join", span(0, 70)...)
+	if after := net.writes(); !slices.Equal(before[4:69], after[4:69]) || len(net.nodes[1].disk.Members) != 70 {
+		t.Errorf("the writes went from %v to %v", before, after)
+	}
+	if net.pass(deadAfter); len(net.nodes[1].disk.Unconfirmed) > 0 {
+		t.Error("the newcomer's vote is never confirmed")
+	}
+}
+
+func TestATakeoverRewritesNoAbridgedRoster(t *testing.T) {
+	net := bootLarge(40)
+	before := net.writes()
+	net.split(0)
+	net.pass(settle)
+	net.wantSite(t, "without the coordinator", span(1, 40)...)
+	if after := net.writes(); !slices.Equal(before[5:], after[5:]) {
+		t.Errorf("the writes went from %v to %v", before, after)
+	}
+}
+
+func TestAbridgedRostersShowThatAWholeOneIsOld(t *testing.T) {
+	old := append([]int{1}, span(30, 40)...)
+	net := bootLarge(40, span(2, 30)...)
+	net.kill(1) // It is a steward, and ten of the twelve that it knows will join it.
+	net.start(span(2, 30)...)
+	net.pass(settle)
+	net.split(old...)
+	net.start(1)
+	net.pass(2 * settle)
+	net.wantSite(t, "with most of the old site cut off", append([]int{0}, span(2, 30)...)...)
+}
+
+func TestMostOfTheHeadIsNoMajority(t *testing.T) {
+	net := bootLarge(40)
+	side := []int{4, 5, 6, 7, 20, 21, 22}
+	net.split(side...)
+	net.pass(2 * deadAfter)
+	net.wantSite(t, "during the cut", slices.DeleteFunc(span(0, 40), func(i int) bool { return slices.Contains(side, i) })...)
+	net.split()
+	net.pass(2 * settle)
+	net.wantSite(t, "after it", span(0, 40)...)
+}
+
+func TestASiteThatLosesEveryStewardGoesOn(t *testing.T) {
+	net := bootLarge(40)
+	net.split(span(0, 4)...)
+	net.pass(deadAfter - settle)
+	net.wantSite(t, "while the unnamed may be fetching")
+	net.pass(3 * settle)
+	net.wantSite(t, "once they count as dead", span(4, 40)...)
+	if !net.nodes[4].Roster().Away().Unnamed {
+		t.Error("the site is sure that no lost machine kept anything")
+	}
+}
+
+func TestARackThatIsCutOffHasOneCoordinator(t *testing.T) {
+	rack := span(30, 40)
+	net := bootLarge(40, rack...)
+	for _, i := range rack {
+		net.nodes[i].cfg.Rack = "far"
+	}
+	net.start(rack...)
+	net.pass(settle)
+	net.split(rack...)
+	net.pass(settle)
+	for _, i := range rack {
+		if got := net.nodes[i].Info().Coordinator; got != net.nodes[30].cfg.Self {
+			t.Errorf("node %d follows %s", i, got)
+		}
+	}
+}
+
+func TestALargeSiteShrinksToAFewAtOnce(t *testing.T) {
+	net := bootLarge(100)
+	net.kill(50, 51)
+	net.pass(3 * settle) // They are dead, and no round has confirmed it.
+	net.stop(t, 0, slices.Concat(span(1, 50), span(52, 98))...)
+	net.pass(settle)
+	net.wantSite(t, "after the goodbyes", 0, 98, 99)
+	net.kill(0)
+	net.pass(settle)
+	net.wantSite(t, "after a crash as well", 98, 99)
+}
+
+func TestAFullSiteTurnsNewcomersAway(t *testing.T) {
+	net := boot(5, 0)
+	for _, n := range net.nodes {
+		n.cfg.MaxMembers = 4
+	}
+	net.start(span(0, 5)...)
+	net.kill(1)
+	net.pass(settle)
+	net.start(1, 2)
+	net.pass(time.Second)
+	net.wantSite(t, "with a member that has restarted", 0, 2, 3, 4)
+	if why := net.nodes[1].Isolated(); !strings.Contains(why, "at most 4 machines") {
+		t.Errorf("the newcomer says %q", why)
+	}
+	net.stop(t, 0, 4)
+	net.pass(5 * settle)
+	net.wantSite(t, "once there is room", 0, 1, 2, 3)
+}
