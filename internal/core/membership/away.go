@@ -59,7 +59,7 @@ func (e *Election) Forgotten(now time.Time) bool {
 // keptByPresent returns the digests of what the present members keep, and that of keeping nothing.
 func (r *Roster) keptByPresent() map[uint64]bool {
 	kept := map[uint64]bool{0: true}
-	for _, m := range r.members {
+	for m := range r.all {
 		if m.Present() {
 			kept[m.keeps] = true
 		}

@@ -271,7 +271,11 @@ func (e *Election) advance(now time.Time) {
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
-	e.session.open(now, link, theirs, e.replyTimeout())
+	grace := e.replyTimeout()
+	if e.search.newcomer && theirs.Members > e.cfg.head() { // To join again would be to queue again.
+		grace = acceptedProbeTimeout
+	}
+	e.session.open(now, link, theirs, grace)
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
 	e.memory.tenure.Secession = e.knownEdition().Secession.ID

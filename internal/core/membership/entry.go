@@ -205,7 +205,7 @@ func (ms *memberSet) setRole(m *Entry, as role) {
 // all yields the members in order of succession, and then the non-voters.
 func (ms *memberSet) all(yield func(*Entry) bool) {
 	for _, entry := range ms.line.order {
-		if !yield(ms.members[entry.addr]) {
+		if !yield(entry.member) {
 			return
 		}
 	}
@@ -219,7 +219,7 @@ func (ms *memberSet) all(yield func(*Entry) bool) {
 // count returns how many members match.
 func (ms *memberSet) count(match func(*Entry) bool) int {
 	n := 0
-	for _, m := range ms.members {
+	for m := range ms.all {
 		if match(m) {
 			n++
 		}
@@ -254,7 +254,7 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.dropNonVoter(m)
 	ms.setRole(m, as)
 	ms.line.add(m.Addr)
-	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps = as == voteless, m.keeps })
+	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps, r.member = as == voteless, m.keeps, m })
 	ms.log.add(m.Addr)
 	m.listed = ms.log.end()
 }

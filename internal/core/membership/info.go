@@ -110,8 +110,6 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	case e.search != nil:
 		e.search.hear(now, link, theirs)
 		e.advance(now)
-	case theirs.Ask && theirs.Coordinator == link.Peer():
-		e.hearCall(now, theirs.Coordinator)
 	}
 }
 

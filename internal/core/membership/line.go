@@ -26,6 +26,8 @@ type ranked struct {
 	voteless bool
 	// keeps is as in wire.Report.
 	keeps uint64
+	// member is set in a coordinator's line.
+	member *Entry
 }
 
 // mark is the entry's part in a line's digest.

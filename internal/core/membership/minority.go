@@ -54,7 +54,7 @@ type minorityState struct {
 
 func (r *Roster) group() (g group) {
 	spotLasts := r.tally.presentSpotVoters > 0
-	for _, m := range r.members {
+	for m := range r.all {
 		if !m.Present() || r.isLeaving(m) {
 			continue
 		}

@@ -45,7 +45,7 @@ func larger(a, b wire.SiteSize) wire.SiteSize {
 func (r *Roster) agreedSize() wire.SiteSize {
 	var size wire.SiteSize
 	unconfirmed := r.line.newVoters() // They may be the replacements of machines that have yet to be missed.
-	for _, m := range r.members {
+	for m := range r.all {
 		if m.role == nonVoter || m.role == presumedVoter || unconfirmed[m.Addr] {
 			continue
 		}

@@ -34,6 +34,9 @@ func (r *Roster) newSummons(now time.Time, last *session) summons {
 // summon gives a share of the absent to each present member that has had none.
 func (r *Roster) summon(now time.Time) {
 	s := &r.summons
+	if r.present <= r.cfg.stewards()/3 { // So few may themselves be slow, or cut off.
+		return
+	}
 	for m := range r.all {
 		if len(s.uncalled) == 0 || now.Before(s.due) {
 			return

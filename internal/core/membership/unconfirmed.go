@@ -213,7 +213,10 @@ func (r *Roster) holdsInEarlierRosters(votes, voters int, agrees func(*Entry) bo
 	}
 	set := func(addr wire.Addr, b ballot) {
 		was := of(addr)
-		votes, voters, ballots[addr] = votes+b.votes-was.votes, voters+b.voters-was.voters, b
+		votes, voters = votes+b.votes-was.votes, voters+b.voters-was.voters
+		if repeats := len(r.line.pending) < len(r.line.changes); addr == r.informant || repeats && r.line.pending[addr] > 1 {
+			ballots[addr] = b // No other is looked at again.
+		}
 	}
 	for _, c := range slices.Backward(r.line.changes) {
 		switch m := r.members[c.addr]; {

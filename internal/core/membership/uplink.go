@@ -120,7 +120,7 @@ func (r *Roster) MedianUplink() int64 { return r.uplinks.median }
 
 func (r *Roster) medianUplink() int64 {
 	var rates []int64
-	for _, m := range r.members {
+	for m := range r.all {
 		if m.Present() && m.uplink.reported.Rate > 0 {
 			rates = append(rates, m.uplink.reported.Rate)
 		}
