@@ -8,75 +8,67 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// Assembly cannot be preempted, so no call into it covers more than one leaf
-// per lane.
-const leafBlocks = LeafSize / BlockSize
-
-// leafPadding is the block that closes every whole leaf.
-var leafPadding = pad(new([2 * BlockSize]byte), nil, LeafSize)
+// packedOrder is the order in which the SHA extensions hold a state's words.
+var packedOrder = [8]int{5, 4, 1, 0, 7, 6, 3, 2}
 
 // detect honours GODEBUG=cpu.avx512f=off and cpu.avx2=off, as package cpu does.
 func detect() (k kernels) {
 	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW {
-		k.wide = wide
+		k.wide, k.wideFused = wide, wideFused
 	}
 	if cpu.X86.HasAVX2 && hasSHA() { // AVX2 is itself reported in CPUID leaf 7
-		k.pair, k.fused = pair, fused
+		k.quad, k.fused, k.pairFused = quad, fused, pairFused
 	}
 	return k
 }
 
-func wide(dst *[16][32]byte, data *[16 * LeafSize]byte) {
-	var h [8][16]uint32
-	initial := Initial()
+// columns are 16 states, where [i][lane] is word i of a lane's state.
+type columns = [8][Lanes]uint32
+
+func setColumn(h *columns, lane int, s State) {
 	for i := range h {
-		for lane := range dst {
-			h[i][lane] = binary.BigEndian.Uint32(initial[4*i:])
-		}
+		h[i][lane] = binary.BigEndian.Uint32(s[4*i:])
 	}
-	compressWide(&h, &data[0], LeafSize, leafBlocks)
-	compressWide(&h, &leafPadding[0], 0, 1)
+}
+
+func column(h *columns, lane int) (s State) {
 	for i := range h {
-		for lane := range dst {
-			binary.BigEndian.PutUint32(dst[lane][4*i:], h[i][lane])
-		}
-	}
-}
-
-func pair(dst *[2][32]byte, data *[2 * LeafSize]byte) {
-	a, b := packedInitial, packedInitial
-	compressPair(&a, &b, &data[0], &data[LeafSize], leafBlocks)
-	compressFused(&a, &b, &leafPadding[0], 1)
-	dst[0], dst[1] = unpack(a), unpack(b)
-}
-
-func fused(s State, dst [][32]byte, data []byte) State {
-	chain := pack(s)
-	for i := range len(data) / LeafSize {
-		leaf := packedInitial
-		compressFused(&chain, &leaf, &data[i*LeafSize], leafBlocks)
-		var unused [8]uint32 // the chain goes on, so only the leaf takes the padding
-		compressFused(&unused, &leaf, &leafPadding[0], 1)
-		dst[i] = unpack(leaf)
-	}
-	return unpack(chain)
-}
-
-// packedOrder is the order in which the SHA extensions hold a state's words.
-var packedOrder = [8]int{5, 4, 1, 0, 7, 6, 3, 2}
-
-var packedInitial = pack(Initial())
-
-func pack(s State) (words [8]uint32) {
-	for i, word := range packedOrder {
-		words[i] = binary.BigEndian.Uint32(s[4*word:])
-	}
-	return words
-}
-
-func unpack(words [8]uint32) (s State) {
-	for i, word := range packedOrder {
-		binary.BigEndian.PutUint32(s[4*word:], words[i])
+		binary.BigEndian.PutUint32(s[4*i:], h[i][lane])
 	}
 	return s
+}
+
+var initialColumns = func() (h columns) {
+	for lane := range Lanes {
+		setColumn(&h, lane, Initial())
+	}
+	return h
+}()
+
+func wide(dst *[16][32]byte, data *[16 * LeafSize]byte) {
+	leaves := initialColumns
+	compressWide(&leaves, &data[0], LeafSize, leafBlocks)
+	compressWide(&leaves, &leafPadding[0], 0, 1)
+	for lane := range dst {
+		dst[lane] = column(&leaves, lane)
+	}
+}
+
+func wideFused(states *[Lanes]State, dst [][32]byte, data []byte) {
+	var chains columns
+	for lane, s := range states {
+		setColumn(&chains, lane, s)
+	}
+	stride := len(data) / Lanes
+	for i := range stride / LeafSize {
+		leaves := initialColumns
+		compressWideFused(&chains, &leaves, &data[i*LeafSize], stride, leafBlocks)
+		compressWide(&leaves, &leafPadding[0], 0, 1)
+		for lane := range Lanes {
+			dst[lane*stride/LeafSize+i] = column(&leaves, lane)
+		}
+	}
+	for lane := range states {
+		states[lane] = column(&chains, lane)
+	}
 }
