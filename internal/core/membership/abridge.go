@@ -21,7 +21,7 @@ import (
 // abridgement is the part of the abridged roster that all members share.
 type abridgement struct {
 	edition          wire.Edition
-	digest uint64 // of the whole line
+	digest           uint64 // of the whole line
 	voters, voteless []wire.Addr
 	// nearby has the first few in line of each neighbourhood, so that one which is cut off still agrees on a coordinator.
 	nearby map[neighbourhood][]*Entry

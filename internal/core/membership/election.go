@@ -184,6 +184,7 @@ func (e *Election) Tick(now time.Time) {
 	case e.search != nil || e.session.silent(now):
 		e.seek(now, e.session.caller)
 	}
+	e.session.overdue = e.session.heartbeat.Members > e.cfg.head() && e.session.quiet(now) > 2*e.Interval()
 	e.calls.expire(now)
 	e.probeSeeds(now)
 }

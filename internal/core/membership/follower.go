@@ -27,6 +27,8 @@ type session struct {
 	// doubted is when the node asked for a sign of life that has yet to come, because another coordinator, caller, had summoned it.
 	doubted time.Time
 	caller  wire.Addr
+	// overdue is set in a large site if the coordinator was about to count as silent at the last tick.
+	overdue bool
 
 	// progress is the link's, and stirred is when that last rose.
 	progress int64

@@ -23,7 +23,7 @@ func (r *Roster) missingSeeds() (missing []wire.Addr) {
 // Probing reports whether this node doubts its coordinator, or is one of the members that look for a missing seed. It must then be
 // ticked often. A seed that returns with an empty disk may be in reach only for a moment before it starts a second site.
 func (e *Election) Probing() bool {
-	return !e.session.doubted.IsZero() || len(e.session.heartbeat.Missing) > 0 && e.probesSeeds()
+	return e.session.overdue || !e.session.doubted.IsZero() || len(e.session.heartbeat.Missing) > 0 && e.probesSeeds()
 }
 
 func (e *Election) probesSeeds() bool {
@@ -34,11 +34,11 @@ func (e *Election) probesSeeds() bool {
 // probeSeeds has a member probe the seeds that its coordinator is missing, or all seeds while heartbeats are late.
 func (e *Election) probeSeeds(now time.Time) {
 	e.probes.expire(now)
-	if !e.probesSeeds() {
-		return
-	}
 	// Waiting until the coordinator counts as silent would take longer than a seed's discoveryWait.
 	late := e.search != nil || e.session.late(now)
+	if idle := !late && len(e.session.heartbeat.Missing)+len(e.probes.tried) == 0; idle || !e.probesSeeds() {
+		return
+	}
 	for _, seed := range e.cfg.Seeds {
 		if !late && !slices.Contains(e.session.heartbeat.Missing, seed) {
 			e.probes.forget(seed)

@@ -38,8 +38,10 @@ func (r *Roster) usualPulse() time.Duration { return reportInterval(min(len(r.me
 // pulse is how often the stewards report, and so decides how soon the coordinator is replaced. They are too few to fill a thin
 // link, so only starvation stretches it far.
 func (r *Roster) pulse() time.Duration {
-	usual := r.usualPulse()
-	return usual + min(r.stretch, max(maxStretch*usual, r.strain.interval-usual))
+	if !r.large() {
+		return r.interval()
+	}
+	return min(r.usualPulse()+r.stretch, max(reportInterval(watchedAs), r.strain.interval))
 }
 
 // keepSteward lets a member that joins with a whole roster keep it until the next tick has compared it with the rest.

@@ -120,12 +120,14 @@ const (
 	reportShare = 12
 	// maxStretch is how many usual intervals may be added. Silence takes longer to notice in proportion.
 	maxStretch = 2
+	// maxUsualInterval bounds the interval, unless the coordinator is starved.
+	maxUsualInterval = 10 * time.Second
 )
 
 // reportInterval is how often each member reports. It grows with the site, so that the coordinator receives a
 // bounded number of reports a second.
 func reportInterval(members int) time.Duration {
-	return min(max(250*time.Millisecond, time.Duration(members)*time.Millisecond), 10*time.Second)
+	return min(max(250*time.Millisecond, time.Duration(members)*time.Millisecond), maxUsualInterval)
 }
 
 // silenceTimeout is how long either end of a session waits before it works around the other. It can be short because

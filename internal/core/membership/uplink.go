@@ -107,7 +107,7 @@ func (r *Roster) fitInterval(now time.Time, linkRate int64) {
 	var target time.Duration
 	if usual := reportInterval(len(r.members)); linkRate > 0 {
 		affordable := time.Duration(r.present) * reportBytes * time.Second / time.Duration(max(1, linkRate/reportShare))
-		target = min(max(0, affordable-usual), maxStretch*usual)
+		target = min(max(0, affordable-usual), maxStretch*usual, maxUsualInterval-usual)
 	}
 	r.strain.interval = r.strainedInterval(now)
 	target = max(target, r.strain.interval-r.usualPulse())
