@@ -21,7 +21,7 @@ type Processors struct {
 
 // RealProcessors returns the costs that were measured on real daemons with two cores.
 func RealProcessors() Processors {
-	return Processors{Cores: 2, Handshake: 500 * time.Microsecond, Message: 25 * time.Microsecond, Kilobyte: 10 * time.Microsecond}
+	return Processors{Cores: 2, Handshake: 600 * time.Microsecond, Message: 40 * time.Microsecond, Kilobyte: 10 * time.Microsecond}
 }
 
 const (

@@ -100,6 +100,9 @@ func (c *Coverage) countAwaited() (unnamed int) {
 	if _, all := c.roster.Size(); c.roster.awaitsUnnamed() {
 		unnamed = all - len(c.roster.members)
 	}
+	if len(c.reported) == len(c.roster.members) {
+		return unnamed
+	}
 	firstBoot := c.roster.phase.firstBoot()
 	return unnamed + c.roster.count(func(m *Entry) bool {
 		return !c.hasReported(m) && !m.writtenOff() && !m.accounted && (m.role != presumedVoter || firstBoot)

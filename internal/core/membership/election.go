@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -238,6 +239,9 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	}
 	for _, addr := range hints {
 		s.hint(addr)
+	}
+	if s.newcomer { // The first in line is the likeliest to coordinate.
+		slices.SortFunc(s.hints, func(a, b wire.Addr) int { return cmp.Compare(Rank(a), Rank(b)) })
 	}
 	e.search = s
 	e.tellAskers()

@@ -160,30 +160,37 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 	return nil, s.walk(now) && lead
 }
 
-// dueHints returns those that are to be asked by now. A name may list dozens, and a crowd of newcomers would ask them all. So each
-// begins with a few, and asks twice as many after each retryPause in which none has named a coordinator.
+// dueHints returns those that are to be asked by now. If a crowd of newcomers asked them all, each would get a queue as long as the
+// coordinator's. So a newcomer waits for one at first, and for twice as many after each pause. That is longer once one has accepted.
 func (s *search) dueHints(now time.Time) []wire.Addr {
 	if !s.newcomer {
 		return s.hints
 	}
-	namesOne := func(c *candidate) bool { return c.info != nil && c.info.Coordinator.IsValid() }
-	pause := retryPause
-	if slices.ContainsFunc(s.candidates, namesOne) {
-		pause = acceptedProbeTimeout
+	pause, waiting := retryPause, 0
+	for i, addr := range s.hints {
+		switch c := s.candidate(now, addr); {
+		case c.queued(), c.info != nil && c.info.Coordinator.IsValid():
+			pause = s.stride
+		case c.failed, c.info != nil:
+			continue
+		}
+		if waiting++; waiting >= 1<<min(now.Sub(s.began)/pause, maxDoublings) {
+			return s.hints[:i+1]
+		}
 	}
-	return s.hints[:min(len(s.hints), firstHints<<min(now.Sub(s.began)/pause, maxDoublings))]
+	return s.hints
 }
 
 // awaitsHandshake reports whether to go on waiting for a candidate whose time is up.
 func (s *search) awaitsHandshake(c *candidate) bool {
-	return s.patient && c.link != nil && c.shakingHands()
+	return s.patient && c.queued()
 }
 
 // onlyRoute reports whether a candidate can reach a coordinator that this node cannot. It must have gone on following
 // that coordinator for longer than it takes to notice a lost one.
 func (s *search) onlyRoute(now time.Time, c *candidate) bool {
 	direct := s.candidate(now, c.info.Coordinator)
-	if queued := direct.link != nil && direct.shakingHands(); queued && c.info.Members > defaultHead {
+	if direct.queued() && c.info.Members > defaultHead {
 		return false // A relay would only queue again.
 	}
 	return direct.failed && now.Sub(c.since) > s.timeout+silenceTimeout(reportInterval(c.info.Members))
@@ -231,7 +238,7 @@ func (s *search) maintain(now time.Time, c *candidate) {
 	case !c.pending && c.info != nil && waited <= s.stride:
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
-	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.shakingHands()):
+	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.queued()):
 		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
 		c.link.Close()
 		s.closed(now, c.link, wire.Broken)
@@ -273,9 +280,9 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	}
 }
 
-// shakingHands reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
+// queued reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
 // again would only add to its load.
-func (c *candidate) shakingHands() bool { return c.since.IsZero() && c.link.Delivery().Accepted }
+func (c *candidate) queued() bool { return c.link != nil && c.since.IsZero() && c.link.Delivery().Accepted }
 
 // take hands the candidate's link over, so that ending the search leaves it open.
 func (c *candidate) take() wire.Link {

@@ -1,0 +1,10 @@
+# Ten thousand members
+
+2027-01-08
+
+## The question for separate machines
+
+On one machine, 10,000 light members joined a real coordinator and outlived two takeovers. But they shared five busy cores, pulled nothing, and made no
+calls about names. So that run cannot say whether 10,000 whole daemons make one site within 60 s, take a release at its floor, or leave the
+origin link idle for under 5 s when the coordinator vanishes. They need about 130 GB with their pulls, and each a share of a core.
+The smallest cluster that answers it is 16 machines of 8 cores, and two of 2 cores for the seeds and the hub, so that the coordinator can be cut off alone.
