@@ -93,7 +93,7 @@ func (r *Roster) isQuorum(votes int, agrees func(*Entry) bool) bool {
 func (r *Roster) quorumHeardLately(now time.Time) bool {
 	heardLately := func(m *Entry) bool {
 		interval := r.intervalOf(m)
-		lately, quiet := silenceTimeout(interval)-interval-tickMargin, now.Sub(m.heard)
+		lately, quiet := max(silenceTimeout(interval)-interval-tickMargin, interval*3/2), now.Sub(m.heard)
 		// A starved coordinator's clock stands still for most of the time, and the other side's may not.
 		return quiet < lately && quiet+m.slept < max(r.cfg.DeadAfter, lately)
 	}
