@@ -70,6 +70,8 @@ type Config struct {
 	Operations func(wire.Message)
 	// Carry, if set, sends on a session the messages that may have a listing. It must not block or call back.
 	Carry func(session wire.Link, m wire.Message)
+	// Collect is its other end. It is offered each message from a session, and reports whether it has taken it.
+	Collect func(session wire.Link, m wire.Message) bool
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
 	// limit.
 	MaxOpenFiles int
@@ -104,6 +106,7 @@ type Node struct {
 	questions []*question
 	probes    unanswered
 	reporter  reporter
+	sessions  int // the election's count, when the reporter began
 	receipts  receipts
 	paused    *wire.ReplicateBudget // or nil; see keepPaused
 	giveUp    giveUp
@@ -169,10 +172,11 @@ func (n *Node) Flush() time.Time {
 	if n.coordinator != nil {
 		n.coordinator.Flush(n.now)
 	}
+	n.election.Flush()
 	if soon := n.now.Add(busyTick); n.nextTick.After(soon) && n.busy() {
 		n.nextTick = soon
 	}
-	if next := n.now.Add(n.election.Interval()); n.nextTick.After(next) { // The node may just have become a steward.
+	if next := n.now.Add(n.election.Pace()); n.nextTick.After(next) { // The node may just have become a steward.
 		n.nextTick = next
 	}
 	if due.IsZero() || due.After(n.nextTick) {
@@ -196,7 +200,7 @@ func (n *Node) Remembered(serial uint64) {
 }
 
 func (n *Node) tick() {
-	n.nextTick = n.now.Add(n.election.Interval())
+	n.nextTick = n.now.Add(n.election.Pace())
 	n.election.Tick(n.now)
 	n.reconcile()
 	if n.coordinator != nil {
@@ -217,6 +221,7 @@ func (n *Node) busy() bool {
 
 // Receive takes a message from any link.
 func (n *Node) Receive(link wire.Link, msg wire.Message) {
+	bundle, bundled := msg.(*wire.Bundle)
 	switch purpose := link.Purpose(); {
 	case purpose == wire.ForPieces:
 		n.swarm.Receive(link, msg)
@@ -227,8 +232,21 @@ func (n *Node) Receive(link wire.Link, msg wire.Message) {
 		link.Close()
 	case purpose != wire.ForSite || link.Site() != n.cfg.Site.Name:
 		link.Close()
+	case bundled:
+		for session, msg := range n.election.Unbundle(n.now, link, bundle) {
+			n.receiveOnSession(session, msg)
+		}
 	case n.election.Receive(n.now, link, msg):
 		n.reconcile()
+	default:
+		n.receiveOnSession(link, msg)
+	}
+}
+
+// receiveOnSession takes a message that is not for the election, at either end of a session.
+func (n *Node) receiveOnSession(link wire.Link, msg wire.Message) {
+	switch {
+	case n.cfg.Collect != nil && n.cfg.Collect(link, msg):
 	case link == n.reporter.session:
 		n.receiveFromCoordinator(msg)
 	case n.coordinator != nil:
@@ -270,7 +288,8 @@ func (n *Node) reconcile() {
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}
-	if session := n.election.Session(); session != n.reporter.session {
+	if session := n.election.Session(); session != n.reporter.session || n.sessions != n.election.Sessions() {
+		n.sessions = n.election.Sessions()
 		n.reporter = reporter{session: session, first: true}
 		if session != nil {
 			if handover := n.replica.Handover(); handover != nil && n.coordinator == nil {

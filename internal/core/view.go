@@ -47,6 +47,9 @@ func (n *Node) Majority() bool { return n.election.Majority() }
 // SiteSize is [membership.Election.SiteSize].
 func (n *Node) SiteSize() int { return n.election.SiteSize() }
 
+// Leader is [membership.Election.Leader].
+func (n *Node) Leader() wire.Addr { return n.election.Leader() }
+
 // Seceded is [membership.Election.Seceded].
 func (n *Node) Seceded() bool { return n.election.Seceded() }
 

@@ -36,7 +36,7 @@ func (in *inbox) post(event func()) {
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
-	if in.courier.Received(link, m) {
+	if link.Purpose() == wire.ForParcels && in.courier.Received(link, m) {
 		return
 	}
 	if link.Purpose() == wire.ForNames {

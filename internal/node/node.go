@@ -250,7 +250,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
-	n.courier = courier.New(n.loop.Context(), courier.Config{Self: cfg.Listen, Site: cfg.Site, Deliver: messages.Received})
+	n.courier = courier.New(n.loop.Context(), courier.Config{
+		Self: cfg.Listen, Site: cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
+	})
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
@@ -304,7 +306,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			MaxMembers: descriptors.Members(),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
-		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send,
+		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,

@@ -138,6 +138,8 @@ func weigh(v reflect.Value) (bytes int) {
 		if !v.IsNil() {
 			return int(v.Type().Elem().Size()) + weigh(v.Elem())
 		}
+	case reflect.Interface:
+		return weigh(v.Elem())
 	case reflect.Slice:
 		element := v.Type().Elem()
 		bytes = v.Len() * int(element.Size())

@@ -28,24 +28,10 @@ type CoordinatorInfo struct {
 	// coordinator sets them.
 	Edition  uint64 `cbor:"7,keyasint,omitzero"`
 	Minority bool   `cbor:"8,keyasint,omitzero"`
+	// Via names a leader through which to join that coordinator. A leader sends its group this to have them join again.
+	Via Addr `cbor:"11,keyasint,omitzero"`
 	// Abridged is set by a coordinator whose own roster is; see Heartbeat.
 	Abridged bool `cbor:"10,keyasint,omitzero"`
-}
-
-// Summon spreads the news of a takeover. The new coordinator sends a member some Members to call, and that one sends each of
-// them the Coordinator.
-type Summon struct {
-	Members     []Addr `cbor:"1,keyasint,omitempty"`
-	Coordinator Addr   `cbor:"2,keyasint,omitzero"`
-}
-
-// MaxSummoned bounds Summon.Members.
-const MaxSummoned = 512
-
-func (Summon) limit() int { return SmallMessage }
-
-func (s Summon) valid() bool {
-	return len(s.Members) <= MaxSummoned && all(s.Members, validAddr) && (s.Coordinator == Addr{} || validAddr(s.Coordinator))
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -99,7 +85,7 @@ type Tenure struct {
 	Largest SiteSize `cbor:"3,keyasint,omitzero"`
 }
 
-// Relay asks a member to forward the rest of this link to its coordinator, which the sender cannot reach.
+// Relay asks a member to be the sender's leader: to carry the session that follows to its coordinator. From a leader, it is a sign of life.
 type Relay struct{}
 
 // Join starts a member's session. A full Report follows it.

@@ -23,7 +23,7 @@ func valid(m Message) bool {
 	case *Hello:
 		return m.From == Addr{} || validAddr(m.From)
 	case *CoordinatorInfo:
-		return m.Coordinator == Addr{} || validAddr(m.Coordinator)
+		return (m.Coordinator == Addr{} || validAddr(m.Coordinator)) && (m.Via == Addr{} || validAddr(m.Via))
 	case *Join:
 		return len(m.Rack) <= maxString && (m.Member == Addr{} || validAddr(m.Member))
 	case *Remind:

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -61,19 +60,9 @@ func (r *Roster) placeOf(m *Entry) place {
 	return place{listed: m.role != nonVoter, votes: m.hasVote(), unconfirmed: r.line.pending[m.Addr] > 0}
 }
 
-// abridge returns the head of the line. The voters come first, as they do in a search.
 func (r *Roster) abridge() *abridgement {
-	a, room := &abridgement{edition: r.edition.Edition, digest: r.line.digest, nearby: map[neighbourhood][]*Entry{}}, r.cfg.head()
-	presumed := r.presumed()
-	for _, entry := range r.line.order {
-		switch {
-		case entry.voteless && len(a.voteless) < room:
-			a.voteless = append(a.voteless, entry.addr)
-		case !entry.voteless && len(a.voters) < room && !slices.Contains(presumed, entry.addr):
-			a.voters = append(a.voters, entry.addr)
-		}
-	}
-	a.voters, a.voteless = slices.Clip(a.voters), slices.Clip(a.voteless[:min(len(a.voteless), room-len(a.voters))])
+	a := &abridgement{edition: r.edition.Edition, digest: r.line.digest, nearby: map[neighbourhood][]*Entry{}}
+	a.voters, a.voteless = r.line.head(r.cfg.head(), r.presumed())
 	for m := range r.All() {
 		if near := m.neighbourhood(); len(a.nearby[near]) < heirs {
 			a.nearby[near] = append(a.nearby[near], m)

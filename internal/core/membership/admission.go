@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -31,7 +32,14 @@ func (e *Election) turnedAway(now time.Time, limit int) {
 	e.search.began, e.search.refusal = now.Add(fullPause+spread(e.cfg.Self, fullPause)), why
 }
 
-// spread returns a node's own time within some period, so that a crowd does not act at once. The first in line go first.
+// shuffle puts some addresses in an order that is this node's own.
+func (c *Config) shuffle(addrs []wire.Addr) []wire.Addr {
+	own := Rank(c.Self) | 1
+	slices.SortFunc(addrs, func(a, b wire.Addr) int { return cmp.Compare(Rank(a)*own, Rank(b)*own) })
+	return addrs
+}
+
+// spread returns a node's own time within some period, so that a crowd does not act at once.
 func spread(addr wire.Addr, period time.Duration) time.Duration {
 	return time.Duration(float64(Rank(addr)) / math.MaxUint64 * float64(period))
 }

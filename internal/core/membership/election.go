@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -31,14 +30,16 @@ type Election struct {
 
 	askers askers
 	probes probes // to missing seeds
-	calls  calls
-	relays relays
+
+	leadership leadership
+	referrals  int // how many askers it has sent to other leaders
 }
 
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
-	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}, askers: askers{serials: map[wire.Link]int{}}}
+	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
+	e.leadership.channels = map[wire.Link]uint64{}
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
@@ -62,8 +63,19 @@ func (e *Election) SetSeeds(now time.Time, seeds, contacts []wire.Addr) {
 	}
 }
 
-// Session returns the link on which to report, or nil. The first report on a new link must be a full one.
+// Session returns the link on which to report, or nil.
 func (e *Election) Session() wire.Link { return e.session.link }
+
+// Sessions counts those that the node has begun. The first report of each must be a full one.
+func (e *Election) Sessions() int { return e.session.serial }
+
+// Pace returns the longest time that may pass between two ticks.
+func (e *Election) Pace() time.Duration {
+	if e.session.carried() || len(e.leadership.channels) > 0 {
+		return min(e.Interval(), groupPulse)
+	}
+	return e.Interval()
+}
 
 // Interval returns how often to report.
 func (e *Election) Interval() time.Duration { return e.session.interval() }
@@ -74,7 +86,7 @@ func (e *Election) Roster() *Roster { return e.roster }
 // Receive takes a message from a ForSite link. It reports whether the election has dealt with it. If not, the message
 // is for the member or the coordinator.
 func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
-	if e.relays.forward(link, m) {
+	if e.leadership.forward(link, m) {
 		return true
 	}
 	if link == e.session.link {
@@ -86,12 +98,9 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	case *wire.Remind:
 		e.hearRemind(now, m)
 	case *wire.Relay:
-		e.relay(link)
+		e.carry(now, link)
 	case *wire.Join:
 		e.join(now, link, m)
-	case *wire.Summon:
-		link.Close()
-		e.hearCall(now, m.Coordinator)
 	default:
 		return false
 	}
@@ -99,11 +108,17 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 }
 
 func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
+	if e.session.carried() {
+		e.session.leaderHeard = now
+	}
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		e.memory.hear(now, e.cfg.Self, m)
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
+		if s := &e.session; m.Reset && !m.Abridged && s.carried() && !s.stranded && e.leaving == staying { // It is a steward now.
+			e.follow(now, e.dialer.Dial(s.coordinator, e.cfg.Name, wire.ForSite), e.Info())
+		}
 	case *wire.Goodbye:
 		switch {
 		case m.Heard && e.leaving != staying:
@@ -118,25 +133,17 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		}
 	case *wire.CoordinatorInfo:
 		e.session.referral = m.Coordinator
-		if !e.session.doubted.IsZero() && m.Coordinator == e.session.coordinator {
-			e.session.doubted = time.Time{}
+		if e.session.carried() && m.Via == e.session.link.Peer() && e.leaving < savingGoodbye {
+			e.follow(now, e.session.link, m)
+		}
+	case *wire.Relay:
+		if e.session.carried() && !e.session.silent(now) {
 			e.endSearch()
 		}
-	case *wire.Summon:
-		e.call(now, m.Members)
 	default:
 		return false
 	}
 	return true
-}
-
-func (e *Election) relay(link wire.Link) {
-	e.askers.remove(link)
-	if e.search != nil || e.roster != nil || e.session.coordinator == link.Peer() {
-		link.Close()
-		return
-	}
-	e.relays.join(link, e.dialer.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
 }
 
 func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
@@ -153,7 +160,7 @@ func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
 func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 	e.askers.remove(link)
 	e.probes.finish(link)
-	e.relays.closed(link)
+	e.leadership.closed(now, link)
 	switch {
 	case link == e.session.link:
 		e.loseSession(now)
@@ -183,10 +190,10 @@ func (e *Election) Tick(now time.Time) {
 			e.stepDown(now)
 		}
 	case e.search != nil || e.session.silent(now):
-		e.seek(now, e.session.caller)
+		e.seek(now)
 	}
 	e.session.overdue = e.session.heartbeat.Members > e.cfg.head() && e.session.quiet(now) > 2*e.Interval()
-	e.calls.expire(now)
+	e.tendGroup(now)
 	e.probeSeeds(now)
 }
 
@@ -226,13 +233,15 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	s := newSearch(now, e.cfg, e.dialer, e.ahead(), e.replyTimeout(), e.session.lag())
 	s.reserve = e.inReserve()
 	s.setLast(now, &e.session)
-	if crowd := time.Duration(e.SiteSize()) * joinTime; e.memory.abridged {
-		s.stride += crowd
-		if e.session.link == nil { // All have lost their sessions at once, and the stewards must get through first.
-			s.began = now.Add(spread(e.cfg.Self, crowd/4))
-		}
-	} else if crowd == 0 && !e.eligible() {
-		s.stride, s.newcomer = crowdStride, true
+	newcomer := e.memory.line.size() == 0 && !e.eligible()
+	s.takesLeader = (newcomer || e.memory.abridged) && e.leaving == staying && !e.cfg.isSeed(e.cfg.Self)
+	if newcomer {
+		s.stride = crowdStride
+	}
+	// Any node that is ahead and answers will do, so a crowd need not all ask the same.
+	inCrowd := newcomer || e.memory.abridged && e.SiteSize() > e.cfg.crowd()
+	if inCrowd {
+		s.ahead = e.cfg.shuffle(s.ahead)
 	}
 	if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
 		hints = slices.Concat(e.cfg.Contacts, hints)
@@ -240,32 +249,24 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	for _, addr := range hints {
 		s.hint(addr)
 	}
-	if s.newcomer { // The first in line is the likeliest to coordinate.
-		slices.SortFunc(s.hints, func(a, b wire.Addr) int { return cmp.Compare(Rank(a), Rank(b)) })
+	if s.inTurn = inCrowd; inCrowd {
+		s.hints = e.cfg.shuffle(s.hints)
 	}
 	e.search = s
 	e.tellAskers()
 }
 
-// replyTimeout is how long this node waits for an answer. The stewards ask before the crowd does.
-func (e *Election) replyTimeout() time.Duration {
-	if e.memory.abridged {
-		return replyTimeout(e.SiteSize())
-	}
-	return replyTimeout(min(e.memory.line.size(), watchedAs))
-}
+// replyTimeout is how long this node waits for an answer. In a crowded site, only a few hundred ask the same node.
+func (e *Election) replyTimeout() time.Duration { return replyTimeout(min(e.SiteSize(), watchedAs)) }
 
 // advance follows the coordinator that the search has found, or becomes one if it is this node's turn.
 func (e *Election) advance(now time.Time) {
 	found, lead := e.search.step(now)
 	switch {
 	case found != nil:
-		link := found.take()
-		if found.info.Coordinator != found.addr {
-			link.Send(&wire.Relay{})
-		}
 		lag := e.search.quickest
-		e.follow(now, link, found.info)
+		e.session.stranded = !e.search.takesLeader || found.info.Via != found.addr
+		e.follow(now, found.take(), found.info)
 		e.session.jitter = max(e.session.jitter, min(lag, maxLag))
 	case lead && e.leaving != staying: // There is nobody to tell.
 		e.leaving = left
@@ -276,11 +277,12 @@ func (e *Election) advance(now time.Time) {
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
-	grace := e.replyTimeout()
-	if e.search.newcomer && theirs.Members > e.cfg.head() { // To join again would be to queue again.
-		grace = acceptedProbeTimeout
+	if e.session.open(now, link, theirs, e.replyTimeout()); e.session.carried() {
+		link.Send(&wire.Relay{})
+		if !e.session.stranded { // Its leader watches the coordinator, and to join again would be to queue again.
+			e.session.heard = now.Add(min(leaderPatience, e.cfg.DeadAfter/4))
+		}
 	}
-	e.session.open(now, link, theirs, grace)
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
 	e.memory.tenure.Secession = e.knownEdition().Secession.ID
@@ -292,6 +294,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Tenure: e.memory.tenure, Abridged: e.memory.abridged,
 	})
 	e.endSearch()
+	e.tendGroup(now)
 }
 
 func (e *Election) endSearch() {

@@ -24,9 +24,12 @@ type session struct {
 	// Heartbeats that are read between a pause of this node's and drained may have waited in the socket.
 	drained time.Time
 
-	// doubted is when the node asked for a sign of life that has yet to come, because another coordinator, caller, had summoned it.
-	doubted time.Time
-	caller  wire.Addr
+	// serial counts the sessions, since a leader's member has many on one link.
+	serial int
+	// leaderHeard is when the leader was last heard, if the session goes through one. Stranded is set if it must, because the
+	// coordinator cannot be reached.
+	leaderHeard time.Time
+	stranded    bool
 	// overdue is set in a large site if the coordinator was about to count as silent at the last tick.
 	overdue bool
 
@@ -41,9 +44,14 @@ func (s *session) interval() time.Duration { return max(s.heartbeat.Interval, re
 // open moves the session to a new link. A new coordinator gets a grace period, because it has the first reports of the
 // whole site to read.
 func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
-	s.close()
-	s.link = link
-	s.progress, s.stirred = 0, time.Time{}
+	if link != s.link {
+		s.close()
+	}
+	s.link, s.serial, s.leaderHeard = link, s.serial+1, time.Time{}
+	if link.Peer() != theirs.Coordinator || theirs.Via == link.Peer() && link.Peer().IsValid() {
+		s.leaderHeard = now
+	}
+	s.progress, s.stirred = link.Progress(), time.Time{}
 	s.coordinator = theirs.Coordinator
 	s.referral = wire.Addr{}
 	s.heartbeat.Members = theirs.Members
@@ -54,8 +62,10 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.heartbeat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
 }
 
+// carried reports whether the session goes through a leader, or did.
+func (s *session) carried() bool { return !s.leaderHeard.IsZero() }
+
 func (s *session) close() {
-	s.doubted, s.caller = time.Time{}, wire.Addr{}
 	if s.link != nil {
 		s.link.Close()
 		s.link = nil
@@ -72,7 +82,7 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silenceTimeout(s.interval()) {
 		s.jitter = max(late, s.jitter-s.jitter/16)
 	}
-	s.heard, s.doubted = now, time.Time{}
+	s.heard = now
 	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
 	if now.Before(s.drained) {
 		return
@@ -96,7 +106,7 @@ func (s *session) woke(now time.Time, pause time.Duration) {
 // lag is how late answers may be because of this node's own link. Where heartbeats are seldom, urgent reports shift them by
 // seconds, which says nothing of that.
 func (s *session) lag() time.Duration {
-	if s.heartbeat.Members > watchedAs && s.interval() >= reportInterval(s.heartbeat.Members) {
+	if s.carried() {
 		return min(s.jitter, retryPause)
 	}
 	return s.jitter
@@ -105,10 +115,11 @@ func (s *session) lag() time.Duration {
 // silent reports whether it is time to look for another coordinator. One whose heartbeats have been irregular gets
 // longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
-	if !s.doubted.IsZero() && min(now.Sub(s.doubted), s.quiet(now)) > replyTimeout(0) {
+	quiet := s.quiet(now)
+	if s.carried() && now.Sub(s.leaderHeard) > silenceTimeout(groupPulse) && now.Sub(s.stirred) > groupPulse {
 		return true
 	}
-	return s.quiet(now) > silenceTimeout(s.interval())+2*s.jitter
+	return quiet > silenceTimeout(s.interval())+2*s.jitter
 }
 
 // quiet returns for how long the coordinator has shown no sign of life. A large message that is still arriving is one,

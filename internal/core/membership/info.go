@@ -97,7 +97,7 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	e.probes.answered(now, link)
 	if theirs.Ask {
 		e.askers.add(link)
-		link.Send(e.Info())
+		link.Send(e.answer())
 	}
 	switch {
 	case e.roster != nil:
@@ -134,8 +134,7 @@ func (a *askers) inOrder() []wire.Link {
 
 // tellAskers tells the nodes that have asked whom this node follows that the answer has changed.
 func (e *Election) tellAskers() {
-	info := e.Info()
 	for _, link := range e.askers.inOrder() {
-		link.Send(info)
+		link.Send(e.answer())
 	}
 }

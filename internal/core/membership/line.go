@@ -144,6 +144,21 @@ func (l *line) byVote() (voters, voteless []wire.Addr) {
 	return voters, voteless
 }
 
+// head returns the first so many in line, but for some that are skipped. The voters come first, as they do in a search.
+func (l *line) head(length int, skipped []wire.Addr) (voters, voteless []wire.Addr) {
+	for _, r := range l.order {
+		switch {
+		case len(voters) == length:
+			return slices.Clip(voters), nil
+		case r.voteless && len(voteless) < length:
+			voteless = append(voteless, r.addr)
+		case !r.voteless && !slices.Contains(skipped, r.addr):
+			voters = append(voters, r.addr)
+		}
+	}
+	return slices.Clip(voters), slices.Clip(voteless[:min(len(voteless), length-len(voters))])
+}
+
 // addAll adds voters, and members without a vote.
 func (l *line) addAll(voters, voteless []wire.Addr) {
 	l.add(voters...)

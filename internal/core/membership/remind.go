@@ -23,7 +23,7 @@ func (r *Roster) missingSeeds() (missing []wire.Addr) {
 // Probing reports whether this node doubts its coordinator, or is one of the members that look for a missing seed. It must then be
 // ticked often. A seed that returns with an empty disk may be in reach only for a moment before it starts a second site.
 func (e *Election) Probing() bool {
-	return e.session.overdue || !e.session.doubted.IsZero() || len(e.session.heartbeat.Missing) > 0 && e.probesSeeds()
+	return e.session.overdue || len(e.session.heartbeat.Missing) > 0 && e.probesSeeds()
 }
 
 func (e *Election) probesSeeds() bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/trunk"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -21,6 +22,9 @@ type Roster struct {
 	cfg Config
 	memberSet
 	sessions map[wire.Link]*Entry
+	// trunks are in order of age, and trunkOf has each by its leader.
+	trunks  []*trunk.Trunk
+	trunkOf map[wire.Addr]*trunk.Trunk
 
 	began       time.Time
 	awake       time.Time // when it began, or its last pause ended that was long enough for members to look elsewhere
@@ -44,7 +48,6 @@ type Roster struct {
 	moved map[wire.Addr]wire.Addr
 
 	stewardship
-	summons     summons
 	memos       memos
 	abridgement *abridgement // or nil
 	round       round
@@ -75,7 +78,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
-		writes: &known.writes, stamps: map[uint64]time.Time{}, abridged: known.abridged,
+		writes: &known.writes, stamps: map[uint64]time.Time{}, abridged: known.abridged, trunkOf: map[wire.Addr]*trunk.Trunk{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
@@ -106,7 +109,6 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.abridgedAt = now.Add(-r.minority.searched)
 	r.round = round{edition: known.edition, cursor: r.log.end(), current: now}
 	r.round.edition.Number = 0 // The members' abridged rosters will do.
-	r.summons = r.newSummons(now, last)
 	r.forgetCounts()
 	r.hasMajority = r.majorityPresent()
 	r.promote(now)
@@ -233,7 +235,6 @@ func (r *Roster) tick(now time.Time) {
 	r.reviewMinority(now)
 	r.review(now)
 	r.briefStewards(now)
-	r.summon(now)
 	r.tellNews(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)

@@ -17,8 +17,8 @@ type search struct {
 	// stride is how long it waits before it asks more nodes at once, or asks again one that has answered. In a crowd that must
 	// outlast the queue at the first in line, or all the others would get one too.
 	stride time.Duration
-	// newcomer is set if the node has never been in its site, and may not start it.
-	newcomer bool
+	// inTurn is set if the hints are not all asked at once, and takesLeader if the node would have its session through one.
+	inTurn, takesLeader bool
 	// refusal is why the site has turned the node away, if it has.
 	refusal string
 	// lag is how late heartbeats were before the search. If this node's own link is the cause, every answer will be as
@@ -120,7 +120,7 @@ func (s *search) setLast(now time.Time, lost *session) {
 		s.last = lost.coordinator
 		s.lastDue = now
 	}
-	if lost.link != nil { // It may only be overloaded, and a new handshake from every member would add to that.
+	if lost.link != nil || lost.carried() && !lost.stranded { // It may only be overloaded, and a new handshake from every member would add to that.
 		s.lastDue = now.Add(s.timeout)
 	}
 }
@@ -152,7 +152,7 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		if c.info == nil || !c.info.Coordinator.IsValid() || c.info.Coordinator == s.cfg.Self {
 			continue
 		}
-		if c.info.Coordinator == c.addr || s.onlyRoute(now, c) {
+		if s.joinsThrough(now, c) {
 			return c, false
 		}
 		lead = false // Someone still hears a coordinator.
@@ -160,17 +160,30 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 	return nil, s.walk(now) && lead
 }
 
-// dueHints returns those that are to be asked by now. If a crowd of newcomers asked them all, each would get a queue as long as the
-// coordinator's. So a newcomer waits for one at first, and for twice as many after each pause. That is longer once one has accepted.
+// joinsThrough reports whether to have a session on the link to a candidate that names a coordinator. If it names another leader,
+// that one is asked.
+func (s *search) joinsThrough(now time.Time, c *candidate) bool {
+	leader := c.info.Via
+	if !s.takesLeader || !leader.IsValid() || leader == s.cfg.Self || leader != c.addr && now.Sub(c.since) > leaderPatience {
+		return c.info.Coordinator == c.addr || s.onlyRoute(now, c)
+	}
+	if other := s.candidate(now, leader); other.failed && !c.pending && now.Sub(c.asked) > retryPause {
+		s.ask(now, c) // It names another each time.
+	}
+	return leader == c.addr
+}
+
+// dueHints returns those that are to be asked by now. If a crowd asked them all, each would have the whole crowd in its queue.
+// So one of a crowd waits for one at first, and for twice as many after each pause. That is longer once one has accepted.
 func (s *search) dueHints(now time.Time) []wire.Addr {
-	if !s.newcomer {
+	if !s.inTurn {
 		return s.hints
 	}
 	pause, waiting := retryPause, 0
 	for i, addr := range s.hints {
 		switch c := s.candidate(now, addr); {
 		case c.queued(), c.info != nil && c.info.Coordinator.IsValid():
-			pause = s.stride
+			pause = crowdStride
 		case c.failed, c.info != nil:
 			continue
 		}
@@ -282,7 +295,9 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 
 // queued reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
 // again would only add to its load.
-func (c *candidate) queued() bool { return c.link != nil && c.since.IsZero() && c.link.Delivery().Accepted }
+func (c *candidate) queued() bool {
+	return c.link != nil && c.since.IsZero() && c.link.Delivery().Accepted
+}
 
 // take hands the candidate's link over, so that ending the search leaves it open.
 func (c *candidate) take() wire.Link {

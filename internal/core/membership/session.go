@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/trunk"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -139,10 +140,7 @@ func (r *Roster) beat(now time.Time, m *Entry) {
 }
 
 func (r *Roster) sendHeartbeat(m *Entry) {
-	m.standing, m.interval = r.standing(), r.interval()
-	if m.steward {
-		m.interval = r.pulse()
-	}
+	m.standing, m.interval = r.standing(), r.intervalFor(m)
 	present, all := r.Size()
 	heartbeat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: m.standing.behind, NoQuorum: m.standing.noQuorum,
@@ -205,8 +203,9 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	}
 }
 
-// closed takes the end of a session or a probe.
+// closed takes the end of a session, a trunk or a probe.
 func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
+	r.loseTrunk(now, link)
 	if m := r.sessions[link]; m != nil {
 		r.hangUp(m)
 		r.hungUp(now)
@@ -233,14 +232,21 @@ func (r *Roster) hangUp(m *Entry) {
 	r.setPresence(m, Silent)
 }
 
-// dissolve sends every member the final roster and closes its session, so that it looks for another coordinator.
+// dissolve sends every member the final roster and closes its session, so that it looks for another coordinator. A leader
+// does that for its group.
 func (r *Roster) dissolve() {
 	r.appointStewards()
 	for m := range r.all {
 		if m.Link != nil {
 			r.sendHeartbeat(m)
+		}
+		if m.Link != nil && !trunk.Carries(m.Link) {
 			m.Link.Close()
 		}
+	}
+	for _, t := range r.trunks {
+		t.Flush()
+		t.Link().Close()
 	}
 	r.probes.end()
 }

@@ -30,7 +30,7 @@
 //
 //	steward.go   which few members of a large site keep the whole roster, and watch the coordinator
 //	abridge.go   what the others keep, and how their votes confirm changes
-//	summon.go    how they hear that the coordinator is lost
+//	leader.go    how they reach the coordinator in groups, and trunks.go its end of that
 //	memo.go      how often the roster is counted
 //	admission.go what happens when the site is full
 //
@@ -72,11 +72,14 @@ type Config struct {
 	// MaxMembers, if set, is how many members this node can coordinate. It is never more than LargestSite.
 	MaxMembers int
 	// Head is how many members an abridged roster lists, and so the size above which a site is large. Zero means the default.
-	// A simulation makes it small, so that a dozen nodes act as thousands do.
+	// A simulation makes it small, and it is then also the size of a crowd, so that a dozen nodes act as thousands do.
 	Head int
 }
 
 func (c *Config) head() int { return cmp.Or(c.Head, defaultHead) }
+
+// crowd is the size above which a site's new sessions go through leaders.
+func (c *Config) crowd() int { return cmp.Or(c.Head, defaultCrowd) }
 
 // stewards is how many of the first in line keep a large site's whole roster.
 func (c *Config) stewards() int { return max(c.head()*defaultStewards/defaultHead, heirs) }

@@ -113,6 +113,7 @@ func (net *network) pass(d time.Duration) {
 					panic("the running counts are wrong")
 				}
 			}
+			n.Flush()
 		}
 	}
 }
@@ -169,7 +170,17 @@ func (net *network) carry(p *pipe) {
 }
 
 func (n *node) receive(link wire.Link, m wire.Message) {
-	if n.Receive(n.net.now, link, m) || n.Roster() == nil || n.Roster().Sender(link) == nil {
+	if bundle, ok := m.(*wire.Bundle); ok {
+		for session, m := range n.Unbundle(n.net.now, link, bundle) {
+			n.coordinate(session, m)
+		}
+	} else if !n.Receive(n.net.now, link, m) {
+		n.coordinate(link, m)
+	}
+}
+
+func (n *node) coordinate(link wire.Link, m wire.Message) {
+	if n.Roster() == nil || n.Roster().Sender(link) == nil {
 		return
 	}
 	switch m := m.(type) {

@@ -10,7 +10,7 @@ import (
 // If every member of a large site kept the roster, each join would be sent to all of them, and written by all. And if all
 // watched the coordinator closely, it would do little but answer them. So a few stewards do both for the rest: the
 // coordinator, the seeds, and the present members that are first in line. The others keep an abridged roster (abridge.go),
-// report seldom, and are called when the coordinator is lost (summon.go). In a small site, every member is a steward.
+// and report seldom. In a small site, every member is a steward.
 
 // stewardship is the coordinator's record of its stewards. It is empty in a small site.
 type stewardship struct {
@@ -104,7 +104,7 @@ func (r *Roster) briefStewards(now time.Time) {
 		r.abridgement = r.abridge()
 	}
 	r.beginRound(now)
-	for _, m := range r.stewards {
+	for _, m := range r.watchers() {
 		if m.Present() {
 			r.beat(now, m)
 		}

@@ -76,20 +76,24 @@ const (
 	// among them once in 16 million times.
 	defaultHead     = 64
 	defaultStewards = 24
+	defaultCrowd    = 256
+	// A leader offers to carry fullGroup sessions, and takes maxGroup, since more may have had its offer. The stewards alone
+	// have room for the largest site.
+	fullGroup, maxGroup = 700, 1024
+	// groupPulse is how often a leader shows its members that it is alive.
+	groupPulse = time.Second
+	// groupPatience is how long they wait for one that seeks a coordinator, beyond its own timeout.
+	groupPatience = 3 * time.Second
+	// leaderPatience is how long a node that knows of a coordinator looks for a leader, before it joins directly.
+	leaderPatience = 10 * time.Second
 	// watchedAs is the size of site whose timeouts the stewards keep, however large theirs is.
 	watchedAs = 500
 	// roundShare is the part of the site that must have changed for a round to begin early.
 	roundShare = 32
 	// maxNews is how many heartbeats one tick sends ahead of their time.
-	maxNews = 500
-	// joinTime is about what one member's join takes of its coordinator's time.
-	joinTime = 400 * time.Microsecond
-	// callTimeout is how long a member has to take a summons.
-	callTimeout = 4 * time.Second
+	maxNews = 2000
 	// crowdStride is the search.stride of a node that has never been in its site, and so may be one of thousands.
 	crowdStride = 2 * time.Second
-	// firstHints is how many nodes it asks at first.
-	firstHints = 4
 	// fullPause is the least time for which a node stays away from a site that is full.
 	fullPause = 10 * time.Second
 	// tickMargin allows for the time between two ticks.

@@ -36,6 +36,8 @@ const (
 type Config struct {
 	Self wire.Addr
 	Site string
+	// Post runs a function on the goroutine that owns the sessions.
+	Post func(func())
 	// Deliver is given each message whose contents have come. It may block.
 	Deliver func(session wire.Link, m wire.Message)
 }
@@ -100,6 +102,9 @@ func (c *Courier) Run(dialer wire.Dialer) {
 	}
 	c.workers.Wait()
 }
+
+// send sends a message from a worker.
+func (c *Courier) send(link wire.Link, m wire.Message) { c.cfg.Post(func() { link.Send(m) }) }
 
 // work starts a worker, unless the courier has stopped.
 func (c *Courier) work(job func()) {

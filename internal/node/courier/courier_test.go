@@ -110,7 +110,7 @@ func run(t *testing.T, size int, faults map[int]fault, act func(nodes []*node)) 
 		var running sync.WaitGroup
 		for i := range size {
 			n := &node{site: s, addr: wiretest.Addr(i), fault: faults[i]}
-			n.Courier = courier.New(ctx, courier.Config{Self: n.addr, Site: "a", Deliver: n.deliver})
+			n.Courier = courier.New(ctx, courier.Config{Self: n.addr, Site: "a", Post: func(f func()) { f() }, Deliver: n.deliver})
 			running.Go(func() { n.Run(n) })
 			s.nodes = append(s.nodes, n)
 		}

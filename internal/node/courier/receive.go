@@ -73,7 +73,7 @@ func (c *Courier) admit(link wire.Link, m wire.Message, job func()) {
 func (c *Courier) open(session wire.Link, p *wire.Parcel) {
 	contents := c.obtain(session, p)
 	if contents == nil {
-		session.Close()
+		c.cfg.Post(session.Close)
 		return
 	}
 	contents.Fill(wire.ListingOf(p.Inner()))
@@ -158,7 +158,7 @@ func (c *Courier) ask(x exchange, offset int, patience time.Duration) (part []by
 	c.mu.Lock()
 	c.replies[x] = reply
 	c.mu.Unlock()
-	x.link.Send(&wire.PartRequest{Digest: x.digest, Offset: offset})
+	c.send(x.link, &wire.PartRequest{Digest: x.digest, Offset: offset})
 	select {
 	case part = <-reply:
 	case <-time.After(patience):

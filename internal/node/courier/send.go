@@ -52,9 +52,9 @@ func (c *Courier) Send(session wire.Link, m wire.Message) {
 	}
 	c.work(func() {
 		if l := c.pack(wire.ContentsOf(listing)); l != nil {
-			session.Send(c.address(wire.Wrap(m), l, session.Peer()))
+			c.send(session, c.address(wire.Wrap(m), l, session.Peer()))
 		} else {
-			session.Close() // No peer would accept it.
+			c.cfg.Post(session.Close) // No peer would accept it.
 		}
 	})
 }
@@ -125,7 +125,7 @@ func (c *Courier) supply(link wire.Link, request *wire.PartRequest) {
 		most = sessionPart
 	}
 	part := c.await(request)
-	link.Send(&wire.Part{Digest: request.Digest, Bytes: part[:min(len(part), most)]})
+	c.send(link, &wire.Part{Digest: request.Digest, Bytes: part[:min(len(part), most)]})
 }
 
 // await returns what the node has of some contents from an offset on, or nothing if that does not come in time.

@@ -1,0 +1,114 @@
+package membership
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/trunk"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file is the coordinator's end of the trunks. The leaders' end is in leader.go.
+
+// Unbundle takes a bundle from a ForSite link. On a coordinator it yields each message that the election has not dealt with,
+// and the session that it came on.
+func (e *Election) Unbundle(now time.Time, link wire.Link, bundle *wire.Bundle) iter.Seq2[wire.Link, wire.Message] {
+	return func(yield func(wire.Link, wire.Message) bool) {
+		switch {
+		case e.leadership.isTrunk(link):
+			e.leadership.passBack(bundle)
+		case e.roster == nil:
+			link.Close()
+		default:
+			e.roster.unbundle(now, e.roster.trunkOver(now, link), bundle, yield)
+		}
+	}
+}
+
+// trunkOver returns the trunk that runs over a link. A new one replaces the leader's last.
+func (r *Roster) trunkOver(now time.Time, link wire.Link) *trunk.Trunk {
+	t := r.trunkOf[link.Peer()]
+	if t != nil && t.Link() == link {
+		return t
+	} else if t != nil {
+		t.Link().Close()
+		r.loseTrunk(now, t.Link())
+	}
+	t = trunk.New(link)
+	r.trunks, r.trunkOf[link.Peer()] = append(r.trunks, t), t
+	return t
+}
+
+func (r *Roster) unbundle(now time.Time, t *trunk.Trunk, bundle *wire.Bundle, yield func(wire.Link, wire.Message) bool) {
+	t.Take(bundle)
+	for _, item := range bundle.Items {
+		session := t.End(item.Channel)
+		join, joins := item.Message.(*wire.Join)
+		switch {
+		case session == nil && joins:
+			r.join(now, t.Open(item.Channel, join.Member), join)
+		case session == nil:
+		case item.Message == nil:
+			t.Closed(item.Channel)
+			r.closed(now, session, wire.Broken)
+		case !yield(session, item.Message):
+			return
+		}
+	}
+}
+
+// loseTrunk ends the sessions that a link carried, if it was a trunk.
+func (r *Roster) loseTrunk(now time.Time, link wire.Link) {
+	if t := r.trunkOf[link.Peer()]; t != nil && t.Link() == link {
+		delete(r.trunkOf, link.Peer())
+		r.trunks = without(r.trunks, t)
+		for _, session := range t.Ends() {
+			r.closed(now, session, wire.Broken)
+		}
+	}
+}
+
+// leads reports whether a member carries the sessions of others.
+func (r *Roster) leads(m *Entry) bool {
+	t := r.trunkOf[m.Addr]
+	return t != nil && t.Len() > 0
+}
+
+// watchers returns the members that have a heartbeat in every pulse: the stewards and the leaders.
+func (r *Roster) watchers() []*Entry {
+	watchers := slices.Clone(r.stewards)
+	for _, t := range r.trunks {
+		if m := r.members[t.Link().Peer()]; m != nil && !m.steward && r.leads(m) {
+			watchers = append(watchers, m)
+		}
+	}
+	return watchers
+}
+
+// intervalFor returns how often a member is to report. One that has no leader must miss its coordinator by itself.
+func (r *Roster) intervalFor(m *Entry) time.Duration {
+	switch {
+	case !m.steward && trunk.Carries(m.Link):
+		return r.interval()
+	case m.steward || r.leads(m):
+		return r.pulse()
+	}
+	direct := len(r.sessions)
+	for _, t := range r.trunks {
+		direct -= t.Len()
+	}
+	return min(r.interval(), max(r.pulse(), groupPulse, reportInterval(direct)))
+}
+
+// Flush sends what waits on the node's trunks. Call it after each batch of inputs.
+func (e *Election) Flush() {
+	if t := e.leadership.trunk; t != nil {
+		t.Flush()
+	}
+	if e.roster != nil {
+		for _, t := range e.roster.trunks {
+			t.Flush()
+		}
+	}
+}
