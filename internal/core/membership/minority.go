@@ -168,7 +168,7 @@ func (r *Roster) noteReturn(now time.Time, m *Entry) {
 
 // goOn makes the group a site of its own.
 func (r *Roster) goOn(now time.Time, lost []*Entry) {
-	r.secede(now, lost)
+	r.secede(now)
 	r.dropUnnamed()
 	var dead []*Entry
 	for _, m := range lost {
@@ -189,10 +189,16 @@ func (r *Roster) goOn(now time.Time, lost []*Entry) {
 
 // secede notes how many former machines the group lacks for a majority of them. It may lack none, if they have all said goodbye and
 // come back. Even so it awaits one, unless the missing are known to have stopped.
-func (r *Roster) secede(now time.Time, lost []*Entry) {
+func (r *Roster) secede(now time.Time) {
 	g := r.group()
 	awaited := max(r.siteSize(now).Voters/2+1-(g.lasting-g.newcomers), r.edition.Secession.Awaited)
-	if r.abridged || slices.ContainsFunc(lost, func(m *Entry) bool { return m.hasVote() && !m.exited() }) {
+	mayRun := func(m *Entry) bool { return !m.Present() && m.hasVote() && !m.exited() }
+	// One that has been dropped already still has its vote on the other side, if nobody has confirmed the change.
+	mayVote := func(c voteChange) bool {
+		m := r.members[c.addr]
+		return c.lost && (m == nil || !m.Present() && !m.exited())
+	}
+	if r.abridged || r.count(mayRun) > 0 || slices.ContainsFunc(r.line.changes, mayVote) {
 		awaited = max(awaited, 1)
 	}
 	if awaited > 0 {

@@ -138,8 +138,9 @@ func (s *sides) judge() error {
 	return nil
 }
 
-// noteQuorum notices that a coordinator's group has just gone on. A group that has most of the former machines records no
-// secession, and shows only by getting a quorum long after its election.
+// noteQuorum notices that a coordinator's group has just gone on. One that has most of the former machines records no
+// secession if the rest have stopped, and shows only by getting a quorum long after its election. Beside a side that has a
+// quorum it must record one, or it could start a second table of names.
 func (s *sides) noteQuorum(leader *node) error {
 	id, waited := leader.latestRecord().Edition.Secession.ID, s.blocked[leader] > shortGrace/2
 	s.blocked[leader] = 0
@@ -148,7 +149,10 @@ func (s *sides) noteQuorum(leader *node) error {
 		s.apart++
 		return s.mayGoOn(leader)
 	}
-	if waited && !leader.Seceded() && s.mayGoOn(leader) == nil {
+	rivals := func(n *node) bool {
+		return n != leader && !n.exited && n.Roster() != nil && n.Roster().Blocked(s.now) == "" && !n.Seceded()
+	}
+	if waited && !leader.Seceded() && !slices.ContainsFunc(s.nodes, rivals) && s.mayGoOn(leader) == nil {
 		s.apart++
 	}
 	return nil
