@@ -61,7 +61,7 @@ func (s *scanner) item(t reflect.Type) (text []byte, argument uint64) {
 	case majorBytes, majorText:
 		text = s.rest[:argument]
 		s.rest = s.rest[argument:]
-		if t != nil && t.Kind() == reflect.Slice {
+		if t != nil && t.Kind() == reflect.Slice && t != reflect.TypeFor[Items]() { // Each item is checked by itself.
 			s.bytes += len(text) * int(t.Elem().Size())
 		}
 	case majorArray:

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,9 @@ func startNode(cfg Config, remembered ...int) *lone {
 // coordinates, and node 1.
 func follower(self int, missing ...int) *lone {
 	n := startNode(config(self, 0, 1))
+	if other := n.dialer.To(everyone[1]); other != nil { // A newcomer asks one seed at a time.
+		n.Closed(n.now, other, wire.Refused)
+	}
 	n.Receive(n.now, n.dialer.To(everyone[0]), &wire.CoordinatorInfo{Coordinator: everyone[0]})
 	n.Receive(n.now, n.Session(), &wire.Heartbeat{Term: lastTerm, Reset: true, Joined: addrs(first(20)...), Missing: addrs(missing...)})
 	n.dialer.Links = nil
@@ -60,12 +64,14 @@ func TestAMemberThatWasFrozenForLongDropsItsSession(t *testing.T) {
 	}
 }
 
-func TestASessionIsRelayedOnlyOnce(t *testing.T) {
+func TestOneLinkIsCarriedAsOneSession(t *testing.T) {
 	n := follower(5)
-	link := n.hear(6, &wire.Relay{})
+	link, report := n.hear(6, &wire.Relay{}), &wire.Report{}
 	n.Receive(n.now, link, &wire.Relay{})
-	n.Receive(n.now, link, &wire.Report{})
-	if onward := n.dialer.To(everyone[0]); len(onward.Sent) != 1 || len(wiretest.Take[wire.Report](onward)) != 1 {
-		t.Errorf("the coordinator got %v, want the report alone", onward.Sent)
+	n.Receive(n.now, link, report)
+	n.Flush()
+	want := wire.Items{{Channel: 1}, {Channel: 2, Message: report}}
+	if sent := wiretest.Take[wire.Bundle](n.dialer.To(everyone[0])); len(n.dialer.Links) != 1 || len(sent) != 1 || !reflect.DeepEqual(sent[0].Items, want) {
+		t.Errorf("the coordinator got %v, want the end of the first session, and the report", sent)
 	}
 }
