@@ -75,6 +75,8 @@ type NameRequest struct {
 	Notice *NameNotice `cbor:"11,keyasint,omitzero"`
 	// Refer asks a coordinator to send a Bind to the first site that answers. If that is its own, the reply is empty.
 	Refer *Binding `cbor:"12,keyasint,omitzero"`
+	// Greeting asks any member for a report of the namespaces that it knows.
+	Greeting bool `cbor:"40,keyasint,omitzero"`
 }
 
 // Reach is how far a search goes before it is answered.

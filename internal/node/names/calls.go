@@ -211,6 +211,10 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		s.takeNotice(*r.Notice, nil)
 		reply.Report = s.report()
 		return reply, nil
+	case r.Greeting:
+		informed := s.informed() // It is read first, so that it covers the namespaces.
+		reply.Report = &wire.NameReport{Keeper: wire.Keeper{Addr: s.cfg.Self}, Namespaces: s.namespaces(), Informed: informed}
+		return reply, nil
 	case r.Report == nil && r.Place == nil && r.Refer == nil:
 		return reply, errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self)
 	}

@@ -135,6 +135,9 @@ func (s *Service) follow() {
 		if term != last {
 			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
 		}
+		if s.greetLeader() {
+			due = time.Now().Add(rand.N(spread))
+		}
 		next := due
 		if !s.noticed() && check.Before(due) {
 			next = check

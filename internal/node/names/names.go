@@ -59,8 +59,8 @@ type Config struct {
 
 // Site is what the membership knows of a node's site.
 type Site struct {
-	// Coordinator is unset while there is none.
-	Coordinator wire.Addr
+	// Coordinator is unset while there is none. Leader is the member through which the node has its session, if any.
+	Coordinator, Leader wire.Addr
 	// Isolated is set while the coordinator lacks the quorum to use the origin. Majority is set only while it has most of
 	// the last roster that was agreed, however long it has waited for the rest.
 	Isolated, Majority bool
