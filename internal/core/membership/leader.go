@@ -140,7 +140,7 @@ func (e *Election) offer(leader wire.Addr) *wire.CoordinatorInfo {
 }
 
 // answer returns what to tell a node that asks whom this one follows. In a crowded site it names a leader: this node if it has
-// room, or else one of the first in line, in turn.
+// room, or its own, or else one of the first in line, in turn.
 func (e *Election) answer() *wire.CoordinatorInfo {
 	if e.search != nil || e.SiteSize() <= e.cfg.crowd() {
 		return e.Info()
@@ -148,6 +148,9 @@ func (e *Election) answer() *wire.CoordinatorInfo {
 	fit := e.leaving == staying && !slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
 	if e.roster == nil && e.leads() && fit && len(e.leadership.channels) < fullGroup {
 		return e.offer(e.cfg.Self)
+	}
+	if leader := e.Leader(); leader.IsValid() {
+		return e.offer(leader)
 	}
 	leaders := without(without(e.likelyStewards(), e.cfg.Self), e.session.coordinator)
 	if len(leaders) == 0 {
@@ -161,7 +164,9 @@ func (e *Election) answer() *wire.CoordinatorInfo {
 func (e *Election) likelyStewards() (addrs []wire.Addr) {
 	if e.roster != nil {
 		for _, m := range e.roster.Stewards() {
-			addrs = append(addrs, m.Addr)
+			if !trunk.Carries(m.Link) {
+				addrs = append(addrs, m.Addr)
+			}
 		}
 		return addrs
 	}
