@@ -43,7 +43,7 @@ func (w *world) watch() {
 // racesDeadline watches a run with a Deadline, and reports whether it has ended.
 func (w *world) racesDeadline() (ended bool) {
 	switch w.result.sample(w); {
-	case w.faults.awaited == 0 && w.waiting == 0 && len(w.result.Waits) > 0:
+	case w.waiting == 0 && len(w.result.Waits) > 0:
 		w.stop()
 	case w.now > w.Deadline:
 		w.fail("%d pulls still wait", w.waiting)

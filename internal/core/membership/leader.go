@@ -82,7 +82,9 @@ func (e *Election) leads() bool {
 func (e *Election) carry(now time.Time, link wire.Link) {
 	l := &e.leadership
 	e.askers.remove(link)
-	if l.closed(now, link); !e.leads() || len(l.channels) >= maxGroup || e.session.coordinator == link.Peer() {
+	_, inGroup := l.channels[link]
+	room := inGroup || e.roster == nil && len(l.channels) < maxGroup
+	if l.closed(now, link); !room || !e.leads() || e.session.coordinator == link.Peer() {
 		link.Close()
 		return
 	}
