@@ -11,7 +11,7 @@ func TestAFullSetReplacesOnlyAStreamThatHasLongBeenQuiet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		open := func() *stream {
 			near, _ := net.Pipe()
-			return plain(near)
+			return local(near)
 		}
 		set, member, idler := newStreamSet(2, time.Minute), open(), open()
 		set.enter(idler)

@@ -101,9 +101,9 @@ type Entry struct {
 	knows       int    // how much of the changelog it has reported that it has
 	listed      int    // how much of the changelog it takes to have this entry as it is
 
-	// interval and standing are as in its last heartbeat.
-	interval time.Duration
-	standing standing
+	// interval and standing are as in its last heartbeat. ReportsEvery is the longest interval that it has had since its last report.
+	interval, reportsEvery time.Duration
+	standing               standing
 	// steward is set if it is in Roster.stewards, and summoner once it has been told to call others.
 	steward, summoner bool
 	// abridged is set while it has an abridged roster, with this place.
@@ -235,8 +235,10 @@ func (ms *memberSet) isPresent(addr wire.Addr) bool {
 // interval is how often the members are asked to report, unless they are stewards.
 func (ms *memberSet) interval() time.Duration { return reportInterval(len(ms.members)) + ms.stretch }
 
-// intervalOf is the interval by which a member's silence is judged. In a site that is shrinking, it may not have heard the latest.
-func (ms *memberSet) intervalOf(m *Entry) time.Duration { return max(ms.interval(), m.interval) }
+// intervalOf is the interval by which a member's silence is judged. It may not have heard of a shorter one yet.
+func (ms *memberSet) intervalOf(m *Entry) time.Duration {
+	return max(min(ms.interval(), groupPulse), m.interval, m.reportsEvery)
+}
 
 // findOrAdd returns the member with an address. If there is none, it adds a non-voter.
 func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {

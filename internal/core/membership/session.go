@@ -83,7 +83,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	}
 	first = m.nextHeartbeat.IsZero()
 	r.mayBeRunning(m)
-	m.heard, m.reported, m.slept = now, now, 0
+	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	m.saving = report.Saving
 	if m.stamp == m.sentStamp {
@@ -141,6 +141,7 @@ func (r *Roster) beat(now time.Time, m *Entry) {
 
 func (r *Roster) sendHeartbeat(m *Entry) {
 	m.standing, m.interval = r.standing(), r.intervalFor(m)
+	m.reportsEvery = max(m.reportsEvery, m.interval)
 	present, all := r.Size()
 	heartbeat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: m.standing.behind, NoQuorum: m.standing.noQuorum,
