@@ -78,7 +78,9 @@ type StoredFiles struct {
 	Added   Fingerprints `cbor:"1,keyasint,omitempty"`
 	Removed Fingerprints `cbor:"2,keyasint,omitempty"`
 	// Covered are the members that store no file beyond those of the copy and its accounts. Uncovered are those that
-	// may store anything, because they have not finished listing their files. Both replace the earlier lists.
+	// may store anything, because they have not finished listing their files. Unknown are those that are now neither.
+	// A member is listed only if that may have changed.
+	Unknown   []Addr `cbor:"7,keyasint,omitempty"`
 	Covered   []Addr `cbor:"3,keyasint,omitempty"`
 	Uncovered []Addr `cbor:"4,keyasint,omitempty"`
 	// Holders has a packed Tag for each of Added.

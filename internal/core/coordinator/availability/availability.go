@@ -64,6 +64,7 @@ type Tracker struct {
 	hearsayTerm uint64
 	// coverageChanged is set if the replicas have yet to be told which members are covered now.
 	coverageChanged bool
+	untold          []wire.Addr // the members of whom they are to be told
 	requests
 }
 

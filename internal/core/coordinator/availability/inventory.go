@@ -63,7 +63,9 @@ func (t *Tracker) SilentUnlisted() []*Member {
 func (t *Tracker) covered(m *Member) bool { return m.coveredBefore > t.situation.ForeignTerm }
 
 func (t *Tracker) setForeignTerm(term uint64) {
-	t.coverageChanged = t.coverageChanged || term != t.situation.ForeignTerm
+	if term != t.situation.ForeignTerm {
+		t.retell(t.order...)
+	}
 	t.situation.ForeignTerm = term
 	t.dropHearsayBefore(term)
 }
@@ -122,7 +124,7 @@ func (t *Tracker) setState(m *Member, state inventoryState) {
 		t.learning = slices.DeleteFunc(t.learning, func(other *Member) bool { return other == m })
 	}
 	m.state = state
-	t.coverageChanged = true
+	t.retell(m)
 	if state == complete {
 		m.coveredBefore = t.situation.ForeignTerm + 1
 	}
@@ -244,7 +246,6 @@ func (t *Tracker) Inherit(replica *wire.ReplicateBudget, alive func(wire.Addr) b
 	if replica.Stored == nil {
 		return
 	}
-	t.coverageChanged = true
 	for f, whole := range replica.Stored.Added.All() {
 		t.remember(f, whole)
 	}
@@ -258,6 +259,15 @@ func (t *Tracker) Inherit(replica *wire.ReplicateBudget, alive func(wire.Addr) b
 		if alive(addr) && t.Member(addr).state == unreported {
 			t.setState(t.Member(addr), incomplete)
 		}
+	}
+	t.retell(t.order...)
+}
+
+// retell has the replicas told again whether some members are covered.
+func (t *Tracker) retell(members ...*Member) {
+	t.coverageChanged = true
+	for _, m := range members {
+		t.untold = append(t.untold, m.Addr)
 	}
 }
 
@@ -283,13 +293,17 @@ func (t *Tracker) StoredChanges() *wire.StoredFiles {
 		}
 	}
 	t.index.changed = map[wire.Fingerprint]struct{}{} // Clearing it would keep its memory.
-	for _, m := range t.order {
-		switch {
-		case m.state == complete || t.covered(m):
-			changes.Covered = append(changes.Covered, m.Addr)
-		case m.state == incomplete:
-			changes.Uncovered = append(changes.Uncovered, m.Addr)
+	slices.SortFunc(t.untold, wire.Addr.Compare)
+	for _, addr := range slices.Compact(t.untold) {
+		switch m := t.members[addr]; {
+		case m != nil && (m.state == complete || t.covered(m)):
+			changes.Covered = append(changes.Covered, addr)
+		case m != nil && m.state == incomplete:
+			changes.Uncovered = append(changes.Uncovered, addr)
+		default:
+			changes.Unknown = append(changes.Unknown, addr)
 		}
 	}
+	t.untold = nil
 	return changes
 }

@@ -11,6 +11,7 @@ import (
 // These bound what a coordinator can make a replica remember.
 const (
 	maxAccounts  = 1 << 18
+	maxMembers   = 1 << 16
 	maxPaidWords = 1 << 21
 	maxStored    = 2 << 20 // They fit in one message.
 )
@@ -22,15 +23,16 @@ type Copy struct {
 	words    int // in the accounts' sets of pieces
 
 	// These are as in wire.StoredFiles.
-	stored             map[wire.Fingerprint]wire.StoredFile
-	covered, uncovered []wire.Addr
-	paused             []wire.Tag
+	stored  map[wire.Fingerprint]wire.StoredFile
+	covered map[wire.Addr]bool
+	paused  []wire.Tag
 }
 
 // Update applies the coordinator's latest changes.
 func (c *Copy) Update(m *wire.ReplicateBudget) {
 	if m.Reset || c.accounts == nil {
 		*c = Copy{accounts: map[source.Key]wire.Account{}, stored: map[wire.Fingerprint]wire.StoredFile{}}
+		c.covered = map[wire.Addr]bool{}
 	}
 	if m.Stored != nil {
 		c.updateStored(m.Stored)
@@ -59,13 +61,26 @@ func (c *Copy) updateStored(update *wire.StoredFiles) {
 			c.stored[f] = file
 		}
 	}
-	c.covered = update.Covered
-	c.uncovered = update.Uncovered
+	for _, addr := range update.Unknown {
+		delete(c.covered, addr)
+	}
+	for i, addr := range slices.Concat(update.Covered, update.Uncovered) {
+		if _, known := c.covered[addr]; known || len(c.covered) < maxMembers {
+			c.covered[addr] = i < len(update.Covered)
+		}
+	}
 }
 
 // Stored returns the copy's stored files.
 func (c *Copy) Stored() *wire.StoredFiles {
-	files := &wire.StoredFiles{Covered: c.covered, Uncovered: c.uncovered, Paused: c.paused}
+	files := &wire.StoredFiles{Paused: c.paused}
+	for _, addr := range slices.SortedFunc(maps.Keys(c.covered), wire.Addr.Compare) {
+		if c.covered[addr] {
+			files.Covered = append(files.Covered, addr)
+		} else {
+			files.Uncovered = append(files.Uncovered, addr)
+		}
+	}
 	for _, f := range slices.Sorted(maps.Keys(c.stored)) {
 		files.Add(f, c.stored[f])
 	}
