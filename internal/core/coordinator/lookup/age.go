@@ -90,6 +90,7 @@ func (b *Broker) tell(now time.Time, q *query, member wire.Addr) {
 	answer.NoRoute = answer.Remembered && !b.seenToFail(now, q, member)
 	q.told[member] = true
 	b.send(q, member, answer)
+	delete(q.askings, member)
 }
 
 // send gives a member its final answer.
@@ -97,6 +98,5 @@ func (b *Broker) send(q *query, member wire.Addr, answer wire.Answer) {
 	asked := q.askings[member]
 	answer.Stamp, answer.Age = asked.stamp, source.Elapsed(answer.Asked, asked.arrived)
 	answer.Asked = time.Time{}
-	delete(q.askings, member)
 	b.site.Send(member, &answer)
 }
