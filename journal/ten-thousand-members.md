@@ -8,3 +8,5 @@ On one machine, 10,000 light members joined a real coordinator and outlived two 
 calls about names. So that run cannot say whether 10,000 whole daemons make one site within 60 s, take a release at its floor, or leave the
 origin link idle for under 5 s when the coordinator vanishes. They need about 130 GB with their pulls, and each a share of a core.
 The smallest cluster that answers it is 16 machines of 8 cores, and two of 2 cores for the seeds and the hub, so that the coordinator can be cut off alone.
+
+The second question, on the same cluster: leaders cut a takeover from 7.4 s to 2.9 s with light members. Do they meet the three targets with whole daemons, where the flat design did not?
