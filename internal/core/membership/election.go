@@ -32,6 +32,7 @@ type Election struct {
 	probes probes // to missing seeds
 
 	leadership leadership
+	standby    *standby
 	referrals  int // how many askers it has sent to other leaders
 }
 
@@ -39,7 +40,7 @@ type Election struct {
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
-	e.leadership.channels = map[wire.Link]uint64{}
+	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
@@ -108,9 +109,7 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 }
 
 func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
-	if e.session.carried() {
-		e.session.leaderHeard = now
-	}
+	e.session.hearLeader(now)
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		e.memory.hear(now, e.cfg.Self, m)
@@ -161,6 +160,7 @@ func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 	e.askers.remove(link)
 	e.probes.finish(link)
 	e.leadership.closed(now, link)
+	e.standby.links = without(e.standby.links, link)
 	switch {
 	case link == e.session.link:
 		e.loseSession(now)
@@ -189,11 +189,12 @@ func (e *Election) Tick(now time.Time) {
 		case e.roster.reviewUplinks(now):
 			e.stepDown(now)
 		}
-	case e.search != nil || e.session.silent(now):
+	case e.search != nil || e.session.silent(now) || e.outvoted(now):
 		e.seek(now)
 	}
 	e.session.overdue = e.session.heartbeat.Members > e.cfg.head() && e.session.quiet(now) > 2*e.Interval()
 	e.tendGroup(now)
+	e.tendStandby(now)
 	e.probeSeeds(now)
 }
 
@@ -230,7 +231,7 @@ func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 }
 
 func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
-	s := newSearch(now, e.cfg, e.dialer, e.ahead(), e.replyTimeout(), e.session.lag())
+	s := newSearch(now, e.cfg, e.standby, e.ahead(), e.replyTimeout(), e.session.lag())
 	s.reserve = e.inReserve()
 	s.setLast(now, &e.session)
 	newcomer := e.memory.line.size() == 0 && !e.eligible()
@@ -242,6 +243,7 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	inCrowd := newcomer || e.memory.abridged && e.SiteSize() > e.cfg.crowd()
 	if inCrowd {
 		s.ahead = e.cfg.shuffle(s.ahead)
+		s.stride = max(s.stride, min(reportInterval(e.SiteSize()), crowdStride))
 	}
 	if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
 		hints = slices.Concat(e.cfg.Contacts, hints)

@@ -28,8 +28,9 @@ type session struct {
 	serial int
 	// leaderHeard is when the leader was last heard, if the session goes through one. Stranded is set if it must, because the
 	// coordinator cannot be reached.
-	leaderHeard time.Time
-	stranded    bool
+	leaderHeard  time.Time
+	stranded     bool
+	leaderJitter time.Duration // as jitter
 	// overdue is set in a large site if the coordinator was about to count as silent at the last tick.
 	overdue bool
 
@@ -64,6 +65,20 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 
 // carried reports whether the session goes through a leader, or did.
 func (s *session) carried() bool { return !s.leaderHeard.IsZero() }
+
+// hearLeader takes any message from the session's link.
+func (s *session) hearLeader(now time.Time) {
+	if s.carried() {
+		late := min(now.Sub(s.leaderHeard)-groupPulse, maxLag)
+		s.leaderHeard, s.leaderJitter = now, max(late, s.leaderJitter-s.leaderJitter/32)
+	}
+}
+
+// leaderTimeout is how long a leader may be silent. A larger site can wait longer, since a group is less of what is under way, and
+// a congested network would have more handshakes to carry.
+func (s *session) leaderTimeout() time.Duration {
+	return silenceTimeout(min(max(groupPulse, s.interval()/4), 2*groupPulse)) + 2*s.leaderJitter
+}
 
 func (s *session) close() {
 	if s.link != nil {
@@ -116,7 +131,7 @@ func (s *session) lag() time.Duration {
 // longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
 	quiet := s.quiet(now)
-	if s.carried() && now.Sub(s.leaderHeard) > silenceTimeout(groupPulse) && now.Sub(s.stirred) > groupPulse {
+	if s.carried() && now.Sub(s.leaderHeard) > s.leaderTimeout() && now.Sub(s.stirred) > groupPulse {
 		return true
 	}
 	return quiet > silenceTimeout(s.interval())+2*s.jitter

@@ -89,7 +89,7 @@ func (e *Election) carry(now time.Time, link wire.Link) {
 		return
 	}
 	if e.dropOldTrunk(now); l.trunk == nil {
-		l.trunk = trunk.New(e.dialer.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
+		l.trunk = trunk.New(e.standby.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
 	}
 	l.last++
 	l.channels[link] = l.last
@@ -147,14 +147,16 @@ func (e *Election) answer() *wire.CoordinatorInfo {
 	if e.search != nil || e.SiteSize() <= e.cfg.crowd() {
 		return e.Info()
 	}
-	fit := e.leaving == staying && !slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
+	fit := e.leaving == staying && !e.cfg.isDoor(e.cfg.Self) && !slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
 	if e.roster == nil && e.leads() && fit && len(e.leadership.channels) < fullGroup {
 		return e.offer(e.cfg.Self)
 	}
 	if leader := e.Leader(); leader.IsValid() {
 		return e.offer(leader)
 	}
-	leaders := without(without(e.likelyStewards(), e.cfg.Self), e.session.coordinator)
+	leaders := slices.DeleteFunc(e.likelyStewards(), func(addr wire.Addr) bool {
+		return addr == e.cfg.Self || addr == e.session.coordinator || e.cfg.isDoor(addr)
+	})
 	if len(leaders) == 0 {
 		return e.Info()
 	}

@@ -128,6 +128,8 @@ func (r *Roster) probeAbsent(now time.Time) {
 	if len(r.unprobed) > defaultHead { // So many are not sorted again until they have had their turns. A rival cannot wait for that.
 		r.probeInTurn(now, []wire.Addr{r.predecessor})
 		r.probeInTurn(now, []wire.Addr{r.rival.addr})
+		first, _ := r.line.head(heirs, nil)
+		r.probeInTurn(now, first)
 	} else {
 		r.unprobed = r.absent(now)
 		slices.SortStableFunc(r.unprobed, r.probes.compareTurns)
@@ -141,8 +143,13 @@ func (r *Roster) probeInTurn(now time.Time, addrs []wire.Addr) {
 		return
 	}
 	if addr := addrs[int(now.Sub(r.began)/probePause)%len(addrs)]; r.isSought(addr) {
-		r.probe(now, addr)
+		r.probeSoon(now, addr)
 	}
+}
+
+// probeSoon probes an address that may be a rival's, however many members are absent.
+func (r *Roster) probeSoon(now time.Time, addr wire.Addr) {
+	r.probes.start(now, addr, pace{probePause, probeTimeout}, r.info)
 }
 
 // probeNext starts as many of this tick's probes as there is room for.
@@ -163,7 +170,11 @@ func (r *Roster) absent(now time.Time) []wire.Addr {
 	sought := slices.Concat([]wire.Addr{r.predecessor, r.rival.addr}, r.tombstones.fresh())
 	// In a coordinator's first moments its members are on their way to it anyway.
 	if r.present < len(r.members) && (!r.phase.starting() || now.Sub(r.began) > retryPause) {
-		sought = append(sought, r.line.addrs()...)
+		for m, present := range r.All() {
+			if !present {
+				sought = append(sought, m.Addr)
+			}
+		}
 	}
 	return slices.DeleteFunc(sought, func(addr wire.Addr) bool { return !r.isSought(addr) })
 }

@@ -39,7 +39,7 @@ func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordinato
 		return false
 	}
 	if !r.rival.confirmed(now, link.Peer(), theirs) {
-		r.probe(now, theirs.Coordinator)
+		r.probeSoon(now, theirs.Coordinator)
 		return false
 	}
 	return outranks(theirs, r.info())

@@ -163,12 +163,17 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 // joinsThrough reports whether to have a session on the link to a candidate that names a coordinator. If it names another leader,
 // that one is asked.
 func (s *search) joinsThrough(now time.Time, c *candidate) bool {
-	leader := c.info.Via
-	if !s.takesLeader || !leader.IsValid() || leader == s.cfg.Self || leader != c.addr && now.Sub(c.since) > leaderPatience {
+	leader, patience := c.info.Via, leaderPatience+2*reportInterval(c.info.Members)
+	if !s.takesLeader || !leader.IsValid() || leader == s.cfg.Self || leader != c.addr && now.Sub(c.since) > patience {
 		return c.info.Coordinator == c.addr || s.onlyRoute(now, c)
 	}
-	if other := s.candidate(now, leader); other.failed && !c.pending && now.Sub(c.asked) > retryPause {
-		s.ask(now, c) // It names another each time.
+	// It names another each time that it is asked, so that waits while this one may only be busy.
+	switch other := s.candidate(now, leader); {
+	case c.pending:
+	case other.link == nil && now.Sub(c.asked) > retryPause:
+		s.ask(now, c)
+	case other.queued() && now.Sub(other.asked) < 2*crowdStride:
+		c.asked = now.Add(retryPause - s.stride)
 	}
 	return leader == c.addr
 }

@@ -86,5 +86,10 @@ func (c *Config) stewards() int { return max(c.head()*defaultStewards/defaultHea
 
 func (c *Config) isSeed(addr wire.Addr) bool { return slices.Contains(c.Seeds, addr) }
 
+// isDoor reports whether a node is one of a few seeds, and so has a large share of all newcomers to answer.
+func (c *Config) isDoor(addr wire.Addr) bool {
+	return len(c.Seeds) <= maxMissingSeeds && c.isSeed(addr)
+}
+
 // longPause is the longest pause after which a member is sure not to have been declared dead, with room for a report to be late.
 func (c *Config) longPause() time.Duration { return c.DeadAfter * 2 / 3 }

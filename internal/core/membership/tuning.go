@@ -83,9 +83,12 @@ const (
 	// groupPulse is how often a leader shows its members that it is alive.
 	groupPulse = time.Second
 	// groupPatience is how long they wait for one that seeks a coordinator, beyond its own timeout.
-	groupPatience = 3 * time.Second
-	// leaderPatience is how long a node that knows of a coordinator looks for a leader, before it joins directly.
+	groupPatience = 10 * time.Second
+	// leaderPatience is how long a node that knows of a coordinator looks for a leader, before it joins directly. In a
+	// larger site it looks for longer, since that has more leaders, and its coordinator less time.
 	leaderPatience = 10 * time.Second
+	// A leader has standbyLinks ready, and looks at them once in each standbyPause.
+	standbyLinks, standbyPause = 2, 2 * time.Second
 	// watchedAs is the size of site whose timeouts the stewards keep, however large theirs is.
 	watchedAs = 500
 	// roundShare is the part of the site that must have changed for a round to begin early.
