@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/user"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/cli/watch"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -44,6 +46,7 @@ type releaseOptions struct {
 	publishOptions
 	filter source.Filter
 	keep   int
+	part   string
 }
 
 // releaseReport is the JSON that those commands print.
@@ -71,15 +74,20 @@ and the command names each one.
 
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
+
+With --part, run one command for each part, at the same time, on any machines.
+Each waits until the whole is published, and prints the identifier of the whole.
 ` + publisherHelp + exitHelp,
 		Example: `  kettle publish checkpoints/900 team/policy@step-900
-  kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'`,
+  kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'
+  kettle publish checkpoints/902 team/policy@step-902 --part $((RANK + 1))/$WORLD_SIZE`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error { return runPublish(cmd, opts, args[0], args[1]) },
 	}
 	f := cmd.Flags()
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "take only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
+	f.StringVar(&opts.part, "part", "", "PATH is part `I/N` of the release, and other commands have the rest")
 	f.IntVar(&opts.keep, "keep", 0, "then unpublish all but the latest `N` tags of the name (default all stay)")
 	opts.addFlags(cmd)
 	return cmd
@@ -138,9 +146,19 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 	if cmd.Flags().Changed("keep") && opts.keep < 1 {
 		return errcode.New(errcode.Invalid, "--keep counts the new tag too, so it must be at least 1")
 	}
+	var part source.Part
+	if cmd.Flags().Changed("part") {
+		if part, err = source.ParsePart(opts.part); err != nil {
+			return err
+		}
+		// The part of a trainer that has been killed must not wait on for the parts of its next run.
+		ctx, cancel := watch.WhileRead(cmd.Context(), cmd.OutOrStdout())
+		defer cancel()
+		cmd.SetContext(ctx)
+	}
 	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
-	if err != nil {
-		return err
+	if emptyPart := part.Count > 0 && errors.Is(err, errNoFiles); err != nil && !emptyPart {
+		return explainEnd(cmd.Context(), err, 0, "")
 	}
 	files, closeFiles, err := openAdditions(entries)
 	defer closeFiles()
@@ -148,10 +166,10 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		return err
 	}
 	var report releaseReport
-	retired, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
-			report.Publication, err = node.Publish(ctx, target, files, folder, waiting, func() (err error) {
+			report.Publication, err = node.Publish(ctx, target, part, files, folder, waiting, func() (err error) {
 				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
 					report.LeftOut, err = scan.LeftOut(ctx, path)
 				}
@@ -196,7 +214,7 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 	if err != nil {
 		return err
 	}
-	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	outcome, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
 		return node.Unpublish(ctx, target, waiting)
 	})
@@ -210,7 +228,7 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 }
 
 func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
-	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	outcome, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
 		return node.Drain(ctx, undo, waiting)
 	})
@@ -226,15 +244,15 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 	return opts.report(cmd, releaseReport{Publication: outcome})
 }
 
-// change calls the daemon, and again if that restarts. All these commands are safe to repeat.
-func (o publishOptions) change(cmd *cobra.Command,
-	call func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error),
-) (outcome local.Publication, _ error) {
-	settings, err := clientSettings(cmd, cmd.Flags())
+// callDaemon calls the daemon, and again if that restarts. So the call must be safe to repeat.
+func callDaemon[T any](cmd *cobra.Command, timeout time.Duration,
+	call func(ctx context.Context, node local.Client, waiting func(string)) (T, error),
+) (outcome T, _ error) {
+	settings, err := clientSettings(cmd, clientFlags(cmd))
 	if err != nil {
 		return outcome, err
 	}
-	ctx, cancel, err := limit(cmd.Context(), o.timeout)
+	ctx, cancel, err := limit(cmd.Context(), timeout)
 	if err != nil {
 		return outcome, err
 	}
@@ -245,17 +263,14 @@ func (o publishOptions) change(cmd *cobra.Command,
 		return err
 	})
 	if lacking := display.Close(); err != nil {
-		return outcome, explainEnd(ctx, err, o.timeout, lacking)
+		return outcome, explainEnd(ctx, err, timeout, lacking)
 	}
 	return outcome, nil
 }
 
 // report names the sites that have not heard, and prints the JSON if that was asked for.
 func (o publishOptions) report(cmd *cobra.Command, outcome releaseReport) error {
-	if len(outcome.Unanswered) > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s did not answer, and will hear of this later.\n",
-			progress.Printable(pull.NameSites(outcome.Unanswered)))
-	}
+	noteUnheard(cmd, outcome.Unanswered)
 	if outcome.Caveat != "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Note that %s.\n", progress.Printable(outcome.Caveat))
 	}
@@ -263,6 +278,12 @@ func (o publishOptions) report(cmd *cobra.Command, outcome releaseReport) error 
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
 	}
 	return nil
+}
+
+func noteUnheard(cmd *cobra.Command, sites []string) {
+	if len(sites) > 0 {
+		cmd.PrintErrf("%s did not answer, and will hear of this later.\n", progress.Printable(pull.NameSites(sites)))
+	}
 }
 
 // userIDs reads the values of --publisher.
