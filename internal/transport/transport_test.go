@@ -295,7 +295,7 @@ func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
 	}
 }
 
-func TestTheQuietestLinkMakesRoom(t *testing.T) {
+func TestTheQuietestLinkMakesRoomOnceItsTenureIsOver(t *testing.T) {
 	caller, callee := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
 	callee.accepted.mu.Lock()
 	callee.accepted.limit = 2
@@ -308,6 +308,13 @@ func TestTheQuietestLinkMakesRoom(t *testing.T) {
 	dial := func() wire.Link { return caller.Dial(callee.cfg.Self, "a", wire.ForSite) }
 	oldest, quiet := speak(dial()), speak(dial())
 	speak(oldest)
+	newcomer := dial()
+	if _, ended := expect[wire.Cause](caller); ended != newcomer {
+		t.Error("a link that is in use was ended for a newcomer")
+	}
+	callee.accepted.mu.Lock()
+	callee.accepted.tenure = 0
+	callee.accepted.mu.Unlock()
 	dial()
 	if _, ended := expect[wire.Cause](caller); ended != quiet {
 		t.Error("a link other than the quietest was ended")
