@@ -10,3 +10,5 @@ origin link idle for under 5 s when the coordinator vanishes. They need about 13
 The smallest cluster that answers it is 16 machines of 8 cores, and two of 2 cores for the seeds and the hub, so that the coordinator can be cut off alone.
 
 The second question, on the same cluster: leaders cut a takeover from 7.4 s to 2.9 s with light members. Do they meet the three targets with whole daemons, where the flat design did not?
+
+The third: that run's congestion, which one machine does not show, split the site between two successors, and made members leave healthy leaders. Do the cures work there?
