@@ -93,7 +93,8 @@ func (m *Machine) Ignored() <-chan struct{} { return m.ignored }
 
 func (m *Machine) command(args []string) *exec.Cmd {
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env = append([]string{"HOME=" + string(m.Disk)}, m.lab.Env...)
+	// A pull that starts before its daemon must know that it is in a site, or it would go to the public hub alone.
+	cmd.Env = append([]string{"HOME=" + string(m.Disk), "KETTLE_SITE=" + m.Node.Site, "KETTLE_HUB=" + m.Node.Hub}, m.lab.Env...)
 	return cmd
 }
 
