@@ -79,7 +79,7 @@ func (c lookupSite) Unreached() (names []string) {
 		}
 	}
 	if away.Unnamed {
-		names = append(names, "more that have left")
+		names = append(names, "machines that have left")
 	}
 	return names
 }

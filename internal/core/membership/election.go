@@ -235,12 +235,13 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	s.reserve = e.inReserve()
 	s.setLast(now, &e.session)
 	newcomer := e.memory.line.size() == 0 && !e.eligible()
-	s.takesLeader = (newcomer || e.memory.abridged) && e.leaving == staying && !e.cfg.isSeed(e.cfg.Self)
+	ordinary := e.memory.abridged && len(e.leadership.channels) == 0 // It is neither a steward nor a leader.
+	s.takesLeader = (newcomer || ordinary) && e.leaving == staying && !e.cfg.isSeed(e.cfg.Self)
 	if newcomer {
 		s.stride = crowdStride
 	}
 	// Any node that is ahead and answers will do, so a crowd need not all ask the same.
-	inCrowd := newcomer || e.memory.abridged && e.SiteSize() > e.cfg.crowd()
+	inCrowd := newcomer || ordinary && e.SiteSize() > e.cfg.crowd()
 	if inCrowd {
 		s.ahead = e.cfg.shuffle(s.ahead)
 		s.stride = max(s.stride, min(reportInterval(e.SiteSize()), crowdStride))

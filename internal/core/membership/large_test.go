@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // smallHead makes a site of a few dozen large, with four stewards besides its seeds.
@@ -25,8 +26,13 @@ func bootLarge(size int, off ...int) *network {
 	for _, n := range net.nodes {
 		n.cfg.Head, n.cfg.SplitWait, n.keeps = smallHead, membership.Forever, 0
 	}
-	net.start(span(0, size)...)
-	net.kill(off...)
+	net.kill(span(0, size)...)
+	for i := range size { // They start apart, so that the later ones find a crowd.
+		if !slices.Contains(off, i) {
+			net.start(i)
+			net.pass(2 * tick)
+		}
+	}
 	net.pass(settle)
 	return net
 }
@@ -78,6 +84,43 @@ func TestATakeoverRewritesOnlyTheRostersOfStewards(t *testing.T) {
 	}
 	if writers > smallHead { // One that joins early may be a steward for a moment.
 		t.Errorf("the writes went from %v to %v", before, after)
+	}
+}
+
+func TestGroupsKeepTheirLeadersThroughATakeover(t *testing.T) {
+	net := bootLarge(40, span(1, 5)...)
+	net.start(span(1, 5)...) // They become the stewards, so the leaders have abridged rosters.
+	net.pass(settle)
+	links := map[*node]wire.Link{}
+	for _, n := range net.nodes {
+		if n.Leader().IsValid() {
+			links[n] = n.Session()
+		}
+	}
+	net.split(0)
+	net.pass(settle)
+	net.wantSite(t, "without the coordinator", span(1, 40)...)
+	kept := 0
+	for n, link := range links {
+		if n.Session() == link {
+			kept++
+		}
+	}
+	if kept < 20 || kept < len(links)-1 {
+		t.Errorf("%d of %d members have kept the links to their leaders", kept, len(links))
+	}
+}
+
+func TestAGroupOutlivesItsLeader(t *testing.T) {
+	for name, lose := range map[string]func(*network, ...int){"cut off": (*network).split, "killed": (*network).kill} {
+		net := bootLarge(40)
+		leader := slices.IndexFunc(net.nodes, func(n *node) bool { return n.cfg.Self == net.nodes[39].Leader() })
+		if leader < 0 {
+			t.Fatal("the last to join has no leader")
+		}
+		lose(net, leader)
+		net.pass(settle)
+		net.wantSite(t, name, slices.Delete(span(0, 40), leader, leader+1)...)
 	}
 }
 

@@ -106,6 +106,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	if r.phase == takingOver && last.heard.Before(now) {
 		r.minority.searched = now.Sub(last.heard)
 	}
+	r.briefedSize = len(r.members)
 	r.abridgedAt = now.Add(-r.minority.searched)
 	r.round = round{edition: known.edition, cursor: r.log.end(), current: now}
 	r.round.edition.Number = 0 // The members' abridged rosters will do.

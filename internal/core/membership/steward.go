@@ -17,6 +17,10 @@ type stewardship struct {
 	// stewards are in order of succession, but for the seeds and those that have joined since the last tick.
 	stewards     []*Entry
 	nextBriefing time.Time
+	// briefedSize is how many members there were at the last briefing. A rush lasts until some time after many have joined between two.
+	briefedSize int
+	rushUntil   time.Time
+	rush        bool
 }
 
 // large reports whether only some of the members are stewards.
@@ -100,6 +104,10 @@ func (r *Roster) briefStewards(now time.Time) {
 		return
 	}
 	r.nextBriefing = now.Add(r.pulse() - tickMargin)
+	if len(r.members) > r.briefedSize+rushSize {
+		r.rushUntil = now.Add(rushLife)
+	}
+	r.briefedSize, r.rush = len(r.members), now.Before(r.rushUntil)
 	if a := r.abridgement; a == nil || a.edition != r.edition.Edition || a.digest != r.line.digest {
 		r.abridgement = r.abridge()
 	}

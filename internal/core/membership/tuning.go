@@ -89,6 +89,8 @@ const (
 	leaderPatience = 10 * time.Second
 	// A leader has standbyLinks ready, and looks at them once in each standbyPause.
 	standbyLinks, standbyPause = 2, 2 * time.Second
+	// When rushSize members join between two briefings, the watchers allow for late heartbeats for rushLife.
+	rushSize, rushLife = 32, 5 * time.Second
 	// watchedAs is the size of site whose timeouts the stewards keep, however large theirs is.
 	watchedAs = 500
 	// roundShare is the part of the site that must have changed for a round to begin early.

@@ -82,6 +82,10 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 }
 
 func readEntry(entry string, record *membership.Record) {
+	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) { // Most lines are voters.
+		record.Members = append(record.Members, addr)
+		return
+	}
 	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
 		return
 	}
