@@ -75,7 +75,11 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		findings = append(findings, find("seeds", Warning, "%v", err))
 	}
 	if len(members) > 0 {
-		findings = append(findings, summarise("members", members, true))
+		f := summarise("members", members, true)
+		if state.ReadRoster(e.Data, e.Site).Abridged {
+			f.Message += "\nthis machine lists only some of a large site; `kettle nodes` asks them all"
+		}
+		findings = append(findings, f)
 	}
 	all := slices.Concat(seeds, members)
 	for _, site := range slices.Sorted(maps.Keys(remotes)) {

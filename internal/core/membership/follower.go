@@ -134,6 +134,9 @@ func (s *session) silent(now time.Time) bool {
 	if s.carried() && now.Sub(s.leaderHeard) > s.leaderTimeout() && now.Sub(s.stirred) > groupPulse {
 		return true
 	}
+	if s.carried() && !s.stranded { // Its leader has the time to find the next coordinator first.
+		quiet -= maxLag
+	}
 	return quiet > silenceTimeout(s.interval())+2*s.jitter
 }
 
