@@ -104,8 +104,8 @@ type Entry struct {
 	// interval and standing are as in its last heartbeat. ReportsEvery is the longest interval that it has had since its last report.
 	interval, reportsEvery time.Duration
 	standing               standing
-	// steward is set if it is in Roster.stewards, and summoner once it has been told to call others.
-	steward, summoner bool
+	// steward is set if it is in Roster.stewards.
+	steward bool
 	// abridged is set while it has an abridged roster, with this place.
 	abridged bool
 	place    place
