@@ -12,3 +12,5 @@ The smallest cluster that answers it is 16 machines of 8 cores, and two of 2 cor
 The second question, on the same cluster: leaders cut a takeover from 7.4 s to 2.9 s with light members. Do they meet the three targets with whole daemons, where the flat design did not?
 
 The third: that run's congestion, which one machine does not show, split the site between two successors, and made members leave healthy leaders. Do the cures work there?
+
+The fourth: the third run showed leaders dismissing their groups in a takeover, and a false takeover in a cold start. With those cured, are the targets met, and do fewer leases at once help?
