@@ -55,6 +55,9 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	// Has a dozen nodes act as thousands do, with stewards and abridged rosters. Off because the other draws would then leave out
 	// what small sites do. Use it, with 4 to 8, after any change to membership. See journal/ten-thousand-members.md.
 	head := cmd.Flags().Int("head", 0, "have sites of more than so many nodes abridge their rosters")
+	// Tries gateways under every fault; its yield was not measured. Off so that a seed keeps its schedule. Use it after a change
+	// to the swarm or to introductions. See journal/one-copy-into-a-rack.md.
+	racks := cmd.Flags().Bool("racks", false, "put the machines in racks of random sizes")
 	draw := func(seed uint64) sim.Scenario {
 		switch {
 		case *loss:
@@ -80,6 +83,9 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 		s.GiveUpAfter = cmp.Or(*giveUpAfter, s.GiveUpAfter)
 		if *spot {
 			s = s.WithSpot()
+		}
+		if *racks {
+			s = s.WithRacks()
 		}
 		if *deep {
 			s.ThinWindow = 64 << 10

@@ -110,6 +110,8 @@ type Node struct {
 	receipts  receipts
 	paused    *wire.ReplicateBudget // or nil; see keepPaused
 	giveUp    giveUp
+	// needsReviewed is when the open files were last searched for some that need peers.
+	needsReviewed time.Time
 	// inTouch is when the node last had a coordinator with a quorum, or no leases.
 	inTouch time.Time
 	// lentRecords has the pieces that the node has fetched for other sites.
@@ -132,7 +134,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	n.lentRecords = map[source.Key]*lentRecord{}
 	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
-		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
+		Self: cfg.Site.Self, Site: cfg.Site.Name, Rack: cfg.Site.Rack, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
 		EnsureOpen: n.EnsureOpen, Returned: n.Returned,
 	})
 	n.swarm.Wake(now)

@@ -14,6 +14,36 @@ type Bitfield struct {
 	Wants bool `cbor:"4,keyasint,omitzero"`
 	// Ask requests a Bitfield or a Decline in return.
 	Ask bool `cbor:"5,keyasint,omitzero"`
+	// Rack stands for the name of the sender's rack, if it has one. Gateway is set if it takes the file from other racks.
+	Rack    uint32 `cbor:"6,keyasint,omitzero"`
+	Gateway bool   `cbor:"7,keyasint,omitzero"`
+}
+
+// Bringing lists the pieces that a gateway is now taking from other racks, for another gateway of its own.
+type Bringing struct {
+	Key    source.Key `cbor:"1,keyasint"`
+	Pieces []int      `cbor:"2,keyasint,omitempty"`
+	// Bids are those that it will take unless an answer lists them.
+	Bids []int `cbor:"3,keyasint,omitempty"`
+	// Serial counts the sender's bids, and asks for an answer when it rises. Heard is the receiver's last Serial.
+	Serial uint32 `cbor:"4,keyasint,omitzero"`
+	Heard  uint32 `cbor:"5,keyasint,omitzero"`
+}
+
+// Exported tells the other gateways of the sender's rack that a piece has left it.
+type Exported struct {
+	Key   source.Key `cbor:"1,keyasint"`
+	Index int        `cbor:"2,keyasint,omitzero"`
+}
+
+func (m *Exported) valid() bool { return inFile(m.Key, m.Index) }
+
+// MaxBringing bounds each list of a Bringing.
+const MaxBringing = 256
+
+func (m *Bringing) valid() bool {
+	exists := func(piece int) bool { return inFile(m.Key, piece) }
+	return upTo(MaxBringing, m.Pieces, exists) && upTo(MaxBringing, m.Bids, exists)
 }
 
 // Decline says that the sender neither holds nor wants a file.
@@ -38,18 +68,24 @@ type Request struct {
 	Offset int64 `cbor:"5,keyasint,omitzero"`
 	// Usual is how fast one supplier usually sends to the sender, in bytes a second, or zero if that is unknown.
 	Usual int64 `cbor:"6,keyasint,omitzero"`
+	// Release is a part of Want.Release, by which a holder shares out its uplink.
+	Release uint32 `cbor:"7,keyasint,omitzero"`
 }
 
 // Busy ends a request for which the sender's link has no room. The sender has put its
 // peer in line, and a Ready follows when the peer's turn comes.
 type Busy struct {
 	ID uint32 `cbor:"1,keyasint"`
+	// Exporting says that other racks are waiting for pieces that only the sender has.
+	Exporting bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Ready says that the sender has reserved an upload slot for one request. The answer is a Request or a Pass.
 type Ready struct {
 	// Key, if set, is a file with pieces that the sender has not yet passed on to anyone.
 	Key source.Key `cbor:"1,keyasint,omitzero"`
+	// Pieces, if set, are those of that file that have yet to leave the sender's rack.
+	Pieces Bits `cbor:"2,keyasint,omitempty"`
 }
 
 // Pass gives up the room that a Ready reserved, and the sender's place in line.

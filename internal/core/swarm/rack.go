@@ -1,0 +1,167 @@
+package swarm
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Each piece should enter a rack once. So most nodes trade only with their mates, the nodes of their own rack, and the
+// coordinator appoints a few gateways, which also take pieces from outside. A rack's gateways are all neighbours, and
+// divide the work with no leader:
+//
+//   - none asks outside for a piece that a sound mate has, or that another has said it is bringing;
+//   - each has a share of the pieces, for which it asks at once;
+//   - when a link has nothing more of its share to offer, it bids for another piece, and asks for that once the others have
+//     answered (bid.go). So no two ask at once, however slow their messages, and the work goes to those that are fast;
+//   - if a piece takes much longer to come than is usual, another steps in.
+
+// entry is a gateway's state for bringing one file into its rack.
+type entry struct {
+	// share are its own pieces, as the given one of so many gateways.
+	share           *bitset.BitSet
+	place, gateways uint
+	serial          uint32 // as in wire.Bringing
+	// abroad are the pieces that have crossed the rack's link; see export.go.
+	abroad bitset.BitSet
+	// changed is set if the other gateways have yet to hear which pieces the node is bringing now, and listed while the
+	// file is in Swarm.promising.
+	changed, listed bool
+}
+
+// partnership is what a view knows of another gateway.
+type partnership struct {
+	// gateway is set if the neighbour takes the file from other racks, and promises are the pieces that it is bringing.
+	gateway  bool
+	promises []promise
+	// serial and heard are as in its last Bringing, and answered is the serial that it has had an answer to.
+	serial, heard, answered uint32
+}
+
+// promise is a piece that another gateway is bringing.
+type promise struct {
+	piece int
+	since time.Time
+}
+
+// gateway reports whether the node may take the file from other racks.
+func (f *file) gateway() bool { return f.wants() && f.release.gateway }
+
+// barred reports whether the neighbour is in another rack, and the node leaves the file's way in to others. A repair
+// may use any sealed copy.
+func (v *view) barred() bool {
+	f := v.file
+	return v.neighbour.outside && !f.gateway() && f.state != wire.Doubted && !f.repair.guided
+}
+
+// partner reports whether the neighbour is another gateway of the node's rack.
+func (v *view) partner() bool {
+	n := v.neighbour
+	return v.gateway && !n.outside && !n.remote && !n.twin
+}
+
+// appoint makes the node a gateway for all of a release.
+func (s *Swarm) appoint(r *release) {
+	if r.gateway {
+		return
+	}
+	r.gateway = true
+	for _, f := range s.order {
+		if f.release == r {
+			s.announce(f)
+		}
+	}
+}
+
+// pickOutside is pick for a neighbour in another rack. If it finds no piece that the node may ask for, it bids for one.
+func (s *Swarm) pickOutside(v *view) (piece, copies int, ok bool) {
+	f := v.file
+	share := s.share(f) // The node exports by it too.
+	if v.has.DifferenceCardinality(f.held) == 0 {
+		return 0, 0, false
+	}
+	taken := s.covered(f)
+	covered, own := taken.Clone(), share.Clone()
+	for _, b := range s.bids {
+		if b.file == f && b.won {
+			own.Set(uint(b.piece))
+		} else if b.file == f {
+			covered.Set(uint(b.piece))
+		}
+	}
+	if n := v.neighbour; v == n.suggested && n.exports != nil {
+		if n.exports.InPlaceDifference(f.held); n.exports.DifferenceCardinality(taken) > 0 {
+			covered.InPlaceUnion(n.exports.Complement())
+		} else {
+			n.exports = nil
+		}
+	}
+	if piece, copies, ok = s.pickExcept(v, covered.Union(own.Complement())); !ok && s.mayBid(v) {
+		if other, _, found := s.pickExcept(v, covered.Union(own)); found {
+			s.bid(v, other)
+		}
+	}
+	return piece, copies, ok
+}
+
+// covered returns a new set of the pieces that the node can expect without asking outside its rack again.
+func (s *Swarm) covered(f *file) *bitset.BitSet {
+	pieces := f.asked.Clone()
+	for _, v := range f.views {
+		n := v.neighbour
+		switch {
+		case n.outside || n.remote || !s.sound(n):
+			continue
+		case v.has == nil && s.now.Sub(v.opened) < lateAfter: // It may have them all.
+			return pieces.SetAll()
+		case v.has != nil && s.healthy(n) && (!v.sealed || !n.exporting):
+			pieces.InPlaceUnion(v.has)
+		}
+		for _, p := range v.promises {
+			if s.now.Sub(p.since) < s.patience() {
+				pieces.Set(uint(p.piece))
+			}
+		}
+	}
+	return pieces
+}
+
+// sound reports whether a mate passes pieces on, and answers bids.
+func (s *Swarm) sound(n *neighbour) bool {
+	return !n.slow && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
+}
+
+// share returns the node's own pieces of a file. The sound gateways take them in turn, in the order of their addresses.
+// Each file starts elsewhere, since many have only one piece.
+func (s *Swarm) share(f *file) *bitset.BitSet {
+	gateways, place := uint(1), uint(binary.LittleEndian.Uint16(f.key.Digest[:]))
+	for _, v := range f.views {
+		if !v.partner() || !s.sound(v.neighbour) {
+			continue
+		}
+		if gateways++; v.neighbour.link.Peer().Compare(s.Self) < 0 {
+			place++
+		}
+	}
+	if e := &f.entry; e.gateways != gateways || e.place != place {
+		e.share, e.gateways, e.place = bitset.New(f.held.Len()), gateways, place
+		for piece := place % gateways; piece < f.held.Len(); piece += gateways {
+			e.share.Set(piece)
+		}
+	}
+	return f.entry.share
+}
+
+// patience returns how long a gateway may take over a piece before another steps in.
+func (s *Swarm) patience() time.Duration { return lateAfter + lateFactor*s.entryTime }
+
+// timeEntry takes how long a piece took to enter the rack.
+func (s *Swarm) timeEntry(took time.Duration) {
+	if s.entryTime == 0 {
+		s.entryTime = took
+	}
+	s.entryTime += (min(took, s.patience()) - s.entryTime) / 8
+}
