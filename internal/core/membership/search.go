@@ -12,8 +12,15 @@ import (
 type search struct {
 	cfg     Config
 	dialer  wire.Dialer
-	began   time.Time
+	began   time.Time // It asks nobody before then.
 	timeout time.Duration
+	// stride is how long it waits before it asks more nodes at once, or asks again one that has answered. In a crowd that must
+	// outlast the queue at the first in line, or all the others would get one too.
+	stride time.Duration
+	// inTurn is set if the hints are not all asked at once, and takesLeader if the node would have its session through one.
+	inTurn, takesLeader bool
+	// refusal is why the site has turned the node away, if it has.
+	refusal string
 	// lag is how late heartbeats were before the search. If this node's own link is the cause, every answer will be as
 	// late, and asking more nodes sooner would only fill the link further.
 	lag time.Duration
@@ -49,7 +56,7 @@ type candidate struct {
 
 func newSearch(now time.Time, cfg Config, dialer wire.Dialer, ahead []wire.Addr, timeout, lag time.Duration) *search {
 	return &search{
-		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag,
+		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag, stride: retryPause,
 		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
 	}
 }
@@ -113,7 +120,7 @@ func (s *search) setLast(now time.Time, lost *session) {
 		s.last = lost.coordinator
 		s.lastDue = now
 	}
-	if lost.link != nil { // It may only be overloaded, and a new handshake from every member would add to that.
+	if lost.link != nil || lost.carried() && !lost.stranded { // It may only be overloaded, and a new handshake from every member would add to that.
 		s.lastDue = now.Add(s.timeout)
 	}
 }
@@ -126,6 +133,9 @@ func (s *search) hint(addr wire.Addr) {
 
 // step returns a candidate through which to join a coordinator, or whether it is this node's turn to lead.
 func (s *search) step(now time.Time) (found *candidate, lead bool) {
+	if now.Before(s.began) {
+		return nil, false
+	}
 	for _, c := range s.candidates {
 		s.maintain(now, c)
 	}
@@ -133,7 +143,7 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		s.candidate(now, s.last)
 	}
 	lead = true
-	for _, addr := range s.hints {
+	for _, addr := range s.dueHints(now) {
 		if c := s.candidate(now, addr); c.info == nil && (!c.failed || s.awaitsHandshake(c)) {
 			lead = false
 		}
@@ -142,7 +152,7 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		if c.info == nil || !c.info.Coordinator.IsValid() || c.info.Coordinator == s.cfg.Self {
 			continue
 		}
-		if c.info.Coordinator == c.addr || s.onlyRoute(now, c) {
+		if s.joinsThrough(now, c) {
 			return c, false
 		}
 		lead = false // Someone still hears a coordinator.
@@ -150,22 +160,64 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 	return nil, s.walk(now) && lead
 }
 
+// joinsThrough reports whether to have a session on the link to a candidate that names a coordinator. If it names another leader,
+// that one is asked.
+func (s *search) joinsThrough(now time.Time, c *candidate) bool {
+	leader, patience := c.info.Via, leaderPatience+2*reportInterval(c.info.Members)
+	if !s.takesLeader || !leader.IsValid() || leader == s.cfg.Self || leader != c.addr && now.Sub(c.since) > patience {
+		return c.info.Coordinator == c.addr || s.onlyRoute(now, c)
+	}
+	// It names another each time that it is asked, so that waits while this one may only be busy.
+	switch other := s.candidate(now, leader); {
+	case c.pending:
+	case other.link == nil && now.Sub(c.asked) > retryPause:
+		s.ask(now, c)
+	case other.queued() && now.Sub(other.asked) < 2*crowdStride:
+		c.asked = now.Add(retryPause - s.stride)
+	}
+	return leader == c.addr
+}
+
+// dueHints returns those that are to be asked by now. If a crowd asked them all, each would have the whole crowd in its queue.
+// So one of a crowd waits for one at first, and for twice as many after each pause. That is longer once one has accepted.
+func (s *search) dueHints(now time.Time) []wire.Addr {
+	if !s.inTurn {
+		return s.hints
+	}
+	pause, waiting := retryPause, 0
+	for i, addr := range s.hints {
+		switch c := s.candidate(now, addr); {
+		case c.queued(), c.info != nil && c.info.Coordinator.IsValid():
+			pause = crowdStride
+		case c.failed, c.info != nil:
+			continue
+		}
+		if waiting++; waiting >= 1<<min(now.Sub(s.began)/pause, maxDoublings) {
+			return s.hints[:i+1]
+		}
+	}
+	return s.hints
+}
+
 // awaitsHandshake reports whether to go on waiting for a candidate whose time is up.
 func (s *search) awaitsHandshake(c *candidate) bool {
-	return s.patient && c.link != nil && c.shakingHands()
+	return s.patient && c.queued()
 }
 
 // onlyRoute reports whether a candidate can reach a coordinator that this node cannot. It must have gone on following
 // that coordinator for longer than it takes to notice a lost one.
 func (s *search) onlyRoute(now time.Time, c *candidate) bool {
 	direct := s.candidate(now, c.info.Coordinator)
+	if direct.queued() && c.info.Members > defaultHead {
+		return false // A relay would only queue again.
+	}
 	return direct.failed && now.Sub(c.since) > s.timeout+silenceTimeout(reportInterval(c.info.Members))
 }
 
 // walk asks the nodes ahead of this one, and reports whether all of them have failed or are not eligible. It waits for
-// one silent node at a time at first, and for twice as many after each retryPause.
+// one silent node at a time at first, and for twice as many after each stride.
 func (s *search) walk(now time.Time) bool {
-	width := 1 << min(now.Sub(s.began)/(retryPause+2*s.lag), maxDoublings)
+	width := 1 << min(now.Sub(s.began)/(s.stride+2*s.lag), maxDoublings)
 	waiting := 0
 	for _, addr := range s.ahead {
 		switch c := s.candidate(now, addr); {
@@ -201,9 +253,10 @@ func (s *search) candidate(now time.Time, addr wire.Addr) *candidate {
 func (s *search) maintain(now time.Time, c *candidate) {
 	waited := now.Sub(c.asked)
 	switch {
+	case !c.pending && c.info != nil && waited <= s.stride:
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
-	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.shakingHands()):
+	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.queued()):
 		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
 		c.link.Close()
 		s.closed(now, c.link, wire.Broken)
@@ -245,9 +298,11 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	}
 }
 
-// shakingHands reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
+// queued reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
 // again would only add to its load.
-func (c *candidate) shakingHands() bool { return c.since.IsZero() && c.link.Delivery().Accepted }
+func (c *candidate) queued() bool {
+	return c.link != nil && c.since.IsZero() && c.link.Delivery().Accepted
+}
 
 // take hands the candidate's link over, so that ending the search leaves it open.
 func (c *candidate) take() wire.Link {
@@ -271,6 +326,9 @@ func (s *search) trouble() string {
 		if c.failed && (worst == nil || c.cause > worst.cause) {
 			worst = c
 		}
+	}
+	if s.refusal != "" {
+		return s.refusal
 	}
 	if worst == nil {
 		return fmt.Sprintf("looking for the coordinator of site %q", s.cfg.Name)
