@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,10 +12,11 @@ type Term string
 
 // The terms.
 const (
-	Origin  Term = "origin"  // what the site lacks, through its origin link
-	Machine Term = "machine" // what the machine lacks, through its downlink or its disk
-	Uplinks Term = "uplinks" // all the bytes wanted, over all uplinks and the origin link
-	Holders Term = "holders" // what only some machines hold, over their uplinks
+	Origin   Term = "origin"  // what the site lacks, through its origin link
+	Machine  Term = "machine" // what the machine lacks, through its downlink or its disk
+	Uplinks  Term = "uplinks" // all the bytes wanted, over all uplinks and the origin link
+	Holders  Term = "holders" // what only some machines hold, over their uplinks
+	RackLink Term = "rack"    // what the machine's rack lacks, through the rack's link
 )
 
 // Terms holds the time that each limit allows a request.
@@ -22,7 +24,7 @@ type Terms map[Term]time.Duration
 
 // Longest returns the floor, and the term that sets it.
 func (t Terms) Longest() (floor time.Duration, by Term) {
-	for _, term := range []Term{Origin, Machine, Uplinks, Holders} {
+	for _, term := range []Term{Origin, Machine, Uplinks, Holders, RackLink} {
 		if t[term] > floor {
 			floor = t[term]
 			by = term
@@ -38,6 +40,7 @@ type Site struct {
 	Between []int64
 	// Up is the rate at which each node can send, and Down that at which it can receive and store.
 	Up, Down []int64
+	Racks    []Rack
 	Sizes    []int64
 	Requests []Request
 	// Copies lists when nodes came to have whole files, in order of time.
@@ -99,6 +102,8 @@ func (s Site) sharedFloors() []Terms {
 	}
 	s.addMachineTerms(floors, lacking)
 	s.addUplinkTerms(floors, lacking)
+	s.shareHolders(floors, releases, releaseOf, copies)
+	s.addRackTerms(floors, lacking, copies)
 	return floors
 }
 
@@ -169,11 +174,9 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 	bytes := map[string]int64{}
 	for _, f := range lacking {
 		var holders []int
-		var rates []int64
 		for _, c := range copies[f] {
 			if c.At <= r.Start && !slices.Contains(holders, c.Node) {
 				holders = append(holders, c.Node)
-				rates = append(rates, s.Up[c.Node])
 			}
 		}
 		// A request that is older than the first whole copy has had other sources, so it holds pieces too.
@@ -184,9 +187,50 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 		slices.Sort(holders)
 		key := fmt.Sprint(holders)
 		bytes[key] += s.Sizes[f]
-		longest = max(longest, flow{bytes[key], together(rates)}.time()-(r.Start-since))
+		longest = max(longest, flow{bytes[key], s.supply(holders, r.Node)}.time()-(r.Start-since))
 	}
 	return longest
+}
+
+// shareHolders lengthens the holders' terms where several releases start at the same machines, and share their uplinks.
+func (s Site) shareHolders(floors []Terms, releases []demand, releaseOf []int, copies [][]Copy) {
+	holdersOf := func(d demand) (nodes []int) {
+		if len(d.files) == 0 {
+			return nil
+		}
+		largest := slices.MaxFunc(d.files, func(a, b int) int { return cmp.Compare(s.Sizes[a], s.Sizes[b]) })
+		for _, c := range copies[largest] {
+			if c.At <= d.start {
+				nodes = append(nodes, c.Node)
+			}
+		}
+		slices.Sort(nodes)
+		return slices.Compact(nodes)
+	}
+	ends := make([]time.Duration, len(releases))
+	for i, own := range releases {
+		holders, rivals := holdersOf(own), []demand{own}
+		for j, other := range releases {
+			if j != i && holders != nil && slices.Equal(holders, holdersOf(other)) {
+				rivals = append(rivals, other)
+			}
+		}
+		if len(rivals) > 1 {
+			ends[i] = share(together(s.uplinks(holders)), s.Sizes, rivals)[0]
+		}
+	}
+	for i, r := range s.Requests {
+		if floors[i][Holders] > 0 {
+			floors[i][Holders] = max(floors[i][Holders], ends[releaseOf[i]]-r.Start)
+		}
+	}
+}
+
+func (s Site) uplinks(nodes []int) (rates []int64) {
+	for _, node := range nodes {
+		rates = append(rates, s.Up[node])
+	}
+	return rates
 }
 
 // wantedSince returns the start of the oldest request for a file that was running when r started.
