@@ -24,9 +24,9 @@ import (
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has two
-	// for each member.
-	maxAccepted = 1 << 15
+	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has up to
+	// three for each member.
+	maxAccepted = 1 << 16
 )
 
 // Handler is given what links receive. Each link calls it from a goroutine of its own, in order, and reads no further
@@ -49,8 +49,7 @@ type Sink interface {
 	Write(data chunk.Buffer)
 	// Decode fills room from the blocks of a coded frame. A later Write brings those bytes.
 	Decode(room, blocks []byte)
-	// Commit follows the last bytes; Abort comes instead if the piece is cut short. The link reads on during a Commit, but
-	// waits for it before the next one, and before Handler.Closed.
+	// Commit follows the last bytes; Abort comes instead if the piece is cut short.
 	Commit()
 	Abort()
 }
@@ -95,7 +94,7 @@ type Transport struct {
 // Listen binds the node's address.
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
-		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes()), accepted: newStreamSet(maxAccepted),
+		cfg: cfg, handshakes: newStreamSet(descriptors.Handshakes(), handshakeTenure), accepted: newStreamSet(maxAccepted, linkTenure),
 		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS}, others: newOtherProtocols(),
 	}
 	t.SetRates(cfg.UploadRate, cfg.DownloadRate)
@@ -162,6 +161,7 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 }
 
 func (t *Transport) accept() {
+	greeting := make(turnstile, maxGreeting)
 	for {
 		conn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -172,8 +172,12 @@ func (t *Transport) accept() {
 			continue
 		}
 		s := secure(conn, seal.Server, t.credentials.current())
-		t.handshakes.enter(s)
-		t.running.Go(func() { t.serve(s) })
+		t.handshakes.await(t.ctx, s)
+		greeted := greeting.pass(t.ctx)
+		t.running.Go(func() {
+			defer greeted()
+			t.serve(s)
+		})
 	}
 }
 
@@ -185,7 +189,10 @@ func (t *Transport) serve(s *stream) {
 	if err != nil {
 		return
 	}
-	t.accepted.enter(s)
+	if !t.accepted.enter(s) {
+		s.close()
+		return
+	}
 	l := t.newLink(hello)
 	l.socket.Store(&s.socket)
 	context.AfterFunc(l.ctx, func() { t.accepted.leave(s) })
