@@ -28,15 +28,19 @@ type Election struct {
 	toldGoodbye wire.Link // the session on which it last said goodbye
 	repeats     int       // how often it has lost that while it saved the answer
 
-	askers []wire.Link // nodes that want to be told when this one follows another coordinator
-	probes probes      // to missing seeds
-	relays relays
+	askers askers
+	probes probes // to missing seeds
+
+	leadership leadership
+	standby    *standby
+	referrals  int // how many askers it has sent to other leaders
 }
 
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
-	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
+	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
+	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
@@ -60,8 +64,19 @@ func (e *Election) SetSeeds(now time.Time, seeds, contacts []wire.Addr) {
 	}
 }
 
-// Session returns the link on which to report, or nil. The first report on a new link must be a full one.
+// Session returns the link on which to report, or nil.
 func (e *Election) Session() wire.Link { return e.session.link }
+
+// Sessions counts those that the node has begun. The first report of each must be a full one.
+func (e *Election) Sessions() int { return e.session.serial }
+
+// Pace returns the longest time that may pass between two ticks.
+func (e *Election) Pace() time.Duration {
+	if e.session.carried() || len(e.leadership.channels) > 0 {
+		return min(e.Interval(), groupPulse)
+	}
+	return e.Interval()
+}
 
 // Interval returns how often to report.
 func (e *Election) Interval() time.Duration { return e.session.interval() }
@@ -72,7 +87,7 @@ func (e *Election) Roster() *Roster { return e.roster }
 // Receive takes a message from a ForSite link. It reports whether the election has dealt with it. If not, the message
 // is for the member or the coordinator.
 func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
-	if e.relays.forward(link, m) {
+	if e.leadership.forward(link, m) {
 		return true
 	}
 	if link == e.session.link {
@@ -84,7 +99,7 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	case *wire.Remind:
 		e.hearRemind(now, m)
 	case *wire.Relay:
-		e.relay(link)
+		e.carry(now, link)
 	case *wire.Join:
 		e.join(now, link, m)
 	default:
@@ -94,37 +109,44 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 }
 
 func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
+	e.session.hearLeader(now)
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		e.memory.hear(now, e.cfg.Self, m)
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
+		if s := &e.session; m.Reset && !m.Abridged && s.carried() && !s.stranded && e.leaving == staying { // It is a steward now.
+			e.follow(now, e.dialer.Dial(s.coordinator, e.cfg.Name, wire.ForSite), e.Info())
+		}
 	case *wire.Goodbye:
-		if m.Heard && e.leaving != staying {
+		switch {
+		case m.Heard && e.leaving != staying:
 			e.leaving = savingGoodbye
 			e.endSavedGoodbye(now)
-		} else {
+		case m.Full > 0 && e.leaving != staying:
+			e.leaving = left
+		case m.Full > 0:
+			e.turnedAway(now, m.Full)
+		default:
 			e.loseSession(now)
 		}
 	case *wire.CoordinatorInfo:
 		e.session.referral = m.Coordinator
+		if e.session.carried() && m.Via == e.session.link.Peer() && e.leaving < savingGoodbye {
+			e.follow(now, e.session.link, m)
+		}
+	case *wire.Relay:
+		if e.session.carried() && !e.session.silent(now) {
+			e.endSearch()
+		}
 	default:
 		return false
 	}
 	return true
 }
 
-func (e *Election) relay(link wire.Link) {
-	e.askers = without(e.askers, link)
-	if e.search != nil || e.roster != nil || e.session.coordinator == link.Peer() {
-		link.Close()
-		return
-	}
-	e.relays.join(link, e.dialer.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
-}
-
 func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
-	e.askers = without(e.askers, link)
+	e.askers.remove(link)
 	if e.roster == nil {
 		link.Send(&wire.Goodbye{})
 		link.Close()
@@ -135,9 +157,10 @@ func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
 
 // Closed takes the end of a ForSite link.
 func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
-	e.askers = without(e.askers, link)
+	e.askers.remove(link)
 	e.probes.finish(link)
-	e.relays.closed(link)
+	e.leadership.closed(now, link)
+	e.standby.links = without(e.standby.links, link)
 	switch {
 	case link == e.session.link:
 		e.loseSession(now)
@@ -166,9 +189,12 @@ func (e *Election) Tick(now time.Time) {
 		case e.roster.reviewUplinks(now):
 			e.stepDown(now)
 		}
-	case e.search != nil || e.session.silent(now):
+	case e.search != nil || e.session.silent(now) || e.outvoted(now):
 		e.seek(now)
 	}
+	e.session.overdue = e.session.heartbeat.Members > e.cfg.head() && e.session.quiet(now) > 2*e.Interval()
+	e.tendGroup(now)
+	e.tendStandby(now)
 	e.probeSeeds(now)
 }
 
@@ -199,31 +225,51 @@ func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 		return
 	}
 	if e.search == nil {
-		e.search = newSearch(now, e.cfg, e.dialer, e.ahead(), replyTimeout(e.memory.line.size()), e.session.jitter)
-		e.search.reserve = e.inReserve()
-		e.search.setLast(now, &e.session)
-		if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
-			hints = slices.Concat(e.cfg.Contacts, hints)
-		}
-		for _, addr := range hints {
-			e.search.hint(addr)
-		}
-		e.tellAskers()
+		e.beginSearch(now, hints...)
 	}
 	e.advance(now)
 }
+
+func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
+	s := newSearch(now, e.cfg, e.standby, e.ahead(), e.replyTimeout(), e.session.lag())
+	s.reserve = e.inReserve()
+	s.setLast(now, &e.session)
+	newcomer := e.memory.line.size() == 0 && !e.eligible()
+	ordinary := e.memory.abridged && len(e.leadership.channels) == 0 // It is neither a steward nor a leader.
+	s.takesLeader = (newcomer || ordinary) && e.leaving == staying && !e.cfg.isSeed(e.cfg.Self)
+	if newcomer {
+		s.stride = crowdStride
+	}
+	// Any node that is ahead and answers will do, so a crowd need not all ask the same.
+	inCrowd := newcomer || ordinary && e.SiteSize() > e.cfg.crowd()
+	if inCrowd {
+		s.ahead = e.cfg.shuffle(s.ahead)
+		s.stride = max(s.stride, min(reportInterval(e.SiteSize()), crowdStride))
+	}
+	if !e.session.coordinator.IsValid() || !e.eligible() { // A takeover must not wait for contacts that have gone too.
+		hints = slices.Concat(e.cfg.Contacts, hints)
+	}
+	for _, addr := range hints {
+		s.hint(addr)
+	}
+	if s.inTurn = inCrowd; inCrowd {
+		s.hints = e.cfg.shuffle(s.hints)
+	}
+	e.search = s
+	e.tellAskers()
+}
+
+// replyTimeout is how long this node waits for an answer. In a crowded site, only a few hundred ask the same node.
+func (e *Election) replyTimeout() time.Duration { return replyTimeout(min(e.SiteSize(), watchedAs)) }
 
 // advance follows the coordinator that the search has found, or becomes one if it is this node's turn.
 func (e *Election) advance(now time.Time) {
 	found, lead := e.search.step(now)
 	switch {
 	case found != nil:
-		link := found.take()
-		if found.info.Coordinator != found.addr {
-			link.Send(&wire.Relay{})
-		}
 		lag := e.search.quickest
-		e.follow(now, link, found.info)
+		e.session.stranded = !e.search.takesLeader || found.info.Via != found.addr
+		e.follow(now, found.take(), found.info)
 		e.session.jitter = max(e.session.jitter, min(lag, maxLag))
 	case lead && e.leaving != staying: // There is nobody to tell.
 		e.leaving = left
@@ -234,7 +280,12 @@ func (e *Election) advance(now time.Time) {
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
-	e.session.open(now, link, theirs, replyTimeout(e.memory.line.size()))
+	if e.session.open(now, link, theirs, e.replyTimeout()); e.session.carried() {
+		link.Send(&wire.Relay{})
+		if !e.session.stranded { // Its leader watches the coordinator, and to join again would be to queue again.
+			e.session.heard = now.Add(min(leaderPatience, e.cfg.DeadAfter/4))
+		}
+	}
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
 	e.memory.tenure.Secession = e.knownEdition().Secession.ID
@@ -243,9 +294,10 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Tenure: e.memory.tenure,
+		Tenure: e.memory.tenure, Abridged: e.memory.abridged,
 	})
 	e.endSearch()
+	e.tendGroup(now)
 }
 
 func (e *Election) endSearch() {
@@ -267,7 +319,7 @@ func (e *Election) resign() {
 	e.session.close()
 	e.session.coordinator = wire.Addr{}
 	e.memory.line, e.memory.informant = e.roster.line, wire.Addr{}
-	e.memory.edition = e.roster.edition.Edition
+	e.memory.edition, e.memory.abridged = e.roster.edition.Edition, e.roster.abridged
 	e.memory.presumed = e.roster.presumed()
 	e.roster = nil
 }

@@ -24,6 +24,16 @@ type session struct {
 	// Heartbeats that are read between a pause of this node's and drained may have waited in the socket.
 	drained time.Time
 
+	// serial counts the sessions, since a leader's member has many on one link.
+	serial int
+	// leaderHeard is when the leader was last heard, if the session goes through one. Stranded is set if it must, because the
+	// coordinator cannot be reached.
+	leaderHeard  time.Time
+	stranded     bool
+	leaderJitter time.Duration // as jitter
+	// overdue is set in a large site if the coordinator was about to count as silent at the last tick.
+	overdue bool
+
 	// progress is the link's, and stirred is when that last rose.
 	progress int64
 	stirred  time.Time
@@ -35,9 +45,14 @@ func (s *session) interval() time.Duration { return max(s.heartbeat.Interval, re
 // open moves the session to a new link. A new coordinator gets a grace period, because it has the first reports of the
 // whole site to read.
 func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
-	s.close()
-	s.link = link
-	s.progress, s.stirred = 0, time.Time{}
+	if link != s.link {
+		s.close()
+	}
+	s.link, s.serial, s.leaderHeard = link, s.serial+1, time.Time{}
+	if link.Peer() != theirs.Coordinator || theirs.Via == link.Peer() && link.Peer().IsValid() {
+		s.leaderHeard = now
+	}
+	s.progress, s.stirred = link.Progress(), time.Time{}
 	s.coordinator = theirs.Coordinator
 	s.referral = wire.Addr{}
 	s.heartbeat.Members = theirs.Members
@@ -46,6 +61,23 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.heartbeat.Behind = false
 	s.heartbeat.Doubtful = true
 	s.heartbeat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
+}
+
+// carried reports whether the session goes through a leader, or did.
+func (s *session) carried() bool { return !s.leaderHeard.IsZero() }
+
+// hearLeader takes any message from the session's link.
+func (s *session) hearLeader(now time.Time) {
+	if s.carried() {
+		late := min(now.Sub(s.leaderHeard)-groupPulse, maxLag)
+		s.leaderHeard, s.leaderJitter = now, max(late, s.leaderJitter-s.leaderJitter/32)
+	}
+}
+
+// leaderTimeout is how long a leader may be silent. A larger site can wait longer, since a group is less of what is under way, and
+// a congested network would have more handshakes to carry.
+func (s *session) leaderTimeout() time.Duration {
+	return silenceTimeout(min(max(groupPulse, s.interval()/4), 2*groupPulse)) + 2*s.leaderJitter
 }
 
 func (s *session) close() {
@@ -86,10 +118,26 @@ func (s *session) woke(now time.Time, pause time.Duration) {
 	}
 }
 
+// lag is how late answers may be because of this node's own link. Where heartbeats are seldom, urgent reports shift them by
+// seconds, which says nothing of that.
+func (s *session) lag() time.Duration {
+	if s.carried() {
+		return min(s.jitter, retryPause)
+	}
+	return s.jitter
+}
+
 // silent reports whether it is time to look for another coordinator. One whose heartbeats have been irregular gets
 // longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
-	return s.quiet(now) > silenceTimeout(s.interval())+2*s.jitter
+	quiet := s.quiet(now)
+	if s.carried() && now.Sub(s.leaderHeard) > s.leaderTimeout() && now.Sub(s.stirred) > groupPulse {
+		return true
+	}
+	if s.carried() && !s.stranded { // Its leader has the time to find the next coordinator first.
+		quiet -= maxLag
+	}
+	return quiet > silenceTimeout(s.interval())+2*s.jitter
 }
 
 // quiet returns for how long the coordinator has shown no sign of life. A large message that is still arriving is one,

@@ -131,9 +131,12 @@ func (s *Service) follow() {
 	)
 	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
 		addr, _, term := s.findCoordinator()
-		spread := callSpacing * time.Duration(len(s.observed().Members)+1)
+		spread := callSpacing * time.Duration(s.observed().Size+1)
 		if term != last {
 			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
+		}
+		if s.greetLeader() {
+			due = time.Now().Add(rand.N(spread))
 		}
 		next := due
 		if !s.noticed() && check.Before(due) {
