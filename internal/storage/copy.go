@@ -15,15 +15,15 @@ import (
 
 // This file makes and checks copies outside the store. It needs no Store, so commands use it too.
 
-// Copy writes the first size bytes of src to dst, and fails with io.EOF if there are fewer. Reading, writing and the disk's
-// work overlap. It reads by position, because other processes may share src's offset.
+// Copy writes the first size bytes of src to dst, and fails with io.EOF if there are fewer. The disk
+// writes meanwhile. It reads by position, because other processes may share src's offset.
 func Copy(ctx context.Context, dst *os.File, src io.ReaderAt, size int64) error {
-	return fanOut(ctx, src, 0, size, func(span []byte, offset int64) error {
+	return eachSpan(ctx, src, 0, size, spanLength, func(span []byte, offset int64) error {
 		if offset > 0 && offset%writebackBytes == 0 {
 			vfs.StartSync(dst)
 		}
 		_, err := dst.WriteAt(span, offset)
-		return cmp.Or(err, ctx.Err())
+		return err
 	})
 }
 

@@ -25,7 +25,7 @@ import (
 const (
 	// nextPrefix starts the name under which a file is made, before it is renamed into the release's folder.
 	nextPrefix = ".next-"
-	// A node makes maxCopying copies at once, each with 2 MiB of buffers. One of at most smallCopy bytes does not queue.
+	// A node makes maxCopying copies at once, which is enough to keep a disk busy. One of at most smallCopy bytes does not queue.
 	smallCopy  = 1 << 20
 	maxCopying = 16
 )

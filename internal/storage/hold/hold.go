@@ -66,7 +66,7 @@ type Set struct {
 	added chan struct{}
 	// makeRoom returns once a copy of some size fits on the disk, or fails.
 	makeRoom func(ctx context.Context, size int64) error
-	// These bound the memory of all copies, and of their checks.
+	// These bound the copies under way, and the reads that check them.
 	copying, readers *semaphore.Weighted
 
 	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
