@@ -29,7 +29,7 @@ type shares struct {
 
 func usualShares() shares {
 	return shares{
-		connections: int64(descriptors.PerCaller()), files: int64(min(descriptors.PassedFiles(), 2*MaxAdditions)),
+		connections: int64(descriptors.PerCaller()), files: int64(min(descriptors.PassedFiles(), 1<<16)),
 		requestBytes: 64 << 20, listingBytes: 256 << 20, keptBytes: 512 << 20, additions: 32, closings: 4,
 	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// MaxAdditions bounds the files of one addition.
-const MaxAdditions = 1 << 15
+// MaxAdditions bounds the files of one addition, as those of a hub's repository are bounded.
+const MaxAdditions = 100_000
 
 // Recorder is a Node that keeps notes on what its callers have pulled.
 type Recorder interface {
