@@ -247,6 +247,9 @@ func (n *Node) Receive(link wire.Link, msg wire.Message) {
 
 // receiveOnSession takes a message that is not for the election, at either end of a session.
 func (n *Node) receiveOnSession(link wire.Link, msg wire.Message) {
+	if link == n.reporter.session {
+		n.noteOrder(msg)
+	}
 	switch {
 	case n.cfg.Collect != nil && n.cfg.Collect(link, msg):
 	case link == n.reporter.session:

@@ -2,8 +2,10 @@ package core
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -27,6 +29,8 @@ type question struct {
 	dropped bool
 	// withheld is a remembered answer that waits for a probe of the hub.
 	withheld *wire.Answer
+	// inParcel is set while the listing of its answer is being fetched, and overtaken if later news of it has come meanwhile.
+	inParcel, overtaken bool
 }
 
 // Ask asks the coordinator which files a name stands for. Host.Answered follows, perhaps several times with a temporary
@@ -47,7 +51,7 @@ func (n *Node) findQuestion(q wire.Question) int {
 func (n *Node) stamp(q *question) *wire.Lookup {
 	q.sent, q.paused = n.hostNow, n.WatchPauses()
 	again := q.dropped
-	q.dropped, q.withheld = false, nil
+	q.dropped, q.withheld, q.inParcel, q.overtaken = false, nil, false, false
 	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun, Again: again}
 }
 
@@ -74,6 +78,26 @@ func (n *Node) Withdraw(q wire.Question) {
 	}
 }
 
+// noteOrder sees each message from the coordinator as it arrives. An answer in a parcel is whole only later, and must not undo a
+// refusal or a newer commit that was sent after it.
+func (n *Node) noteOrder(msg wire.Message) {
+	overtake := func(concerns func(source.Target) bool) {
+		for _, q := range n.questions {
+			q.overtaken = q.overtaken || q.inParcel && concerns(q.Target)
+		}
+	}
+	switch m := msg.(type) {
+	case *wire.Parcel:
+		for _, q := range n.questions {
+			q.inParcel = q.inParcel || m.Answer != nil && m.Answer.Question == q.Question
+		}
+	case *wire.Recall: // A refusal also concerns identifiers, and other names that its token has opened.
+		overtake(func(source.Target) bool { return m.Question.Refusal != 0 })
+	case *wire.Correction:
+		overtake(func(t source.Target) bool { return strings.EqualFold(t.Repo, m.Target.Repo) })
+	}
+}
+
 // answered gives the host an answer, dated by the host's own clock. The date does not depend on when the answer is
 // read, so one that has waited in a socket shows its true age.
 func (n *Node) answered(answer *wire.Answer) {
@@ -90,7 +114,7 @@ func (n *Node) answered(answer *wire.Answer) {
 		n.host.Answered(answer)
 	case answer.Stamp != q.sent.UnixNano():
 		// It answers an earlier asking, which was withdrawn. The answer to this one follows.
-	case answer.Remembered && q.paused():
+	case q.overtaken, answer.Remembered && q.paused():
 		n.Send(n.stamp(q))
 	case answer.NoRoute && !n.routeLost():
 		n.withhold(q, answer)

@@ -98,3 +98,32 @@ func TestAMemberSeesForItselfThatItHasNoRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestAParcelThatLaterNewsHasOvertakenIsNotUsed(t *testing.T) {
+	refusal := branch
+	refusal.Kind, refusal.Refusal = wire.FindPin, wire.RepoRefused
+	moved := func(repo string) wire.Message {
+		return &wire.Correction{Target: source.Target{Repo: repo, Revision: "main"}, Commit: "new"}
+	}
+	for name, c := range map[string]struct {
+		before, meanwhile wire.Message
+		used              bool
+	}{
+		"a refusal":                    {meanwhile: &wire.Recall{Question: refusal}},
+		"a newer commit":               {meanwhile: moved("Org/Model")},
+		"a commit of another":          {meanwhile: moved("org/other"), used: true},
+		"news that came before it did": {before: moved("org/model"), used: true},
+	} {
+		p, session := following()
+		p.Ask(branch)
+		answer := &wire.Answer{Question: branch, Listing: &source.Listing{Commit: "old", Private: true}}
+		answer.Stamp = wiretest.Take[wire.Lookup](session)[0].Stamp
+		for _, m := range []wire.Message{c.before, wire.Wrap(answer), c.meanwhile, answer} {
+			p.Receive(session, m)
+		}
+		used, askedAgain := len(p.host.answers) > 0, len(wiretest.Take[wire.Lookup](session)) > 0
+		if used != c.used || askedAgain == c.used {
+			t.Errorf("%s: the answer was used: %v, the question was asked again: %v", name, used, askedAgain)
+		}
+	}
+}
