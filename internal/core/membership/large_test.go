@@ -13,20 +13,13 @@ import (
 // smallHead makes a site of a few dozen large, with four stewards besides its seeds.
 const smallHead = 8
 
-func span(from, to int) (nodes []int) {
-	for i := from; i < to; i++ {
-		nodes = append(nodes, i)
-	}
-	return nodes
-}
-
 // bootLarge starts a site whose only seed is the first in line. The nodes that are off are not started.
 func bootLarge(size int, off ...int) *network {
 	net := boot(size, 0)
 	for _, n := range net.nodes {
 		n.cfg.Head, n.cfg.SplitWait, n.keeps = smallHead, membership.Forever, 0
 	}
-	net.kill(span(0, size)...)
+	net.kill(upTo(0, size)...)
 	for i := range size { // They start apart, so that the later ones find a crowd.
 		if !slices.Contains(off, i) {
 			net.start(i)
@@ -46,7 +39,7 @@ func (net *network) writes() (serials []uint64) {
 
 func TestOnlyStewardsKeepTheWholeRoster(t *testing.T) {
 	net := bootLarge(40)
-	net.wantSite(t, "after booting", span(0, 40)...)
+	net.wantSite(t, "after booting", upTo(0, 40)...)
 	for i, n := range net.nodes {
 		listed := n.disk.Listed()
 		if steward := i < 4; n.disk.Abridged == steward || steward != (len(listed) == 40) || !slices.Contains(listed, n.cfg.Self) {
@@ -63,7 +56,7 @@ func TestOneJoinIsWrittenOnlyByStewardsUntilTheNextRound(t *testing.T) {
 	before := net.writes()
 	net.start(69)
 	net.pass(settle)
-	net.wantSite(t, "after the join", span(0, 70)...)
+	net.wantSite(t, "after the join", upTo(0, 70)...)
 	if after := net.writes(); !slices.Equal(before[4:69], after[4:69]) || len(net.nodes[1].disk.Members) != 70 {
 		t.Errorf("the writes went from %v to %v", before, after)
 	}
@@ -77,7 +70,7 @@ func TestATakeoverRewritesOnlyTheRostersOfStewards(t *testing.T) {
 	before := net.writes()
 	net.split(0)
 	net.pass(settle)
-	net.wantSite(t, "without the coordinator", span(1, 40)...)
+	net.wantSite(t, "without the coordinator", upTo(1, 40)...)
 	after, writers := net.writes(), 0
 	for i := range after {
 		writers += min(1, int(after[i]-before[i]))
@@ -88,8 +81,8 @@ func TestATakeoverRewritesOnlyTheRostersOfStewards(t *testing.T) {
 }
 
 func TestGroupsKeepTheirLeadersThroughATakeover(t *testing.T) {
-	net := bootLarge(40, span(1, 5)...)
-	net.start(span(1, 5)...) // They become the stewards, so the leaders have abridged rosters.
+	net := bootLarge(40, upTo(1, 5)...)
+	net.start(upTo(1, 5)...) // They become the stewards, so the leaders have abridged rosters.
 	net.pass(settle)
 	links := map[*node]wire.Link{}
 	for _, n := range net.nodes {
@@ -99,7 +92,7 @@ func TestGroupsKeepTheirLeadersThroughATakeover(t *testing.T) {
 	}
 	net.split(0)
 	net.pass(settle)
-	net.wantSite(t, "without the coordinator", span(1, 40)...)
+	net.wantSite(t, "without the coordinator", upTo(1, 40)...)
 	kept := 0
 	for n, link := range links {
 		if n.Session() == link {
@@ -120,20 +113,20 @@ func TestAGroupOutlivesItsLeader(t *testing.T) {
 		}
 		lose(net, leader)
 		net.pass(settle)
-		net.wantSite(t, name, slices.Delete(span(0, 40), leader, leader+1)...)
+		net.wantSite(t, name, slices.Delete(upTo(0, 40), leader, leader+1)...)
 	}
 }
 
 func TestAbridgedRostersShowThatAWholeOneIsOld(t *testing.T) {
-	old := append([]int{1}, span(30, 40)...)
-	net := bootLarge(40, span(2, 30)...)
+	old := append([]int{1}, upTo(30, 40)...)
+	net := bootLarge(40, upTo(2, 30)...)
 	net.kill(1) // It is a steward, and ten of the twelve that it knows will join it.
-	net.start(span(2, 30)...)
+	net.start(upTo(2, 30)...)
 	net.pass(settle)
 	net.split(old...)
 	net.start(1)
 	net.pass(2 * settle)
-	net.wantSite(t, "with most of the old site cut off", append([]int{0}, span(2, 30)...)...)
+	net.wantSite(t, "with most of the old site cut off", append([]int{0}, upTo(2, 30)...)...)
 }
 
 func TestMostOfTheHeadIsNoMajority(t *testing.T) {
@@ -141,26 +134,26 @@ func TestMostOfTheHeadIsNoMajority(t *testing.T) {
 	side := []int{4, 5, 6, 7, 20, 21, 22}
 	net.split(side...)
 	net.pass(2 * deadAfter)
-	net.wantSite(t, "during the cut", slices.DeleteFunc(span(0, 40), func(i int) bool { return slices.Contains(side, i) })...)
+	net.wantSite(t, "during the cut", slices.DeleteFunc(upTo(0, 40), func(i int) bool { return slices.Contains(side, i) })...)
 	net.split()
 	net.pass(2 * settle)
-	net.wantSite(t, "after it", span(0, 40)...)
+	net.wantSite(t, "after it", upTo(0, 40)...)
 }
 
 func TestASiteThatLosesEveryStewardGoesOn(t *testing.T) {
 	net := bootLarge(40)
-	net.split(span(0, 4)...)
+	net.split(upTo(0, 4)...)
 	net.pass(deadAfter - settle)
 	net.wantSite(t, "while the unnamed may be fetching")
 	net.pass(3 * settle)
-	net.wantSite(t, "once they count as dead", span(4, 40)...)
+	net.wantSite(t, "once they count as dead", upTo(4, 40)...)
 	if !net.nodes[4].Roster().Away().Unnamed {
 		t.Error("the site is sure that no lost machine kept anything")
 	}
 }
 
 func TestARackThatIsCutOffHasOneCoordinator(t *testing.T) {
-	rack := span(30, 40)
+	rack := upTo(30, 40)
 	net := bootLarge(40, rack...)
 	for _, i := range rack {
 		net.nodes[i].cfg.Rack = "far"
@@ -180,7 +173,7 @@ func TestALargeSiteShrinksToAFewAtOnce(t *testing.T) {
 	net := bootLarge(100)
 	net.kill(50, 51)
 	net.pass(3 * settle) // They are dead, and no round has confirmed it.
-	net.stop(t, 0, slices.Concat(span(1, 50), span(52, 98))...)
+	net.stop(t, 0, slices.Concat(upTo(1, 50), upTo(52, 98))...)
 	net.pass(settle)
 	net.wantSite(t, "after the goodbyes", 0, 98, 99)
 	net.kill(0)
@@ -193,7 +186,7 @@ func TestAFullSiteTurnsNewcomersAway(t *testing.T) {
 	for _, n := range net.nodes {
 		n.cfg.MaxMembers = 4
 	}
-	net.start(span(0, 5)...)
+	net.start(upTo(0, 5)...)
 	net.kill(1)
 	net.pass(settle)
 	net.start(1, 2)

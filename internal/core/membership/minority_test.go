@@ -296,3 +296,23 @@ func TestReplacementsThatComeBeforeTheLossIsNoticedAreNewcomers(t *testing.T) {
 		net.wantSite(t, "after it", slices.Concat(upTo(0, 4), upTo(12, 16))...)
 	}
 }
+
+// The successor has never heard that the lost machines were spot machines too.
+func TestSpotMachinesKeepTheirVotesUntilTheFirstLastingOneIsAMajority(t *testing.T) {
+	net := boot(7, 0)
+	for i, n := range net.nodes {
+		n.cfg.Spot, n.cfg.SplitWait = i < 6, membership.Forever
+	}
+	net.start(upTo(0, 6)...)
+	net.kill(6)
+	net.pass(settle)
+	net.vanish(0, 1)
+	net.pass(settle)
+	net.discover(2, 6)
+	net.pass(settle)
+	net.wantSite(t, "while the lost may be alive", upTo(2, 7)...)
+	net.pass(deadAfter)
+	if net.wantSite(t, "once they are dead", upTo(2, 7)...); net.nodes[6].Roster() == nil {
+		t.Error("the lasting machine does not coordinate")
+	}
+}

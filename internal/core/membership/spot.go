@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -76,15 +77,18 @@ func (r *Roster) hasLastingVoter() bool {
 	return r.count(func(m *Entry) bool { return !m.Spot && m.role == voter && m.Present() && !r.isLeaving(m) }) > 0
 }
 
-// relieveSpot takes the votes of spot machines once a lasting one can cast its own.
+// relieveSpot takes the votes of spot machines once the lasting ones are a majority without them.
 func (r *Roster) relieveSpot(now time.Time) {
 	if r.tally.presentSpotVoters == 0 || !r.agreed() || !r.hasLastingVoter() {
 		return
 	}
-	for m := range r.all {
-		if m.Spot && m.role == voter {
-			r.takeVote(now, m, wire.Addr{})
-		}
+	relieved := slices.DeleteFunc(slices.Collect(r.all), func(m *Entry) bool { return !m.Spot || m.role != voter })
+	// Voters that it has never met may be spot machines too, and keep their votes until they are dead.
+	if lasting := r.tally.presentVoters - r.tally.presentSpotVoters; 2*lasting <= r.tally.votes-len(relieved) {
+		return
+	}
+	for _, m := range relieved {
+		r.takeVote(now, m, wire.Addr{})
 	}
 }
 
