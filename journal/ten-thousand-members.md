@@ -14,3 +14,5 @@ The second question, on the same cluster: leaders cut a takeover from 7.4 s to 2
 The third: that run's congestion, which one machine does not show, split the site between two successors, and made members leave healthy leaders. Do the cures work there?
 
 The fourth: the third run showed leaders dismissing their groups in a takeover, and a false takeover in a cold start. With those cured, are the targets met, and do fewer leases at once help?
+
+The fifth: with a namespace, every member also follows the coordinator's table of names, on a link that no leader carries. Does the site still hold, and how long do publishing and a pull by name take?
