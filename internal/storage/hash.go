@@ -133,8 +133,8 @@ func (f *File) prover(data io.ReaderAt, claims []Claim) (*table, pieceTest) {
 	}
 }
 
-// gitKey returns the key of some kind that git's object name gives to data.
-func gitKey(ctx context.Context, kind source.Kind, data io.ReaderAt, size int64) (source.Key, error) {
+// KeyOf returns the key, of a kind that has a digest, of the first size bytes of data. It fails with io.EOF if there are fewer.
+func KeyOf(ctx context.Context, kind source.Kind, data io.ReaderAt, size int64) (source.Key, error) {
 	key := source.Key{Kind: kind, Size: size}
 	h := key.Hash()
 	err := stream(ctx, h, data, 0, size)
@@ -150,7 +150,7 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 	case source.SHA256:
 		found.Digest = sum
 	case source.GitBlob, source.GitBlob256:
-		found, err = gitKey(ctx, key.Kind, data, key.Size)
+		found, err = KeyOf(ctx, key.Kind, data, key.Size)
 	case source.Checked:
 		checker := key.Checksum().Checker()
 		if err = stream(ctx, checker, data, 0, key.Size); err == nil && !checker.Matches() {

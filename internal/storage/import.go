@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -133,13 +132,13 @@ func (s *spending) ReadAt(p []byte, offset int64) (int, error) {
 
 // ContentKey returns the SHA256 key of the first bytes of a file.
 func ContentKey(ctx context.Context, src io.ReaderAt, size int64) (source.Key, error) {
-	sum := sha256.New()
-	if err := stream(ctx, sum, src, 0, size); errors.Is(err, io.EOF) {
+	key, err := KeyOf(ctx, source.SHA256, src, size)
+	if errors.Is(err, io.EOF) {
 		return source.Key{}, errUnsteady
 	} else if err != nil {
 		return source.Key{}, classify(err)
 	}
-	return contentKey(manifest.Hash(sum.Sum(nil)), size), nil
+	return key, nil
 }
 
 // checkEnd fails if a file goes on past its size. Some filesystems report too little, and a copy would be cut short.
@@ -313,7 +312,7 @@ func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 func importKeys(ctx context.Context, data io.ReaderAt, own source.Key, extra []source.Key) ([]source.Key, error) {
 	keys := []source.Key{own}
 	if own.Size <= maxGitBlob {
-		key, err := gitKey(ctx, source.GitBlob, data, own.Size)
+		key, err := KeyOf(ctx, source.GitBlob, data, own.Size)
 		if err != nil {
 			return nil, err
 		}
