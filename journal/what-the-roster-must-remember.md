@@ -43,3 +43,8 @@ and in a pair the coordinator is a majority by itself. A member's place in the c
 saved counts, or full disks would stop every `add`. The coordinator keeps no waiting request: it drops an early one, and the member asks again after 250 ms.
 
 What is left: a power cut of the whole site before those rosters are saved, after which the adder never returns. And an addition on a machine that has been cut off for longer than that is unknown to the others until it is back.
+
+## An addition behind a long cut
+
+At first `add` exited 0 once its machine was dead to its site. The rest then said that nobody knew the identifier, in two of nine recorded runs. Now it exits 5 there, and keeps the files. Waiting for good would be as safe, but the
+operator would learn less. A side that has gone on by itself is a full site, and still confirms additions: otherwise nothing could be added after a mass loss.

@@ -56,6 +56,9 @@ func (n *Node) Seceded() bool { return n.election.Seceded() }
 // Present is [membership.Election.Present].
 func (n *Node) Present() []wire.Addr { return n.election.Present() }
 
+// Siteless is [membership.Election.Siteless].
+func (n *Node) Siteless() bool { return n.election.Siteless() }
+
 // Forgotten is [membership.Election.Forgotten].
 func (n *Node) Forgotten() bool { return n.election.Forgotten(n.now) }
 

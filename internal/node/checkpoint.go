@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -35,11 +36,20 @@ func (n *Node) awaitCheckpoint(ctx context.Context) {
 	_ = n.checkpoint(ctx, wire.Checkpoint{}, func(answered bool) bool { return answered })
 }
 
-// announceAddition waits until a majority of the site knows what this node keeps, or the node counts as dead. Until then its
-// site would deny the addition's identifier if the node fell silent.
+// announceAddition waits until a majority of the site knows what this node keeps. Until then its site would deny the
+// addition's identifier if the node fell silent. It fails once the node counts as dead, unless it has never had a site.
 func (n *Node) announceAddition(ctx context.Context) error {
 	n.tellKept()
-	return n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, func(answered bool) bool { return answered || n.core.Forgotten() })
+	var unheard bool
+	err := n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, func(answered bool) bool {
+		unheard = !answered && !n.core.Siteless()
+		return !unheard || n.core.Forgotten()
+	})
+	if err == nil && unheard {
+		return errcode.New(errcode.Unavailable, "the files are kept on this machine, but it cannot reach most of its site, "+
+			"which would deny their identifier; add them again once `kettle status` shows that it can")
+	}
+	return err
 }
 
 // checkpoint asks for one checkpoint after another until enough, which runs on the loop, is content.

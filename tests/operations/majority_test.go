@@ -80,6 +80,19 @@ func TestAnAdditionEndsOnlyOnceItsSiteHasHeardOfIt(t *testing.T) {
 	s.nodes[2].run(0, "add", added, "--timeout", "30s")
 }
 
+func TestAnAdditionFailsOnAMachineThatItsSiteTakesForDead(t *testing.T) {
+	s := newSite(t, 3, []string{"--dead-after", "5s"}, repo("org/model", 1, 1000))
+	s.awaitReady(s.nodes...)
+	s.awaitRosters(s.nodes...)
+	added := filepath.Join(t.TempDir(), "added")
+	s.check(os.WriteFile(added, []byte("added"), 0o644))
+	for _, n := range s.nodes[:2] {
+		s.check(n.daemon.cmd.Process.Signal(syscall.SIGSTOP))
+		defer func() { s.check(n.daemon.cmd.Process.Signal(syscall.SIGCONT)) }()
+	}
+	s.contains(s.nodes[2].run(5, "add", added), "cannot reach most of its site")
+}
+
 func TestStoppingAllButOneMachineAtOnceStrandsNobody(t *testing.T) {
 	s := newSite(t, 5, nil, repo("org/model", 1, 1000))
 	s.awaitRosters(s.nodes...)

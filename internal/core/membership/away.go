@@ -47,12 +47,13 @@ func (r *Roster) Announce(keeper *Entry) (known bool) {
 	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
 }
 
-// Forgotten reports whether no site goes by this node's last report: it has never been in one, or has been out of touch with
-// a majority for so long that it counts as dead.
+// Siteless reports whether the node has never been in a site.
+func (e *Election) Siteless() bool {
+	return e.memory.edition.Number == 0 && (e.roster != nil || !e.session.coordinator.IsValid())
+}
+
+// Forgotten reports whether the node has been out of touch with a majority for so long that it counts as dead.
 func (e *Election) Forgotten(now time.Time) bool {
-	if e.memory.edition.Number == 0 && (e.roster != nil || !e.session.coordinator.IsValid()) {
-		return true
-	}
 	return now.Sub(e.memory.agreedAt) > e.cfg.DeadAfter+2*silenceTimeout(e.Interval())
 }
 
