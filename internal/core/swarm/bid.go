@@ -44,7 +44,7 @@ func (s *Swarm) bid(from *view, piece int) {
 	f.entry.serial++
 	s.bids = append(s.bids, &bid{file: f, piece: piece, from: from.neighbour, serial: f.entry.serial, made: s.now})
 	for _, v := range f.views {
-		if v == s.leader(f) {
+		if v.partner() {
 			v.neighbour.unanswered = cmp.Or(v.neighbour.unanswered, s.now)
 		}
 	}
@@ -57,7 +57,7 @@ func (s *Swarm) reviewBids() {
 		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && s.now.Sub(b.made) > s.patience())
 	})
 	for _, b := range s.bids {
-		awaited := func(v *view) bool { return v == s.leader(b.file) && v.heard < b.serial }
+		awaited := func(v *view) bool { return v.partner() && v.heard < b.serial && s.sound(v.neighbour) }
 		if !b.won && (s.now.Sub(b.made) > stuckAfter || !slices.ContainsFunc(b.file.views, awaited)) {
 			b.won, b.made = true, s.now
 			b.file.invalidatePicks()
@@ -96,14 +96,7 @@ func (s *Swarm) sendPromises() {
 	for _, f := range s.promising {
 		pieces, bids := s.promised(f)
 		for _, v := range f.views {
-			leader, pieces := s.leader(f), pieces
-			if leader == nil {
-				pieces = slices.Concat(pieces, s.dealt(v))
-			}
-			if f.entry.changed && v.partner() {
-				v.tell()
-			}
-			if (f.entry.changed && v.partner() && (leader == nil || v == leader)) || v.answered != v.serial {
+			if (f.entry.changed && v.partner()) || v.answered != v.serial {
 				v.tell() // Or a piece that has just come would seem neither here nor on its way.
 				v.neighbour.link.Send(&wire.Bringing{Key: f.key, Pieces: pieces, Bids: bids, Serial: f.entry.serial, Heard: v.serial})
 				v.answered = v.serial
@@ -143,9 +136,6 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	f, yields := v.file, n.link.Peer().Compare(s.Self) < 0
 	if v.serial, v.heard = m.Serial, m.Heard; v.serial != v.answered {
 		s.promiseAgain(f, false)
-	}
-	if s.leader(f) == nil && len(v.promises) != len(m.Pieces)+len(m.Bids) {
-		s.promiseAgain(f, true)
 	}
 	for _, piece := range s.renewPromises(v, slices.Concat(m.Pieces, m.Bids)) {
 		if n.slow {

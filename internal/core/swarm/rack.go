@@ -1,7 +1,7 @@
 package swarm
 
 import (
-	"slices"
+	"encoding/binary"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -134,46 +134,25 @@ func (s *Swarm) sound(n *neighbour) bool {
 	return !n.slow && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
 }
 
-// leader returns the sound gateway with the lowest address, or nil if that is this node.
-func (s *Swarm) leader(f *file) (leader *view) {
-	lowest := s.Self
-	for _, v := range f.views {
-		if addr := v.neighbour.link.Peer(); v.partner() && s.sound(v.neighbour) && addr.Compare(lowest) < 0 {
-			leader, lowest = v, addr
-		}
-	}
-	return leader
-}
-
-// share returns the pieces that the node may ask for unbidden: all if it leads, and otherwise none.
+// share returns the node's own pieces of a file. The sound gateways take them in turn, in the order of their addresses.
+// Each file starts elsewhere, since many have only one piece.
 func (s *Swarm) share(f *file) *bitset.BitSet {
-	e := &f.entry
-	e.share, e.gateways = bitset.New(f.held.Len()), 1
+	gateways, place := uint(1), uint(binary.LittleEndian.Uint16(f.key.Digest[:]))
 	for _, v := range f.views {
-		if v.partner() && s.sound(v.neighbour) {
-			e.gateways++
+		if !v.partner() || !s.sound(v.neighbour) {
+			continue
+		}
+		if gateways++; v.neighbour.link.Peer().Compare(s.Self) < 0 {
+			place++
 		}
 	}
-	if s.leader(f) == nil {
-		e.share.SetAll()
-	}
-	return e.share
-}
-
-// dealt returns the pieces that the leader has given to gateways other than one. Each goes to the first that bid for it.
-func (s *Swarm) dealt(to *view) (pieces []int) {
-	for _, v := range to.file.views {
-		for _, p := range v.promises {
-			earlier := func(own promise) bool {
-				tie := own.since.Equal(p.since) && to.neighbour.link.Peer().Compare(v.neighbour.link.Peer()) < 0
-				return own.piece == p.piece && (own.since.Before(p.since) || tie)
-			}
-			if v != to && s.sound(v.neighbour) && s.now.Sub(p.since) < s.patience() && !slices.ContainsFunc(to.promises, earlier) {
-				pieces = append(pieces, p.piece)
-			}
+	if e := &f.entry; e.gateways != gateways || e.place != place {
+		e.share, e.gateways, e.place = bitset.New(f.held.Len()), gateways, place
+		for piece := place % gateways; piece < f.held.Len(); piece += gateways {
+			e.share.Set(piece)
 		}
 	}
-	return pieces
+	return f.entry.share
 }
 
 // patience returns how long a gateway may take over a piece before another steps in.
