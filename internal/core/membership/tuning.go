@@ -48,14 +48,12 @@ const (
 	freshTombstones = 16
 	// maxMissingSeeds is how many seeds are probed at the pace that finds a wiped one in time. A name may list a whole site.
 	maxMissingSeeds = 16
-	// reviewedAtOnce is the most members for which each join or departure is reviewed by itself.
-	reviewedAtOnce = 64
 	// smallSite is the most members that are all sent a change of votes at once, and not in their next heartbeats.
 	smallSite = 8
 	// heirs is how many at the head of the line must know of an addition, since a successor starts from its own roster.
 	heirs = 4
-	// maxGoodbyes is how many goodbyes one tick looks at, since each takes several passes over the roster.
-	maxGoodbyes = 256
+	// maxGoodbyes is how many waiting goodbyes one tick looks at.
+	maxGoodbyes = 1024
 	// maxRepeats is how often a leaver begins its goodbye again, because its session has ended while it saved the answer.
 	maxRepeats = 3
 	// strayPatience is how many times Config.DeadAfter a member that answers probes has to join. Its link may be slow.
@@ -67,6 +65,44 @@ const (
 	maxMembers   = 1 << 16
 	maxHints     = 64
 	maxChangelog = 4096
+)
+
+// LargestSite is the most members that a coordinator admits.
+const LargestSite = 1 << 14
+
+// These are for large sites; see steward.go.
+const (
+	// If 90% of a site is lost, the head of the line has a survivor 999 times in 1,000. If half is lost, all the stewards are
+	// among them once in 16 million times.
+	defaultHead     = 64
+	defaultStewards = 24
+	defaultCrowd    = 256
+	// A leader offers to carry fullGroup sessions, and takes maxGroup, since more may have had its offer. The stewards alone
+	// have room for the largest site.
+	fullGroup, maxGroup = 700, 1024
+	// groupPulse is how often a leader shows its members that it is alive.
+	groupPulse = time.Second
+	// groupPatience is how long they wait for one that seeks a coordinator, beyond its own timeout.
+	groupPatience = 10 * time.Second
+	// leaderPatience is how long a node that knows of a coordinator looks for a leader, before it joins directly. In a
+	// larger site it looks for longer, since that has more leaders, and its coordinator less time.
+	leaderPatience = 10 * time.Second
+	// A leader has standbyLinks ready, and looks at them once in each standbyPause.
+	standbyLinks, standbyPause = 2, 2 * time.Second
+	// When rushSize members join between two briefings, the watchers allow for late heartbeats for rushLife.
+	rushSize, rushLife = 32, 5 * time.Second
+	// watchedAs is the size of site whose timeouts the stewards keep, however large theirs is.
+	watchedAs = 500
+	// roundShare is the part of the site that must have changed for a round to begin early.
+	roundShare = 32
+	// maxNews is how many heartbeats one tick sends ahead of their time.
+	maxNews = 2000
+	// crowdStride is the search.stride of a node that has never been in its site, and so may be one of thousands.
+	crowdStride = 2 * time.Second
+	// fullPause is the least time for which a node stays away from a site that is full.
+	fullPause = 10 * time.Second
+	// tickMargin allows for the time between two ticks.
+	tickMargin = 100 * time.Millisecond
 )
 
 // These decide when an uplink is too slow for a coordinator; see uplink.go.
@@ -93,12 +129,14 @@ const (
 	reportShare = 12
 	// maxStretch is how many usual intervals may be added. Silence takes longer to notice in proportion.
 	maxStretch = 2
+	// maxUsualInterval bounds the interval, unless the coordinator is starved.
+	maxUsualInterval = 10 * time.Second
 )
 
 // reportInterval is how often each member reports. It grows with the site, so that the coordinator receives a
 // bounded number of reports a second.
 func reportInterval(members int) time.Duration {
-	return min(max(250*time.Millisecond, time.Duration(members)*time.Millisecond), 10*time.Second)
+	return min(max(250*time.Millisecond, time.Duration(members)*time.Millisecond), maxUsualInterval)
 }
 
 // silenceTimeout is how long either end of a session waits before it works around the other. It can be short because

@@ -72,3 +72,19 @@ func NeedsBlocksToCreate(string) bool { return false }
 
 // InMemory reports whether a file is on Linux's tmpfs.
 func InMemory(File) bool { return false }
+
+type bypass struct{}
+
+func (*bypass) close() {}
+
+func (f osFile) Direct() (_ ReadWriterAt, ok bool) { return f, false }
+
+func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
+
+func (osFile) Holed() bool { return false }
+
+// CacheRoom knows no limit here.
+func CacheRoom() int64 { return unlimited }
+
+// Collapse does nothing here.
+func Collapse([]byte) {}
