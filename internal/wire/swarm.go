@@ -17,6 +17,8 @@ type Bitfield struct {
 	// Rack stands for the name of the sender's rack, if it has one. Gateway is set if it takes the file from other racks.
 	Rack    uint32 `cbor:"6,keyasint,omitzero"`
 	Gateway bool   `cbor:"7,keyasint,omitzero"`
+	// Exports says that the sender has the whole file, and has sent pieces to other racks before any mate had them.
+	Exports bool `cbor:"8,keyasint,omitzero"`
 }
 
 // Bringing lists the pieces that a gateway is now taking from other racks, for another gateway of its own.
@@ -76,8 +78,6 @@ type Request struct {
 // peer in line, and a Ready follows when the peer's turn comes.
 type Busy struct {
 	ID uint32 `cbor:"1,keyasint"`
-	// Exporting says that other racks are waiting for pieces that only the sender has.
-	Exporting bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Ready says that the sender has reserved an upload slot for one request. The answer is a Request or a Pass.

@@ -32,6 +32,12 @@ func TestEachPieceEntersARackOnce(t *testing.T) {
 		"late askers":       func(s *Scenario) { s.Stagger(20 * time.Second) },
 		"a thin link in":    func(s *Scenario) { s.Sites[0].Racks[1].In = 6 * MiB },
 		"gateways killed":   func(s *Scenario) { s.strikeFirstAskers(Kill, numbers(8, 12)) },
+		"from a holder that another rack reaches first": func(s *Scenario) {
+			s.StartAtHolder()
+			for node := range 8 {
+				s.Pulls[node].At -= time.Second / 2
+			}
+		},
 		"uneven racks, and machines in none": func(s *Scenario) {
 			s.Sites[0].Racks = nil
 			s.InRacks(1, 1, 2, 17)

@@ -21,6 +21,11 @@ func (s *Swarm) export(f *file, piece int) {
 		return
 	}
 	f.noteAbroad(piece)
+	// A lone holder sends each piece once, so its mates must take back from outside what it sends there.
+	if f.state == wire.Sealed && f.entry.share == nil && f.unsent.Test(uint(piece)) && !f.entry.exports {
+		f.entry.exports = true
+		s.announce(f)
+	}
 	for _, n := range s.neighbours {
 		if n.partner {
 			n.link.Send(&wire.Exported{Key: f.key, Index: piece})
@@ -81,9 +86,4 @@ func (s *Swarm) lacksExportSlot(n *neighbour) bool {
 	}
 	waits := func(other *neighbour) bool { return other.outside && !other.slow && !other.queued.IsZero() }
 	return free < 0.5 || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, waits))
-}
-
-// exports reports whether other racks are waiting for pieces that only this node has.
-func (s *Swarm) exports() bool {
-	return slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.outside && n.unsentFile() != nil })
 }

@@ -26,7 +26,8 @@ type entry struct {
 	place, gateways uint
 	serial          uint32 // as in wire.Bringing
 	// abroad are the pieces that have crossed the rack's link; see export.go.
-	abroad bitset.BitSet
+	abroad  bitset.BitSet
+	exports bool // as in wire.Bitfield
 	// changed is set if the other gateways have yet to hear which pieces the node is bringing now, and listed while the
 	// file is in Swarm.promising.
 	changed, listed bool
@@ -117,7 +118,7 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 			continue
 		case v.has == nil && s.now.Sub(v.opened) < lateAfter: // It may have them all.
 			return pieces.SetAll()
-		case v.has != nil && s.healthy(n) && (!v.sealed || !n.exporting):
+		case v.has != nil && s.healthy(n) && !v.exports:
 			pieces.InPlaceUnion(v.has)
 		}
 		for _, p := range v.promises {

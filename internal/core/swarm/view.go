@@ -18,6 +18,7 @@ type view struct {
 
 	has           *bitset.BitSet // the neighbour's pieces, or nil until its bitfield arrives
 	sealed, wants bool
+	exports       bool // as in wire.Bitfield
 	opened        time.Time
 	partnership
 	// offered is set once the neighbour has been sent this node's bitfield.
@@ -79,7 +80,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
-		Rack: s.rack, Gateway: f.gateway(),
+		Rack: s.rack, Gateway: f.gateway(), Exports: f.entry.exports,
 	})
 	if !v.wanted() && !v.wants {
 		s.dropView(v)
@@ -123,7 +124,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	v.has = m.Held.Unpack(f.layout.Pieces())
 	v.sealed = m.Sealed
 	v.wants = m.Wants
-	v.gateway = m.Gateway
+	v.gateway, v.exports = m.Gateway, m.Exports
 	n.outside = s.Rack != "" && m.Rack != s.rack && !n.remote
 	n.partner = n.partner || v.partner()
 	f.invalidatePicks()
