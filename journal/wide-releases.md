@@ -51,3 +51,8 @@ holders, and the largest one's assumes a full port from the start. Equal shares 
 ## One witness with many links
 
 A throttled peer with several links counted as several witnesses that a holder's uplink was slow. Counting peers took the sweep's draw 46 from 1.96 to 1.08.
+
+## Fewer leases on a thin link
+
+With 10,000 daemons and 8 MiB at 256 KiB/s, eight leases end together every 8 s, and the site then moves eight pieces at once. Commit 0ecb4c1 tried two leases wherever a piece took over
+4 s. Pieces then came evenly, but the worst wait was 42.7 s against 43.6, and an origin that caps each connection lost 2 to 9 s. It was removed.

@@ -261,7 +261,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		tooShort := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
-		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: tooShort, Pieces: l.Count}
+		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: tooShort}
 		sample.Bytes -= ret.Saved
 		if l.imports() && t.route(l).Observe(now, sample) || !l.imports() && t.origin.observe(now, l, sample) {
 			t.fetchers.of(l.to).deprioritise(now)

@@ -17,14 +17,10 @@ import (
 )
 
 const (
-	// MinSlots is the number of slots that a link starts with, a slot being room on the link for one lease whose bytes are flowing. It
+	// MinSlots is the least number of slots, a slot being room on the link for one lease whose bytes are flowing. It
 	// fills a 2 Gbit/s link from a hub that gives 40 MB/s a connection, with enough to spare to hide each request's
 	// round trip.
 	MinSlots = 8
-	// fewSlots are tried instead if each piece takes longer than crawlTime. Where the link is the limit, they fill it as
-	// well. The site then gets its pieces evenly and not in bursts, and a fault loses fewer.
-	fewSlots  = 2
-	crawlTime = 4 * runTime
 	// MaxSlots bounds the search for more.
 	MaxSlots = 128
 	// maxOverlap is how many leases may share a slot while they wait for a first byte.
@@ -43,15 +39,14 @@ type Route struct {
 	// swarm's traffic shares its fetcher's port.
 	Spare int
 
-	slots   int           // fewSlots ≤ slots ≤ MaxSlots
+	slots   int           // MinSlots ≤ slots ≤ MaxSlots
 	rate    float64       // bytes a second that one lease gets once it flows; zero until known
 	latency time.Duration // from a lease's request to its first byte
 	delay   time.Duration // from drafting a lease to sending it, which waits for the replicas
 
 	// After each epoch, the route tries more slots, and keeps them if they raised the total.
 	epoch     epochSums
-	before    trial // zero unless other slots are on trial
-	narrowed  bool  // fewSlots have been tried
+	before    trial // zero unless more slots are on trial
 	rest      time.Duration
 	restUntil time.Time
 
@@ -65,10 +60,10 @@ type Epoch int
 
 // epochSums sums up the leases of an epoch that have returned.
 type epochSums struct {
-	id               Epoch
-	bytes            int64
-	elapsed          time.Duration
-	returned, pieces int
+	id       Epoch
+	bytes    int64
+	elapsed  time.Duration
+	returned int
 }
 
 // trial is the total rate that a number of slots gave.
@@ -84,8 +79,6 @@ type Sample struct {
 	Epoch Epoch
 	// TooShort is set if the lease was so short that its time shows only the latency, and not the rate.
 	TooShort bool
-	// Pieces is how many it covered.
-	Pieces int
 }
 
 // New returns a route of unknown speed.
@@ -182,7 +175,6 @@ func (r *Route) Observe(now time.Time, s Sample) (slow bool) {
 		e.bytes += s.Bytes
 		e.elapsed += flowed
 		e.returned++
-		e.pieces += s.Pieces
 		if e.returned >= r.epochLength() {
 			r.endEpoch(now)
 		}
@@ -196,18 +188,10 @@ func (r *Route) opening() bool { return r.restUntil.IsZero() }
 
 // epochLength is how many leases must return before an epoch is judged.
 func (r *Route) epochLength() int {
-	if r.before.slots > r.slots || r.mayNarrow() {
-		return 1
-	}
 	if r.opening() {
 		return max(MinSlots, r.slots/2)
 	}
 	return 2 * r.slots
-}
-
-func (r *Route) mayNarrow() bool {
-	e := r.epoch
-	return !r.narrowed && r.slots == MinSlots && e.pieces > 0 && e.elapsed/time.Duration(e.pieces) > crawlTime
 }
 
 func (r *Route) endEpoch(now time.Time) {
@@ -224,16 +208,6 @@ func (r *Route) endEpoch(now time.Time) {
 		gain = 1.5
 	}
 	switch {
-	case r.mayNarrow():
-		r.before, r.narrowed = trial{r.slots, total}, true
-		r.resize(fewSlots)
-	case r.before.slots > r.slots:
-		if 2*total < r.before.total { // Each connection is limited by itself.
-			r.slots = r.before.slots
-		} else {
-			r.rate, r.rest, r.restUntil = total/fewSlots, minRest, now.Add(minRest)
-		}
-		r.before = trial{}
 	case r.before.slots != 0 && total < gain*r.before.total:
 		// The link filled part of the way through the step, so that part is kept.
 		used := float64(r.before.slots) * max(1, total/r.before.total)
@@ -268,7 +242,7 @@ func (r *Route) Relearn(rate float64) {
 
 // Idle says that no file is wanted any more. The next download starts with MinSlots again.
 func (r *Route) Idle() {
-	r.slots, r.narrowed = MinSlots, false
+	r.slots = MinSlots
 	r.before = trial{}
 	r.rest, r.restUntil = 0, time.Time{}
 }
