@@ -193,7 +193,7 @@ var stories = map[string]func(*life){
 		l.step(func() error { _, err := l.file.Isolate(l.t.Context()); return err })
 	},
 	"twins": func(l *life) {
-		l.download(small.KeyOf())
+		l.download(small.gitKey())
 		l.download(small.urlKey())
 		l.open(small.key)
 		l.seal() // with the data of its twins

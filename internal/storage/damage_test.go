@@ -244,7 +244,7 @@ func TestDamagedLedgers(t *testing.T) {
 		"lost, partial":               {s.key, []int{0, 1}, nil, false, lose},
 		"lost, complete":              {s.key, all, all, false, lose},
 		"zeroed, complete":            {s.key, all, all, false, func(b []byte) []byte { clear(b); return b }},
-		"lost, sealed":                {s.KeyOf(), all, all, true, lose},
+		"lost, sealed":                {s.gitKey(), all, all, true, lose},
 		"garbage, sealed":             {s.key, all, all, true, func([]byte) []byte { return s.data[:999] }},
 		"one claim of a sealed URL":   {s.urlKey(), all, all, true, flip(2)},
 		"header of a sealed URL":      {s.urlKey(), all, all, true, flip(0)},

@@ -21,7 +21,7 @@ func flipped(data []byte) []byte {
 	return data
 }
 
-func (s sample) KeyOf() source.Key {
+func (s sample) gitKey() source.Key {
 	key := source.Key{Kind: source.GitBlob, Size: s.key.Size}
 	sum := sha1.Sum(append(fmt.Appendf(nil, "blob %d\x00", len(s.data)), s.data...))
 	copy(key.Digest[:], sum[:])
@@ -31,7 +31,7 @@ func (s sample) KeyOf() source.Key {
 func TestSealsEverySizeUnderEveryKindOfKey(t *testing.T) {
 	for _, size := range []int{0, 1, 64, manifest.MinPieceLength, 2 * manifest.MinPieceLength, fourPieces} {
 		s := newSample(size)
-		for _, key := range []source.Key{s.key, s.KeyOf(), s.urlKey()} {
+		for _, key := range []source.Key{s.key, s.gitKey(), s.urlKey()} {
 			dir := t.TempDir()
 			store := openStore(t, vfs.OS{}, dir)
 			f := openFile(t, store, key)
@@ -145,7 +145,7 @@ func TestRacingWritersAndRepairs(t *testing.T) {
 
 func TestAWrongClaimIsRepaired(t *testing.T) {
 	s := newSample(fourPieces)
-	for _, key := range []source.Key{s.key, s.KeyOf()} {
+	for _, key := range []source.Key{s.key, s.gitKey()} {
 		f := openFile(t, openStore(t, vfs.OS{}, t.TempDir()), key)
 		s.write(t, f, 0, 2, 3)
 		check(t, put(f, 1, nil, flipped(s.piece(1))))

@@ -33,10 +33,10 @@ func TestKeysWithOneInodeHaveOneAudience(t *testing.T) {
 	check(t, err)
 	owner := Recipient{UID: os.Geteuid()}
 	check(t, share(t, store, small.key, owner, filepath.Join(dir, "own")))
-	wantError(t, share(t, store, small.KeyOf(), Recipient{UID: alice}, filepath.Join(dir, "hers")), ErrShared)
+	wantError(t, share(t, store, small.gitKey(), Recipient{UID: alice}, filepath.Join(dir, "hers")), ErrShared)
 
 	check(t, os.Remove(filepath.Join(dir, "own")))
-	check(t, share(t, store, small.KeyOf(), Recipient{UID: alice}, filepath.Join(dir, "hers")))
+	check(t, share(t, store, small.gitKey(), Recipient{UID: alice}, filepath.Join(dir, "hers")))
 	wantError(t, share(t, store, small.key, Recipient{UID: bob}, filepath.Join(dir, "his")), ErrTaken)
 	wantError(t, share(t, store, small.key, owner, filepath.Join(dir, "own")), ErrShared)
 }

@@ -128,7 +128,7 @@ func TestSpaceIsCountedUpFront(t *testing.T) {
 func TestTwinsShareOneInode(t *testing.T) {
 	fs := vfs.OS{}
 	store := openStore(t, fs, t.TempDir())
-	first, second := openFile(t, store, small.urlKey()), openFile(t, store, small.KeyOf())
+	first, second := openFile(t, store, small.urlKey()), openFile(t, store, small.gitKey())
 	small.finish(t, first)
 	small.finish(t, second)
 	third := openFile(t, store, small.key)
@@ -144,7 +144,7 @@ func TestTwinsShareOneInode(t *testing.T) {
 func TestTwinsFollowAFileToItsOwnInode(t *testing.T) {
 	fs := vfs.OS{}
 	store := openStore(t, fs, t.TempDir())
-	twin, pinned := openFile(t, store, small.urlKey()), openFile(t, store, small.KeyOf())
+	twin, pinned := openFile(t, store, small.urlKey()), openFile(t, store, small.gitKey())
 	small.finish(t, twin)
 	small.finish(t, pinned)
 	path, delivered := twin.Path(), filepath.Join(t.TempDir(), "delivered")
@@ -204,7 +204,7 @@ func TestImportFile(t *testing.T) {
 			if stored == inode(t, fs, src.Name()) {
 				t.Error("the original was linked")
 			}
-			for i, key := range []source.Key{s.key, s.KeyOf(), s.urlKey()} {
+			for i, key := range []source.Key{s.key, s.gitKey(), s.urlKey()} {
 				f := openFile(t, store, key)
 				if f.Durable() != key.Size || s.finish(t, f).ID != records[i].ID || records[i].Key != key || inode(t, fs, f.Path()) != stored {
 					t.Errorf("%v was imported as %+v", key, records[i])
@@ -225,7 +225,7 @@ func TestImportCompletesAnOpenFile(t *testing.T) {
 		small.expect(t, f, 0, 1)
 		small.finish(t, f)
 	}
-	if inode(t, store.fs, f.Path()) != inode(t, store.fs, store.path(small.KeyOf(), sealedSuffix)) {
+	if inode(t, store.fs, f.Path()) != inode(t, store.fs, store.path(small.gitKey(), sealedSuffix)) {
 		t.Error("the import is stored twice")
 	}
 }
