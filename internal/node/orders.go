@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -117,6 +118,16 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 				from.Holds(f.Key, f.Held)
 				observer.Progress(f)
 			},
-			func(source.Entry, storage.Record, string) error { return nil })
+			ignoreSealed)
 	})
 }
+
+// GetAhead implements orders.Host.
+func (n ordersHost) GetAhead(ctx context.Context, proposal wire.Binding, wanted func(path string) bool, progress func(status.File)) {
+	listing := source.Listing{Files: n.names.UpcomingFiles(ctx, proposal), Taken: time.Now()}
+	if files := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return !wanted(e.Path) }); len(files) > 0 {
+		_ = jobHost(n).Fetch(ctx, source.Target{}, listing, files, "", progress, ignoreSealed) // Whoever wants the tag hears why.
+	}
+}
+
+func ignoreSealed(source.Entry, storage.Record, string) error { return nil }

@@ -211,3 +211,5 @@ func (m *machine) Has(files []source.Entry) (has bool) {
 	m.locked(func() { has = m.stored[files[0].Path] })
 	return has
 }
+
+func (*machine) GetAhead(context.Context, wire.Binding, func(string) bool, func(status.File)) {}
