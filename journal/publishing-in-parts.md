@@ -31,3 +31,5 @@ A part whose machine has died is still listed for 10 s, and its replacement woul
 Without that margin a test failed 4 times in 40, when the dead machine's last call was still under way.
 
 A reviewer found two ways to leave ranks waiting for ever. A rank with only optimizer state was refused as empty, and of two parts that disagreed only the later failed.
+Another saw that a run which restarted within those 10 s could still be joined with the dead part. My test had slept for exactly that long.
+Requiring that every part be heard after the last arrival still failed once in 40, on a call that was under way. So each part now repeats a number that the coordinator draws when the last one arrives.

@@ -23,6 +23,8 @@ type PartCall struct {
 	// Withdrawn says that the command has ended. Problem, if set, then ends those of the other parts.
 	Withdrawn bool           `cbor:"8,keyasint,omitzero"`
 	Problem   *errcode.Error `cbor:"9,keyasint,omitzero"`
+	// Company repeats that of the last reply, which shows that the command was running after all others had come.
+	Company uint64 `cbor:"10,keyasint,omitzero"`
 }
 
 // PartReply answers a PartCall.
@@ -33,6 +35,8 @@ type PartReply struct {
 	Missing []int `cbor:"3,keyasint,omitempty"`
 	// Whole has the files of all parts. Only the first part gets it, unless that is joining them already.
 	Whole []source.Entry `cbor:"4,keyasint,omitempty"`
+	// Company is set once no part is lacking, and changes whenever one is replaced.
+	Company uint64 `cbor:"5,keyasint,omitzero"`
 }
 
 func (c *PartCall) valid() bool {

@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +37,8 @@ type waitingPart struct {
 	sum   manifest.Hash
 	files []source.Entry
 	heard time.Time
+	// number is drawn when it arrives, and echoed is the Company of its last call.
+	number, echoed uint64
 	// problem is set once the publishing of the whole has failed for good.
 	problem *errcode.Error
 }
@@ -61,7 +64,7 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	case own != nil && own.problem != nil:
 		return wire.PartReply{}, own.problem
 	case own != nil:
-		own.heard = now
+		own.heard, own.echoed = now, call.Company
 		return m.describe(call), nil
 	case call.Waited == 0:
 		return wire.PartReply{NeedsFiles: true}, nil
@@ -78,7 +81,7 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 		m = meeting{}
 		ms.byTag[tag] = m
 	}
-	m[call.Part] = &waitingPart{sum: call.Sum, files: call.Files, heard: now}
+	m[call.Part] = &waitingPart{sum: call.Sum, files: call.Files, heard: now, number: rand.Uint64()}
 	return m.describe(call), nil
 }
 
@@ -155,8 +158,16 @@ func (m meeting) describe(call wire.PartCall) (reply wire.PartReply) {
 			reply.Missing = append(reply.Missing, index)
 		}
 	}
-	if reply.Lacking > 0 || call.Part.Index != 1 {
+	if reply.Lacking > 0 {
 		return reply
+	}
+	for _, p := range m {
+		reply.Company += p.number
+	}
+	for _, p := range m { // One that has not answered may be of an earlier run, whose machine died before it could withdraw it.
+		if p.echoed != reply.Company || call.Part.Index != 1 {
+			return reply
+		}
 	}
 	var whole source.Listing
 	for _, p := range m {

@@ -97,7 +97,7 @@ func (p *participant) tagged() (bindings []wire.Binding, changed <-chan struct{}
 
 // meet publishes the whole if that is this part's task now. Otherwise it fails with the reason to wait.
 func (p *participant) meet(ctx context.Context) (Outcome, error) {
-	reply, err := p.attend(ctx, p.call)
+	reply, err := p.attend(ctx, &p.call)
 	switch {
 	case err != nil:
 		return Outcome{}, err
@@ -126,12 +126,17 @@ func (p *participant) errMissing(reply wire.PartReply) error {
 		p.target, english.PluralWord(reply.Lacking, "part", ""), english.WordSeries(numbers, "and"), p.call.Part.Count)
 }
 
-// attend makes a call, and again with the files if the coordinator lacks them.
-func (p *participant) attend(ctx context.Context, call wire.PartCall) (wire.PartReply, error) {
-	reply, err := p.routePart(ctx, call, 0)
+// attend makes a call. It repeats that with the files if the coordinator lacks them, and to answer a new company.
+func (p *participant) attend(ctx context.Context, call *wire.PartCall) (wire.PartReply, error) {
+	reply, err := p.routePart(ctx, *call, 0)
 	if err == nil && reply.Part.NeedsFiles {
-		call.Files, call.Waited = p.files, max(time.Since(p.began), 1)
-		reply, err = p.routePart(ctx, call, 0)
+		full := *call
+		full.Files, full.Waited = p.files, max(time.Since(p.began), 1)
+		reply, err = p.routePart(ctx, full, 0)
+	}
+	if err == nil && reply.Part.Company != call.Company {
+		call.Company = reply.Part.Company
+		reply, err = p.routePart(ctx, *call, 0)
 	}
 	return reply.Part, err
 }
@@ -151,7 +156,7 @@ func (p *participant) join(ctx context.Context, whole source.Listing) (Outcome, 
 	attending.Go(func() {
 		// A new coordinator takes a moment to hear from every part.
 		for complete := time.Now(); time.Since(complete) < partLife && pause(ctx, retryPatience, nil); {
-			switch reply, err := p.attend(ctx, call); {
+			switch reply, err := p.attend(ctx, &call); {
 			case reply.Whole != nil:
 				complete = time.Time{}
 			case err != nil || reply.Lacking == 0:

@@ -109,7 +109,6 @@ func TestNoPartOfARunThatHasCrashedEntersTheNextRunsRelease(t *testing.T) {
 		f.startPart(site[3], 3, 3, shard("c", 'y'))
 		interrupted.stop()
 		f.kill(site[3])
-		time.Sleep(partLife)
 
 		a, b, c := shard("a", 'a'), shard("b", 'b'), shard("c", 'c')
 		f.startPart(site[0], 1, 3, a)
