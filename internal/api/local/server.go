@@ -22,7 +22,7 @@ type Node interface {
 	// Resolve pins a target to a listing that the token may see.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
 	// Fetch gets the wanted files of a listing. It calls sealed once for each,
-	// with a path that is valid during that call.
+	// with a path that is valid during that call. The calls may overlap.
 	Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(s Sealed, path string) error) error
 	// Share calls link if a sealed file may be delivered to a recipient by hard link, and fails otherwise.
@@ -84,7 +84,10 @@ type exchange struct {
 	requests   chan received
 	event      event
 	// isPart is set, for the reader, if the call publishes a part of a release.
-	isPart bool
+	isPart    bool
+	borrowing sync.Mutex // guards lastBorrow
+	// lastBorrow is closed once the latest borrow has had its answer.
+	lastBorrow chan struct{}
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }
@@ -173,7 +176,7 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 		x.held.additions = 0
 	}
 	if r.file == nil || r.Lent && r.File == nil {
-		return r, err // What is lent is closed before the next is taken.
+		return r, err // The node borrows only a few at a time.
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {
 		x.held.files++
