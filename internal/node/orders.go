@@ -113,12 +113,10 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 		}
 		waiting("")
 		observer.Listed(listing, files)
-		return jobHost(n).Fetch(ctx, order.Named(), listing, files, token,
-			func(f status.File) {
-				from.Holds(f.Key, f.Held)
-				observer.Progress(f)
-			},
-			ignoreSealed)
+		return n.stock(ctx, order.Named(), listing, files, token, func(f status.File) {
+			from.Holds(f.Key, f.Held)
+			observer.Progress(f)
+		})
 	})
 }
 
@@ -126,8 +124,22 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 func (n ordersHost) GetAhead(ctx context.Context, proposal wire.Binding, wanted func(path string) bool, progress func(status.File)) {
 	listing := source.Listing{Files: n.names.UpcomingFiles(ctx, proposal), Taken: time.Now()}
 	if files := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return !wanted(e.Path) }); len(files) > 0 {
-		_ = jobHost(n).Fetch(ctx, source.Target{}, listing, files, "", progress, ignoreSealed) // Whoever wants the tag hears why.
+		_ = n.stock(ctx, source.Target{}, listing, files, "", progress) // Whoever wants the tag hears why.
 	}
 }
 
-func ignoreSealed(source.Entry, storage.Record, string) error { return nil }
+// stock gets files into the store. If they cannot all fit, it evicts nothing.
+func (n ordersHost) stock(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string,
+	progress func(status.File),
+) error {
+	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)})
+	if err != nil {
+		return err
+	}
+	defer room.Release()
+	sealed := func(source.Entry, storage.Record, string) error { return nil }
+	if !target.ID.IsZero() { // Fetch finds its way to the hub.
+		return n.Fetch(ctx, target, listing, files, token, progress, sealed)
+	}
+	return n.fetchPart(ctx, target, listing, files, manner{stock: true}, token, progress, sealed)
+}

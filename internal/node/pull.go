@@ -58,6 +58,8 @@ type manner struct {
 	expected uint64
 	// delivery is set for Deliver.
 	delivery bool
+	// stock is set if nobody is given the files, which then need no check from the disk.
+	stock bool
 }
 
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
@@ -80,7 +82,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		release: releaseOf(n.origin.Owner(listing.Target(), ""), entries),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, maxHanding),
-		delivery: how.delivery, lent: how.expected > 0, later: max(how.expected, effortOf(entries)),
+		delivery: how.delivery, stock: how.stock, lent: how.expected > 0, later: max(how.expected, effortOf(entries)),
 	}
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
@@ -161,17 +163,17 @@ func effortOf(entries []source.Entry) (bytes uint64) {
 
 // pull is one call of Fetch. It belongs to the caller's goroutine.
 type pull struct {
-	node     *Node
-	permit   *listings.Permit
-	target   source.Target
-	token    string
-	listing  source.Listing // It is shared with other callers.
-	lent     bool           // The caller asks for the listing's files one by one.
-	delivery bool           // as in manner
-	release  uint64
-	update   func(status.File)
-	sealed   func(source.Entry, storage.Record, string) error
-	note     jobs.Note
+	node            *Node
+	permit          *listings.Permit
+	target          source.Target
+	token           string
+	listing         source.Listing // It is shared with other callers.
+	lent            bool           // The caller asks for the listing's files one by one.
+	delivery, stock bool           // as in manner
+	release         uint64
+	update          func(status.File)
+	sealed          func(source.Entry, storage.Record, string) error
+	note            jobs.Note
 
 	queue     *fileQueue
 	later     uint64  // the bytes that have yet to be wanted
@@ -221,7 +223,7 @@ func (p *pull) want() {
 			release: p.release, private: p.listing.Secret(), granted: p.granted, turn: turn,
 		}
 		x.pinned = p.permit.Pinned()
-		if !p.lent { // A borrower checks each piece as it reads it.
+		if !p.lent && !p.stock { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()
 		}
 		p.later -= uint64(wire.Effort(x.location.Key.Size))
