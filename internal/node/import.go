@@ -62,7 +62,8 @@ type imported struct {
 // importFiles stores a file, or the files of a folder. It fails if one has changed meanwhile, since the identifier would
 // then name a mix of two states. ByUser counts them towards the users' half of the store. The caller must release the
 // result, which after an error has the files that were stored before it.
-func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool) (in imported, err error) {
+func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, show func(percent int64),
+) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
 	plan, err := n.planImports(ctx, files)
 	if err != nil {
@@ -73,6 +74,10 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 		return in, err
 	}
 	in.Release = release
+	defer everySecond(func() {
+		done, all := room.Stored()
+		show(100 * done / max(all, 1))
+	})()
 	records := make([]storage.Record, len(files))
 	err = plan.each(ctx, func(ctx context.Context, i int) error {
 		record, err := n.importFile(ctx, room, i, files[i])

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -16,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -89,7 +91,9 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, false)
+	in, err := n.importFiles(ctx, files, folder, false, func(percent int64) {
+		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
+	})
 	defer in.Release()
 	if err == nil {
 		err = confirm()
@@ -239,21 +243,51 @@ func (n *Node) watchWork(files []source.Entry, moved func()) (stop func()) {
 		keys[i] = e.Key
 	}
 	worked, unwatch := n.openFiles.store.Watch(keys)
-	done := make(chan struct{})
-	go func() {
-		defer unwatch()
-		for {
-			select {
-			case <-done:
-				return
-			case <-time.After(time.Second):
-			}
-			if worked() {
-				moved()
-			}
+	end := everySecond(func() {
+		if worked() {
+			moved()
 		}
-	}()
-	return func() { close(done) }
+	})
+	return func() {
+		end()
+		unwatch()
+	}
+}
+
+// everySecond calls f on another goroutine, until stop has returned.
+func everySecond(f func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		for loop.Sleep(ctx, time.Second) == nil {
+			f()
+		}
+	})
+	return func() {
+		cancel()
+		calling.Wait()
+	}
+}
+
+// Held implements names.Host.
+func (n namesHost) Held(files []source.Entry) (bytes int64) {
+	var unsealed []source.Key
+	for _, e := range files {
+		if record, stored := n.openFiles.store.Record(e.Key); record.Sealed {
+			bytes += e.Key.Size
+		} else if stored {
+			unsealed = append(unsealed, e.Key)
+		}
+	}
+	var partial int64
+	if n.loop.Call(func() {
+		for _, key := range unsealed {
+			partial += n.openFiles.progress(key).Held
+		}
+	}) != nil {
+		return bytes
+	}
+	return bytes + partial
 }
 
 // Has implements names.Host.

@@ -43,6 +43,7 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 	}
 	unshared := func(twin source.Key) bool { return !s.Overwritable(twin) }
 	body := &spending{ReaderAt: src, from: r, left: in.cost()}
+	defer func() { r.stored.Add(-body.read) }()
 	temp, how, err := s.stage(ctx, src, in, unshared)
 	defer func() { _ = s.unlink(temp) }()
 	if err != nil {
@@ -65,8 +66,17 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 	})
 	if err == nil {
 		r.Spend(body.left)
+		r.stored.Add(in.Size)
 	}
 	return records, classify(err)
+}
+
+// Stored returns how many bytes of the imports have been stored, and how many they have.
+func (r *Reservation) Stored() (done, all int64) {
+	for _, in := range r.imports {
+		all += in.Size
+	}
+	return min(r.stored.Load(), all), all
 }
 
 var errUnsteady = errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
@@ -105,6 +115,7 @@ type spending struct {
 	io.ReaderAt
 	from *Reservation
 	left evict.Room
+	read int64
 }
 
 func (s *spending) ReadAt(p []byte, offset int64) (int, error) {
@@ -112,6 +123,8 @@ func (s *spending) ReadAt(p []byte, offset int64) (int, error) {
 	spent := evict.Room{Disk: min(int64(n), s.left.Disk)}
 	s.left = s.left.Minus(spent)
 	s.from.Spend(spent)
+	s.read += int64(n)
+	s.from.stored.Add(int64(n))
 	return n, err
 }
 

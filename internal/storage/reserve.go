@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
@@ -73,6 +74,8 @@ func ledgerBytes(size, bytes int64) int64 {
 type Reservation struct {
 	store   *Store
 	imports []Import
+	// stored counts the bytes of the imports that have ended, and those that the others have copied.
+	stored atomic.Int64
 
 	// These are guarded by store.mu.
 	room            evict.Room // for its imports and its extra

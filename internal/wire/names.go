@@ -172,6 +172,8 @@ type KeepCopy struct {
 	HashedWithin time.Duration `cbor:"3,keyasint,omitzero"`
 	// Withdrawn says that the proposal will not be bound after all.
 	Withdrawn bool `cbor:"4,keyasint,omitzero"`
+	// Measure asks for the reply's Percent.
+	Measure bool `cbor:"5,keyasint,omitzero"`
 }
 
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.
@@ -202,6 +204,8 @@ type NameReply struct {
 	IDs      []manifest.Hash `cbor:"9,keyasint,omitempty"`
 	Bound    *Binding        `cbor:"10,keyasint,omitzero"`
 	Copy     CopyState       `cbor:"11,keyasint,omitzero"`
+	// Percent is how much of the files a keeper has.
+	Percent int64 `cbor:"22,keyasint,omitzero"`
 	// Crowded is set if a keeper holds room for another publish, which may yet fail.
 	Crowded bool        `cbor:"12,keyasint,omitzero"`
 	Report  *NameReport `cbor:"13,keyasint,omitzero"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -76,4 +77,12 @@ func (f *fleet) get(n *cluster.Node, path string) string {
 	body, err := io.ReadAll(response.Body)
 	f.Must(errors.Join(err, response.Body.Close()))
 	return string(body)
+}
+
+func TestPublishShowsHowFarItsSecondCopyIs(t *testing.T) {
+	f := start(t, 2, 0, "--upload-rate", "1MiB")
+	said := f.kettle(0, f.here[0], "publish", f.shards(3), "team/policy@v1").Stderr
+	if !regexp.MustCompile(`making a copy of .*, which has \d\d?%`).MatchString(said) {
+		t.Errorf("it says only:\n%s", said)
+	}
 }

@@ -206,7 +206,10 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		return reply, nil
 	case r.Keep != nil:
 		state, err := s.copies.keep(*r.Keep)
-		reply.Copy = state
+		if reply.Copy = state; r.Keep.Measure && state == wire.CopyFilling {
+			files := s.copies.files(r.Keep.Binding.Sum)
+			reply.Percent = 100 * s.host.Held(files) / max(sizeOf(files), 1)
+		}
 		_, reply.Crowded = errors.AsType[crowdedError](err)
 		return reply, err
 	case r.Trim != nil:

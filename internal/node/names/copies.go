@@ -498,9 +498,7 @@ func (c *copies) report() wire.Keeper {
 	said := map[uint64]bool{}
 	c.mu.Lock()
 	for key, k := range c.byKey {
-		for _, e := range k.files {
-			node.Bytes += e.Key.Size
-		}
+		node.Bytes += sizeOf(k.files)
 		state := c.state(k)
 		if k.isProposal() {
 			state = min(state, wire.CopyFilling) // It would not outlast a restart.

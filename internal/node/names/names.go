@@ -87,6 +87,8 @@ type Host interface {
 	Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, err error)
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
+	// Held returns how many bytes of some files the store has.
+	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
 	Files(b wire.Binding) []source.Entry
 	// Discard removes a release's files, unless something else needs them.

@@ -44,6 +44,9 @@ type recruiter struct {
 	// steps has what each of those is doing, in the user's words, and said is the last reason that was given.
 	steps map[wire.Addr]string
 	said  string
+	// percents has how much of the files each last had, and measured when it was asked that.
+	percents map[wire.Addr]int64
+	measured map[wire.Addr]time.Time
 	// crowded is when a node first lacked room while it held some for another publish.
 	crowded time.Time
 }
@@ -58,7 +61,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 	return &recruiter{
 		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{},
-		steps: map[wire.Addr]string{},
+		steps: map[wire.Addr]string{}, percents: map[wire.Addr]int64{}, measured: map[wire.Addr]time.Time{},
 	}
 }
 
@@ -82,7 +85,7 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 		r.chosen = slices.DeleteFunc(r.chosen, func(node wire.Keeper) bool {
 			whole, err := r.renew(ctx, node)
 			if !whole && err == nil {
-				step = cmp.Or(step, r.steps[node.Addr])
+				step = cmp.Or(step, r.describeStep(node.Addr))
 			}
 			if done = done && whole; err != nil {
 				r.failed[node.Addr] = failure{time.Now(), err}
@@ -102,6 +105,13 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 			return ctx.Err()
 		}
 	}
+}
+
+func (r *recruiter) describeStep(addr wire.Addr) string {
+	if percent := r.percents[addr]; percent > 0 {
+		return fmt.Sprintf("%s, which has %d%%", r.steps[addr], percent)
+	}
+	return r.steps[addr]
 }
 
 // say gives the reason for waiting, if that has changed.
@@ -137,7 +147,11 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	if !r.told[node.Addr] {
 		request.Files = r.files
 	}
+	request.Measure = time.Since(r.measured[node.Addr]) >= time.Second
 	reply, err := r.ask(ctx, peerOf(node), wire.NameRequest{Keep: request}, callTimeout)
+	if request.Measure {
+		r.percents[node.Addr], r.measured[node.Addr] = reply.Percent, time.Now()
+	}
 	switch {
 	case err == nil && reply.Copy == wire.CopyStalled:
 		err = errStalled

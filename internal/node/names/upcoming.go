@@ -17,11 +17,7 @@ const minUpcoming = 32 << 20
 
 // foretell tells the fleet of a proposal, in the background. This node offers its list of files until end is called.
 func (s *Service) foretell(proposal wire.Binding, files []source.Entry) (end func()) {
-	var size int64
-	for _, e := range files {
-		size += e.Key.Size
-	}
-	if size < minUpcoming {
+	if sizeOf(files) < minUpcoming {
 		return func() {}
 	}
 	s.offered.Store(proposal.Sum, files)
@@ -36,4 +32,11 @@ func (s *Service) foretell(proposal wire.Binding, files []source.Entry) (end fun
 // UpcomingFiles returns the files of an announced proposal, or nil if its publish is no longer under way.
 func (s *Service) UpcomingFiles(ctx context.Context, proposal wire.Binding) []source.Entry {
 	return s.search(ctx, wire.NameSearch{Sum: proposal.Sum, Reach: wire.ReachFleet}, 0).Files
+}
+
+func sizeOf(files []source.Entry) (size int64) {
+	for _, e := range files {
+		size += e.Key.Size
+	}
+	return size
 }
