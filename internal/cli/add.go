@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -142,8 +141,6 @@ func openAdditions(entries []scan.Entry) (files []local.Addition, end func(), er
 	}, err
 }
 
-var errNoFiles = errors.New("no files")
-
 func listAdditions(ctx context.Context, path string, filter source.Filter) (entries []scan.Entry, folder bool, _ error) {
 	info, err := os.Stat(path)
 	switch {
@@ -152,7 +149,7 @@ func listAdditions(ctx context.Context, path string, filter source.Filter) (entr
 	case err != nil:
 		return nil, false, errcode.New(errcode.Disk, "%w", err)
 	case info.Mode().IsRegular() && !filter.Match(filepath.Base(path)):
-		return nil, false, errcode.New(errcode.Invalid, "--include and --exclude leave %w of %s", errNoFiles, path)
+		return nil, false, errcode.New(errcode.Invalid, "--include and --exclude leave %s out, and %w", path, manifest.ErrNoFiles)
 	case info.Mode().IsRegular():
 		name := filepath.Base(path)
 		if manifest.CheckPath(name) != nil { // a file's name is no part of its identifier
@@ -165,11 +162,9 @@ func listAdditions(ctx context.Context, path string, filter source.Filter) (entr
 	if entries, err = scan.Walk(ctx, path); err != nil {
 		return nil, true, errcode.New(errcode.Invalid, "%w", err)
 	}
-	if len(entries) == 0 {
-		return nil, true, errcode.New(errcode.Invalid, "%s holds %w", path, errNoFiles)
-	}
 	if entries = slices.DeleteFunc(entries, func(e scan.Entry) bool { return !filter.Match(e.Path) }); len(entries) == 0 {
-		return nil, true, errcode.New(errcode.Invalid, "--include and --exclude leave %w of %s; patterns match whole paths", errNoFiles, path)
+		return nil, true, errcode.New(errcode.Invalid, "--include and --exclude leave no file of %s, and %w; patterns match whole paths",
+			path, manifest.ErrNoFiles)
 	}
 	return entries, true, nil
 }

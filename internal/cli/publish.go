@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/cli/watch"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -157,7 +158,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		cmd.SetContext(ctx)
 	}
 	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
-	if emptyPart := part.Count > 0 && errors.Is(err, errNoFiles); err != nil && !emptyPart {
+	if emptyPart := part.Count > 0 && errors.Is(err, manifest.ErrNoFiles); err != nil && !emptyPart {
 		return explainEnd(cmd.Context(), err, 0, "")
 	}
 	files, closeFiles, err := openAdditions(entries)

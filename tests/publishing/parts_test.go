@@ -78,8 +78,8 @@ func TestAPartMayBeEmptyButNotEveryPart(t *testing.T) {
 	for _, c := range []struct {
 		exclude string
 		code    int
-	}{{"*", invalid}, {"0", 0}} {
-		first := startPart(f.here[0], f.shards(1), "1/2", "--exclude", c.exclude)
+	}{{"*", invalid}, {"none", 0}} {
+		first := startPart(f.here[0], f.write(nil), "1/2")
 		if a, b := startPart(f.here[1], f.write(checkpoint("two")), "2/2", "--exclude", c.exclude)(), first(); a.Code != c.code || b.Code != c.code {
 			t.Fatalf("without %s, the parts end with %+v and %+v", c.exclude, a, b)
 		}
