@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -295,7 +294,7 @@ func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
 	}
 }
 
-func TestTheQuietestLinkMakesRoom(t *testing.T) {
+func TestTheQuietestLinkMakesRoomOnceItsTenureIsOver(t *testing.T) {
 	caller, callee := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
 	callee.accepted.mu.Lock()
 	callee.accepted.limit = 2
@@ -308,6 +307,13 @@ func TestTheQuietestLinkMakesRoom(t *testing.T) {
 	dial := func() wire.Link { return caller.Dial(callee.cfg.Self, "a", wire.ForSite) }
 	oldest, quiet := speak(dial()), speak(dial())
 	speak(oldest)
+	newcomer := dial()
+	if _, ended := expect[wire.Cause](caller); ended != newcomer {
+		t.Error("a link that is in use was ended for a newcomer")
+	}
+	callee.accepted.mu.Lock()
+	callee.accepted.tenure = 0
+	callee.accepted.mu.Unlock()
 	dial()
 	if _, ended := expect[wire.Cause](caller); ended != quiet {
 		t.Error("a link other than the quietest was ended")
@@ -334,12 +340,7 @@ func FuzzReader(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var events []any
-		var mu sync.Mutex
-		transport, _ := Listen(Config{Handler: recorder(func(ev event) {
-			mu.Lock()
-			defer mu.Unlock()
-			events = append(events, ev.what)
-		})})
+		transport, _ := Listen(Config{Handler: recorder(func(ev event) { events = append(events, ev.what) })})
 		defer transport.Close()
 		l := transport.newLink(wire.Hello{Purpose: wire.ForPieces})
 		l.asked[1], l.asked[2] = &wire.Request{Key: small}, &wire.Request{Key: small, OrAny: true}

@@ -116,6 +116,7 @@ type machine struct {
 type process struct {
 	*machine
 	core *core.Node
+	processor
 
 	inbox     []func()
 	busyUntil time.Duration
@@ -155,7 +156,7 @@ func (m *machine) boot() {
 		Site: membership.Config{
 			Self: m.addr, Name: m.site.name, Seeds: m.joinList(), Spot: m.spot,
 			DeadAfter: w.DeadAfter, SplitWait: w.nodesSplitWait(), RestartGrace: w.RestartGrace,
-			GiveUpAfter: cmp.Or(w.GiveUpAfter, membership.Forever), BootstrapExpect: w.BootstrapExpect,
+			GiveUpAfter: cmp.Or(w.GiveUpAfter, membership.Forever), BootstrapExpect: w.BootstrapExpect, Head: w.Head,
 		},
 		Hub:     "https://hub",
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts, Loans: m.disk.loans,
@@ -262,6 +263,9 @@ func (p *process) rouse() {
 func (p *process) turn() {
 	w, inputs := p.world, p.inbox
 	p.inbox, p.busyUntil = nil, w.now+turnTime
+	if w.Processors.Timed {
+		defer p.timeTurn()()
+	}
 	p.core.Wake(w.date())
 	for _, input := range inputs {
 		input()

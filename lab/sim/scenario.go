@@ -37,8 +37,8 @@ type Scenario struct {
 	Private bool
 	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
 	Tokens int
-	// BootstrapExpect is as in membership.Config.
-	BootstrapExpect int
+	// BootstrapExpect and Head are as in membership.Config.
+	BootstrapExpect, Head int
 	// Ordered puts each site's machines in the line of succession by their numbers. Otherwise Seed decides the line.
 	Ordered bool
 	// MaxWait, if set, fails a run in which a machine that no fault touched waits longer.
@@ -49,6 +49,10 @@ type Scenario struct {
 	Window int64
 	// ThinWindow, if set, raises what a connection keeps in flight on a thin link, as behind a deep queue.
 	ThinWindow int64
+	// Processors says what work costs each daemon.
+	Processors Processors
+	// Deadline, if set, ends the run once no pull waits, and fails it if one still does after so long.
+	Deadline time.Duration
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }

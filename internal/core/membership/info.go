@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -95,10 +96,8 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	e.remind(link, theirs)
 	e.probes.answered(now, link)
 	if theirs.Ask {
-		if !slices.Contains(e.askers, link) {
-			e.askers = append(e.askers, link)
-		}
-		link.Send(e.Info())
+		e.askers.add(link)
+		link.Send(e.answer())
 	}
 	switch {
 	case e.roster != nil:
@@ -114,10 +113,28 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	}
 }
 
+// askers are the nodes that want to be told when this one follows another coordinator. They are numbered, so as to be told in order.
+type askers struct {
+	serials map[wire.Link]int
+	last    int
+}
+
+func (a *askers) add(link wire.Link) {
+	if a.serials[link] == 0 {
+		a.last++
+		a.serials[link] = a.last
+	}
+}
+
+func (a *askers) remove(link wire.Link) { delete(a.serials, link) }
+
+func (a *askers) inOrder() []wire.Link {
+	return slices.SortedFunc(maps.Keys(a.serials), func(x, y wire.Link) int { return a.serials[x] - a.serials[y] })
+}
+
 // tellAskers tells the nodes that have asked whom this node follows that the answer has changed.
 func (e *Election) tellAskers() {
-	info := e.Info()
-	for _, link := range e.askers {
-		link.Send(info)
+	for _, link := range e.askers.inOrder() {
+		link.Send(e.answer())
 	}
 }

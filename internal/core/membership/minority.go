@@ -54,7 +54,7 @@ type minorityState struct {
 
 func (r *Roster) group() (g group) {
 	spotLasts := r.tally.presentSpotVoters > 0
-	for _, m := range r.members {
+	for m := range r.all {
 		if !m.Present() || r.isLeaving(m) {
 			continue
 		}
@@ -130,7 +130,7 @@ func (r *Roster) reviewMinority(now time.Time) {
 		return
 	}
 	wait, goesOn := r.patience(now)
-	if !goesOn {
+	if !goesOn || r.abridged && !r.unnamedQuietFor(now, wait.silent) {
 		return
 	}
 	var lost []*Entry
@@ -170,7 +170,8 @@ func (r *Roster) noteReturn(now time.Time, m *Entry) {
 
 // goOn makes the group a site of its own.
 func (r *Roster) goOn(now time.Time, lost []*Entry) {
-	r.secede(now, lost)
+	r.secede(now)
+	r.dropUnnamed()
 	var dead []*Entry
 	for _, m := range lost {
 		if m.Paused() { // What it holds stays paid; see isDormant.
@@ -190,10 +191,16 @@ func (r *Roster) goOn(now time.Time, lost []*Entry) {
 
 // secede notes how many former machines the group lacks for a majority of them. It may lack none, if they have all said goodbye and
 // come back. Even so it awaits one, unless the missing are known to have stopped.
-func (r *Roster) secede(now time.Time, lost []*Entry) {
+func (r *Roster) secede(now time.Time) {
 	g := r.group()
 	awaited := max(r.siteSize(now).Voters/2+1-(g.lasting-g.newcomers), r.edition.Secession.Awaited)
-	if slices.ContainsFunc(lost, func(m *Entry) bool { return m.hasVote() && !m.exited() }) {
+	mayRun := func(m *Entry) bool { return !m.Present() && m.hasVote() && !m.exited() }
+	// One that has been dropped already still has its vote on the other side, if nobody has confirmed the change.
+	mayVote := func(c voteChange) bool {
+		m := r.members[c.addr]
+		return c.lost && (m == nil || !m.Present() && !m.exited())
+	}
+	if r.abridged || r.count(mayRun) > 0 || slices.ContainsFunc(r.line.changes, mayVote) {
 		awaited = max(awaited, 1)
 	}
 	if awaited > 0 {

@@ -32,9 +32,9 @@ func (OS) Open(name string, access Access) (File, error) {
 		return nil, err
 	}
 	if access == Guard {
-		return osFile{f, guard(f), new(writeQueue)}, nil
+		return osFile{f, guard(f), new(writeQueue), new(bypass)}, nil
 	}
-	return osFile{File: f}, nil
+	return osFile{File: f, bypass: new(bypass)}, nil
 }
 
 // Stat implements FS.
@@ -152,6 +152,7 @@ type osFile struct {
 	*os.File
 	intruded func() bool // ends the guard; nil if there is none
 	queue    *writeQueue // nil if it has one writer
+	bypass   *bypass
 }
 
 // writeQueue lets one goroutine at a time write to a file. So does the kernel, but there the others spin.
@@ -160,18 +161,22 @@ type writeQueue struct {
 	writers atomic.Int32 // that hold or await mu
 }
 
-func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
-	q := f.queue
+func (q *writeQueue) do(write func()) {
 	if q == nil {
-		return f.File.WriteAt(p, offset)
+		write()
+		return
 	}
 	q.writers.Add(1)
 	q.mu.Lock()
-	n, err := f.File.WriteAt(p, offset)
+	write()
 	q.mu.Unlock()
 	if q.writers.Add(-1) > 0 { // Go would leave the next writer waiting for this goroutine's core, and the file idle.
 		runtime.Gosched()
 	}
+}
+
+func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	f.queue.do(func() { n, err = f.File.WriteAt(p, offset) })
 	return n, err
 }
 
@@ -179,6 +184,7 @@ func (f osFile) Close() error {
 	if f.intruded != nil {
 		f.intruded()
 	}
+	f.bypass.close()
 	return f.File.Close()
 }
 
