@@ -109,8 +109,7 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 
 // await is awaitNews for the watcher's target.
 func (w *watcher) await(ctx context.Context, interval time.Duration) {
-	next := orders.Watch{Target: w.address.Target, Seen: w.news.Digest, Files: &w.request.Filter}
-	if news, ok := awaitNews(ctx, w.settings.Data, next, interval); ok {
+	if news, ok := awaitNews(ctx, w.settings.Data, orders.Watch{Target: w.address.Target, Seen: w.news.Digest}, interval); ok {
 		w.news = news
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -118,14 +117,6 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			observer.Progress(f)
 		})
 	})
-}
-
-// GetAhead implements orders.Host.
-func (n ordersHost) GetAhead(ctx context.Context, proposal wire.Binding, wanted func(path string) bool, progress func(status.File)) {
-	listing := source.Listing{Files: n.names.UpcomingFiles(ctx, proposal), Taken: time.Now()}
-	if files := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return !wanted(e.Path) }); len(files) > 0 {
-		_ = n.stock(ctx, source.Target{}, listing, files, "", progress) // Whoever wants the tag hears why.
-	}
 }
 
 // stock gets files into the store. If they cannot all fit, it evicts nothing.

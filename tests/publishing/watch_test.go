@@ -119,25 +119,3 @@ func TestWatchHearsOfABranchFromAnOrderOrTheHub(t *testing.T) {
 	f.refused(notFound, n, "watch org/typo")
 	f.refused(invalid, n, "watch org/model@"+f.head("org/model"), "no versions")
 }
-
-func TestWorkersFetchAStepWhileItsSecondCopyIsAwaited(t *testing.T) {
-	f := start(t, 1, 0)
-	trainer, ordered, watching := f.here[0], f.Me().Serve("--spot"), f.Me().Serve("--spot")
-	f.kettle(0, trainer, "keep", "team/policy", "--host", ordered.Listen, "--exclude", "optimizer")
-	r := f.watch(watching, "team/policy", "--exclude", "optimizer")
-	files := checkpoint("one")
-	files["optimizer"] = make([]byte, 32<<20)
-	finish := trainer.Start("kettle", "publish", "--data", trainer.Data, f.write(files), "team/policy@one")
-	for _, n := range []*cluster.Node{ordered, watching} {
-		f.Await("a worker has all but the optimizer", func() bool {
-			return slices.ContainsFunc(f.releases(n), func(s inventory.Summary) bool { return s.Sealed.Files == len(files)-1 })
-		})
-		f.refused(unavailable, n, "path team/policy", "nothing is published")
-	}
-
-	f.Me().Serve() // Until now there was no second lasting machine.
-	if result := finish(); result.Code != 0 {
-		t.Fatalf("the publish ends with %+v", result)
-	}
-	r.step("one")
-}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -18,10 +17,9 @@ import (
 // A new fact is a new kind of record, and never a new field of an old one, since an earlier release would drop that. It
 // keeps and passes on the records that it does not know.
 type record struct {
-	Publish  *wire.Binding `json:"publish,omitempty"`
-	Order    *Order        `json:"order,omitempty"`
-	Head     *Head         `json:"head,omitempty"`
-	Upcoming *Upcoming     `json:"upcoming,omitempty"`
+	Publish *wire.Binding `json:"publish,omitempty"`
+	Order   *Order        `json:"order,omitempty"`
+	Head    *Head         `json:"head,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, does no more than deciding
@@ -31,9 +29,8 @@ type Change struct {
 	Bind *wire.Binding `json:"bind,omitempty"`
 	// Commit has publishes that need no decision, only the voters' disks: those that another site has bound, and tombstones.
 	Commit []wire.Binding `json:"commit,omitempty"`
-	// Order is a standing order or its end. Neither it nor Upcoming needs a decision.
-	Order    *Order    `json:"order,omitempty"`
-	Upcoming *Upcoming `json:"upcoming,omitempty"`
+	// Order is a standing order or its end, which needs no decision either.
+	Order *Order `json:"order,omitempty"`
 }
 
 // MaxProposalAge is how long after its copies were last renewed a proposal can be bound. Keepers hold the files for longer, so a
@@ -94,8 +91,6 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 		return Records(c.Commit...), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
 		return [][]byte{encode(record{Order: c.Order})}, encode(Verdict{})
-	case err == nil && c.Upcoming != nil && c.Upcoming.Binding.Valid():
-		return [][]byte{encode(record{Upcoming: c.Upcoming})}, encode(Verdict{})
 	}
 	return nil, encode(Verdict{Problem: errcode.New(errcode.Invalid, "the voters' leader does not know this change; upgrade the voters")})
 }
@@ -115,11 +110,6 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 			heads := t.heads[r.Head.Order]
 			put(&heads, r.Head.key(), *r.Head)
 			put(&t.heads, r.Head.Order, heads)
-		}
-	case err == nil && r.Upcoming != nil && r.Upcoming.Binding.Valid():
-		name := strings.ToLower(r.Upcoming.Binding.Name)
-		if changed = t.setRegister(hash("upcoming", name), r.Upcoming.Generation, text); changed {
-			put(&t.upcoming, name, *r.Upcoming)
 		}
 	default:
 		changed = t.addText(text)

@@ -45,7 +45,6 @@ type Table struct {
 	// registers has the text of each register, by key. The maps after it have their values.
 	registers map[uint64]register
 	orders    map[uint64]Order
-	upcoming  map[string]Upcoming        // by name, in lower case
 	heads     map[uint64]map[uint64]Head // by the order's key, and then their own
 }
 

@@ -569,3 +569,10 @@ func (c *copies) releases() (releases []inventory.Release, _ error) {
 	}
 	return releases, nil
 }
+
+func sizeOf(files []source.Entry) (size int64) {
+	for _, e := range files {
+		size += e.Key.Size
+	}
+	return size
+}

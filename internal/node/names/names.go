@@ -17,7 +17,6 @@
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
 //	publish.go      publish and unpublish
-//	upcoming.go     telling the fleet of a publish that is under way
 //	parts.go        publishing one part of a release
 //	meeting.go      where the parts wait for each other
 //	tags.go         listing tags, and retiring old ones
@@ -120,8 +119,6 @@ type Service struct {
 	greeted  chan struct{}
 	greet    func() // closes it, once
 	searches singleflight.Group
-	// offered has the files of the publishes that this node has announced, by their sum.
-	offered sync.Map
 
 	mu sync.Mutex // guards what follows, and is never held during I/O or a call of replica
 	// listed has when a node that lists each namespace was last heard to.

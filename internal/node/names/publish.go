@@ -70,10 +70,6 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err := p.findRole(ctx); err != nil {
 		return Outcome{}, err
 	}
-	if err := p.check(); err != nil {
-		return Outcome{}, err
-	}
-	defer s.foretell(proposal, files)()
 	defer s.copies.withdraw(registry.Key(proposal))
 	if err := p.secure(ctx); err != nil {
 		p.release()

@@ -99,9 +99,6 @@ func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) w
 }
 
 func (s *Service) localFiles(sum manifest.Hash) []source.Entry {
-	if files, ok := s.offered.Load(sum); ok {
-		return files.([]source.Entry)
-	}
 	if files := s.copies.files(sum); files != nil {
 		return files
 	}
@@ -119,12 +116,6 @@ func (c *coordinator) canvass(query wire.NameSearch) wire.NameReply {
 	ctx, cancel := context.WithTimeout(c.ctx, siteTimeout)
 	defer cancel()
 	found := &findings{service: c.Service, query: query}
-	var upcoming registry.Upcoming
-	var unbound bool
-	if c.read(func(t *registry.Table) { upcoming, unbound = t.OnlyUpcoming(query.Sum) }); unbound {
-		found.askAll(ctx, []peer{{addr: upcoming.Publisher, site: upcoming.Site}})
-		return found.reply
-	}
 	if found.askAll(ctx, c.keepersOf(query.Sum)) {
 		return found.reply
 	}
@@ -224,12 +215,7 @@ func (f *findings) askAll(ctx context.Context, nodes []peer) (done bool) {
 func (f *findings) add(reply wire.NameReply) (done bool) {
 	var bindings []wire.Binding
 	if reply.Files != nil {
-		f.service.read(func(t *registry.Table) {
-			bindings = t.Listing(f.query.Sum)
-			if upcoming, ok := t.OnlyUpcoming(f.query.Sum); ok {
-				bindings = []wire.Binding{upcoming.Binding}
-			}
-		})
+		f.service.read(func(t *registry.Table) { bindings = t.Listing(f.query.Sum) })
 	}
 	sound := len(bindings) > 0 && published.Describes(reply.Files, bindings[0])
 

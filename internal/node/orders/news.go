@@ -19,8 +19,6 @@ type Watch struct {
 	Target source.Target `json:"target"`
 	// Seen is the Digest of the last News, or zero for an answer at once.
 	Seen uint64 `json:"seen,omitempty"`
-	// Files, if set, chooses those that the caller will pull of the next version.
-	Files *source.Filter `json:"files,omitempty"`
 }
 
 // News is what the table says of a target's versions.
@@ -38,7 +36,6 @@ func (s *Service) AwaitNews(ctx context.Context, w Watch, waiting func(reason st
 	if news.Published, err = s.host.OwnsName(ctx, w.Target.Repo, waiting); news.Published && w.Seen == 0 {
 		_, err = s.fleet.CatchUp(ctx, waiting)
 	}
-	defer s.ahead.noteWatch(&w)()
 	for ; err == nil; err = ctx.Err() {
 		digest := fnv.New64a()
 		changed := s.fleet.Read(func(t *registry.Table) {

@@ -6,7 +6,6 @@
 //	commands.go  giving, ending and listing orders
 //	copies.go    getting and keeping what the orders ask of this machine
 //	stored.go    remembering that across restarts
-//	ahead.go     fetching a release while its publish is still under way
 //	scout.go     asking the origin for new versions, once for the site
 //	news.go      waiting for a new version, for `kettle watch`
 //	reports.go   telling the coordinator how far this machine is, and adding that up there
@@ -58,8 +57,6 @@ type Host interface {
 	Repositories(ctx context.Context, org source.Organisation, token string) ([]hf.Repository, error)
 	// Get returns once the store has the files that a task chooses. If they cannot all fit, it evicts nothing.
 	Get(ctx context.Context, task Task, observer Observer) error
-	// GetAhead tries to get the wanted files of a publish that is under way.
-	GetAhead(ctx context.Context, proposal wire.Binding, wanted func(path string) bool, progress func(status.File))
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
 	// Roster returns the members of the site that are not dead, and those of them that answer. Only a coordinator knows them.
@@ -87,7 +84,6 @@ type Service struct {
 	host   Host
 	copies *copies
 	scouts *scouts
-	ahead  *ahead
 	board  board
 	// news has a value when there may be something to report, and moved when the coordinator has changed.
 	news, moved chan struct{}
@@ -109,7 +105,6 @@ func Open(cfg Config, fleet Fleet, host Host) *Service {
 	s := &Service{cfg: cfg, fleet: fleet, host: host, news: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
 	s.board.reports = map[wire.Addr]wire.OrderReport{}
 	s.copies, s.scouts = openCopies(s), newScouts(s)
-	s.ahead = &ahead{Service: s, wake: make(chan struct{}, 1), watches: map[*Watch]bool{}}
 	return s
 }
 
@@ -118,7 +113,6 @@ func (s *Service) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.copies.run(ctx) })
 	workers.Go(func() { s.scouts.run(ctx) })
-	workers.Go(func() { s.ahead.run(ctx) })
 	workers.Go(func() { s.report(ctx) })
 	workers.Wait()
 }

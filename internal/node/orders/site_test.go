@@ -211,5 +211,3 @@ func (m *machine) Has(files []source.Entry) (has bool) {
 	m.locked(func() { has = m.stored[files[0].Path] })
 	return has
 }
-
-func (*machine) GetAhead(context.Context, wire.Binding, func(string) bool, func(status.File)) {}
