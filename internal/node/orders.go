@@ -33,7 +33,7 @@ func openOrders(n *Node) *orders.Service {
 // tellOrders passes on the site's coordinator and size. Only the loop calls it.
 func (n *Node) tellOrders(node *core.Node) {
 	coordinator, _ := node.Coordinator()
-	n.orders.Observe(coordinator, len(n.roster.listed))
+	n.orders.Observe(coordinator, node.SiteSize())
 }
 
 // ChangeOrder is [orders.Service.Change].
