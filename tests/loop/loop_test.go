@@ -162,6 +162,7 @@ func spread(b *testing.B, fleet []*machine, folder string, number int) (publishe
 	published = time.Since(began)
 	check(b, waiting.Wait())
 	arrived = time.Since(began)
+	b.Logf("step %d was published after %.2f s, and had arrived after %.2f s", number, published.Seconds(), arrived.Seconds())
 
 	want, err := checksums(folder)
 	check(b, errors.Join(err, each(fleet[1:], func(i int, _ *machine) error {
@@ -210,12 +211,11 @@ func BenchmarkTrainingLoop(b *testing.B) {
 		folder, err := t.step(number)
 		check(b, err)
 		published, arrived := spread(b, fleet, folder, number)
-		publishes, arrivals = append(publishes, published), append(arrivals, arrived.Round(time.Millisecond))
+		publishes, arrivals = append(publishes, published), append(arrivals, arrived)
 		discard(b, fleet, number-1)
 	}
 	cpu, received := totals(fleet)
 	received = received.Since(receivedBefore)
-	b.Log("until the last worker:", arrivals)
 	median := func(times []time.Duration) float64 {
 		return slices.Sorted(slices.Values(times))[len(times)/2].Seconds()
 	}
