@@ -45,6 +45,7 @@ type keptCopy struct {
 	// binding is zero if the promise on the disk is damaged, and files is nil until the list has been found.
 	binding wire.Binding
 	files   []source.Entry
+	keys    map[source.Key]bool // an index of files, made on first use
 	// promised is set while the disk has the promise. That of a proposal is never written.
 	promised bool
 	// inherited is set if the promise was made by an earlier process. relied is set if other nodes may be counting on
@@ -79,6 +80,17 @@ func newCopies(s *Service, promises map[uint64]published.Promise, drained bool) 
 }
 
 func (k *keptCopy) isProposal() bool { return k.binding.Sequence == 0 && !k.inherited }
+
+// has reports whether the copy has a file. The caller holds mu.
+func (k *keptCopy) has(key source.Key) bool {
+	if k.keys == nil && k.files != nil {
+		k.keys = make(map[source.Key]bool, len(k.files))
+		for _, e := range k.files {
+			k.keys[e.Key] = true
+		}
+	}
+	return k.keys[key]
+}
 
 // state is what others are told of a copy. The caller holds mu.
 func (c *copies) state(k *keptCopy) wire.CopyState {
@@ -547,7 +559,7 @@ func (c *copies) includes(key source.Key) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.byKey {
-		if k.files == nil && k.inherited || slices.ContainsFunc(k.files, func(e source.Entry) bool { return e.Key == key }) {
+		if k.files == nil && k.inherited || k.has(key) {
 			return true
 		}
 	}
