@@ -28,7 +28,7 @@ checksum of the bytes, so the receiver keeps no state and a bad base is told apa
 | Another model with the same names | 0.666 |
 
 With real daemons, 128 MiB and two links of 4 MiB/s, raw pieces need 16 s. A step took 2.2 s, one with a longer header 3.7, one in other
-shards 2.9, and a fine-tune 11.9, in one run of `scenarios/next-checkpoint.toml`. No real pair of checkpoints was at hand.
+shards 2.9, and a fine-tune 11.9, in one run of `scenarios/next-checkpoint.toml`. [Real checkpoints](standing-orders.md#deltas-after-real-training) came later.
 
 ## Who sends to whom
 

@@ -50,3 +50,25 @@ An acknowledgement on standard input is exact, but `watch | while read` could no
 
 Deleting it would have saved about 250 lines, and broken documented scripts for no gain to their users. It shares its parsing of organisations with `keep`, and its waiting with `watch`,
 so it too hears of a tag at once.
+
+## Deltas after real training
+
+`tests/loop/train.py` trains GPT-2 (124M) with AdamW on batches of 4 by 128 tokens, and saves each step after 20 of warm-up. `tests/loop` published those to real daemons in
+two sites with `--upload-rate 40MiB`. They sent 0.4 to 5.6% of the bytes in BF16, and 37% in FP32; [the guide](../docs/guides/training.md#save-safetensors) has the table.
+So the made-up steps, which change 2% of the weights, are like a learning rate of 1e-5.
+
+## Fetching before the tag appears
+
+A tag appears only once two machines have the files, so workers sit idle for one copy. In 885d5ddc the publisher announced its proposal in the table, and they fetched at once.
+These are seconds from the start of `publish` until the last worker had the step, and in brackets until `publish` ended. All daemons shared one machine, which was busy except in the last row.
+
+| Step | Workers | Upload rate | After the tag | At once |
+|---|---|---|---|---|
+| 48 MiB of random bytes | 10 | 10 MiB/s | 10.5 (5.3) | 10.3 (10.1) |
+| 48 MiB, 2% changed | 8 | 4 MiB/s | 0.84 | 0.84 |
+| 128 MiB, 2% changed | 20 | Any | 2.4 (0.8) | 2.8 (2.5) |
+| 512 MiB, 2% changed | 3 | Any | 2.6 | 2.5 |
+| 2 GiB, 2% changed | 20 | Any | 9.4 (1.5) | 9.3 to 9.6 (7.3 to 7.6) |
+
+The workers gained nothing, and the trainer waited up to five times as long, so I removed it. The last row is bound by the processors, at 290 CPU-seconds a step on 32 cores.
+Workers with processors of their own might gain, and have not been tried.
