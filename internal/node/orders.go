@@ -33,7 +33,7 @@ func openOrders(n *Node) *orders.Service {
 // tellOrders passes on the site's coordinator and size. Only the loop calls it.
 func (n *Node) tellOrders(node *core.Node) {
 	coordinator, _ := node.Coordinator()
-	n.orders.Observe(coordinator, len(n.roster.listed))
+	n.orders.Observe(coordinator, node.SiteSize())
 }
 
 // ChangeOrder is [orders.Service.Change].
@@ -112,11 +112,25 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 		}
 		waiting("")
 		observer.Listed(listing, files)
-		return jobHost(n).Fetch(ctx, order.Named(), listing, files, token,
-			func(f status.File) {
-				from.Holds(f.Key, f.Held)
-				observer.Progress(f)
-			},
-			func(source.Entry, storage.Record, string) error { return nil })
+		return n.stock(ctx, order.Named(), listing, files, token, func(f status.File) {
+			from.Holds(f.Key, f.Held)
+			observer.Progress(f)
+		})
 	})
+}
+
+// stock gets files into the store. If they cannot all fit, it evicts nothing.
+func (n ordersHost) stock(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string,
+	progress func(status.File),
+) error {
+	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)})
+	if err != nil {
+		return err
+	}
+	defer room.Release()
+	sealed := func(source.Entry, storage.Record, string) error { return nil }
+	if !target.ID.IsZero() { // Fetch finds its way to the hub.
+		return n.Fetch(ctx, target, listing, files, token, progress, sealed)
+	}
+	return n.fetchPart(ctx, target, listing, files, manner{stock: true}, token, progress, sealed)
 }
