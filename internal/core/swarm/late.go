@@ -34,6 +34,10 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 		return s.healthy(other) && s.hasRoomFor(other) && (hopeless || quicker)
 	}
 	for _, r := range n.requests {
+		// If others have that piece by now, the neighbour is probably sending one that nobody has in its place.
+		if r.orAny && !hopeless && !n.slow && !r.file.nearlyWhole() && n.hasSealed(r.file) {
+			continue
+		}
 		elsewhere := slices.ContainsFunc(r.file.views, func(v *view) bool {
 			return v.has != nil && v.has.Test(uint(r.piece)) && !v.barred() && better(v.neighbour)
 		})
@@ -42,6 +46,11 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 			s.deprioritise(n)
 		}
 	}
+}
+
+func (n *neighbour) hasSealed(f *file) bool {
+	v := n.view(f.key)
+	return v != nil && v.sealed
 }
 
 // deprioritise stops asking a neighbour, for a while, for pieces that other neighbours have.

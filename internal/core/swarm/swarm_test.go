@@ -232,3 +232,15 @@ func TestAHolderThatIsCheckingItsFileIsNotCalledFaulty(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldersSubstituteIsNotBrokenOffForAFasterRelay(t *testing.T) {
+	r := newRig(100, 0, 1)
+	holder := r.meet(1, r.run(0, 100))
+	r.Flush()
+	asked := wiretest.Take[wire.Request](holder)[0]
+	relay := r.meet(2, r.run(asked.Index, asked.Index+1))
+	r.neighbourOn(relay).rate = 1e9
+	if r.pass(time.Second, func() { holder.Bytes += 1000 }); len(wiretest.Take[wire.Cancel](holder)) > 0 {
+		t.Error("the request was cancelled, and the holder would count what it was sending as passed on")
+	}
+}
