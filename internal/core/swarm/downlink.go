@@ -113,9 +113,9 @@ func (s *Swarm) easeDownlink() {
 
 func (n *neighbour) supplying() bool { return len(n.requests) > 0 && !n.remote && !n.slow }
 
-// awaited reports whether the node still needs what a supplier owes it. A paused one owes answers long after the download.
-func (n *neighbour) awaited() bool {
-	return n.supplying() && slices.ContainsFunc(n.requests, func(r *request) bool { return !r.cancelled })
+// choked reports whether the node's own link seems to have failed. A paused supplier owes answers long after a download has ended.
+func (s *Swarm) choked() bool {
+	return s.crawling && slices.ContainsFunc(s.neighbours, (*neighbour).supplying) && slices.ContainsFunc(s.order, (*file).wants)
 }
 
 func (s *Swarm) crawls(n *neighbour) bool {
