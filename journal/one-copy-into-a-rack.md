@@ -77,5 +77,6 @@ whether a run leaves its rack: 1.16 over four seeds, and 1.09 once a gateway tha
 A piece takes about twice as many hops, and there are half as many messages again. With 192 pieces and subnets that are no racks, real daemons took 15.2 s against 13.8.
 With 2,400 pieces at 4:1 the simulation gives 1.09 against 1.07. Names that cut across the real racks are much worse than none: 51 s against 30.
 
-Real daemons in six racks of twelve, from one holder at 10:1 with only 96 pieces, take 1.9 times the floor for 1.05 copies on average. The holder has sent
+The scenario `racks-holder`, with 1,024 pieces, takes 1.14 times its floor for 1.05 copies.
+Real daemons in six racks of twelve, from one holder at 10:1 with only 96 pieces, take 1.9 to 2.0 times the floor for 1.05 copies on average. The holder has sent
 every piece once by the floor, and the rest is depth: about seven hops, each as long as six pieces.

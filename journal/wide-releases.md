@@ -32,6 +32,13 @@ A pull wants a few shards at once, so they must finish in turn. Worst wait over 
 I blamed the relays first, which the third row disproved. The uplinks fell to half at each file's end, because all the holder's neighbours asked it for the same last pieces.
 It now answers one such request with `Busy`, and its `Ready` names the next file.
 
+Only a release of 2 TB, at 25 Gbit/s, showed the next fault: 1.28. A receiver moved a slow request once a relay had the piece, but the holder was sending a substitute, which
+then counted as passed on. Shards stayed unfinished until the window ran dry. I first blamed rarest-first, and priority for the oldest file gained nothing. Asking the holder for
+that file first gave 1.18, taking cancelled pieces back 1.17, and **not moving such requests 1.02**.
+
+With pulls that want 32 GiB at a time, 1,000 real daemons asking for 2 TB cost the coordinator 0.18 cores and 30 MiB, and the first byte left the origin after 0.6 s.
+Simulating 2 TB for 10,000 machines would take over a day. For 24 it gives 1.000 from the origin, and 200 shards of 1 MiB for 1,000 machines in 40 racks give 1.003.
+
 ## Unequal demand
 
 Four holders have eight releases, and 60 machines ask for one or two, with a long tail. TCP shares a link by connections, so the only asker of a rare release waited for

@@ -112,6 +112,8 @@ type Join struct {
 	Leaving  bool `cbor:"10,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
+	// Late is set if the member is new, and has taken seconds to find a site. A cut may just have healed.
+	Late bool `cbor:"45,keyasint,omitzero"`
 }
 
 // Goodbye says that a member is leaving, and gives up its vote. In answer to a Join it says that the node does not

@@ -12,6 +12,7 @@ import (
 //
 // The node is in one of three states: it is looking for a coordinator, it follows one, or it is one.
 type Election struct {
+	booted  time.Time
 	cfg     Config
 	dialer  wire.Dialer
 	memory  memory
@@ -39,7 +40,7 @@ type Election struct {
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
-	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
+	e := &Election{booted: now, cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
 	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
@@ -294,7 +295,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
-		Tenure: e.memory.tenure, Abridged: e.memory.abridged,
+		Tenure: e.memory.tenure, Abridged: e.memory.abridged, Late: !e.memory.tenure.Member && now.Sub(e.booted) > lateJoin,
 	})
 	e.endSearch()
 	e.tendGroup(now)

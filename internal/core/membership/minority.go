@@ -23,6 +23,9 @@ import (
 // A group that goes on drops the missing, and is a site with a majority from then on. It keeps probing them as tombstones, and
 // two such sites merge like any two coordinators that meet.
 
+// lateJoin is longer than a machine takes to find a site that is in its reach.
+const lateJoin = 2 * time.Second
+
 // patience is how long a group waits for a missing member that is silent, and for one that is known to have stopped.
 type patience struct {
 	silent, stopped time.Duration
@@ -50,6 +53,8 @@ type minorityState struct {
 	searched time.Duration
 	// regathered is when it began, or a machine that had long been missing last came back. If a cut is healing, more are on their way.
 	regathered time.Time
+	// reached is when the first late newcomer joined, or zero. If a cut kept it out, the missing are about to come too.
+	reached time.Time
 }
 
 func (r *Roster) group() (g group) {
@@ -123,10 +128,10 @@ func (r *Roster) outwaited(now time.Time, m *Entry, wait patience) bool {
 func (r *Roster) reviewMinority(now time.Time) {
 	s := &r.minority
 	if r.hasMajority {
-		s.since = now
+		s.since, s.reached = now, time.Time{}
 		return
 	}
-	if now.Sub(s.regathered) < r.settleTime() || !r.hasListened(now) || !r.leaving.IsZero() {
+	if now.Sub(s.regathered) < r.settleTime() || now.Sub(s.reached) < lateJoin || !r.hasListened(now) || !r.leaving.IsZero() {
 		return
 	}
 	wait, goesOn := r.patience(now)

@@ -25,6 +25,9 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	if join.Tenure.Member {
 		r.noteReturn(now, r.members[join.Member])
 	}
+	if join.Late && r.minority.reached.IsZero() {
+		r.minority.reached = now
+	}
 	r.noteReunion(r.members[join.Member], join)
 	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
