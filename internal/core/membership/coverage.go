@@ -283,7 +283,7 @@ func (c *Coverage) closeGap(now time.Time) bool {
 
 // woke takes a pause of the coordinator's. If it was long enough for members to look for another, it is a gap.
 func (c *Coverage) woke(now time.Time, pause time.Duration) {
-	if pause > silenceTimeout(c.roster.pulse())/2 {
+	if pause > silenceTimeout(c.roster.watch())/2 {
 		c.openGap(now)
 	}
 	if c.gap != nil {

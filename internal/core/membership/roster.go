@@ -274,7 +274,10 @@ func (r *Roster) review(now time.Time) {
 func (r *Roster) woke(now time.Time, pause time.Duration) {
 	r.coverage.woke(now, pause)
 	r.forgetCounts()
-	if pause > silenceTimeout(r.pulse())/2 {
+	if len(r.members) > watchedAs && pause > retryPause {
+		r.rushUntil = now.Add(rushLife)
+	}
+	if pause > silenceTimeout(r.watch())/2 {
 		r.awake = now
 	}
 	for _, m := range r.members {

@@ -17,7 +17,8 @@ type stewardship struct {
 	// stewards are in order of succession, but for the seeds and those that have joined since the last tick.
 	stewards     []*Entry
 	nextBriefing time.Time
-	// briefedSize is how many members there were at the last briefing. A rush lasts until some time after many have joined between two.
+	// briefedSize is how many members there were at the last briefing. A rush lasts until some time after many have joined between two,
+	// or the coordinator of a crowd has fallen behind.
 	briefedSize int
 	rushUntil   time.Time
 	rush        bool
@@ -39,13 +40,22 @@ func (r *Roster) isSteward(m *Entry) bool { return m.steward || !r.large() }
 // usualPulse is the stewards' interval, unless it is stretched.
 func (r *Roster) usualPulse() time.Duration { return reportInterval(min(len(r.members), watchedAs)) }
 
-// pulse is how often the stewards report, and so decides how soon the coordinator is replaced. They are too few to fill a thin
+// pulse is how often the stewards have a heartbeat. They are too few to fill a thin
 // link, so only starvation stretches it far.
 func (r *Roster) pulse() time.Duration {
 	if !r.large() {
 		return r.interval()
 	}
 	return min(r.usualPulse()+r.stretch, max(reportInterval(watchedAs), r.strain.interval))
+}
+
+// watch is the interval by which the watchers judge the coordinator's silence. In a rush its heartbeats are late, and a successor's
+// would be too.
+func (r *Roster) watch() time.Duration {
+	if r.rush && r.large() {
+		return max(r.pulse(), min(4*reportInterval(len(r.members)), maxLag))
+	}
+	return r.pulse()
 }
 
 // keepSteward lets a member that joins with a whole roster keep it until the next tick has compared it with the rest.

@@ -91,10 +91,8 @@ func (r *Roster) intervalFor(m *Entry) time.Duration {
 	switch {
 	case !m.steward && trunk.Carries(m.Link):
 		return r.interval()
-	case r.rush: // More are probably on their way. Their handshakes delay its heartbeats, and would delay a successor's too.
-		return max(r.pulse(), min(4*reportInterval(len(r.members)), maxLag))
-	case m.steward || r.leads(m):
-		return r.pulse()
+	case m.steward || r.leads(m) || r.rush:
+		return r.watch()
 	}
 	direct := len(r.sessions)
 	for _, t := range r.trunks {
