@@ -2,8 +2,8 @@ package names
 
 import "github.com/kettle-swarm/kettle/internal/wire"
 
-// greetLeader has a node that has just started learn the namespaces from its leader, and reports whether it has. If thousands
-// asked the coordinator, it would spend its time on calls whose callers had given up.
+// greetLeader has a node that has just started learn the namespaces from its leader, since thousands would swamp the coordinator.
+// It reports whether that leaves the node nothing to tell.
 func (s *Service) greetLeader() bool {
 	leader := s.observed().Leader
 	if !leader.IsValid() || s.informed() {
@@ -17,5 +17,5 @@ func (s *Service) greetLeader() bool {
 	}
 	s.learnNamespaces(reply.Report.Namespaces)
 	s.greet()
-	return true
+	return len(s.namespaces()) <= len(reply.Report.Namespaces)
 }

@@ -135,8 +135,8 @@ func (s *Service) follow() {
 		if term != last {
 			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
 		}
-		if s.greetLeader() {
-			due = time.Now().Add(rand.N(spread))
+		if s.greetLeader() { // The coordinator calls it, at its own pace.
+			due = time.Now().Add(namespaceLife/5 + rand.N(namespaceLife/10))
 		}
 		next := due
 		if !s.noticed() && check.Before(due) {
