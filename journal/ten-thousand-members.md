@@ -16,3 +16,5 @@ The third: that run's congestion, which one machine does not show, split the sit
 The fourth: the third run showed leaders dismissing their groups in a takeover, and a false takeover in a cold start. With those cured, are the targets met, and do fewer leases at once help?
 
 The fifth: with a namespace, every member also follows the coordinator's table of names, on a link that no leader carries. Does the site still hold, and how long do publishing and a pull by name take?
+
+The sixth: in that run a starved coordinator granted no lease for 40 s. What starved it, and is that cured?

@@ -44,8 +44,8 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
 
-// SiteSize is [membership.Election.SiteSize].
-func (n *Node) SiteSize() int { return n.election.SiteSize() }
+// SiteSize returns about how many members the site has. A newcomer knows that before it has a roster.
+func (n *Node) SiteSize() int { return max(n.election.SiteSize(), n.election.Info().Members) }
 
 // Leader is [membership.Election.Leader].
 func (n *Node) Leader() wire.Addr { return n.election.Leader() }
