@@ -16,7 +16,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	m := c.tracker.Member(from.Addr)
 	m.Neighbours = r.Neighbours
 	m.Reported, m.Left = c.now, false
-	c.tracker.SetUplink(m, from.Uplink(c.now))
+	c.tracker.SetUplink(m, r.Uplink)
 	if first {
 		c.tracker.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
 		c.tracker.SetRack(m, from.Rack)

@@ -115,8 +115,6 @@ const (
 	ordinaryRate = 1 << 20
 	// stepDownFor is how long a node that has stepped down stays at the end of the line. Its link may have recovered.
 	stepDownFor = 10 * time.Minute
-	// slowAfterStepDown is how long it is also kept from fetching.
-	slowAfterStepDown = 30 * time.Second
 	// maxSteppedDown ends the search for a better coordinator in a site whose links are all too slow.
 	maxSteppedDown = 6
 	// lineHead is how many members can matter in a takeover: the coordinator, its replicas and a spare.

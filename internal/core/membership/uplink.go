@@ -115,16 +115,6 @@ func (r *Roster) fitInterval(now time.Time, linkRate int64) {
 	r.stretch = min(max(target, r.stretch-step), r.stretch+step)
 }
 
-// Uplink returns the member's own verdict on its link. One that has just stepped down is slow whatever it says: its heartbeats have
-// shown that, and its few uploads may take much longer to.
-func (m *Entry) Uplink(now time.Time) wire.Uplink {
-	verdict := m.uplink.reported
-	if now.Sub(m.uplink.steppedDown) < slowAfterStepDown {
-		verdict.Slow, verdict.Proven = true, false
-	}
-	return verdict
-}
-
 // MedianUplink returns the median of the rates that present members have lately reported, or zero if there are none.
 func (r *Roster) MedianUplink() int64 { return r.uplinks.median }
 
