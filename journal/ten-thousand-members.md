@@ -18,3 +18,5 @@ The fourth: the third run showed leaders dismissing their groups in a takeover, 
 The fifth: with a namespace, every member also follows the coordinator's table of names, on a link that no leader carries. Does the site still hold, and how long do publishing and a pull by name take?
 
 The sixth: in that run a starved coordinator granted no lease for 40 s. What starved it, and is that cured?
+
+The seventh: newcomers took the site for an empty one, and all called the coordinator about names at once. Does the join with a namespace work now?

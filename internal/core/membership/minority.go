@@ -50,6 +50,8 @@ type minorityState struct {
 	searched time.Duration
 	// regathered is when it began, or a machine that had long been missing last came back. If a cut is healing, more are on their way.
 	regathered time.Time
+	// lastCall is when it last probed the missing because it was about to go on.
+	lastCall time.Time
 }
 
 func (r *Roster) group() (g group) {
@@ -145,9 +147,22 @@ func (r *Roster) reviewMinority(now time.Time) {
 	// The missing may all have been dropped already, by changes that nobody is left to confirm.
 	due := lostVotes > 0 || now.Sub(s.since) > wait.silent
 	g := r.group()
-	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
+	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) && r.calledLast(now, lost) {
 		r.goOn(now, lost)
 	}
+}
+
+// calledLast probes some of the missing afresh, and reports whether it had done so a tick ago. A newcomer may have got through
+// only because a cut has just healed, while the earlier probes still wait for TCP to repeat them.
+func (r *Roster) calledLast(now time.Time, lost []*Entry) bool {
+	if since := now.Sub(r.minority.lastCall); since < probePause {
+		return since > 0
+	}
+	r.minority.lastCall = now
+	for _, m := range lost[:min(len(lost), maxProbes)] {
+		r.probes.start(now, m.Addr, pace{}, r.info)
+	}
+	return false
 }
 
 // hasListened reports whether the members that are in reach have had time to answer since the coordinator's last long pause.
