@@ -64,7 +64,7 @@ processors differed between runs. The release is 8 MiB at 256 KiB/s, so the floo
 | The question | The answer | What it showed |
 |---|---|---|
 | 1. Does the flat design do? | 7,500 joined in 50 s, but no pull ended in 70 s. | A report that is due every 10 s is often late by more than the 0.5 s that a quorum allowed. |
-| 2. Do leaders? | They joined in 12 s, and the 2,500 waited 35.0 s at worst. A cold start took 50 s. | Under congestion members left healthy leaders, and two successors took 40 s to meet, because a rival waited its turn among thousands of probes. |
+| 2. Do leaders? | They joined in 12 s, and the 2,500 waited 35.0 s at worst. A cold start was still 57 members short after 45 s. | Under congestion members left healthy leaders, and two successors took 40 s to meet, because a rival waited its turn among thousands of probes. |
 | 3. Do the cures work? | Cold start in 28 s. Idle for 5.5 s in a takeover. | A leader that was no steward looked for a leader itself. A rush of newcomers caused a false takeover. |
 | 4. And now? Two runs. | Cold starts in 18 and 23 s. Idle for 4.7 and 2.9 s. One copy in health, with medians near 33 s, but **worst waits of 42.7 and 43.6 s**, against a target of 36.6. | Each time one machine of the 16 was late, for no cause that I found. The others ended within 38.7 and 36.4 s. |
 | 5. With a namespace? | No origin byte for 40 s, and several takeovers. | |
