@@ -85,4 +85,4 @@ It is kinder than the cluster, since pieces and the kernel cost nothing there. E
 
 - A roster that was abridged before any edition was agreed could never go on.
 - In a site of spot machines that had lost two, the first lasting machine to join was one of three voters, for good.
-- A newcomer joined half of a site as a cut healed, and that half went on 75 ms before it heard the other. A group now probes once more, for one tick.
+- A newcomer joined half of a site as a cut healed, and that half went on 75 ms before it heard the other. A group that a node has just joined now probes once more, for one tick.

@@ -50,8 +50,8 @@ type minorityState struct {
 	searched time.Duration
 	// regathered is when it began, or a machine that had long been missing last came back. If a cut is healing, more are on their way.
 	regathered time.Time
-	// lastCall is when it last probed the missing because it was about to go on.
-	lastCall time.Time
+	// joined is when a node last did, and lastCall when the missing were probed because the group was about to go on.
+	joined, lastCall time.Time
 }
 
 func (r *Roster) group() (g group) {
@@ -152,11 +152,14 @@ func (r *Roster) reviewMinority(now time.Time) {
 	}
 }
 
-// calledLast probes some of the missing afresh, and reports whether it had done so a tick ago. A newcomer may have got through
-// only because a cut has just healed, while the earlier probes still wait for TCP to repeat them.
+// calledLast reports whether the missing have had their last chance. A node that has just joined may have got through because a cut
+// has healed, while the earlier probes still wait for TCP to repeat them. Some of the missing then get a fresh probe, and a tick.
 func (r *Roster) calledLast(now time.Time, lost []*Entry) bool {
 	if since := now.Sub(r.minority.lastCall); since < probePause {
 		return since > 0
+	}
+	if now.Sub(r.minority.joined) > retryPause {
+		return true
 	}
 	r.minority.lastCall = now
 	for _, m := range lost[:min(len(lost), maxProbes)] {

@@ -26,6 +26,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.noteReturn(now, r.members[join.Member])
 	}
 	r.noteReunion(r.members[join.Member], join)
+	r.minority.joined = now
 	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
 	r.hangUp(m)
