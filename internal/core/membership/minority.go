@@ -23,6 +23,9 @@ import (
 // A group that goes on drops the missing, and is a site with a majority from then on. It keeps probing them as tombstones, and
 // two such sites merge like any two coordinators that meet.
 
+// lateJoin is longer than a machine takes to find a site that is in its reach.
+const lateJoin = 2 * time.Second
+
 // patience is how long a group waits for a missing member that is silent, and for one that is known to have stopped.
 type patience struct {
 	silent, stopped time.Duration
@@ -50,8 +53,8 @@ type minorityState struct {
 	searched time.Duration
 	// regathered is when it began, or a machine that had long been missing last came back. If a cut is healing, more are on their way.
 	regathered time.Time
-	// joined is when a node last did, and lastCall when the missing were probed because the group was about to go on.
-	joined, lastCall time.Time
+	// reached is when the first late newcomer joined, or zero. If a cut kept it out, the missing are about to come too.
+	reached time.Time
 }
 
 func (r *Roster) group() (g group) {
@@ -125,10 +128,10 @@ func (r *Roster) outwaited(now time.Time, m *Entry, wait patience) bool {
 func (r *Roster) reviewMinority(now time.Time) {
 	s := &r.minority
 	if r.hasMajority {
-		s.since = now
+		s.since, s.reached = now, time.Time{}
 		return
 	}
-	if now.Sub(s.regathered) < r.settleTime() || !r.hasListened(now) || !r.leaving.IsZero() {
+	if now.Sub(s.regathered) < r.settleTime() || now.Sub(s.reached) < lateJoin || !r.hasListened(now) || !r.leaving.IsZero() {
 		return
 	}
 	wait, goesOn := r.patience(now)
@@ -147,25 +150,9 @@ func (r *Roster) reviewMinority(now time.Time) {
 	// The missing may all have been dropped already, by changes that nobody is left to confirm.
 	due := lostVotes > 0 || now.Sub(s.since) > wait.silent
 	g := r.group()
-	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) && r.calledLast(now, lost) {
+	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
 		r.goOn(now, lost)
 	}
-}
-
-// calledLast reports whether the missing have had their last chance. A node that has just joined may have got through because a cut
-// has healed, while the earlier probes still wait for TCP to repeat them. Some of the missing then get a fresh probe, and a tick.
-func (r *Roster) calledLast(now time.Time, lost []*Entry) bool {
-	if since := now.Sub(r.minority.lastCall); since < probePause {
-		return since > 0
-	}
-	if now.Sub(r.minority.joined) > retryPause {
-		return true
-	}
-	r.minority.lastCall = now
-	for _, m := range lost[:min(len(lost), maxProbes)] {
-		r.probes.start(now, m.Addr, pace{}, r.info)
-	}
-	return false
 }
 
 // hasListened reports whether the members that are in reach have had time to answer since the coordinator's last long pause.
