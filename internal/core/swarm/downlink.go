@@ -101,9 +101,10 @@ func (s *Swarm) easeDownlink() {
 		}
 	}
 	if intake >= 4*crawlRate {
-		s.crawling = false
+		s.crawling, s.choked = false, false
 	} else if len(suppliers) > 1 && crawling {
 		s.crawling = true
+		s.choked = s.choked || slices.ContainsFunc(suppliers, func(n *neighbour) bool { return n.link.Peer() != suppliers[0].link.Peer() })
 		slices.SortStableFunc(suppliers, func(a, b *neighbour) int { return cmp.Compare(b.rate, a.rate) })
 		for _, n := range suppliers[1:] {
 			s.cancel(func(r *request) bool { return slices.Contains(n.requests, r) })

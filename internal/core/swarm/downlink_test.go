@@ -66,6 +66,18 @@ func TestADownlinkThatCrawlsTakesOneSupplierUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestOnePeerThatCrawlsOnManyLinksDoesNotChokeANode(t *testing.T) {
+	for peers, want := range map[int]bool{1: false, 2: true} {
+		r := newRig(100, 0, 1)
+		for link := range 4 {
+			r.meet(link%peers, r.run(0, 100))
+		}
+		if r.pass(2*time.Second, nil); !r.crawling || r.Uplink().Choked != want {
+			t.Errorf("with %d peers that send nothing, crawling is %v and the verdict %+v", peers, r.crawling, r.Uplink())
+		}
+	}
+}
+
 func TestBytesThatWereNotTimedDoNotRaiseTheRateOfASupplier(t *testing.T) {
 	r := newRig(100, 0, 1)
 	link := r.meet(0, r.run(0, 0))

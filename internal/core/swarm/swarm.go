@@ -98,8 +98,9 @@ type Swarm struct {
 	usual  struct{ inside, outside float64 }
 	// intake is how fast all the suppliers in the site together send to this node.
 	intake float64
-	// crawling is set from when every supplier has crawled until data comes quickly again.
-	crawling bool
+	// crawling is set from when every supplier has crawled until data comes quickly again. choked is set too if
+	// they were more than one machine, so that the fault is probably this node's.
+	crawling, choked bool
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
 	// request.
 	undersupplied bool

@@ -101,7 +101,7 @@ func (s *Swarm) Uplink() wire.Uplink {
 	return wire.Uplink{
 		Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow(),
 		Limiting: s.now.Sub(u.limited) < restTime,
-		Choked:   s.crawling && slices.ContainsFunc(s.neighbours, (*neighbour).awaited),
+		Choked:   s.choked && slices.ContainsFunc(s.neighbours, (*neighbour).awaited),
 		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
