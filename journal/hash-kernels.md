@@ -44,8 +44,6 @@ but that is a guess until someone runs the benchmark.
 Later, one run on Zen 3 bore it out: the chain alone 0.69, *pair* 0.35, and *fused* 0.69 for both hashes, against 1.43
 for the standard library. There the leaves are free.
 
-## What is left
+## What was left
 
-The chain is now two thirds of the cost. It could run in 16 lanes too, at the price of the leaves, if claims carried
-a state for every leaf instead of every piece. That is 0.2% more bytes to send and keep, and no help to the first node
-that walks the chain. We have not built it.
+The chain was then two thirds of the cost. [Midstates](midstates.md) have since put it in lanes too.

@@ -31,16 +31,6 @@ func (h *PieceHasher) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Advance adds p as Write does, and returns digest.Advance(s, p). For whole
-// blocks that can be cheaper than doing one after the other.
-func (h *PieceHasher) Advance(s sha256x.State, p []byte) sha256x.State {
-	if h.filled > 0 || len(p)%BlockLength != 0 {
-		h.add(p)
-		return sha256x.Advance(s, p)
-	}
-	return sha256x.AdvanceLeaves(s, h.grow(len(p)/BlockLength), p)
-}
-
 // grow returns room for n more leaves.
 func (h *PieceHasher) grow(n int) [][sha256.Size]byte {
 	have := len(h.leaves)
