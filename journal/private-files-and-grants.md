@@ -25,6 +25,9 @@ Only the last of these was built. The others were rejected on reading the code, 
 Measured in the tests: four machines that pull a mirror of a private 4 MiB file at once cost exactly 4 MiB more. Before, that was a twentieth.
 A fifth costs nothing, after a restart of all and with the hub down. A caller who may read both repositories costs nothing.
 
+**A turn reads an eighth of the file.** At first it lasted until the file was read, or until the coordinator had heard nothing for five seconds. The recorded check then cut the reader off for six: it read on alone, the next machine
+read everything too, and the repository cost 2.00 copies. Keeping the turn until the reader is dead would also cure that, but makes every silent loss a wait of `--dead-after`. Short turns cost seven more requests a file, and at most an eighth for each cut.
+
 ## What each part is for
 
 - **Pieces say which origin served them.** Marks only grow, and are set when a pull begins. So a stranger who merely lists a digest leaves a

@@ -23,10 +23,11 @@ func newSpeedCommand() *cobra.Command {
 
   late        a pull from holders that are not the limit   curl
   again       a second pull, into another folder           cp-stored
+  step        a pull of a successor with 2% changed        curl
   add         kettle add                                   the slower of cp and sha256
   publish     kettle publish, in a site of two             the same
-  path        kettle path of a stored release              read
-  path8       eight of those at once                       read
+  path        kettle path of a stored release              the faster of read and read-direct
+  path8       eight of those at once                       the same
   endpoint    a stored release over one HTTP connection    http
   endpoint8   the same over eight                          http8`,
 		Example: `  kettle-lab speed --kettle old/kettle,bin/kettle

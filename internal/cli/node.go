@@ -104,7 +104,7 @@ func (n controlled) ServeEndpoint(ctx context.Context, conn net.Conn) error {
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(local.Sealed, string) error,
 ) error {
-	return n.Node.Fetch(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
+	return n.Deliver(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
 		return sealed(local.Sealed{Entry: e, ID: r.ID, Root: r.Root, Version: r.Version}, path)
 	})
 }

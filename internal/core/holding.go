@@ -38,6 +38,7 @@ type holding struct {
 
 	changed       bool      // it has changed since it was last reported
 	listed        bool      // the coordinator has been told of it in this session
+	starved       bool      // as last reported
 	askedForPeers time.Time // when a report last asked for more peers for it
 }
 

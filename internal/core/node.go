@@ -124,7 +124,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	n.lentRecords = map[source.Key]*lentRecord{}
 	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
-		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
+		Self: cfg.Site.Self, Site: cfg.Site.Name, Rack: cfg.Site.Rack, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
 		EnsureOpen: n.EnsureOpen, Returned: n.Returned,
 	})
 	n.swarm.Wake(now)

@@ -1,13 +1,15 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// peerRequestPause is the least time between two reports that ask for more peers for the same file.
+// peerRequestPause is the least time between two reports that ask for more peers for the same file, or
+// only for the sake of the same release.
 const peerRequestPause = 450 * time.Millisecond
 
 // reporter is the state of the reports that the node sends during one session with a coordinator.
@@ -72,11 +74,7 @@ func (n *Node) report() {
 		report.Lent, report.Receipts = n.listLent(), n.listReceipts()
 	}
 	report.Inventory = n.describeInventory()
-	for _, h := range n.open {
-		if lonely, starved := n.needs(h); lonely || starved {
-			n.touch(h, false)
-		}
-	}
+	n.reportNeeds()
 	for _, h := range r.changed {
 		report.Holdings = append(report.Holdings, n.describe(h))
 		h.listed = true
@@ -118,11 +116,29 @@ func (n *Node) reportEverything() {
 	sortByKey(r.changed)
 }
 
-func (n *Node) needs(h *holding) (lonely, starved bool) {
-	if n.now.Sub(h.askedForPeers) < peerRequestPause {
-		return false, false
+// reportNeeds puts in the next report the files that have become starved, or ceased to be. Of the files that have too
+// few neighbours it adds one for each release, in turn, since the same peers usually serve them all.
+func (n *Node) reportNeeds() {
+	asked := map[uint64]bool{}
+	var lonely []*holding
+	for _, h := range n.open {
+		needs := n.swarm.Needs(h.key)
+		if needs.Starved != h.starved {
+			n.touch(h, false)
+		}
+		if needs.Lonely && n.now.Sub(h.askedForPeers) < peerRequestPause {
+			asked[h.want.Release] = true
+		} else if needs.Lonely {
+			lonely = append(lonely, h)
+		}
 	}
-	return n.swarm.Needs(h.key)
+	slices.SortStableFunc(lonely, func(a, b *holding) int { return a.askedForPeers.Compare(b.askedForPeers) })
+	for _, h := range lonely {
+		if !asked[h.want.Release] {
+			asked[h.want.Release] = true
+			n.touch(h, false)
+		}
+	}
 }
 
 func (n *Node) describe(h *holding) wire.Holding {
@@ -138,9 +154,10 @@ func (n *Node) describe(h *holding) wire.Holding {
 	if h.key.Kind == source.URL {
 		d.ID = h.id
 	}
-	d.Lonely, d.Starved = n.needs(h)
-	if d.Lonely || d.Starved {
-		h.askedForPeers = n.now
+	needs := n.swarm.Needs(h.key)
+	d.Starved, d.Gateway, h.starved = needs.Starved, needs.Gateway, needs.Starved
+	if n.now.Sub(h.askedForPeers) >= peerRequestPause && (needs.Lonely || needs.First) {
+		d.Lonely, d.First, h.askedForPeers = needs.Lonely, needs.First, n.now
 	}
 	return d
 }

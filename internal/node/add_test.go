@@ -124,6 +124,30 @@ func TestAnAdditionEvictsBeforeItPassesTheQuota(t *testing.T) {
 	must(n.Add(t.Context(), []node.Addition{addition("a", 40), addition("b", 40)}, true))
 }
 
+func TestAnAdditionThatIsRefusedEvictsNothing(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(hub.File{Path: "old", Size: 90}), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	n.pull(model, 1)
+	n.stop() // That closes its file.
+	n.start()
+	for limit, tc := range map[string]struct {
+		caller inventory.Caller
+		each   int // One such file would be let in.
+	}{
+		"the quota":       {operator, 60},
+		"the users' half": {ana, 30},
+	} {
+		var files []node.Addition
+		for _, name := range []string{"a", "b"} {
+			files = append(files, node.Addition{Path: name, File: n.write(name, bytes.Repeat([]byte(name), tc.each))})
+		}
+		_, err := n.Node.Add(t.Context(), files, true, tc.caller)
+		if stored := must(n.Usage()).Bytes; !errcode.Is(err, errcode.NoSpace) || stored != 90 {
+			t.Errorf("an addition beyond %s ended with %v, and left %d bytes in the store", limit, err, stored)
+		}
+	}
+}
+
 func TestAnAdditionThatFailsIsNotKept(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]

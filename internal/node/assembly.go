@@ -14,6 +14,9 @@ import (
 // errMixed reports a wrong piece whose parts came from several peers, so that none of them can be blamed.
 var errMixed = errors.New("a piece from several peers did not match its claim")
 
+// maxAssemblies bounds the pieces of a file that can be resumed, since each may keep most of a chunk in memory.
+const maxAssemblies = 64
+
 // assemblies are the partly received pieces of one file. An assembly outlives the transfer that began it, so that
 // another peer can send the rest. It is safe for concurrent use.
 type assemblies struct {
@@ -68,6 +71,12 @@ func (as *assemblies) join(file *storage.File, piece *wire.Piece) (*assembly, er
 	if as.pieces == nil {
 		as.pieces = map[int]*assembly{}
 		as.suspect = map[int]bool{}
+	}
+	for other := range as.pieces {
+		if len(as.pieces) < maxAssemblies {
+			break
+		}
+		delete(as.pieces, other) // A transfer that has joined it goes on.
 	}
 	as.pieces[piece.Index] = a
 	return a, nil

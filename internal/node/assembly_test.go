@@ -80,3 +80,15 @@ func TestAnHonestPeerIsNotBlamedForAnothersBytes(t *testing.T) {
 		t.Errorf("the second attempt ended with %v", err)
 	}
 }
+
+func TestAbandonedPiecesDoNotPileUp(t *testing.T) {
+	key := source.Key{Kind: source.SHA256, Size: 2 * maxAssemblies * manifest.MinPieceLength}
+	file := storage.NewCache(key).File()
+	var set assemblies
+	for piece := range key.Layout().Pieces() {
+		a, err := set.join(file, &wire.Piece{Key: key, Index: piece})
+		if err != nil || set.pieces[piece] != a || len(set.pieces) > maxAssemblies {
+			t.Fatalf("at piece %d, %d can be resumed (%v)", piece, len(set.pieces), err)
+		}
+	}
+}

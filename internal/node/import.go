@@ -1,13 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -23,6 +28,29 @@ import (
 // twinPatience is how long an import that does not fit waits for another, which may be of the same files.
 const twinPatience = 10 * time.Minute
 
+// eachFile calls do for the numbers up to count, many at once, until one call fails. All additions share the node's
+// importers, which bounds their memory. Each also has one of its own, so that another user's disk that hangs cannot stop it.
+func (n *Node) eachFile(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	start := func(i int, taken chan struct{}) {
+		group.Go(func() error {
+			defer func() { <-taken }()
+			return do(running, i)
+		})
+	}
+	own, shared := make(chan struct{}, 1), n.openFiles.importers
+	for i := 0; i < count && running.Err() == nil; i++ {
+		select {
+		case own <- struct{}{}:
+			start(i, own)
+		case shared <- struct{}{}:
+			start(i, shared)
+		}
+	}
+	err := group.Wait()
+	return cmp.Or(ctx.Err(), err)
+}
+
 // imported is some files that have been stored. They have inodes of their own, and stay until Release is called.
 type imported struct {
 	id      manifest.Hash
@@ -36,7 +64,7 @@ type imported struct {
 // result, which after an error has the files that were stored before it.
 func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
-	plan, err := n.planImports(files)
+	plan, err := n.planImports(ctx, files)
 	if err != nil {
 		return in, err
 	}
@@ -45,15 +73,25 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 		return in, err
 	}
 	in.Release = release
-	for i, f := range files {
-		record, err := n.importFile(ctx, room, i, f)
+	records := make([]storage.Record, len(files))
+	err = plan.each(ctx, func(ctx context.Context, i int) error {
+		record, err := n.importFile(ctx, room, i, files[i])
 		if known := plan.keys[i]; err == nil && known.Valid() && known != record.Key {
-			return in, errChanged(f.Path)
+			return errChanged(files[i].Path)
 		} else if err != nil {
-			return in, fmt.Errorf("%s: %w", f.Path, err)
+			return fmt.Errorf("%s: %w", files[i].Path, err)
 		}
-		in.listing.Files = append(in.listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
-		in.id, in.ids[f.Path] = record.ID, record.ID
+		records[i] = record
+		return nil
+	})
+	for i, record := range records {
+		if path := files[i].Path; record.Sealed {
+			in.listing.Files = append(in.listing.Files, source.Entry{Path: path, Key: record.Key, Root: record.Root})
+			in.id, in.ids[path] = record.ID, record.ID
+		}
+	}
+	if err != nil {
+		return in, err
 	}
 	if folder {
 		if in.id, err = in.listing.ReleaseID(); err != nil {
@@ -73,23 +111,34 @@ type importPlan struct {
 }
 
 // planImports looks at each file's size, and asks once for each filesystem whether the store can reflink from it.
-func (n *Node) planImports(files []Addition) (*importPlan, error) {
+func (n *Node) planImports(ctx context.Context, files []Addition) (*importPlan, error) {
 	p := &importPlan{node: n, files: files, first: make([]storage.Import, len(files)), keys: make([]source.Key, len(files))}
-	clones := map[uint64]bool{} // by device
-	for i, f := range files {
-		err := f.use(func(f Addition) error {
+	var clones sync.Map // from a device to a function that gives the answer
+	return p, n.eachFile(ctx, len(files), func(_ context.Context, i int) error {
+		err := files[i].use(func(f Addition) error {
 			info, err := vfs.Describe(f.File)
-			if _, asked := clones[info.Device]; err == nil && !asked {
-				clones[info.Device] = n.openFiles.store.CanClone(f.File)
+			if err != nil {
+				return vfs.Problem(err)
 			}
-			p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device]}
-			return vfs.Problem(err)
+			canClone, _ := clones.LoadOrStore(info.Device, sync.OnceValue(func() bool { return n.openFiles.store.CanClone(f.File) }))
+			p.first[i] = storage.Import{Size: info.Size, Copy: !canClone.(func() bool)()}
+			return nil
 		})
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", f.Path, err)
+			return fmt.Errorf("%s: %w", files[i].Path, err)
 		}
+		return nil
+	})
+}
+
+// each is eachFile for the indexes of the files. The largest go first, since each file's SHA-256 can use only one core.
+func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, index int) error) error {
+	order := make([]int, len(p.files))
+	for i := range order {
+		order[i] = i
 	}
-	return p, nil
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(p.first[b].Size, p.first[a].Size) })
+	return p.node.eachFile(ctx, len(order), func(ctx context.Context, i int) error { return do(ctx, order[i]) })
 }
 
 // reserve sets room aside for the files. Those that are stored already need none, but only a hash can tell, so that is
@@ -127,16 +176,21 @@ func (p *importPlan) withoutStored(ctx context.Context) (storage.Need, error) {
 		sizes[key.Size] = true
 	}
 	need := storage.Need{Imports: slices.Clone(p.first)}
-	for i, in := range p.first {
-		if sizes[in.Size] && !p.keys[i].Valid() {
-			err := p.files[i].use(func(f Addition) (err error) {
-				p.keys[i], err = storage.ContentKey(ctx, f.File, in.Size)
-				return err
-			})
-			if err != nil {
-				return need, fmt.Errorf("%s: %w", p.files[i].Path, err)
-			}
+	err := p.each(ctx, func(ctx context.Context, i int) error {
+		if !sizes[p.first[i].Size] || p.keys[i].Valid() {
+			return nil
 		}
+		return p.files[i].use(func(f Addition) (err error) {
+			if p.keys[i], err = storage.ContentKey(ctx, f.File, p.first[i].Size); err != nil {
+				return fmt.Errorf("%s: %w", f.Path, err)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return need, err
+	}
+	for i, in := range p.first {
 		if key, sealed := store.StoredAs(p.keys[i]); sealed || store.Has(key) { // One that is damaged is repaired from a copy.
 			need.Files = append(need.Files, key)
 			need.Imports[i].Stored, need.Imports[i].Copy = true, in.Copy && (!sealed || store.Overwritable(key))
@@ -170,19 +224,22 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 // checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
 // through a mapping need not move a file's times.
 func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
-	for i, e := range stored {
-		if err := files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, e) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	readers := storage.NewReaders()
+	return n.eachFile(ctx, len(stored), func(ctx context.Context, i int) error {
+		return files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, stored[i], readers) })
+	})
 }
 
-func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry) error {
+func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry, readers *semaphore.Weighted) error {
+	excerpt, err := n.openFiles.store.Excerpt(stored.Key)
+	if err != nil {
+		return fmt.Errorf("%s: %w", stored.Path, err)
+	}
+	defer excerpt.Close()
+	excerpt.Data, excerpt.Readers = file, readers
 	now, err := vfs.Describe(file)
 	if err == nil && now.Size == stored.Key.Size {
-		var same bool
-		if same, err = vfs.Compare(ctx, file, n.openFiles.store.PeekChecked(stored.Key), now.Size); same {
+		if err = excerpt.Check(ctx); err == nil {
 			return nil
 		}
 	}

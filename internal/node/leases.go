@@ -51,7 +51,10 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects,
 				Fetched: func(piece int) { l.fetchedInto(sl, piece, x) },
-				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
+				Audited: func(before int) {
+					sl.file.SetAudited(before)
+					l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) })
+				},
 			})
 			if throttled(ret) {
 				ret.Credential = x.credential

@@ -17,8 +17,8 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	use func(storage.Excerpt),
 ) error {
 	ignore := func(status.File) {}
-	expected := effortOf(listing.Files) // A client that asks for one file at a time usually goes on to the rest.
-	return n.fetchPart(ctx, target, listing, []source.Entry{entry}, expected, token, ignore, func(
+	how := manner{expected: effortOf(listing.Files)} // A client that asks for one file at a time usually goes on to the rest.
+	return n.fetchPart(ctx, target, listing, []source.Entry{entry}, how, token, ignore, func(
 		_ source.Entry, r storage.Record, path string,
 	) error {
 		_, layer, err := n.sealedLayer(r)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"io"
+	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -29,8 +30,9 @@ type sealedFunc = func(source.Entry, storage.Record, string) error
 // for as long as it reads. The pull must call end in any case.
 func (n *Node) meterPull(files int, sealed sealedFunc) (_ sealedFunc, end func(error)) {
 	ended := n.meter.Begin(meter.Pull)
+	var handed atomic.Int64
 	return func(e source.Entry, r storage.Record, path string) error {
-		if files--; files == 0 {
+		if handed.Add(1) == int64(files) {
 			ended(meter.OK)
 		}
 		return sealed(e, r, path)

@@ -21,7 +21,7 @@ func (n *Node) fetchRenamed(ctx context.Context, id manifest.Hash, commit source
 		f.Path = as.Path
 		update(f)
 	}
-	return n.fetchPart(ctx, commit.Target(), commit, []source.Entry{listed}, 0, token, renamed,
+	return n.fetchPart(ctx, commit.Target(), commit, []source.Entry{listed}, manner{}, token, renamed,
 		func(_ source.Entry, r storage.Record, path string) error {
 			release, _ := manifest.ReleaseID([]manifest.ReleaseEntry{{Path: as.Path, Size: r.Key.Size, Root: r.Root}})
 			if id != r.ID && id != release {

@@ -35,6 +35,9 @@ type openFiles struct {
 	turns  map[source.Key]*loop.Turns
 	loaded sync.Map // source.Key to *slot, for the links' goroutines
 
+	// importers has an element for each file that is being added; see eachFile.
+	importers chan struct{}
+
 	troubles diskTroubles
 	// lastDoubt is when a stored piece was last complained of, or could not be sent.
 	lastDoubt atomic.Pointer[time.Time]
@@ -68,7 +71,7 @@ type slot struct {
 func newOpenFiles(l *coreLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
 	return &openFiles{
 		loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
-		troubles: diskTroubles{byKey: map[source.Key]*diskTrouble{}},
+		troubles: diskTroubles{byKey: map[source.Key]*diskTrouble{}}, importers: make(chan struct{}, importsAtOnce()),
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -16,11 +17,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-const progressPause = 500 * time.Millisecond
+const (
+	progressPause = 500 * time.Millisecond
+	// maxHanding is how many files Deliver hands over at once.
+	maxHanding = 64
+)
 
 // Fetch gets some files of a listing. It calls update as they progress. It calls sealed for each file as soon as that
 // is verified, with a path that is valid during the call.
@@ -32,12 +38,30 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 			return n.fetchRenamed(ctx, target.ID, commit, listed, entries[0], token, update, sealed)
 		}
 	}
-	return n.fetchPart(ctx, target, listing, entries, 0, token, update, sealed)
+	return n.fetchPart(ctx, target, listing, entries, manner{}, token, update, sealed)
 }
 
-// fetchPart is Fetch for a caller that asks for one file at a time, if expected, the effort of them all, is not zero.
+// Deliver is Fetch, except that the calls of sealed may overlap. A file whose call has returned may be evicted for the later
+// ones, unless the caller has reserved it, so a release can pass through a store that is smaller.
+func (n *Node) Deliver(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
+	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
+) error {
+	if len(entries) == 1 {
+		return n.Fetch(ctx, target, listing, entries, token, update, sealed)
+	}
+	return n.fetchPart(ctx, target, listing, entries, manner{delivery: true}, token, update, sealed)
+}
+
+// manner says how a pull differs from a plain Fetch.
+type manner struct {
+	// expected is set for a caller that asks for one file at a time. It is the effort of them all.
+	expected uint64
+	// delivery is set for Deliver.
+	delivery bool
+}
+
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
-	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
+	how manner, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
 ) (err error) {
 	sealed, end := n.meterPull(len(entries), sealed)
 	defer func() { end(err) }()
@@ -54,22 +78,16 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	p := &pull{
 		node: n, permit: permit, target: target, token: token, listing: listing, update: update,
 		release: releaseOf(n.origin.Owner(listing.Target(), ""), entries),
-		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
-		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries),
+		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, maxHanding),
+		delivery: how.delivery, lent: how.expected > 0, later: max(how.expected, effortOf(entries)),
 	}
-	p.keys = source.Keys(p.queue)
-	p.later = max(expected, effortOf(entries))
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
 	}
-	p.lent = expected > 0
-	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
 	n.loop.Post(n.coded.review)
-	p.want()
-	permit.SaveChosen(allowed, entries)
-	err = p.await(allowed)
+	err = p.run(allowed, entries)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
 		err = context.Cause(allowed)
 	}
@@ -81,21 +99,39 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	return err
 }
 
-// await delivers each file as it is granted, and shows the progress of the rest.
-func (p *pull) await(ctx context.Context) error {
+// run delivers each file as it is granted, and shows the progress of the rest.
+func (p *pull) run(ctx context.Context, entries []source.Entry) error {
+	fit, err := p.passage(ctx, entries)
+	if err != nil {
+		return err
+	}
+	p.queue = newFileQueue(entries, fit, p.isStored)
+	defer func() {
+		for p.drop(p.wants); p.handing > 0; p.handing-- {
+			p.drop([]*want{(<-p.handed).want})
+		}
+	}()
+	p.want()
+	p.permit.SaveChosen(ctx, entries)
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
-	for len(p.wants) > 0 {
-		var err error
+	for len(p.wants)+p.handing > 0 {
+		granted := p.granted
+		if p.handing == maxHanding {
+			granted = nil
+		}
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-ticker.C:
 			err = p.show()
-		case g := <-p.granted:
+		case g := <-granted:
 			err = p.deliver(ctx, g)
+		case h := <-p.handed:
+			p.handing--
+			err = p.finish(h)
 		}
 		if err != nil {
 			return err
@@ -123,32 +159,25 @@ func effortOf(entries []source.Entry) (bytes uint64) {
 	return bytes
 }
 
-// sizeClass puts tiny files first.
-func sizeClass(e source.Entry) int {
-	if e.Key.Tiny() {
-		return 0
-	}
-	return 1
-}
-
 // pull is one call of Fetch. It belongs to the caller's goroutine.
 type pull struct {
-	node    *Node
-	permit  *listings.Permit
-	target  source.Target
-	token   string
-	listing source.Listing // It is shared with other callers.
-	lent    bool           // The caller asks for the listing's files one by one.
-	release uint64
-	update  func(status.File)
-	sealed  func(source.Entry, storage.Record, string) error
-	note    jobs.Note
+	node     *Node
+	permit   *listings.Permit
+	target   source.Target
+	token    string
+	listing  source.Listing // It is shared with other callers.
+	lent     bool           // The caller asks for the listing's files one by one.
+	delivery bool           // as in manner
+	release  uint64
+	update   func(status.File)
+	sealed   func(source.Entry, storage.Record, string) error
+	note     jobs.Note
 
-	queue     []source.Entry
-	keys      []source.Key // of the queue
-	recent    []source.Key // of the files that were delivered last
-	later     uint64       // the bytes that have yet to be wanted
-	wants     []*want
+	queue     *fileQueue
+	later     uint64  // the bytes that have yet to be wanted
+	wants     []*want // that have yet to be granted
+	handing   int     // how many calls of sealed have yet to end in handed
+	handed    chan handover
 	window    pullSpan // It belongs to the loop.
 	granted   chan grant
 	shown     map[*want]status.File
@@ -159,15 +188,37 @@ type pull struct {
 	stuckSince time.Time
 }
 
-// want starts as many queued files as the pull's window allows. Every node takes them in the same order, so the nodes
-// work on the same files at the same time and can trade pieces.
+// handover is how a call of sealed ended.
+type handover struct {
+	want *want
+	err  error
+}
+
+func (p *pull) isStored(key source.Key) bool {
+	record, _ := p.node.openFiles.store.Record(key)
+	return record.Sealed
+}
+
+// passage is [gc.Collector.Passage] for a delivery. Any other pull needs its files together.
+func (p *pull) passage(ctx context.Context, entries []source.Entry) (fit []source.Key, _ error) {
+	if !p.delivery {
+		return nil, nil
+	}
+	return p.node.collector.Passage(ctx, source.Keys(entries))
+}
+
+// want starts as many queued files as the pull's window allows.
 func (p *pull) want() {
 	var added []*want
-	window := p.node.windows.resize(p, len(p.wants), min(len(p.wants)+len(p.queue), cap(p.granted)))
-	for ; len(p.wants) < window; p.queue = p.queue[1:] {
+	has := len(p.wants) + p.handing
+	for window := p.node.windows.resize(p, has, min(has+p.queue.waiting(), cap(p.granted))); has < window; has++ {
+		turn, ok := p.queue.take(p.isStored)
+		if !ok {
+			break
+		}
 		x := &want{
-			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.permit.Question()),
-			release: p.release, private: p.listing.Secret(), granted: p.granted,
+			location: p.listing.Locate(turn.entry), token: p.token, credential: credentialOf(p.permit.Question()),
+			release: p.release, private: p.listing.Secret(), granted: p.granted, turn: turn,
 		}
 		x.pinned = p.permit.Pinned()
 		if !p.lent { // A borrower checks each piece as it reads it.
@@ -179,18 +230,20 @@ func (p *pull) want() {
 		x.location.Confined = p.target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
-	// The files that are under way need room together, because they are opened in any order. The last ones that were
-	// delivered fill up the window, so that a release which fits in it evicts none of its own.
-	p.recent = p.recent[max(0, len(p.recent)+len(p.wants)-cap(p.granted)):]
-	now := slices.Clone(p.recent)
-	for _, x := range p.wants {
-		now = append(now, x.location.Key)
+	if len(added) == 0 {
+		return
 	}
-	p.keys = p.keys[len(added):]
 	for _, x := range added {
 		x.window, x.later = &p.window, p.later
 	}
-	current := pullSpan{now, p.keys}
+	// The files that are under way need room together, because they are opened in any order.
+	current := p.queue.span(cap(p.granted))
+	if p.queue.passage > 0 {
+		current = pullSpan{later: p.queue.keys[p.queue.next:]}
+		for _, x := range p.wants {
+			current.now = append(current.now, x.location.Key)
+		}
+	}
 	p.node.loop.Post(func() {
 		p.window = current
 		for _, x := range added {
@@ -263,11 +316,7 @@ func (p *pull) tell(f status.File) {
 func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
 	if g.problem != nil {
-		var own *errcode.Error
-		if p.node.loop.Call(func() { own = g.want.route.problem }) == nil {
-			p.permit.NoteRefusal(ctx, own)
-		}
-		return fmt.Errorf("%s: %w", entry.Path, g.problem)
+		return p.fail(ctx, g)
 	}
 	if err := p.checkIdentifier(entry, g.record); err != nil {
 		return err
@@ -276,7 +325,7 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
 	p.delivered[entry.Path] = listings.Delivered{Root: g.record.Root, ID: g.record.ID}
-	if last := len(p.wants)+len(p.queue) == 1; last && p.lent {
+	if last := len(p.wants)+p.queue.waiting() == 1; last && p.lent {
 		p.permit.SaveFiles(ctx, p.delivered)
 	} else if last {
 		p.permit.SaveRelease(ctx, p.delivered)
@@ -284,15 +333,66 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.want.before)
 	p.tell(g.progress)
 	p.note.Sealed(entry.Path)
-	if err := p.sealed(entry, g.record, g.path); err != nil {
-		return err
+	p.forget(g.want)
+	p.queue.arrived(g.want.turn)
+	handOver := func() handover { return handover{g.want, p.sealed(entry, g.record, g.path)} }
+	if !p.delivery {
+		return p.finish(handOver())
 	}
-	p.drop([]*want{g.want})
-	p.recent = append(p.recent, entry.Key)
-	delete(p.shown, g.want)
-	p.wants = slices.DeleteFunc(p.wants, func(x *want) bool { return x == g.want })
+	p.handing++
+	go func() { p.handed <- handOver() }()
 	p.want()
 	return nil
+}
+
+// forget takes a want that has had its grant out of those that the pull waits for.
+func (p *pull) forget(x *want) {
+	delete(p.shown, x)
+	p.wants = slices.DeleteFunc(p.wants, func(other *want) bool { return other == x })
+}
+
+// finish lets go of a file that has been handed over.
+func (p *pull) finish(h handover) error {
+	p.drop([]*want{h.want})
+	if p.queue.left(h.want.turn); h.err == nil {
+		p.want()
+	}
+	return h.err
+}
+
+// fail returns the error of a want that has ended with a problem, or nil if the file is asked for again.
+func (p *pull) fail(ctx context.Context, g grant) error {
+	x := g.want
+	if g.problem.Kind == errcode.NoSpace && p.mayFindRoom(ctx, g) {
+		p.forget(x)
+		p.drop([]*want{x})
+		p.queue.putBack(x.turn)
+		p.later += uint64(wire.Effort(x.location.Key.Size))
+		p.want()
+		return nil
+	}
+	var own *errcode.Error
+	if p.node.loop.Call(func() { own = x.route.problem }) == nil {
+		p.permit.NoteRefusal(ctx, own)
+	}
+	return fmt.Errorf("%s: %w", x.location.Path, g.problem)
+}
+
+// mayFindRoom reports whether a file that found no room is worth another try: with a smaller window, since others have taken
+// some of the store, or once slower machines have the files that it would evict.
+func (p *pull) mayFindRoom(ctx context.Context, g grant) bool {
+	q, before := p.queue, g.want.turn.passage
+	if q.passage == before {
+		fit, err := p.passage(ctx, slices.DeleteFunc(slices.Clone(q.entries), func(e source.Entry) bool {
+			_, delivered := p.delivered[e.Path]
+			return delivered && !p.isStored(e.Key)
+		}))
+		if err != nil {
+			return false
+		}
+		q.narrow(fit)
+	}
+	return q.passage != before || q.passage > 0 && errors.Is(g.problem, gc.ErrReadByPeers)
 }
 
 // checkAccess returns nil if the caller may have a sealed file now.

@@ -30,6 +30,10 @@ func (s *openFiles) seal(sl *slot, asked time.Time, mayExtend bool) (result func
 	sl.file.Distrust(asked)
 	record, state, err := prove(sl.ctx, sl.file, s.log.With("key", sl.key))
 	took := time.Since(began).Round(time.Millisecond)
+	var audited int
+	if state == wire.Doubted {
+		audited = sl.file.Audited()
+	}
 	return func() {
 		if err != nil {
 			s.lose(sl, err)
@@ -47,6 +51,9 @@ func (s *openFiles) seal(sl *slot, asked time.Time, mayExtend bool) (result func
 			sl.spoiled = nil
 		}
 		s.load(sl, true)
+		if sl.doubted && audited > 0 { // The rest of the site may have forgotten that too.
+			s.loop.core.Audited(sl.key, audited)
+		}
 		if state == wire.Sealed {
 			s.loop.core.AwaitAgreement(sl.key, func() {
 				if mayExtend && s.slots[sl.key] == sl && s.wants.lastAsked(sl.key).After(asked) {

@@ -56,6 +56,8 @@ type want struct {
 	asked time.Time
 	// before is what had been received of the file when the want was made.
 	before status.Bytes
+	// turn belongs to the want's pull.
+	turn turn
 	// window is that of the want's pull, as it is now.
 	window *pullSpan
 	// granted gets exactly one grant, and has room for it.
@@ -207,8 +209,8 @@ func (w *wants) companions(key source.Key) (now, later []source.Key) {
 	switch x := w.best(key); {
 	case x == nil:
 		return nil, nil
-	case x.window != nil && len(x.window.now) > 0:
-		return x.window.now, x.window.later
+	case x.window != nil:
+		return append(slices.Clip(x.window.now), key), x.window.later
 	default:
 		return []source.Key{key}, nil
 	}

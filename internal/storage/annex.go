@@ -2,6 +2,7 @@ package storage
 
 import (
 	"crypto/hmac"
+	"encoding/binary"
 	"io"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// annex is the end of a ledger, after its slots: a voucher, and then the tags and the midstates of each piece.
+// annex is the end of a ledger, after its slots: a voucher, the progress of an audit, and then the tags and the
+// midstates of each piece.
 //
 // Invariant: whatever is lost or damaged here costs only time. So it has no checksum, needs no sync, and reports no errors.
 //
@@ -49,8 +51,12 @@ func ledgerLength(layout manifest.Layout) int64 {
 
 func (a annex) voucherAt() int64 { return int64(a.layout.Pieces()+1) * entrySize }
 
+func (a annex) auditedAt() int64 { return a.voucherAt() + tagLength }
+
+const auditedLength = 4
+
 func (a annex) tagsAt(piece int) int64 {
-	return a.voucherAt() + tagLength + int64(piece)*(tagsLength(a.layout.PieceLength)+int64(a.layout.MidstatesLength()))
+	return a.auditedAt() + auditedLength + int64(piece)*(tagsLength(a.layout.PieceLength)+int64(a.layout.MidstatesLength()))
 }
 
 func (a annex) midstatesAt(piece int) int64 {
@@ -129,3 +135,20 @@ func (a annex) copyTo(ledger vfs.File) {
 
 // Midstates returns the hints with which a peer can hash a held piece faster, or nil; see manifest.LinkedHasher.
 func (f *File) Midstates(piece int) []byte { return f.annex().midstates(piece) }
+
+// SetAudited saves how many pieces from the start an audit has found equal to the origin's, until the file is sealed.
+func (f *File) SetAudited(pieces int) {
+	if a := f.annex(); a.file != nil {
+		_, _ = a.file.WriteAt(binary.BigEndian.AppendUint32(nil, uint32(pieces)), a.auditedAt())
+	}
+}
+
+// Audited returns what SetAudited saved, perhaps in an earlier process. It may be wrong, so it says only where to begin.
+func (f *File) Audited() int {
+	if a := f.annex(); a.file != nil {
+		if saved := a.read(a.auditedAt(), auditedLength); saved != nil {
+			return min(int(binary.BigEndian.Uint32(saved)), f.layout.Pieces())
+		}
+	}
+	return 0
+}

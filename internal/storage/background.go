@@ -42,8 +42,8 @@ func (f *File) relink() error {
 	l := manifest.NewLinker(f.layout, start)
 	err := streamPiece(f.ctx, l, watched{f, regrown{f}}, f.layout, piece)
 
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.lockPiece(piece)
+	defer f.unlockPiece(piece)
 	f.mu.Lock()
 	claim, stale := Claim{f.table.proofs[piece].Hash, start}, f.drops != drops
 	f.mu.Unlock()
@@ -123,10 +123,10 @@ func (f *File) flush() error {
 
 // syncAll syncs the data, the ledger and their names. The caller holds syncing.
 func (f *File) syncAll() error {
-	if err := f.Err(); err != nil && !errors.Is(err, ErrClosed) {
+	held, _ := f.progress()
+	if err := f.syncFiles(); err != nil {
 		return err
 	}
-	held, _ := f.progress()
 	if f.readOnly { // Nothing has been written, and data is durable before it gets the sealed name.
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -135,20 +135,42 @@ func (f *File) syncAll() error {
 		}
 		return nil
 	}
-	err := errors.Join(syncFile(f.data), syncFile(f.ledger))
-	if err == nil && !f.named {
-		err = f.store.fs.SyncDir(f.store.content)
+	if !f.named {
+		if err := f.store.syncNames(); err != nil {
+			return f.failSync(err)
+		}
 	}
-	if err != nil {
-		// A second sync would report success without saving what the first lost.
-		_ = f.fail(err)
-		return classify(err)
+	f.synced(held)
+	return nil
+}
+
+// syncFiles syncs the data and the ledger, but not their names. The caller holds syncing.
+func (f *File) syncFiles() error {
+	if err := f.Err(); err != nil && !errors.Is(err, ErrClosed) {
+		return err
 	}
+	if f.readOnly {
+		return nil
+	}
+	f.ledger.StartSync() // so that one commit of the filesystem's journal covers both
+	if err := errors.Join(syncFile(f.data), syncFile(f.ledger)); err != nil {
+		return f.failSync(err)
+	}
+	return nil
+}
+
+// failSync ends the file, since a second sync would report success without saving what the first lost.
+func (f *File) failSync(err error) error {
+	_ = f.fail(err)
+	return classify(err)
+}
+
+// synced notes that the file's names are durable, and so many of its bytes. The caller holds syncing.
+func (f *File) synced(bytes int64) {
 	f.named = true
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.durable = held
-	return nil
+	f.durable = bytes
 }
 
 // syncFile syncs a file. After a failure it evicts the file from the page cache, so that the next Open does not read

@@ -27,7 +27,7 @@ func NewCache(key source.Key) *Cache {
 	data := &memory{layout: layout, pieces: map[int][]byte{}}
 	f := &File{
 		key: key, layout: layout, data: data, ledger: ledger{File: noLedger{}}, table: newTable(layout),
-		owners: map[int]*Writer{}, record: Record{Key: key},
+		owners: map[int]*Writer{}, record: Record{Key: key}, pieceLocks: make([]sync.Mutex, layout.Pieces()),
 	}
 	f.ctx, f.stop = context.WithCancelCause(context.Background())
 	f.closing = func() error {
@@ -73,8 +73,6 @@ type memory struct {
 	mu     sync.Mutex // guards the map; a piece's bytes belong to its writer until it is held
 	pieces map[int][]byte
 }
-
-func (m *memory) Stat() (vfs.Info, error) { return vfs.Info{Size: m.layout.Size}, nil }
 
 func (m *memory) WriteAt(p []byte, offset int64) (int, error) {
 	piece := int(offset / m.layout.PieceLength)

@@ -161,6 +161,15 @@ var stories = map[string]func(*life){
 		l.write(1)
 		l.seal()
 	},
+	"second delivery": func(l *life) {
+		l.open(small.key)
+		l.write(0)
+		l.write(1)
+		l.seal() // with no sync before it
+		l.step(func() error { return l.file.Close() })
+		l.open(small.key)
+		l.seal()
+	},
 	"unseal": func(l *life) {
 		l.download(small.urlKey())
 		l.drop(1)

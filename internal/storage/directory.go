@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -90,7 +91,7 @@ func (s *Store) takeInventory() error {
 	// A killed process may have renamed a sealed file without syncing the directory. Sync it now, or a power cut could
 	// undo the rename after a twin has been linked to that data.
 	if len(names) > 0 {
-		if err := s.fs.SyncDir(s.content); err != nil && !errors.Is(err, syscall.EROFS) {
+		if err := s.syncNames(); err != nil && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}
@@ -163,6 +164,28 @@ func (s *Store) erase(key source.Key) error {
 	s.records.remove(key)
 	delete(s.needsCopy, key)
 	return nil
+}
+
+// nameSyncs is the state of syncNames.
+type nameSyncs struct {
+	begun atomic.Int64
+	turn  chan struct{} // has an element while somebody uses what follows
+	ended int64
+	err   error // of the last one
+}
+
+// syncNames makes the content directory durable. Callers that come during one sync share the next.
+func (s *Store) syncNames() error {
+	syncs := &s.nameSyncs
+	before := syncs.begun.Load()
+	syncs.turn <- struct{}{}
+	defer func() { <-syncs.turn }()
+	if syncs.ended == before {
+		syncs.begun.Add(1)
+		syncs.err = s.fs.SyncDir(s.content)
+		syncs.ended++
+	}
+	return syncs.err
 }
 
 // checkContent fails if the content directory is out of reach, as when its disk has been unmounted. A name that is

@@ -141,6 +141,12 @@ func (e Excerpt) checkPiece(ctx context.Context, piece int) error {
 	return e.readPiece(ctx, piece, ignore)
 }
 
+// Sound reads a held piece, and reports whether it still matches its claim.
+func (f *File) Sound(piece int) bool {
+	claim, held := f.Claim(piece)
+	return held && Excerpt{Data: f, Layout: f.layout, annex: f.annex()}.readClaimed(f.ctx, piece, claim, ignore) == nil
+}
+
 // hashPiece is checkPiece without the use of tags.
 func (e Excerpt) hashPiece(ctx context.Context, piece int) error {
 	if e.Layer[piece].IsZero() {
@@ -150,9 +156,17 @@ func (e Excerpt) hashPiece(ctx context.Context, piece int) error {
 	return err
 }
 
-// readPiece passes a piece to use, perhaps twice. Unless it fails, the bytes that use got last for each span were right.
+// readPiece passes a piece to use, perhaps twice. Unless it fails, the bytes that use got last for each
+// span were right.
 func (e Excerpt) readPiece(ctx context.Context, piece int, use spanFunc) error {
 	claim := Claim{Hash: e.Layer[piece]}
+	if e.starts != nil {
+		claim.Start = e.starts[piece]
+	}
+	return e.readClaimed(ctx, piece, claim, use)
+}
+
+func (e Excerpt) readClaimed(ctx context.Context, piece int, claim Claim, use spanFunc) error {
 	if tags := e.annex.tags(piece, claim.Hash); tags != nil {
 		err := e.eachSpan(ctx, piece, spanLength, func(span []byte, offset int64) error {
 			if !e.annex.secret.fits(tags, span, offset, e.Layout) {
@@ -164,8 +178,8 @@ func (e Excerpt) readPiece(ctx context.Context, piece int, use spanFunc) error {
 			return err
 		}
 	}
-	if e.starts != nil && e.annex.file != nil {
-		claim.Start = e.starts[piece]
+	if e.annex.file == nil { // There is no place for midstates.
+		claim.Start = unknown
 	}
 	_, err := e.prove(ctx, piece, claim, use)
 	return err

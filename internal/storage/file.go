@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -36,22 +35,17 @@ type File struct {
 	dirty   chan struct{} // there is something to sync
 
 	// The locks, in the order in which they are taken.
-	changing sync.Mutex   // serialises sealing, repairing and closing
-	syncing  sync.Mutex   // no piece is dropped during a sync; guards named
-	writing  sync.Mutex   // makes checking a piece's owner and writing to it one step
-	swapping sync.RWMutex // guards data; held for writing together with the three above
-	mu       sync.Mutex   // guards the last group of fields; never held during I/O
-
-	putting atomic.Int32 // writers that hold or await writing for a chunk
+	changing   sync.Mutex   // serialises sealing, repairing and closing
+	syncing    sync.Mutex   // no piece is dropped during a sync; guards named
+	writing    sync.RWMutex // held for reading by whoever writes a piece, and for writing to keep them all out
+	pieceLocks []sync.Mutex // see lockPiece
+	swapping   sync.RWMutex // guards data; held for writing together with the first three
+	mu         sync.Mutex   // guards the last group of fields; never held during I/O
 
 	named bool // the file's names are durable
 	// readOnly is set if the disk refused the writes that opening makes. It changes with every lock held.
 	readOnly bool
 	data     vfs.File
-
-	// Guarded by writing.
-	written time.Time // the data's change time after our own last write
-	meddled bool      // someone else has changed the data since then
 
 	// frozen is set while data has the sealed name, and must not be written. It changes with changing and mu held.
 	frozen bool
@@ -63,6 +57,7 @@ type File struct {
 	// none to be before distrusted.
 	readBack   []time.Time
 	distrusted time.Time
+	unread     bool // this process wrote the data, and has not read it back
 	spoilt     bool // the data is in doubt until it is checked again
 
 	table   *table
@@ -205,16 +200,11 @@ func (f *File) changed() bool {
 	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)
 }
 
-// look reports whether the data's path still names our inode, with the right size. It sets spoilt if someone else has
-// written to an unsealed file. The caller holds changing.
+// look reports whether the data's path still names our inode, with the right size. The caller holds changing.
 func (f *File) look() (info vfs.Info, same bool, err error) {
 	suffix := sealedSuffix
 	if !f.frozen {
 		suffix = partSuffix
-		f.writing.Lock()
-		f.watch()
-		f.spoilt, f.meddled = f.spoilt || f.meddled, false
-		f.writing.Unlock()
 	}
 	if info, err = f.store.fs.Stat(f.store.path(f.key, suffix)); errors.Is(err, fs.ErrNotExist) {
 		return info, false, f.store.checkContent()

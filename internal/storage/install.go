@@ -31,7 +31,7 @@ func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 	if err := s.publish(in.path, key); err != nil {
 		return err
 	}
-	if err := s.fs.SyncDir(s.content); err != nil {
+	if err := s.syncNames(); err != nil {
 		return err
 	}
 	s.remember(in.record(key))

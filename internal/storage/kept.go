@@ -56,7 +56,7 @@ func (f *File) replaceInode(ctx context.Context, needed func() bool) error {
 		}
 		f.syncing.Lock()
 		defer f.syncing.Unlock()
-		err := errors.Join(f.becomeTwin(temp), s.fs.SyncDir(s.content))
+		err := errors.Join(f.becomeTwin(temp), s.syncNames())
 		if err == nil {
 			f.stamp, err = f.data.Stat()
 		}

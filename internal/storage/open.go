@@ -82,7 +82,7 @@ func (s *Store) newFile(key source.Key) *File {
 		store: s, key: key, layout: key.Layout(),
 		stalled: make(chan struct{}, 1), chained: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
 		owners: map[int]*Writer{}, aside: faults{}, record: Record{Key: key},
-		readBack: make([]time.Time, stripes(key.Layout())),
+		readBack: make([]time.Time, stripes(key.Layout())), pieceLocks: make([]sync.Mutex, key.Layout().Pieces()),
 	}
 	f.ctx, f.stop = context.WithCancelCause(context.Background())
 	f.closing = sync.OnceValue(f.close)
@@ -98,8 +98,10 @@ func (f *File) load(ctx context.Context, serving bool) error {
 	case noSealed == nil:
 		f.frozen = true
 		// An interrupted seal or repair leaves both, and the sealed one has all that the other has.
-		if err := s.unlink(s.path(f.key, partSuffix)); err != nil {
-			return err
+		if !errors.Is(noPart, fs.ErrNotExist) {
+			if err := s.unlink(s.path(f.key, partSuffix)); err != nil {
+				return err
+			}
 		}
 	case !errors.Is(noSealed, fs.ErrNotExist):
 		return noSealed
@@ -128,6 +130,7 @@ func (f *File) load(ctx context.Context, serving bool) error {
 		h.closed = mark{}
 		_ = f.ledger.putHeader(h) // a full disk must still serve
 	}
+	f.named = unchanged
 	if serving && unchanged && f.resume(h) {
 		return nil
 	}
@@ -154,7 +157,7 @@ func (f *File) loadReadOnly(ctx context.Context, serving bool) (err error) {
 	if f.stamp, err = f.data.Stat(); err != nil {
 		return err
 	}
-	f.written, f.proven = f.stamp.Touched, time.Now()
+	f.proven = time.Now()
 	if h, _ := f.ledger.header(); serving && f.frozen && h.showsUnchanged(f.stamp, f.key) && f.resume(h) {
 		return nil
 	}
@@ -224,14 +227,14 @@ func (f *File) openFiles() (err error) {
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()
-		f.written, f.proven = f.stamp.Touched, time.Now()
+		f.proven = time.Now()
 	}
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err
 	}
 	// A crash came between renaming the data and making it read-only. If this fails too, deliveries will be copies
 	// instead of links.
-	if s.fs.SyncDir(s.content) == nil {
+	if s.syncNames() == nil {
 		_ = f.data.Freeze()
 	}
 	f.stamp, err = f.data.Stat()
@@ -243,8 +246,11 @@ func (f *File) create() error {
 	if err := f.store.admit(f.key, f.key.Size); err != nil {
 		return err
 	}
-	f.table = newTable(f.layout)
-	err := f.store.erase(f.key)
+	f.table, f.unread = newTable(f.layout), true
+	var err error
+	if f.store.Has(f.key) { // Its data was deleted by hand.
+		err = f.store.erase(f.key)
+	}
 	if err == nil {
 		err = f.openFiles()
 	}

@@ -58,7 +58,7 @@ func (f *File) Unshare(ctx context.Context) error {
 		}
 		if open, busy := s.acquire(ctx, twin); open == nil && busy == nil {
 			if s.Has(twin) {
-				err = errors.Join(s.publish(f.Path(), twin), s.fs.SyncDir(s.content))
+				err = errors.Join(s.publish(f.Path(), twin), s.syncNames())
 			}
 			s.release(twin, nil)
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Invariant: Seal succeeds only if every byte of sealed data has been read from the disk since the time that Distrust was
@@ -17,6 +19,10 @@ import (
 // proofLife is how long sealed data is trusted before Seal checks it again, for callers that check each piece as they
 // read it. Any other calls Distrust.
 const proofLife = time.Hour
+
+// firstReaders is how many goroutines read new data on tmpfs. Its first read moves each page between the kernel's lists,
+// under one lock for all cores, so more would only spin.
+const firstReaders = 6
 
 // Distrust makes Seal read back from the disk, and check, all sealed data that it has not read since the given time.
 // Call it before every delivery: neither decay nor a write through a mapping need move a file's times.
@@ -60,8 +66,12 @@ func always(time.Time) bool { return true }
 // findFaults tests the pieces of each stripe of the data whose last read-back is stale. It fails only if ctx ends. The
 // caller holds changing.
 func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test pieceTest) (faults, error) {
-	found := make([]faults, len(f.readBack))
-	err := eachStripe(ctx, f.layout, f.store.readers, func(s stripe) error {
+	found, readers := make([]faults, len(f.readBack)), f.store.readers
+	if f.unread && len(found) > 1 && vfs.InMemory(f.data) {
+		readers = f.store.firstReaders
+	}
+	f.unread = false
+	err := eachStripe(ctx, f.layout, readers, func(s stripe) error {
 		if !stale(f.readBack[s.index]) {
 			return nil
 		}

@@ -34,7 +34,9 @@ func (f *File) recover(ctx context.Context, serving bool) error {
 	_, closedToUs := f.data.(refused)
 	switch {
 	case f.frozen && f.table.complete() && f.stamp.Size == f.key.Size && !closedToUs:
-		f.record.Used = h.used
+		if f.record.Used = h.used; f.named { // It was closed cleanly, so there is nothing to sync.
+			f.durable = f.key.Size
+		}
 		f.store.remember(h.record(f.key))
 	case f.frozen:
 		f.setRecord(Record{Key: f.key, Used: h.used})

@@ -76,24 +76,30 @@ func (f *File) seal(ctx context.Context) error {
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	old, _ := f.ledger.header()
-	if err := f.ledger.putHeader(h); err != nil && !f.readOnly && (old.sum != h.sum || old.root != h.root) {
+	recorded := old.sum == h.sum && old.root == h.root
+	if err := f.ledger.putHeader(h); err != nil && !f.readOnly && !recorded {
 		return err // but a full disk need not stop a file that was sealed before
 	}
 	if !vouched {
 		f.annex().vouch(f.key, h)
 	}
+	if !recorded {
+		f.SetAudited(0)
+	}
 	if !f.frozen {
 		if err := f.freeze(twin); err != nil {
 			return f.fail(err)
 		}
-	} else if err := f.syncAll(); err != nil {
-		return err
+	} else if !recorded || !f.named || f.Durable() < f.key.Size {
+		if err := f.syncAll(); err != nil {
+			return err
+		}
 	}
 	if err := f.confirm(ctx); err != nil {
 		return err
 	}
 	f.setRecord(h.record(f.key))
-	if !f.readOnly {
+	if !f.readOnly && f.mayHaveSpare() {
 		_ = f.store.unlink(f.store.path(f.key, spareSuffix)) // or the next start will
 	}
 	return nil
@@ -121,7 +127,7 @@ func (f *File) awaitSum(ctx context.Context) (manifest.Hash, error) {
 func (f *File) freeze(twin string) error {
 	// Sync the data before renaming it. Sealed data that a power cut had left incomplete could only be repaired by a
 	// copy.
-	if err := f.syncAll(); err != nil {
+	if err := f.syncFiles(); err != nil {
 		return err
 	}
 	clear(f.readBack)
@@ -134,9 +140,10 @@ func (f *File) freeze(twin string) error {
 	} else if err := f.becomeTwin(twin); err != nil {
 		return err
 	}
-	if err := s.fs.SyncDir(s.content); err != nil {
+	if err := s.syncNames(); err != nil {
 		return err
 	}
+	f.synced(f.key.Size)
 	// The rename is durable now. Before that, a power cut could have brought the old name back for data that was
 	// read-only or deleted.
 	if twin == "" {

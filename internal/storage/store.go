@@ -74,9 +74,10 @@ type Store struct {
 	content string // the directory that holds every file
 	lock    io.Closer
 	secret  *secret
-	// readers bounds the stripes that are being checked, and so their memory.
-	readers *semaphore.Weighted
-	temps   atomic.Int64 // numbers temporary names
+	// These bound the stripes that are being checked, and so their memory.
+	readers, firstReaders *semaphore.Weighted
+	nameSyncs             nameSyncs
+	temps                 atomic.Int64 // numbers temporary names
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
 	// opened.
@@ -119,16 +120,18 @@ type Store struct {
 // no damage to the files in it makes it fail.
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
-		fs:        fs,
-		readers:   NewReaders(),
-		Published: func(source.Key) bool { return false },
-		Pinned:    func(source.Key) bool { return false },
-		needsCopy: map[source.Key]bool{},
-		records:   newRecords(),
-		open:      map[source.Key]*File{},
-		busy:      map[source.Key]chan struct{}{},
-		unwritten: map[source.Key]int64{},
-		claims:    map[source.Key]fileClaim{},
+		fs:           fs,
+		readers:      NewReaders(),
+		firstReaders: semaphore.NewWeighted(firstReaders),
+		nameSyncs:    nameSyncs{turn: make(chan struct{}, 1)},
+		Published:    func(source.Key) bool { return false },
+		Pinned:       func(source.Key) bool { return false },
+		needsCopy:    map[source.Key]bool{},
+		records:      newRecords(),
+		open:         map[source.Key]*File{},
+		busy:         map[source.Key]chan struct{}{},
+		unwritten:    map[source.Key]int64{},
+		claims:       map[source.Key]fileClaim{},
 	}
 	if err := s.mount(dir); err != nil {
 		if s.lock != nil {
@@ -214,7 +217,7 @@ func (s *Store) Remove(key source.Key) error {
 	if err := s.giveUp(key); err != nil {
 		return vfs.Problem(err)
 	}
-	return vfs.Problem(s.fs.SyncDir(s.content))
+	return vfs.Problem(s.syncNames())
 }
 
 // Close closes the open files and unlocks the store. It waits for calls that are

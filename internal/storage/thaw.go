@@ -166,7 +166,6 @@ func (f *File) retireSealed(copied bool) (err error) {
 	if f.stamp, err = f.data.Stat(); err != nil {
 		return err
 	}
-	f.written, f.meddled = f.stamp.Touched, false
 	if err := f.syncAll(); err != nil {
 		return err
 	}
@@ -178,7 +177,7 @@ func (f *File) retireSealed(copied bool) (err error) {
 	if err := s.unlink(f.Path()); err != nil {
 		return err
 	}
-	if err := s.fs.SyncDir(s.content); err != nil {
+	if err := s.syncNames(); err != nil {
 		return err
 	}
 	return f.resetHeader()

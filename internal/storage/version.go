@@ -2,11 +2,11 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"io"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // Version is the times that sealed data had when it was verified.
@@ -17,13 +17,10 @@ type Version struct {
 	Touched time.Time `json:"touched"`
 }
 
-// Matches reports whether the first size bytes of a file are the content that id names.
-func Matches(ctx context.Context, file io.ReaderAt, size int64, id manifest.Hash) (bool, error) {
-	found, err := Describe(ctx, file, size)
-	if errors.Is(err, io.EOF) {
-		return false, nil
-	}
-	return err == nil && found.ID() == id, err
+// KeyOf returns the key of some kind with a digest that the first size bytes of a file have. It fails with io.EOF if there
+// are fewer.
+func KeyOf(ctx context.Context, kind source.Kind, file io.ReaderAt, size int64) (source.Key, error) {
+	return gitKey(ctx, kind, file, size)
 }
 
 // Describe returns the manifest of the first size bytes of a file. It fails with io.EOF if there are fewer.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -68,7 +67,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength. It may retain b.
+// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength.
 func (w *Writer) WriteChunk(b chunk.Buffer) error {
 	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) != w.nextLength() || len(b.Bytes) == 0 {
 		_, err := w.Write(b.Bytes)
@@ -98,11 +97,9 @@ func (w *Writer) admit(length int) error {
 	if w.written+int64(len(w.partial.Bytes)+length) > w.file.layout.Length(w.piece) {
 		return w.finish(fmt.Errorf("%w: piece %d is too long", ErrClaim, w.piece))
 	}
-	if w.pieceHasher == nil { // A repair that is under way decides what is held, and whether the file takes pieces.
-		w.file.writing.Lock()
-		defer w.file.writing.Unlock()
-		w.file.watch()
-	}
+	// A repair that is under way decides what is held, and whether the file takes pieces.
+	w.file.writing.RLock()
+	defer w.file.writing.RUnlock()
 	if err := w.own(); err != nil {
 		return w.finish(err)
 	}
@@ -119,14 +116,22 @@ func (w *Writer) add(b chunk.Buffer) error {
 	return nil
 }
 
-// put writes a chunk if w owns the piece. The kernel would serialise the writes
-// to one inode anyway, so the lock costs nothing as long as it is never left idle.
+// lockPiece makes checking a piece's owner and writing to it one step.
+func (f *File) lockPiece(piece int) {
+	f.writing.RLock()
+	f.pieceLocks[piece].Lock()
+}
+
+func (f *File) unlockPiece(piece int) {
+	f.pieceLocks[piece].Unlock()
+	f.writing.RUnlock()
+}
+
+// put writes a chunk if w owns the piece.
 func (w *Writer) put(chunk []byte) error {
 	f := w.file
-	f.putting.Add(1)
-	f.writing.Lock()
-	defer f.passOn()
-	f.watch()
+	f.lockPiece(w.piece)
+	defer f.unlockPiece(w.piece)
 	if err := w.own(); err != nil {
 		return err
 	}
@@ -137,40 +142,15 @@ func (w *Writer) put(chunk []byte) error {
 	return f.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
 }
 
-// writeAt writes to the data. The caller holds writing, and has called watch.
+// writeAt writes to the data. The caller has locked the piece.
 func (f *File) writeAt(p []byte, offset int64) error {
 	_, err := f.data.WriteAt(p, offset)
-	if info, err := f.data.Stat(); err == nil {
-		// A file can be truncated without being opened, which vfs.Guard would not notice, so check the size too.
-		f.written, f.meddled = info.Touched, f.meddled || info.Size != f.layout.Size
-	}
 	return vfs.Problem(err)
 }
 
-// passOn releases the lock that put took, and yields to the next waiting writer. Go would otherwise queue that writer
-// behind this goroutine, which is about to spend as long hashing as a write takes.
-func (f *File) passOn() {
-	f.writing.Unlock()
-	if f.putting.Add(-1) > 0 {
-		runtime.Gosched()
-	}
-}
-
-// watch checks whether someone else has written to the data since our last write. Chunks are hashed as they arrive and
-// are not read back. Without this check only Seal would notice, and by then a repair costs a copy of the file. The
-// caller holds writing.
-func (f *File) watch() {
-	if info, err := f.data.Stat(); err != nil || !info.Touched.Equal(f.written) {
-		f.written, f.meddled = info.Touched, true
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		clear(f.owners) // their chunks may have been overwritten
-	}
-}
-
 // own takes the piece over on the first call, and later checks that w still has
-// it. The caller holds writing. A writer never regains a piece, so an owner's
-// bytes on disk are exactly the bytes that it hashed.
+// it. A writer never regains a piece, so an owner's bytes on disk are exactly the bytes that it hashed: a write of the
+// owner before that is still under way has the piece's lock, and so ends before the first of the new owner.
 func (w *Writer) own() error {
 	f := w.file
 	if err := f.Err(); err != nil {
@@ -214,11 +194,10 @@ func (w *Writer) Commit() (Claim, error) {
 	if w.claim != nil && w.claim.Hash != found.Hash {
 		return Claim{}, w.finish(ErrClaim)
 	}
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.lockPiece(w.piece)
+	defer f.unlockPiece(w.piece)
 	err := w.own()
 	if err == nil && w.withholding {
-		f.watch()
 		err = f.writeAt(w.withheld, f.layout.Offset(w.piece))
 	}
 	if err == nil {
@@ -231,7 +210,8 @@ func (w *Writer) Commit() (Claim, error) {
 	f.hold(w.piece, found) // A cache frees a piece that is neither owned nor held, so this comes first.
 	_ = w.finish(ErrHeld)
 	if f.store != nil { // A cache has none.
-		f.store.setUnwritten(f.key, f.layout.Size-f.table.bytes)
+		held, _ := f.progress()
+		f.store.setUnwritten(f.key, f.layout.Size-held)
 	}
 	signal(f.dirty)
 	return found.Claim, nil
@@ -270,7 +250,7 @@ func (w *Writer) finish(err error) error {
 	return err
 }
 
-// hold enters a proof in the table. The caller holds writing.
+// hold enters a proof in the table. The caller holds writing, or has locked the piece.
 func (f *File) hold(piece int, p proof) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -1,5 +1,6 @@
 package transport
 
+import "github.com/kettle-swarm/kettle/internal/trial"
 import (
 	"time"
 
@@ -45,7 +46,7 @@ func (a *arrival) expects(length int) bool {
 // room returns where the data of an expected frame goes.
 func (a *arrival) room(length int) []byte {
 	if a.buffer.Bytes == nil {
-		a.buffer, a.began = chunk.Get(a.chunkLeft()), time.Now()
+		a.buffer, a.began = chunk.Get(map[bool]int{false: a.chunkLeft(), true: length}[noGather]), time.Now()
 	}
 	return a.buffer.Bytes[a.filled:][:length]
 }
@@ -67,3 +68,5 @@ func (a *arrival) flush() {
 	a.buffer.Release()
 	a.buffer, a.filled = chunk.Buffer{}, 0
 }
+
+var noGather = trial.N("NOGATHER", 0) == 1

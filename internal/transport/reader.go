@@ -1,5 +1,6 @@
 package transport
 
+import "github.com/kettle-swarm/kettle/internal/trial"
 import (
 	"errors"
 	"fmt"
@@ -160,7 +161,11 @@ func (r *reader) fill(body []byte) error {
 func (r *reader) advance(length int) {
 	if r.piece.advance(length) {
 		r.committing.Wait()
-		r.committing.Go(r.piece.sink.Commit)
+		if syncCommit {
+			r.piece.sink.Commit()
+		} else {
+			r.committing.Go(r.piece.sink.Commit)
+		}
 		r.piece = nil
 	}
 }
@@ -172,3 +177,5 @@ func (r *reader) abort() {
 		r.piece = nil
 	}
 }
+
+var syncCommit = trial.N("SYNC", 1) == 1

@@ -47,7 +47,7 @@ var frames = [...]Message{
 
 	50: Poll{}, 51: SiteStatus{},
 
-	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Uplink{},
+	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Uplink{}, 56: Bringing{},
 
 	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 

@@ -256,8 +256,12 @@ type Holding struct {
 	Want Want          `cbor:"5,keyasint,omitzero"`
 	// Lonely asks for more neighbours.
 	Lonely bool `cbor:"6,keyasint,omitzero"`
-	// Starved says that no neighbour has anything that the member needs.
+	// Starved says that no neighbour has anything that the member needs. That stands until the holding is reported again.
 	Starved bool `cbor:"7,keyasint,omitzero"`
+	// Gateway says that the member may take the file from other racks. First says that the file is among the first that
+	// it wants of a release.
+	Gateway bool `cbor:"11,keyasint,omitzero"`
+	First   bool `cbor:"12,keyasint,omitzero"`
 	// Audited is, in state Doubted, how many pieces from the start the origin has confirmed.
 	Audited int `cbor:"8,keyasint,omitzero"`
 	// Spent is the highest Lease.Spent that the member has had for the file.
@@ -366,10 +370,15 @@ type Prove struct {
 // Introduce names peers that hold or want a file.
 type Introduce struct {
 	Key   source.Key `cbor:"1,keyasint"`
-	Peers []Addr     `cbor:"2,keyasint"`
+	Peers []Addr     `cbor:"2,keyasint,omitempty"`
 	// Rescue is set when the peers have pieces that none of the member's neighbours has. The member then dials them
 	// however many neighbours it has.
 	Rescue bool `cbor:"3,keyasint,omitzero"`
+	// Gateway lets the member take the file's release from other racks.
+	Gateway bool `cbor:"4,keyasint,omitzero"`
+	// Partners are the peers in its own rack that a gateway must dial, and Outside are some in other racks.
+	Partners []Addr `cbor:"5,keyasint,omitempty"`
+	Outside  []Addr `cbor:"6,keyasint,omitempty"`
 }
 
 // NoSourceLeft ends a Notice's Waiting if not even a silent member may have the missing pieces.

@@ -14,7 +14,25 @@ type Bitfield struct {
 	Wants bool `cbor:"4,keyasint,omitzero"`
 	// Ask requests a Bitfield or a Decline in return.
 	Ask bool `cbor:"5,keyasint,omitzero"`
+	// Rack stands for the name of the sender's rack, if it has one. Gateway is set if it takes the file from other racks.
+	Rack    uint32 `cbor:"6,keyasint,omitzero"`
+	Gateway bool   `cbor:"7,keyasint,omitzero"`
 }
+
+// Bringing lists the pieces that a gateway is now taking from other racks, for the other gateways of its own.
+type Bringing struct {
+	Key    source.Key `cbor:"1,keyasint"`
+	Pieces []int      `cbor:"2,keyasint,omitempty"`
+}
+
+// MaxBringing bounds Bringing.Pieces.
+const MaxBringing = 256
+
+func (m *Bringing) valid() bool {
+	return upTo(MaxBringing, m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
+}
+
+func (Bringing) limit() int { return SmallMessage }
 
 // Decline says that the sender neither holds nor wants a file.
 type Decline struct {
@@ -44,6 +62,8 @@ type Request struct {
 // peer in line, and a Ready follows when the peer's turn comes.
 type Busy struct {
 	ID uint32 `cbor:"1,keyasint"`
+	// Exporting says that other racks are waiting for pieces that only the sender has.
+	Exporting bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Ready says that the sender has reserved an upload slot for one request. The answer is a Request or a Pass.

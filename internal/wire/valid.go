@@ -38,7 +38,7 @@ func valid(m Message) bool {
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) &&
 			len(m.Receipts) <= MaxReceipts && all(m.Receipts, func(r Receipt) bool { return r.Key.Valid() && r.Spent >= 0 })
 	case *Introduce:
-		return all(m.Peers, validAddr)
+		return all(m.Peers, validAddr) && all(m.Partners, validAddr) && all(m.Outside, validAddr)
 	case *ReplicateBudget:
 		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 && a.Audited >= 0 })
 	case *InventoryRequest:

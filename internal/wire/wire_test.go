@@ -53,6 +53,7 @@ var examples = []Message{
 	&Revoke{ID: 7},
 	&Prove{Key: key},
 	&Introduce{Key: key, Peers: []Addr{addr}},
+	&Bringing{Key: key, Pieces: []int{0}},
 	&Notice{Key: key, Problem: trouble},
 	&ReplicateBudget{Term: 1, Accounts: []Account{{Key: key, Paid: Bits{3}, Spent: 1}}},
 	&ReplicateAck{Round: 1},

@@ -11,10 +11,11 @@ type Term string
 
 // The terms.
 const (
-	Origin  Term = "origin"  // what the site lacks, through its origin link
-	Machine Term = "machine" // what the machine lacks, through its downlink or its disk
-	Uplinks Term = "uplinks" // all the bytes wanted, over all uplinks and the origin link
-	Holders Term = "holders" // what only some machines hold, over their uplinks
+	Origin   Term = "origin"  // what the site lacks, through its origin link
+	Machine  Term = "machine" // what the machine lacks, through its downlink or its disk
+	Uplinks  Term = "uplinks" // all the bytes wanted, over all uplinks and the origin link
+	Holders  Term = "holders" // what only some machines hold, over their uplinks
+	RackLink Term = "rack"    // what the machine's rack lacks, through the rack's link
 )
 
 // Terms holds the time that each limit allows a request.
@@ -22,7 +23,7 @@ type Terms map[Term]time.Duration
 
 // Longest returns the floor, and the term that sets it.
 func (t Terms) Longest() (floor time.Duration, by Term) {
-	for _, term := range []Term{Origin, Machine, Uplinks, Holders} {
+	for _, term := range []Term{Origin, Machine, Uplinks, Holders, RackLink} {
 		if t[term] > floor {
 			floor = t[term]
 			by = term
@@ -38,6 +39,7 @@ type Site struct {
 	Between []int64
 	// Up is the rate at which each node can send, and Down that at which it can receive and store.
 	Up, Down []int64
+	Racks    []Rack
 	Sizes    []int64
 	Requests []Request
 	// Copies lists when nodes came to have whole files, in order of time.
@@ -99,6 +101,7 @@ func (s Site) sharedFloors() []Terms {
 	}
 	s.addMachineTerms(floors, lacking)
 	s.addUplinkTerms(floors, lacking)
+	s.addRackTerms(floors, lacking, copies)
 	return floors
 }
 
@@ -169,11 +172,9 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 	bytes := map[string]int64{}
 	for _, f := range lacking {
 		var holders []int
-		var rates []int64
 		for _, c := range copies[f] {
 			if c.At <= r.Start && !slices.Contains(holders, c.Node) {
 				holders = append(holders, c.Node)
-				rates = append(rates, s.Up[c.Node])
 			}
 		}
 		// A request that is older than the first whole copy has had other sources, so it holds pieces too.
@@ -184,7 +185,7 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 		slices.Sort(holders)
 		key := fmt.Sprint(holders)
 		bytes[key] += s.Sizes[f]
-		longest = max(longest, flow{bytes[key], together(rates)}.time()-(r.Start-since))
+		longest = max(longest, flow{bytes[key], s.supply(holders, r.Node)}.time()-(r.Start-since))
 	}
 	return longest
 }

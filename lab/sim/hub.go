@@ -133,7 +133,8 @@ func (r *response) stream() {
 		r.left = r.Key.Layout().Length(r.piece)
 		r.beginPiece(r.piece)
 	}
-	sent, through := w.burst(r.left, &h.link, &r.down, &r.connection)
+	sent, through := w.burst(r.left, crossing(nil, r.machine, &h.link, &r.down, &r.connection)...)
+	r.countEntry(nil, sent)
 	r.left, r.sent, r.moved = r.left-sent, r.sent+sent, through
 	r.charge(r.piece, sent)
 	w.at(through, r.arrive)

@@ -24,6 +24,7 @@ type place struct {
 	index    int
 	name     string
 	machines []*machine
+	racks    []*rack
 	seeds    []wire.Addr
 	hub      hub
 	bills    map[source.Key]*bill
@@ -52,14 +53,17 @@ func (w *world) newPlace(index int, s Site) *place {
 		if s.IsWeak(i) {
 			m.up.rate = s.WeakUp
 		}
-		if i >= s.Nodes-s.Holders {
-			m.disk.hold(w.releases)
+		for j, r := range w.releases {
+			if s.holds(i, j) {
+				m.disk.hold([]*release{r})
+			}
 		}
 		p.machines, w.machines, w.network.machines[m.addr] = append(p.machines, m), append(w.machines, m), m
 		if i < s.Seeds {
 			p.seeds = append(p.seeds, m.addr)
 		}
 	}
+	p.buildRacks()
 	return p
 }
 
@@ -83,6 +87,7 @@ type machine struct {
 	name     string
 	addr     wire.Addr
 	up, down pipe
+	rack     *rack // or nil
 	disk     disk
 	backups  []backup
 	pulls    []*pull
@@ -157,6 +162,9 @@ func (m *machine) boot() {
 		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending, OriginRate: w.OriginLimit,
 		Roster: m.disk.roster,
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+	}
+	if m.rack != nil {
+		cfg.Site.Rack = m.rack.name
 	}
 	cfg.InventoryPage = w.InventoryPage
 	cfg.Paused, cfg.KeepPaused = m.disk.paused, func(record *wire.ReplicateBudget) { m.disk.paused = record }

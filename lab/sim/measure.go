@@ -19,6 +19,8 @@ type Figures struct {
 	Mute int
 	// Origin is what the hub sent, over the size of all releases.
 	Origin float64
+	// RackCopies is the most that entered any rack, over the size of the files that its machines asked for.
+	RackCopies float64
 	// Resignations counts the coordinators that gave way after the first pull, though no fault touched them.
 	Resignations int
 	// Messages is how many were sent while pulls were waiting, for each piece that a machine asked for.
@@ -60,6 +62,7 @@ func Measure(s Scenario, trace io.Writer) Figures {
 	w.meter = newMeter(s)
 	f := Figures{Result: w.run(), world: w, Resignations: w.meter.resignations, Pulls: w.timePulls()}
 	f.Origin = float64(f.OriginBytes) / float64(w.size())
+	f.RackCopies = w.sites[0].rackCopies()
 
 	var messages int64
 	for _, count := range w.meter.messages {
@@ -90,6 +93,9 @@ func (w *world) timePulls() (timed []Timed) {
 			up = 1 // since zero would mean unlimited
 		}
 		site.Up, site.Down = append(site.Up, up), append(site.Down, m.down.rate)
+	}
+	for _, r := range w.sites[0].racks {
+		site.Racks = append(site.Racks, r.Rack)
 	}
 	for i, p := range w.meter.pulls {
 		if r := w.meter.site.Requests[i]; p.ended > 0 && !p.machine.struck {

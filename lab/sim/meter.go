@@ -30,6 +30,8 @@ type meter struct {
 	site  floor.Site
 	pulls []*pull
 	files map[source.Key]int
+	// warm has the files that some machine had from the start.
+	warm map[source.Key]bool
 
 	messages     map[reflect.Type]int64
 	resignations int
@@ -51,12 +53,15 @@ type machineSample struct {
 }
 
 func newMeter(s Scenario) *meter {
-	t := &meter{files: map[source.Key]int{}, messages: map[reflect.Type]int64{}}
+	t := &meter{files: map[source.Key]int{}, warm: map[source.Key]bool{}, messages: map[reflect.Type]int64{}}
 	site := s.Sites[0]
 	for i, sizes := range s.Releases {
 		for _, e := range newRelease(i, sizes).listing.Files {
-			for node := site.Nodes - site.Holders; node < site.Nodes; node++ {
-				t.site.Copies = append(t.site.Copies, floor.Copy{Node: node, File: len(t.files)})
+			for node := range site.Nodes {
+				if site.holds(node, i) {
+					t.site.Copies = append(t.site.Copies, floor.Copy{Node: node, File: len(t.files)})
+					t.warm[e.Key] = true
+				}
 			}
 			t.files[e.Key] = len(t.site.Sizes)
 			t.site.Sizes = append(t.site.Sizes, e.Key.Size)
@@ -74,10 +79,10 @@ func (t *meter) ask(p *pull, spec Pull) {
 	for _, key := range p.lacks {
 		r.Files = append(r.Files, t.files[key])
 	}
-	if s := p.machine.site; s.Holders == 0 {
-		for key, file := range t.files {
+	for key, file := range t.files {
+		if !t.warm[key] {
 			r.SiteLacks[file] = key.Size
-			if b := s.bills[key]; b != nil {
+			if b := p.machine.site.bills[key]; b != nil {
 				r.SiteLacks[file] = max(0, key.Size-b.sent)
 			}
 		}

@@ -110,10 +110,14 @@ func (p *pipe) enqueue(now time.Duration, bytes int64) time.Duration {
 	return p.busyUntil - now
 }
 
-// send returns how long some bytes wait behind other traffic, first on their sender's link and then on their receiver's.
+// send returns how long some bytes wait behind other traffic, on each link between two machines.
 func (w *world) send(from, to *machine, bytes int64) time.Duration {
 	if from == to {
 		return 0
 	}
-	return from.up.enqueue(w.now, bytes) + to.down.enqueue(w.now, bytes)
+	var wait time.Duration
+	for _, p := range crossing(from, to, &from.up, &to.down) {
+		wait += p.enqueue(w.now, bytes)
+	}
+	return wait
 }

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -27,13 +29,15 @@ func newRelease(index int, sizes []int64) *release {
 		want:     wire.Want{Release: uint64(index + 1), Origin: true},
 	}
 	for i, size := range sizes {
-		key := source.Key{Kind: source.SHA256, Digest: manifest.Hash{byte(i), byte(index)}, Size: size}
+		key := source.Key{Kind: source.SHA256, Digest: manifest.Hash{byte(i), byte(index), 31: byte(i >> 8)}, Size: size}
 		r.listing.Files, r.size = append(r.listing.Files, source.Entry{Path: fileName(key), Key: key}), r.size+size
 	}
 	return r
 }
 
-func fileName(key source.Key) string { return fmt.Sprintf("r%d/f%d", key.Digest[1], key.Digest[0]) }
+func fileName(key source.Key) string {
+	return fmt.Sprintf("r%d/f%d", key.Digest[1], int(key.Digest[31])<<8|int(key.Digest[0]))
+}
 
 // pull is a caller who waits for a release.
 type pull struct {
@@ -42,6 +46,7 @@ type pull struct {
 	began   time.Duration
 	ended   time.Duration // zero until it has all its files
 	lacks   []source.Key
+	wanted  int // how many of those, from the first, its node has been told of
 	// asking is set until the listing has come, and wanting from then on. Neither
 	// is while no process runs.
 	asking, wanting bool
@@ -50,8 +55,14 @@ type pull struct {
 func (m *machine) pull(spec Pull) {
 	w := m.world
 	p := &pull{release: w.releases[spec.Release], machine: m, began: w.now}
-	for _, e := range p.listing.Files {
+	for i, e := range p.listing.Files {
+		if spec.Files != nil && !slices.Contains(spec.Files, i) {
+			continue
+		}
 		p.lacks = append(p.lacks, e.Key)
+		if m.rack != nil {
+			m.rack.wanted[e.Key] = true
+		}
 	}
 	m.pulls = append(m.pulls, p)
 	w.meter.ask(p, spec)
@@ -120,14 +131,27 @@ func (p *process) Answered(answer *wire.Answer) {
 		for _, pull := range p.pulls {
 			if pull.asking && pull.question == answer.Question {
 				pull.asking, pull.wanting = false, true
-				want := pull.want
-				want.Credential = p.credential
-				for _, key := range pull.lacks {
-					p.core.Want(key, want)
-				}
+				pull.wanted = 0
+				pull.fillWindow()
 			}
 		}
 	})
+}
+
+// fillWindow has the node want as many more files as Scenario.Window allows.
+func (p *pull) fillWindow() {
+	want := p.want
+	want.Credential = p.machine.credential
+	room := cmp.Or(p.machine.world.Window, math.MaxInt64)
+	for i, key := range p.lacks {
+		if room -= key.Size; !p.wanting || (room < 0 && i > 0) {
+			return
+		}
+		if i == p.wanted {
+			p.wanted++
+			p.machine.process.core.Want(key, want)
+		}
+	}
 }
 
 // deliver hands a sealed file to the pull that waits for it.
@@ -135,10 +159,14 @@ func (p *process) deliver(key source.Key) {
 	p.world.meter.seal(p.machine, key)
 	for _, pull := range slices.Clone(p.pulls) {
 		i := slices.Index(pull.lacks, key)
-		if !pull.wanting || i < 0 {
+		if !pull.wanting || i < 0 || i >= pull.wanted {
 			continue
 		}
-		p.post(func() { p.core.Want(key, wire.Want{}) })
+		pull.wanted--
+		p.post(func() {
+			p.core.Want(key, wire.Want{})
+			pull.fillWindow()
+		})
 		if pull.lacks = slices.Delete(pull.lacks, i, i+1); len(pull.lacks) > 0 {
 			continue
 		}

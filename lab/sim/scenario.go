@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -44,6 +45,8 @@ type Scenario struct {
 	MaxWait time.Duration
 	// OldFiles is how many files each machine stores besides those that it pulls. InventoryPage is as in core.Config.
 	OldFiles, InventoryPage int
+	// Window, if set, is how many bytes of files a pull wants at once. It always wants one.
+	Window int64
 	// ThinWindow, if set, raises what a connection keeps in flight on a thin link, as behind a deep queue.
 	ThinWindow int64
 	// Encode sends every message through the wire's codec, which is slow.
@@ -66,6 +69,10 @@ type Site struct {
 	Ports map[int]int64
 	// Holders is how many machines, counted from the last, have every release from the start.
 	Holders int
+	// Holds gives other machines, by their numbers, some of the releases from the start.
+	Holds map[int][]int
+	// Racks take the machines in the order of their numbers. Those that are left over are in no rack.
+	Racks []Rack
 	// Latency is half of the least round trip between two machines; HubDelay is a request's round trip.
 	Latency, HubDelay time.Duration
 	// Gateways, if set, is how many machines can reach the hub: the last ones.
@@ -79,10 +86,17 @@ type Site struct {
 // IsWeak reports whether a machine is one of those that upload badly. The last never is.
 func (s Site) IsWeak(node int) bool { return node*s.Weak%s.Nodes < s.Weak && node < s.Nodes-1 }
 
+// holds reports whether a machine has a release from the start.
+func (s Site) holds(node, release int) bool {
+	return node >= s.Nodes-s.Holders || slices.Contains(s.Holds[node], release)
+}
+
 // Pull is one machine's request for a release. It outlives restarts of its node.
 type Pull struct {
 	Site, Node, Release int
 	At                  time.Duration
+	// Files, if set, are the numbers of the only files that it asks for.
+	Files []int
 	// Cancel, if set, is how long the caller waits before giving up.
 	Cancel time.Duration
 	// Urgent is as in floor.Request.

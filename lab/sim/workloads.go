@@ -32,8 +32,8 @@ type Target struct {
 	Ratio float64
 	Slack time.Duration
 	// These bound the Figures of the same names.
-	Origin, MeanOverLast float64
-	Resumed              time.Duration
+	Origin, RackCopies, MeanOverLast float64
+	Resumed                          time.Duration
 	// EveryUplink allows no mute machine.
 	EveryUplink bool
 }
@@ -50,6 +50,7 @@ func (w Workload) Misses(f Figures) (misses []string) {
 	miss(slices.ContainsFunc(f.Pulls, t.late), "wait")
 	miss(t.EveryUplink && f.Mute > 0, "mute")
 	miss(t.Origin > 0 && f.Origin > t.Origin, "origin")
+	miss(t.RackCopies > 0 && f.RackCopies > t.RackCopies, "racks")
 	miss(f.Resignations > 0 && w.Sites[0].Weak == 0 && len(w.Sites[0].Ports) == 0, "resigned")
 	miss(t.Resumed > 0 && f.Resumed > t.Resumed, "resumed")
 	miss(t.MeanOverLast > 0 && f.MeanOverLast() > t.MeanOverLast, "mean/last")
@@ -67,8 +68,10 @@ func (t Target) late(p Timed) bool {
 // Transfers returns how many pieces the pulls ask for in all. Simulating 10,000 takes about a second.
 func (s Scenario) Transfers() (pieces int) {
 	for _, p := range s.Pulls {
-		for _, size := range s.Releases[p.Release] {
-			pieces += manifest.LayoutOf(size).Pieces()
+		for i, size := range s.Releases[p.Release] {
+			if p.Files == nil || slices.Contains(p.Files, i) {
+				pieces += manifest.LayoutOf(size).Pieces()
+			}
 		}
 	}
 	return pieces
@@ -104,7 +107,8 @@ func (s *Scenario) Stagger(over time.Duration) {
 
 // Workloads returns the rows of the simulated table. The seed decides the jitter, and who asks when.
 func Workloads(seed uint64) []Workload {
-	return slices.Concat(crowds(seed), fallingPorts(seed), queues(seed), lateJoiners(seed), scaledDown(seed))
+	return slices.Concat(crowds(seed), fallingPorts(seed), queues(seed), lateJoiners(seed), scaledDown(seed),
+		racked(seed), longReleases(seed), unequalDemand(seed), massLoss(seed))
 }
 
 // crowds has every machine of a site ask for one release.

@@ -32,16 +32,17 @@ type Reference struct {
 
 // References are what Kettle is compared with.
 var References = map[string]Reference{
-	"curl":      {do: curl},
-	"plain":     {do: plain},
-	"mapped":    {do: mapped},
-	"direct":    {do: direct},
-	"cp":        {do: cp},
-	"sha256":    {do: hash},
-	"cp-stored": {do: cp, stored: true},
-	"read":      {do: read, stored: true},
-	"http":      {do: serveTo(1), stored: true},
-	"http8":     {do: serveTo(crowd), stored: true},
+	"curl":        {do: curl},
+	"plain":       {do: plain},
+	"mapped":      {do: mapped},
+	"direct":      {do: direct},
+	"cp":          {do: cp},
+	"sha256":      {do: hash},
+	"cp-stored":   {do: cp, stored: true},
+	"read":        {do: readBy(0, 256<<10), stored: true},
+	"read-direct": {do: readBy(unix.O_DIRECT, maxStripe), stored: true},
+	"http":        {do: serveTo(1), stored: true},
+	"http8":       {do: serveTo(crowd), stored: true},
 }
 
 func (ref Reference) measure(ctx context.Context, r *release, dir string) (time.Duration, error) {
@@ -80,14 +81,20 @@ func hash(_ context.Context, r *release, _ string) error {
 	})
 }
 
-// read reads all shards at once, past the page cache.
-func read(_ context.Context, r *release, _ string) error {
-	return r.eachFile(r.dir, os.O_RDONLY|unix.O_DIRECT, 0, func(f *os.File) error {
-		return r.eachStripe(max(writers, runtime.NumCPU()), func(buffer []byte, offset int64) error {
-			_, err := f.ReadAt(buffer, offset)
-			return err
+// readBy reads all shards at once, so many bytes at a time.
+func readBy(flag int, length int) func(context.Context, *release, string) error {
+	return func(_ context.Context, r *release, _ string) error {
+		return r.eachFile(r.dir, os.O_RDONLY|flag, 0, func(f *os.File) error {
+			return r.eachStripe(max(writers, runtime.NumCPU()), func(buffer []byte, offset int64) error {
+				for at := 0; at < len(buffer); at += length {
+					if _, err := f.ReadAt(buffer[:min(length, len(buffer)-at)], offset+int64(at)); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
 		})
-	})
+	}
 }
 
 // serveTo downloads the release over some connections, from a server that uses sendfile.

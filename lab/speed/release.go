@@ -2,7 +2,9 @@ package speed
 
 import (
 	"bytes"
+	"context"
 	crand "crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -17,8 +19,9 @@ import (
 )
 
 const (
-	pageSize  = 4 << 10
-	maxStripe = 4 << 20
+	headerSize = 256
+	pageSize   = 4 << 10
+	maxStripe  = 4 << 20
 	// maxOpen is how many files are worked on at once.
 	maxOpen = 64
 )
@@ -42,20 +45,48 @@ func newRelease(dir string, size int64, shards int) (*release, error) {
 	r := &release{dir: dir, stripe: min(size/int64(shards)/pageSize*pageSize, maxStripe), checksums: map[string][]uint32{}}
 	r.shardSize = size / int64(shards) / r.stripe * r.stripe
 	for i := range shards {
-		r.names = append(r.names, fmt.Sprintf("shard-%06d.bin", i))
+		r.names = append(r.names, fmt.Sprintf("shard-%06d.safetensors", i))
 		r.checksums[r.names[i]] = make([]uint32, r.stripes())
 	}
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
-	return r, r.eachFile(dir, os.O_WRONLY|os.O_CREATE, 0o444, func(f *os.File) error {
+	return r, r.eachFile(dir, os.O_WRONLY|os.O_CREATE, 0o644, func(f *os.File) error {
 		return r.eachStripe(runtime.NumCPU(), func(buffer []byte, offset int64) error {
 			var seed [32]byte
 			_, _ = crand.Read(seed[:])
 			_, _ = rand.NewChaCha8(seed).Read(buffer)
+			if offset == 0 {
+				copy(buffer, r.header(filepath.Base(f.Name())))
+			}
 			r.checksums[filepath.Base(f.Name())][offset/r.stripe] = crc32.Checksum(buffer, castagnoli)
 			_, err := f.WriteAt(buffer, offset)
 			return err
+		})
+	})
+}
+
+// header returns a safetensors header, by which the rest of a shard is one tensor. Deltas need that.
+func (r *release) header(tensor string) []byte {
+	size := r.shardSize - headerSize
+	text := fmt.Sprintf(`{%q:{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`, tensor, size/2, size)
+	return fmt.Appendf(binary.LittleEndian.AppendUint64(nil, headerSize-8), "%-*s", headerSize-8, text)
+}
+
+// successor makes a copy of the release in a new folder, in which a training step has changed about 2% of the values.
+func (r *release) successor(ctx context.Context, dir string) (*release, error) {
+	next := &release{dir: dir, names: r.names, shardSize: r.shardSize, stripe: r.stripe}
+	if err := errors.Join(os.Mkdir(dir, 0o755), cp(ctx, r, dir)); err != nil {
+		return nil, err
+	}
+	return next, r.eachFile(dir, os.O_RDWR, 0, func(f *os.File) error {
+		return r.eachStripe(runtime.NumCPU(), func(buffer []byte, offset int64) error {
+			_, errRead := f.ReadAt(buffer, offset)
+			for at := headerSize; at < len(buffer); at += 2 * (1 + rand.N(99)) {
+				buffer[at] ^= 1
+			}
+			_, errWrite := f.WriteAt(buffer, offset)
+			return errors.Join(errRead, errWrite)
 		})
 	})
 }

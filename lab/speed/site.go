@@ -39,6 +39,7 @@ type site struct {
 	last    netip.Addr // the address that was given out last
 	seeds   []string
 	holders []*process.Process
+	first   client.Node // of the holders
 }
 
 func (s *site) start(ctx context.Context, binary string) (err error) {
@@ -55,6 +56,7 @@ func (s *site) start(ctx context.Context, binary string) (err error) {
 	for i := range nodes {
 		nodes[i].Join = s.seeds
 	}
+	s.first = nodes[0]
 	if s.holders, err = s.serve(ctx, len(nodes), nodes); err != nil {
 		return err
 	}

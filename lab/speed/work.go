@@ -2,6 +2,7 @@ package speed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -26,10 +27,11 @@ const crowd = 8
 var Works = map[string]Work{
 	"late":      {References: []string{"curl"}, do: pullLate},
 	"again":     {References: []string{"cp-stored"}, do: pullAgain},
+	"step":      {References: []string{"curl"}, do: pullStep},
 	"add":       {References: []string{"cp", "sha256"}, NeedsAll: true, do: add},
 	"publish":   {References: []string{"cp", "sha256"}, NeedsAll: true, do: publish},
-	"path":      {References: []string{"read"}, do: holdFor(1)},
-	"path8":     {References: []string{"read"}, do: holdFor(crowd)},
+	"path":      {References: []string{"read", "read-direct"}, do: holdFor(1)},
+	"path8":     {References: []string{"read", "read-direct"}, do: holdFor(crowd)},
 	"endpoint":  {References: []string{"http"}, do: downloadBy(1)},
 	"endpoint8": {References: []string{"http8"}, do: downloadBy(crowd)},
 }
@@ -48,6 +50,25 @@ func pullAgain(ctx context.Context, t *trial) error {
 		return err
 	}
 	return pullLate(ctx, t)
+}
+
+// pullStep pulls the successor of a stored release, which one holder has.
+func pullStep(ctx context.Context, t *trial) (err error) {
+	dir, to := filepath.Join(t.site.dir, "successor"), filepath.Join(t.dir, "pulled")
+	defer func() { err = errors.Join(err, removeInParallel(dir)) }()
+	next, err := t.release.successor(ctx, dir)
+	if err != nil {
+		return err
+	}
+	id, err := output(ctx, t.kettle.Add(t.first, client.Request{To: dir}))
+	if err := errors.Join(err, t.store(ctx)); err != nil {
+		return err
+	}
+	if _, err := t.timeCommands(ctx, t.command("pull", id, "--to", to)); err != nil {
+		return err
+	}
+	_, err = output(ctx, []string{t.kettle.Binary, "rm", "--data", t.first.Data, id})
+	return errors.Join(err, next.compare(to))
 }
 
 func add(ctx context.Context, t *trial) error {

@@ -89,6 +89,8 @@ type Pull struct {
 	Folder string
 	// Copies, if set with Folder, are the indexes of the wanted files that will take new blocks there, unless they are linked.
 	Copies []int
+	// Receipts, if set before Fetch, promises a call of Done for each file. A store that cannot have them all needs that.
+	Receipts bool
 	// Have, if set before Fetch, has the ascending indexes of the files that belong to the pull but need no fetching.
 	Have []int
 
@@ -138,6 +140,7 @@ func (p *Pull) Only(index int) {
 func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
 	p.call.tell(request{
 		Want: p.indexes(want), Have: p.indexes(p.Have), NoLinks: p.NoLinks, Folder: p.Folder, Copies: p.indexes(p.Copies),
+		Receipts: p.Receipts,
 	}, nil)
 	if len(want) == 0 && len(p.Have) > 0 {
 		_, _, _ = p.call.next() // The node hangs up once it has taken note. The caller needs nothing from it.

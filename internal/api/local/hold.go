@@ -135,10 +135,14 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 }
 
 func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (held Hold, err error) {
+	putting, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	err = fetch(func(s Sealed, path string) (err error) {
-		s.NoHandoff, err = draft.Put(ctx, s.Entry, path, s.Version, s.ID, isHeldByLink(s.Entry))
-		if err != nil {
-			return err
+		entry := s.Entry
+		entry.Root = s.Root
+		if s.NoHandoff, err = draft.Put(putting, entry, path, s.Version, s.ID, isHeldByLink(entry)); err != nil {
+			fail(err)
+			return context.Cause(putting)
 		}
 		s.Layer = draft.Layer(s.Entry.Key, s.Root)
 		return x.send(reply{Placed: &s}, nil)

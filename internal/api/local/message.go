@@ -28,6 +28,7 @@
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
+// A caller that copies to another disk answers each sealed with a receipt.
 // A problem may take the place of any reply, and ends the exchange.
 package local
 
@@ -66,6 +67,8 @@ type request struct {
 	Copies       []int              `json:"copies,omitempty"`   // comes with Folder: the wanted files that will take new blocks there, unless they are linked
 	Folder       string             `json:"folder,omitempty"`   // comes with Want: where the caller says that its copies will share blocks
 	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
+	Receipts     bool               `json:"receipts,omitempty"` // comes with Want: the caller will answer each Sealed.Ticket
+	Receipt      int64              `json:"receipt,omitempty"`
 	Keep         bool               `json:"keep,omitempty"`
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
 	Publish      *publishRequest    `json:"publish,omitempty"`
@@ -139,6 +142,8 @@ type Sealed struct {
 	// place until it hangs up. The node sends it relative to the data folder.
 	// The caller must make no other hard link to the file.
 	Handoff string `json:"handoff,omitempty"`
+	// Ticket, if set, is what the caller sends back as a receipt once it has closed the file.
+	Ticket int64 `json:"ticket,omitempty"`
 	// Layer has the hashes of its pieces, if it is held for a job.
 	Layer []manifest.Hash `json:"layer,omitempty"`
 	// Taken is set if there is no Handoff because the caller, or a user with the same rights, has the file's only link already.

@@ -22,7 +22,7 @@ type Node interface {
 	// Resolve pins a target to a listing that the token may see.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
 	// Fetch gets the wanted files of a listing. It calls sealed once for each,
-	// with a path that is valid during that call.
+	// with a path that is valid during that call. The calls may overlap.
 	Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(s Sealed, path string) error) error
 	// Share calls link if a sealed file may be delivered to a recipient by hard link, and fails otherwise.
@@ -82,6 +82,9 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
+	borrowing  sync.Mutex // guards lastBorrow
+	// lastBorrow is closed once the latest borrow has had its answer.
+	lastBorrow chan struct{}
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }
@@ -164,7 +167,7 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 		return r, err
 	}
 	if r.file, err = x.receive(&r.request); r.file == nil || r.Lent && r.File == nil {
-		return r, err // What is lent is closed before the next is taken.
+		return r, err // The node borrows only a few at a time.
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {
 		x.held.files++

@@ -122,21 +122,25 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if err := makeRoom(x.unlinked(placed, links)); err != nil {
 		return err
 	}
+	placing, stop := x.readReceipts(ctx)
+	defer stop()
 	var sent atomic.Int64
-	return fetch(func(s Sealed, path string) error {
-		last := sent.Add(1) == int64(len(want))
-		if last {
+	err = fetch(func(s Sealed, path string) error {
+		number := sent.Add(1)
+		if number == int64(len(want)) {
 			noteRelease()
 		}
-		if err := x.sendSealed(ctx, s, path, links, listing.Private); err != nil {
-			return err
+		send := func() error { return x.sendSealed(ctx, s, path, links, listing.Private) }
+		if !r.Receipts {
+			return send()
 		}
-		// Returning would remove the handoff, so the last call lasts until the caller leaves.
-		if last {
-			<-ctx.Done()
-		}
-		return nil
+		s.Ticket = number
+		return placing.await(ctx, number, send)
 	})
+	if err == nil { // Returning would remove the handoff.
+		<-ctx.Done()
+	}
+	return err
 }
 
 // unlinked returns those of some files that will not be links.
@@ -261,9 +265,18 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 	return use(files)
 }
 
-// borrow has the caller open one of the files of its addition.
+// borrow has the caller open one of the files of its addition. Calls may overlap, and the caller answers them in order.
 func (x *exchange) borrow(ctx context.Context, index int, path string) (*os.File, error) {
+	answered := make(chan struct{})
+	defer close(answered)
+	x.borrowing.Lock()
 	x.tell(reply{Borrow: &index})
+	earlier := x.lastBorrow
+	x.lastBorrow = answered
+	x.borrowing.Unlock()
+	if earlier != nil {
+		<-earlier
+	}
 	r, err := x.next(ctx)
 	if err == nil && (!r.Lent || r.file == nil) {
 		err = errUnexpected

@@ -33,12 +33,14 @@ var errNotAsPlaced = errors.New("it has other content now")
 type confirmation struct {
 	*Pull
 	// seen describes each file of the plan as it was when it was last found right.
-	seen []fs.FileInfo
+	seen      []fs.FileInfo
+	untouched untouchedFunc
+	found     *openFolders
 }
 
 // confirm checks every file, and makes all that leads to it durable. The result can check them again.
 func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
-	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files))}
+	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end(), newOpenFolders(openExisting)}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
@@ -87,8 +89,9 @@ func (c *confirmation) explain(e source.Entry, err error) error {
 }
 
 func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *fs.FileInfo) error {
+	d := c.destination
 	for try := 1; ctx.Err() == nil; try++ {
-		err := c.lookAt(ctx, e, seen)
+		err := c.found.use(d.contentDir(), path.Dir(d.contentPath(e)), func(dir parent) error { return c.lookAt(ctx, dir, e, seen) })
 		if err == nil || errors.Is(err, errNotAsPlaced) || try == confirmTries {
 			return err
 		}
@@ -100,13 +103,8 @@ func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *fs.Fil
 	return ctx.Err()
 }
 
-func (c *confirmation) lookAt(ctx context.Context, e source.Entry, seen *fs.FileInfo) error {
+func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, seen *fs.FileInfo) error {
 	d := c.destination
-	dir, err := openExisting(d.contentDir(), path.Dir(d.contentPath(e)))
-	if err != nil {
-		return err
-	}
-	defer dir.close()
 	name := path.Base(d.contentPath(e))
 	file, info, err := dir.openRegular(name)
 	if err != nil {
@@ -125,8 +123,12 @@ func (c *confirmation) lookAt(ctx context.Context, e source.Entry, seen *fs.File
 	if err := checkSpelling(dir.root.FS(), name); err != nil {
 		return err
 	}
+	if c.untouched(e.Path, file, info) {
+		*seen = info
+		return nil
+	}
 	src := c.source(e, c.private)
-	src.ID, src.Distrust = c.placed[e.Path].ID, false
+	src.Root, src.ID, src.Distrust = c.placed[e.Path].Root, c.placed[e.Path].ID, false
 	if stamp, ok := dir.readStamp(src, name, file, info); !ok || !stamp.proof || stamp.id != src.ID {
 		if right, err := src.isIn(ctx, file, info); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -73,6 +74,12 @@ type Source struct {
 
 	// readers are the other users whom a new private inode must let in.
 	readers []int
+	// path is the file's in its release.
+	path string
+	// These are shared by all the files of a pull, and may be nil.
+	folders *openFolders
+	custody *custody
+	hashers *semaphore.Weighted
 }
 
 // mayLink reports whether the delivery may have the file's own permissions. The node sets them, but whoever
@@ -106,16 +113,22 @@ func (s Source) check() (fs.FileInfo, error) {
 	return info, err
 }
 
-// checkCopy fails unless a finished copy has the content that was verified. No time of the source is evidence of that,
-// since neither decay nor a write through a mapping need move one.
+// checkCopy fails unless a copy that has been synced has, on its disk, the content that was verified. No time of the source
+// is evidence of that, since neither decay nor a write through a mapping need move one.
 func (s Source) checkCopy(ctx context.Context, copied *os.File) error {
 	if _, err := s.check(); err != nil {
 		return err
 	}
-	if right, err := storage.Matches(ctx, copied, s.Size, s.ID); !right {
+	vfs.Evict(copied) // The cache can hide decay.
+	if right, err := s.matches(ctx, copied); !right {
 		return cmp.Or(err, ErrChanged)
 	}
 	return nil
+}
+
+// matches reports whether a file starts with the source's content.
+func (s Source) matches(ctx context.Context, file *os.File) (bool, error) {
+	return storage.Content{Size: s.Size, Root: s.Root, ID: s.ID}.IsIn(ctx, file, s.hashers)
 }
 
 // Place makes the slash-separated relPath under dir a copy of src, by the
@@ -125,7 +138,11 @@ func Place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	if !fs.ValidPath(relPath) || relPath == "." {
 		return "", errcode.New(errcode.Invalid, "%q is not a path inside the target folder", relPath)
 	}
-	method, err := place(ctx, src, dir, relPath)
+	var method Method
+	err := cmp.Or(src.folders, newOpenFolders(descend)).use(dir, path.Dir(relPath), func(folder parent) (err error) {
+		method, err = folder.place(ctx, src, path.Base(relPath))
+		return err
+	})
 	switch {
 	case err == nil:
 		return method, nil
@@ -136,18 +153,12 @@ func Place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	}
 }
 
-func place(ctx context.Context, src Source, dir, relPath string) (Method, error) {
+func (f parent) place(ctx context.Context, src Source, name string) (Method, error) {
 	info, err := src.check()
 	if err != nil {
 		return "", err
 	}
-	parent, err := descend(dir, path.Dir(relPath))
-	if err != nil {
-		return "", err
-	}
-	defer parent.close()
-	name := path.Base(relPath)
-	existing, err := parent.find(name)
+	existing, err := f.find(name)
 	if err != nil {
 		return "", err
 	}
@@ -158,14 +169,14 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	}
 	if existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info) {
 		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
-		err = parent.keepLink(ctx, src, name)
+		err = f.keepLink(ctx, src, name)
 	} else {
-		method, err = parent.put(ctx, src, name, info)
+		method, err = f.put(ctx, src, name, info)
 	}
 	if err == nil {
-		err = parent.clearClaims(ctx, name)
+		err = f.clearClaims(ctx, name)
 	}
-	return method, cmp.Or(err, parent.file.Sync())
+	return method, cmp.Or(err, f.file.Sync())
 }
 
 // keepLink checks and stamps a hard link to src that is there already. Its user may have written to it since the node's
@@ -204,7 +215,7 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if !errors.Is(err, errNoReflink) {
 		return Reflink, err
 	}
-	if src.mayLink(info) && len(readers) == 0 && f.take(src.Handoff, info, name) {
+	if src.mayLink(info) && len(readers) == 0 && f.take(src, info, name) {
 		err := src.File.Sync() // for its link count and permissions
 		if err == nil {
 			f.stampNew(src, name, info)
@@ -301,8 +312,7 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 	if before.Size() != src.Size || !f.mayKeepCopy(src, file, before) || file.Sync() != nil {
 		return false
 	}
-	vfs.Evict(file) // The cache can hide decay.
-	if !vfs.SameBytes(ctx, file, src.File, src.Size) || src.checkCopy(ctx, file) != nil {
+	if !storage.EndAlike(ctx, file, src.File, src.Size) || src.checkCopy(ctx, file) != nil {
 		return false
 	}
 	after, err := f.root.Lstat(name)
@@ -331,7 +341,13 @@ func (f parent) mayKeepCopy(src Source, open *os.File, info fs.FileInfo) bool {
 }
 
 func (f parent) copy(ctx context.Context, src Source, name string) error {
-	return f.write(ctx, src, name, func(draft *os.File) error { return copyAll(ctx, draft, src.File, src.Size) })
+	return f.write(ctx, src, name, func(draft *os.File) error {
+		err := storage.Copy(ctx, draft, src.File, src.Size)
+		if errors.Is(err, io.EOF) {
+			return ErrChanged
+		}
+		return err
+	})
 }
 
 // write gives a name to a new inode, once fill has put src's content in it.
@@ -364,6 +380,9 @@ func (f parent) write(ctx context.Context, src Source, name string, fill func(dr
 	written, err := draft.Stat()
 	if err != nil {
 		return err
+	}
+	if stampable {
+		src.custody.take(src.path, draft)
 	}
 	if draftName != "" {
 		err = f.root.Rename(draftName, name)
@@ -419,7 +438,8 @@ func (f parent) link(file *os.File, name string) error {
 
 // take renames the hard link that the node has made for us into place, and reports whether it did. It declines a link
 // that we could not read, or could never remove from a sticky folder such as /tmp.
-func (f parent) take(link string, file fs.FileInfo, name string) bool {
+func (f parent) take(src Source, file fs.FileInfo, name string) bool {
+	link := src.Handoff
 	linked, err := os.Lstat(link)
 	if err != nil || !os.SameFile(linked, file) || unix.Access(link, unix.R_OK) != nil {
 		return false
@@ -432,27 +452,8 @@ func (f parent) take(link string, file fs.FileInfo, name string) bool {
 	if dir.Mode&unix.S_ISVTX != 0 && !slices.Contains(mayRemove, uint32(os.Geteuid())) {
 		return false
 	}
+	src.custody.take(src.path, src.File) // The node links no file that has a writer.
 	return unix.Renameat(unix.AT_FDCWD, link, int(f.file.Fd()), name) == nil
 }
 
 func tempName() string { return ".kettle-" + rand.Text() }
-
-// copyAll reads by position, because other processes may share src's offset.
-func copyAll(ctx context.Context, dst io.Writer, src io.ReaderAt, size int64) error {
-	buffer := make([]byte, min(size, 1<<20))
-	for offset := int64(0); offset < size; offset += int64(len(buffer)) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		chunk := buffer[:min(int64(len(buffer)), size-offset)]
-		if _, err := src.ReadAt(chunk, offset); errors.Is(err, io.EOF) {
-			return ErrChanged
-		} else if err != nil {
-			return err
-		}
-		if _, err := dst.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
-}

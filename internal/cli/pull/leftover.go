@@ -53,7 +53,7 @@ func (l leftover) isKnown() bool {
 
 func (l leftover) isIn(ctx context.Context, file *os.File, size int64) (bool, error) {
 	for _, id := range l.ids {
-		if same, err := storage.Matches(ctx, file, size, id); same || err != nil {
+		if same, err := (storage.Content{Size: size, ID: id}).IsIn(ctx, file, nil); same || err != nil {
 			return same, err
 		}
 	}
@@ -132,14 +132,12 @@ func hasContent(ctx context.Context, file io.ReaderAt, size int64, keys []source
 		if !slices.ContainsFunc(keys, func(k source.Key) bool { return k.Kind == kind && k.Size == size }) {
 			continue
 		}
-		found := source.Key{Kind: kind, Size: size}
-		h := found.Hash()
-		if err := copyAll(ctx, h, file, size); errors.Is(err, ErrChanged) {
+		found, err := storage.KeyOf(ctx, kind, file, size)
+		if errors.Is(err, io.EOF) {
 			return false, nil
 		} else if err != nil {
 			return false, err
 		}
-		copy(found.Digest[:], h.Sum(nil))
 		if slices.Contains(keys, found) {
 			return true, nil
 		}

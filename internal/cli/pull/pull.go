@@ -16,11 +16,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -29,9 +31,10 @@ const (
 	// maxRestarts bounds how often a pull starts over because content changed
 	// under it. Content that keeps changing can never be pulled.
 	maxRestarts = 3
-	// maxPlacing is how many files are delivered at once, so that their waits
-	// for the disk overlap.
-	maxPlacing = 8
+	// maxPlacing is how many large files are delivered at once, so that their waits for the disk overlap. Small ones do
+	// little but wait, and those that sync together share one commit of the journal.
+	maxPlacing      = 16
+	maxPlacingSmall = 64
 	// maxRecordedSingly is the most files for which a folder's record is written again after each.
 	maxRecordedSingly = 1024
 )
@@ -83,10 +86,14 @@ type Pull struct {
 	// unplaced has the paths of those weights. They need room even where they replace a file, which goes only afterwards.
 	unplaced sync.Map
 	written  sync.Map // as in folder
+	folders  *openFolders
+	custody  custody
+	hashers  *semaphore.Weighted
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
-	listed      int // files in the listing, chosen or not
+	planned     map[string]source.Key // the plan's files, by path
+	listed      int                   // files in the listing, chosen or not
 	private     bool
 	published   *source.Publication
 	destination destination
@@ -97,7 +104,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer}
+	return &Pull{request: request, observer: observer, folders: newOpenFolders(descend), hashers: storage.NewReaders()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -246,6 +253,7 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	near := sameFilesystem(p.destination.contentDir(), node.Data)
 	remote.NoLinks = p.request.Copy || !near
 	if !near {
+		remote.Receipts = true
 		return p.fetch(ctx, remote, want)
 	}
 	remote.Folder, remote.Copies = p.destination.dir(), p.newFiles(remote.Listing, want)
@@ -305,7 +313,7 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 	weights := local.IsWeights(e)
 	return Source{
 		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
-		Distrust: p.request.Force,
+		Distrust: p.request.Force, path: e.Path, folders: p.folders, custody: &p.custody, hashers: p.hashers,
 	}
 }
 
@@ -352,6 +360,11 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if resolved.Listing.Origin() == source.HubOrigin {
 		p.plan.Commit = resolved.Listing.Commit
 	}
+	p.planned = make(map[string]source.Key, len(files))
+	for _, e := range files {
+		p.planned[e.Path] = e.Key
+	}
+	p.custody.end() // What it has is of another listing.
 	p.published = resolved.Listing.Published
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
 	if p.request.Hold == nil {
@@ -418,11 +431,19 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 // fetch delivers each wanted file as soon as the node has sealed it.
 func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error {
 	placing, ctx := errgroup.WithContext(ctx)
-	placing.SetLimit(maxPlacing)
+	placing.SetLimit(maxPlacingSmall)
+	large := semaphore.NewWeighted(maxPlacing)
 	defer context.AfterFunc(ctx, remote.Close)()
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
 		placing.Go(func() error {
+			defer remote.Done(s)
 			defer func() { _ = file.Close() }()
+			if s.Entry.Key.Size >= minStamped {
+				if err := large.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer large.Release(1)
+			}
 			return p.place(ctx, s, file, remote.Listing.Private)
 		})
 	})
@@ -435,7 +456,7 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 
 // checkSealed refuses a file that is not the one asked for.
 func (p *Pull) checkSealed(s local.Sealed) error {
-	if !slices.ContainsFunc(p.plan.Files, func(e source.Entry) bool { return e.Path == s.Entry.Path && e.Key == s.Entry.Key }) {
+	if key, planned := p.planned[s.Entry.Path]; !planned || key != s.Entry.Key {
 		return errcode.New(errcode.Corrupt, "the node sent %q, which was not asked for", s.Entry.Path)
 	}
 	return p.request.checkDigest(s)
@@ -495,6 +516,7 @@ func (p *Pull) record(s local.Sealed, placed File) {
 	p.mu.Lock()
 	p.placed[s.Entry.Path] = s
 	p.mu.Unlock()
+	p.custody.done(s.Entry.Path)
 	p.observer.Placed(placed)
 }
 

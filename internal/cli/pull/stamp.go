@@ -14,7 +14,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -80,6 +79,7 @@ func (f parent) stamp(src Source, name string, info fs.FileInfo) {
 // stampNew stamps a file that has just been given its name, which moved its change time.
 func (f parent) stampNew(src Source, name string, placed fs.FileInfo) {
 	if info, err := f.root.Lstat(name); err == nil && sameVersion(info, placed) {
+		src.custody.note(src.path, info)
 		f.stamp(src, name, info)
 	}
 }
@@ -124,12 +124,12 @@ func (f parent) readStamp(src Source, name string, file *os.File, info fs.FileIn
 	return s, false
 }
 
-// isIn reports whether an open file, which info describes, has the content that s.ID names.
+// isIn reports whether an open file, which info describes, has the source's content.
 func (s Source) isIn(ctx context.Context, file *os.File, info fs.FileInfo) (bool, error) {
 	if info.Size() != s.Size {
 		return false, nil
 	}
-	return storage.Matches(ctx, file, s.Size, s.ID)
+	return s.matches(ctx, file)
 }
 
 func (f parent) removeStamp(name string) {

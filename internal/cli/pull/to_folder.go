@@ -3,6 +3,8 @@ package pull
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"path"
@@ -24,6 +26,7 @@ type folder struct {
 	path     string
 	prune    bool
 	observer Observer
+	found    *openFolders
 
 	listed map[string]source.Key // every file of the revision, by path
 	chosen map[string]bool
@@ -48,7 +51,7 @@ type folder struct {
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
 	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Key{}, chosen: map[string]bool{}, written: new(sync.Map)}
-	f.prepare = sync.OnceValue(f.saveRecord)
+	f.prepare, f.found = sync.OnceValue(f.saveRecord), newOpenFolders(openExisting)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
 	if f.single {
@@ -63,7 +66,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	for _, e := range files {
 		f.chosen[e.Path] = true
 	}
-	f.inherited = !f.single && len(f.records()) == 0 &&
+	f.inherited = !f.single && !f.isEmpty() && len(f.records()) == 0 &&
 		slices.ContainsFunc(files, func(e source.Entry) bool { return f.has(e.Path) })
 	return f
 }
@@ -102,6 +105,9 @@ func (f *folder) open(ctx context.Context, _ source.Listing, files []source.Entr
 
 // markFound notes which of the pull's files are there already, though no pull of this source has written them.
 func (f *folder) markFound(ctx context.Context) error {
+	if f.isEmpty() {
+		return nil
+	}
 	// The files are looked at first, since another pull records a file before it writes it.
 	for i, file := range f.own.Files {
 		info := f.lstat(file.Path)
@@ -134,6 +140,17 @@ func (f *folder) markFound(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// isEmpty reports whether the folder is known to have nothing in it, which spares a look for each file.
+func (f *folder) isEmpty() bool {
+	dir, err := openExisting(f.path, ".")
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer dir.close()
+	_, err = dir.file.Readdirnames(1)
+	return errors.Is(err, io.EOF)
+}
+
 // has reports whether anything but a folder is at a path.
 func (f *folder) has(rel string) bool {
 	info := f.lstat(rel)
@@ -141,13 +158,11 @@ func (f *folder) has(rel string) bool {
 }
 
 // lstat describes what is at a path, or returns nil. It follows no symbolic link.
-func (f *folder) lstat(rel string) fs.FileInfo {
-	parent, err := openExisting(f.path, path.Dir(rel))
-	if err != nil {
-		return nil
-	}
-	defer parent.close()
-	info, _ := parent.root.Lstat(path.Base(rel))
+func (f *folder) lstat(rel string) (info fs.FileInfo) {
+	_ = f.found.use(f.path, path.Dir(rel), func(dir parent) (err error) {
+		info, err = dir.root.Lstat(path.Base(rel))
+		return err
+	})
 	return info
 }
 

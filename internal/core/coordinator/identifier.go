@@ -23,16 +23,24 @@ func (c *Coordinator) checkIdentifier(
 	if f.Key.Kind != source.URL || sealed.State != wire.Sealed {
 		return
 	}
-	i := slices.IndexFunc(f.Holdings, func(h *availability.Holding) bool {
-		return !h.ID.IsZero() && h.ID != sealed.ID
-	})
-	if i < 0 {
-		c.agree(f, sealed.ID, func(m *availability.Member) bool { return m == from || asked })
-		return
+	ids, more := f.Identifiers()
+	i := slices.IndexFunc(ids, func(id manifest.Hash) bool { return id != sealed.ID })
+	switch {
+	case i >= 0:
+		c.disagree(f, ids[i], sealed.ID)
+	case more: // A member that stores the file has been asked for its identifier.
+	case asked:
+		c.agree(sealed.ID, f.Holdings...)
+	default:
+		c.agree(sealed.ID, from.Holding(f.Key))
 	}
+}
+
+// disagree fails every pull of a file that has two identifiers.
+func (c *Coordinator) disagree(f *availability.File, first, second manifest.Hash) {
 	why := errcode.New(errcode.Corrupt,
 		"source key %s has two identifiers in this site, %s and %s, and its origin gives no digest to settle it; "+
-			"remove the file with `kettle rm` and pull it again", f.Key, f.Holdings[i].ID, sealed.ID)
+			"remove the file with `kettle rm` and pull it again", f.Key, first, second)
 	// Every local user can read a warning, and an identifier is enough to pull by.
 	alarm := fmt.Sprintf("a file of %d bytes from a bare URL has two identifiers in this site; "+
 		"pulls of it fail and say which", f.Key.Size)
@@ -46,15 +54,11 @@ func (c *Coordinator) checkIdentifier(
 	}
 }
 
-// agree tells the members that wait to deliver a file that no other identifier is known for it. If a member that stores
-// the file has been asked for its identifier, that is left until it has answered.
-func (c *Coordinator) agree(f *availability.File, id manifest.Hash, concerns func(*availability.Member) bool) {
-	if slices.ContainsFunc(f.Tally().Sealed, func(h *availability.Holding) bool { return h.FromIndex }) {
-		return
-	}
-	for _, h := range f.Holdings {
-		if h.State == wire.Sealed && h.Want.Any() && concerns(h.Member) {
-			c.send(h.Member.Addr, &wire.Notice{Key: f.Key, Agreed: id})
+// agree tells those of some holders that wait to deliver a file that no other identifier is known for it.
+func (c *Coordinator) agree(id manifest.Hash, holdings ...*availability.Holding) {
+	for _, h := range holdings {
+		if h.State == wire.Sealed && h.Want.Any() {
+			c.send(h.Member.Addr, &wire.Notice{Key: h.File().Key, Agreed: id})
 		}
 	}
 }

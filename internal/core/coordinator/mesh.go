@@ -5,148 +5,161 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
-	// introductions is how many peers are named to a member that has too few neighbours. If possible all but one are
-	// from its own rack. The other is from anywhere, which keeps the racks connected.
+	// introductions is how many peers are named to a member that has too few neighbours.
 	introductions = 4
-	// spreadTime is how long a new piece is given to spread before a member that lacks it is sent to its holders.
-	spreadTime = 500 * time.Millisecond
-	// rescuesPerSample bounds the rescues for one file in each spreadTime. Otherwise, when pieces are merely spreading
-	// slowly, every member would be sent to the few that are ahead. One link is enough to join two groups that have no
-	// connection.
-	rescuesPerSample = 8
-	// crowded is more neighbours than a member looks for by itself.
-	crowded = 20
+	// gatewaysPerRack is how many members of a rack bring a file in. One has the bandwidth for that, but with a few the
+	// loss of one costs nothing.
+	gatewaysPerRack = 4
+	// maxPartners bounds the other gateways that one is introduced to.
+	maxPartners = 15
+	// farBehind is how many more pieces than a gateway its mate must have, to show that it does not keep up.
+	farBehind = 64
 )
 
-// mesh introduces the members that want a file to those that hold or want it.
+// mesh introduces the members that want a file to those that hold or want it. A member of a rack meets its mates, and
+// only the rack's gateways meet others too. Package swarm has them bring each piece in once.
 type mesh struct {
-	rand    *rand.Rand
-	send    func(wire.Addr, wire.Message)
-	files   map[source.Key]*spread // for each file that was wanted at the last sample
+	rand *rand.Rand
+	send func(wire.Addr, wire.Message)
+
+	// These are for rescue.go.
+	files   map[*availability.File]*spread // for each wanted file of which the site had pieces at the last sample
 	sampled time.Time
 }
 
-// spread has the last two samples of the pieces that the site holds of one file. Expected is the older one: those
-// pieces have had time to spread, so every member ought to be able to get them.
-type spread struct {
-	expected, latest *bitset.BitSet
-	rescues          int // since the last sample
+// meeting is the mesh's answer to one report. A link carries every file that its ends have in common, so the member is
+// introduced once for all the files that the same peers can serve.
+type meeting struct {
+	*mesh
+	now    time.Time
+	member *availability.Member
+	// named are the peers that it has been told of, and partners and rescuers those that it has been told to dial.
+	named, partners, rescuers []*availability.Member
+	// appointed are the releases for which it has been made a gateway.
+	appointed []uint64
 }
 
-// sample records which pieces the site holds, once every spreadTime. It reports whether a sample was due.
-func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
-	if now.Sub(w.sampled) < spreadTime {
-		return false
+// introduce answers the report of one holding. Joined is set if the report is the first to call it a gateway's.
+func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined bool) {
+	if !h.Wants() {
+		return
 	}
-	files := map[source.Key]*spread{}
-	for _, f := range wanted {
-		s := &spread{expected: f.None(), latest: f.Tally().Once}
-		if old := w.files[f.Key]; old != nil {
-			s.expected = old.latest
+	intro := wire.Introduce{Key: report.Key}
+	rack := h.Rack()
+	if rack != nil && !report.Gateway {
+		if slices.Contains(w.appointed, h.Want.Release) {
+			h.Appoint()
+			joined = true
+		} else if report.First && (h.Gateway() || needsGateway(h)) {
+			w.appoint(h, &intro)
 		}
-		files[f.Key] = s
 	}
-	w.files = files
-	w.sampled = now
+	if rack != nil && joined {
+		w.addPartners(h, &intro)
+	}
+	switch {
+	case !report.Lonely:
+	case rack == nil:
+		intro.Peers = w.name(h.File(), h.File().Holdings, anyone)
+	case h.Gateway() && !intro.Gateway:
+		intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
+		fallthrough
+	default:
+		intro.Peers = w.name(h.File(), rack.Holdings, w.inside)
+	}
+	if intro.Gateway || len(intro.Peers)+len(intro.Outside)+len(intro.Partners) > 0 {
+		w.send(w.member.Addr, new(intro))
+	}
+}
+
+func anyone(*availability.Holding) bool { return true }
+
+func (w *meeting) inside(h *availability.Holding) bool  { return h.Member.Rack == w.member.Rack }
+func (w *meeting) outside(h *availability.Holding) bool { return !w.inside(h) }
+
+// needsGateway reports whether a holding's rack has too few gateways that can be expected to keep it supplied.
+func needsGateway(h *availability.Holding) bool {
+	sound := 0
+	for _, g := range h.Rack().Gateways {
+		if up := g.Member.Uplink; !up.Slow && !up.Choked && g.Held().Count()+farBehind > h.Held().Count() {
+			sound++
+		}
+		if sound == gatewaysPerRack {
+			return false
+		}
+	}
 	return true
 }
 
-// introduce names peers to a member whose report asks for them for one file. It prefers the members in met, which were
-// chosen for the other files of the same report, so that one link serves a whole release. It returns met with its own
-// choices added.
-func (w *mesh) introduce(
-	m *availability.Member, f *availability.File, h wire.Holding, met []*availability.Member,
-) []*availability.Member {
-	if h.Starved {
-		w.rescue(m, f)
-	}
-	if !h.Lonely {
-		return met
-	}
-	var peers []wire.Addr
-	suits := func(other *availability.Member) bool {
-		h := other.Holding(f.Key)
-		return other != m && h != nil && h.Usable() && !slices.Contains(peers, other.Addr)
-	}
-	for _, other := range met {
-		if len(peers) < introductions && suits(other) {
-			peers = append(peers, other.Addr)
+// appoint makes the member a gateway for a holding's release, and adds to an introduction what it needs for that.
+func (w *meeting) appoint(h *availability.Holding, intro *wire.Introduce) {
+	h.Appoint()
+	w.appointed = append(w.appointed, h.Want.Release)
+	intro.Gateway = true
+	intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
+	w.addPartners(h, intro)
+}
+
+// addPartners has a gateway dial the others of its rack, and the mate that has most of the file. It then knows what the
+// rack has, and what is on its way.
+func (w *meeting) addPartners(h *availability.Holding, intro *wire.Introduce) {
+	rack := h.Rack()
+	richest, most := h, h.Held().Count()
+	for _, mate := range rack.Holdings {
+		if held := mate.Held().Count(); held > most && !mate.Member.Uplink.Slow {
+			richest, most = mate, held
 		}
 	}
-	for len(peers) < introductions {
-		other := w.draw(f, func(h *availability.Holding) bool {
-			return len(peers) > 0 && h.Member.Rack == m.Rack && h.State != wire.Unproven && suits(h.Member)
-		})
-		if other == nil {
-			other = w.draw(f, func(h *availability.Holding) bool { return suits(h.Member) })
+	for _, partner := range append(slices.Clip(rack.Gateways[:min(len(rack.Gateways), maxPartners)]), richest) {
+		if partner != h && !slices.Contains(w.partners, partner.Member) && len(w.partners) <= maxPartners {
+			w.partners = append(w.partners, partner.Member)
+			intro.Partners = append(intro.Partners, partner.Member.Addr)
 		}
+	}
+}
+
+// name draws peers for a file from some of its holdings. Those that have been named for other files count, and are not
+// named again.
+func (w *meeting) name(f *availability.File, from []*availability.Holding, suits func(*availability.Holding) bool) (peers []wire.Addr) {
+	short := introductions
+	for _, other := range w.named {
+		if h := other.Holding(f.Key); short > 0 && h != nil && h.Usable() && suits(h) {
+			short--
+		}
+	}
+	for range short {
+		other := w.draw(from, func(h *availability.Holding) bool { return suits(h) && !slices.Contains(w.named, h.Member) })
 		if other == nil {
 			break
 		}
 		other.Neighbours++
 		peers = append(peers, other.Addr)
-		met = append(met, other)
+		w.named = append(w.named, other)
 	}
-	if len(peers) > 0 {
-		w.send(m.Addr, &wire.Introduce{Key: f.Key, Peers: peers})
-	}
-	return met
+	return peers
 }
 
-// rescue introduces a member whose neighbours have nothing that it needs to a member that does.
-func (w *mesh) rescue(m *availability.Member, f *availability.File) {
-	s := w.files[f.Key]
-	own := m.Holding(f.Key)
-	if s == nil || s.rescues == rescuesPerSample {
-		return
-	}
-	needed := s.expected.Difference(own.Held())
-	if needed.None() && own.State != wire.Doubted {
-		return
-	}
-	supplies := func(h *availability.Holding) bool {
-		if own.State == wire.Doubted {
-			return h.Usable() && h.State == wire.Sealed
-		}
-		return h.Usable() && h.Held().IntersectionCardinality(needed) > 0
-	}
-	// A holder whose uplink is slow, or has many neighbours already, could not serve another well. One
-	// such holder is still tried in each sample, in case its present neighbours are not passing pieces on.
-	other := w.draw(f, func(h *availability.Holding) bool {
-		return !h.Member.Uplink.Slow && h.Member.Neighbours < crowded && supplies(h)
-	})
-	if other == nil && s.rescues == 0 {
-		other = w.draw(f, supplies)
-	}
-	if other != nil {
-		s.rescues++
-		other.Neighbours++
-		w.send(m.Addr, &wire.Introduce{Key: f.Key, Peers: []wire.Addr{other.Addr}, Rescue: true})
-	}
-}
-
-// draw picks two suitable members at random, and returns the one with fewer neighbours, or nil. With one pick, the
-// members that arrived early would collect too many neighbours. With the least busy of all, those that arrive late
-// would form a chain.
-func (w *mesh) draw(f *availability.File, suits func(*availability.Holding) bool) *availability.Member {
-	var best *availability.Member
-	for range 2 {
-		start := w.rand.IntN(len(f.Holdings))
-		for i := range f.Holdings {
-			if h := f.Holdings[(start+i)%len(f.Holdings)]; suits(h) {
+// draw picks two other members at random whose holdings are usable and suit, and returns the one with fewer neighbours, or
+// nil. With one pick, the members that arrived early would collect too many neighbours. With the least busy of all,
+// those that arrive late would form a chain.
+func (w *meeting) draw(from []*availability.Holding, suits func(*availability.Holding) bool) (best *availability.Member) {
+	for range min(2, len(from)) {
+		start := w.rand.IntN(len(from))
+		for i := range from {
+			if h := from[(start+i)%len(from)]; h.Member != w.member && h.Usable() && suits(h) {
 				if best == nil || h.Member.Neighbours < best.Neighbours {
 					best = h.Member
 				}
 				break
 			}
+		}
+		if best == nil {
+			break
 		}
 	}
 	return best

@@ -13,22 +13,24 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	first := c.roster.Reported(c.now, from, r)
 	c.applyRosterChanges()
 	m := c.tracker.Member(from.Addr)
-	m.Rack = from.Rack
 	m.Neighbours = r.Neighbours
 	m.Reported, m.Left = c.now, false
-	m.Uplink = r.Uplink
+	c.tracker.SetUplink(m, r.Uplink)
 	if first {
 		c.tracker.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
+		c.tracker.SetRack(m, from.Rack)
+		m.Spot = from.Spot
 		c.forgetSession(m)
 	}
 	c.tracker.Accuse(m, r.Banned, r.Suspects)
 	if c.tracker.UpdateInventory(m, r.Inventory) {
 		c.urgent = true
 	}
-	var met []*availability.Member
+	meeting := meeting{mesh: &c.mesh, now: c.now, member: m}
 	for _, h := range r.Holdings {
 		old := m.Holding(h.Key)
 		fromIndex := old != nil && old.FromIndex
+		newGateway := h.Gateway && (old == nil || !old.Gateway())
 		if f := c.record(m, h); f != nil {
 			c.checkIdentifier(m, f, h, fromIndex)
 			if len(h.Replaced) > 0 {
@@ -37,9 +39,10 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 			if h.Helping != wire.NotHelping && c.table.Helps(c.now, m, f) {
 				c.urgent = true
 			}
-			met = c.mesh.introduce(m, f, h, met)
+			meeting.introduce(m.Holding(h.Key), h, newGateway)
 		}
 	}
+	meeting.rescueAll()
 	if first {
 		c.table.Adopt(c.now, m, r.Leases)
 	}

@@ -25,7 +25,7 @@ func (s *Swarm) Backlog() Backlog {
 		}
 		obtainable := f.held.Clone()
 		for _, v := range f.views {
-			if v.has != nil && !v.neighbour.remote && v.has.DifferenceCardinality(f.held) > 0 {
+			if v.has != nil && !v.neighbour.remote && !v.barred() && v.has.DifferenceCardinality(f.held) > 0 {
 				obtainable.InPlaceUnion(v.has)
 				suppliers[v.neighbour.link.Peer()] = true
 			}

@@ -54,22 +54,34 @@ func (s *Swarm) TimeOrigin(bytes int64, took time.Duration) {
 	}
 }
 
-// updateUsual works out how fast one supplier usually sends to this node: the median neighbour, or the origin.
+// updateUsual works out how fast one supplier usually sends to this node: the median neighbour, or the origin. Those
+// outside its rack are kept apart, since they share the rack's link.
 func (s *Swarm) updateUsual() {
 	const recently = 5 * time.Second
-	var rates []float64
-	for _, n := range s.neighbours {
-		if !n.remote && s.now.Sub(n.measured) < recently {
-			rates = append(rates, n.rate*(1-n.saved))
+	usual := func(outside bool) (rate float64) {
+		var rates []float64
+		for _, n := range s.neighbours {
+			if !n.remote && n.outside == outside && s.now.Sub(n.measured) < recently {
+				rates = append(rates, n.rate*(1-n.saved))
+			}
 		}
+		if slices.Sort(rates); len(rates) > 0 {
+			rate = rates[len(rates)/2]
+		}
+		if s.now.Sub(s.origin.measured) < recently {
+			rate = max(rate, s.origin.rate)
+		}
+		return rate
 	}
-	s.usual = 0
-	if slices.Sort(rates); len(rates) > 0 {
-		s.usual = rates[len(rates)/2]
+	s.usual.inside, s.usual.outside = usual(false), usual(true)
+}
+
+// usualFor returns how fast a supplier like the neighbour usually sends.
+func (s *Swarm) usualFor(n *neighbour) float64 {
+	if n.outside {
+		return s.usual.outside
 	}
-	if s.now.Sub(s.origin.measured) < recently {
-		s.usual = max(s.usual, s.origin.rate)
-	}
+	return s.usual.inside
 }
 
 // easeDownlink cancels all but one transfer once every supplier crawls, since the node's own link may be what has

@@ -85,6 +85,5 @@ func (r *rig) answer(link *wiretest.Link, outcome Outcome) (pieces []int) {
 }
 
 func (r *rig) starved() bool {
-	_, starved := r.Needs(r.key)
-	return starved
+	return r.Needs(r.key).Starved
 }

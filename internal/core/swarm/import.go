@@ -77,7 +77,7 @@ func (s *Swarm) importCost(n *neighbour) (cost float64) {
 		cost = 1.5
 	}
 	if s.stuck(n) { // Its leases may have been taken back, but what they asked for is still in the way.
-		cost += maxConnections
+		cost += 24
 	}
 	for _, job := range s.imports {
 		if job.from == n {

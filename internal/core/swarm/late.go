@@ -30,15 +30,15 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 	rate := float64(n.progress-n.startedFrom+wire.MinData) / max(waited, lateAfter).Seconds()
 	better := func(other *neighbour) bool {
 		idle := len(other.requests) == 0 && other.waitingSince.IsZero() && !other.slow
-		quicker := idle && (n.slow || cmp.Or(other.rate, s.usual) > lateFactor*rate)
+		quicker := idle && (n.slow || cmp.Or(other.rate, s.usualFor(other)) > lateFactor*rate)
 		return s.healthy(other) && s.hasRoomFor(other) && (hopeless || quicker)
 	}
 	for _, r := range n.requests {
 		elsewhere := slices.ContainsFunc(r.file.views, func(v *view) bool {
-			return v.has != nil && v.has.Test(uint(r.piece)) && better(v.neighbour)
+			return v.has != nil && v.has.Test(uint(r.piece)) && !v.barred() && better(v.neighbour)
 		})
 		if elsewhere && !r.cancelled && !r.file.repair.guided {
-			n.cancel(r)
+			s.withdraw(n, r)
 			s.deprioritise(n)
 		}
 	}

@@ -13,29 +13,46 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 	if f == nil || !f.wants() {
 		return
 	}
+	if m.Gateway {
+		s.appoint(f.release)
+	}
+	for _, addr := range m.Partners[:min(len(m.Partners), plenty)] {
+		s.connect(f, addr, true)
+	}
+	for _, addr := range m.Outside[:min(len(m.Outside), enough)] {
+		if n := s.connect(f, addr, s.lonely(f, true, true)); n != nil {
+			n.outside = true
+		}
+	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
 		if m.Rescue {
 			s.await(f, addr)
+			s.approach(f, addr)
+		} else {
+			s.connect(f, addr, s.lonely(f, false, true))
 		}
-		s.approach(f, addr, m.Rescue)
 	}
 }
 
-// approach starts to trade a file with a peer, dialling it if the file needs more neighbours. A rescuer is a peer known
-// to have pieces that no neighbour has. It is asked however many neighbours the file has, and even if it has been asked
-// before.
-func (s *Swarm) approach(f *file, addr wire.Addr, rescuer bool) {
+// connect starts to trade a file with a peer, if it is a neighbour or may be dialled. It returns the neighbour, or nil.
+func (s *Swarm) connect(f *file, addr wire.Addr, mayDial bool) *neighbour {
 	n := s.neighbourAt(addr, s.Site)
-	if n != nil && rescuer && !s.keepForRescue(n) {
-		n = nil
-	}
 	switch {
-	case n == nil && (rescuer || s.lonely(f, true)):
-		s.dial(addr, s.Site)
+	case n == nil && mayDial:
+		return s.dial(addr, s.Site)
 	case n != nil && n.view(f.key) == nil:
 		s.offer(s.addView(n, f), true)
-	case n != nil && rescuer:
+	}
+	return n
+}
+
+// approach starts to trade a file with a rescuer: a peer known to have pieces that no neighbour has. It is asked however
+// many neighbours the file has, and even if it has been asked before.
+func (s *Swarm) approach(f *file, addr wire.Addr) {
+	if n := s.neighbourAt(addr, s.Site); n != nil && s.keepForRescue(n) && n.view(f.key) != nil {
 		s.offer(n.view(f.key), true)
+	} else {
+		s.connect(f, addr, true)
 	}
 }
 
@@ -53,33 +70,45 @@ func (s *Swarm) keepForRescue(n *neighbour) bool {
 	return true
 }
 
+// Needs is what the coordinator should know of a file's neighbours. The fields are as in wire.Holding.
+type Needs struct{ Lonely, Starved, Gateway, First bool }
+
 // Needs says what to ask the coordinator for. A file is lonely if it has too few neighbours, and starved if none of
 // them has a piece that this node lacks.
-func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
+func (s *Swarm) Needs(key source.Key) Needs {
 	f := s.files[key]
 	if f == nil || !f.wants() || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
-		return false, false
+		return Needs{}
 	}
-	return s.lonely(f, false), f.held != nil && !slices.ContainsFunc(f.views, s.supplies)
+	return Needs{
+		Lonely:  s.lonely(f, false, false) || (f.gateway() && s.lonely(f, true, false)),
+		Starved: f.held != nil && !slices.ContainsFunc(f.views, s.supplies),
+		Gateway: f.gateway(),
+		First:   s.Rack != "" && !f.gateway() && f.began.Sub(f.release.began) < newFor,
+	}
 }
 
 // supplies reports whether a neighbour has pieces of a file that this node lacks, and is fit to send them.
 func (s *Swarm) supplies(v *view) bool {
 	f := v.file
 	n := v.neighbour
-	if v.has == nil || f.held == nil || n.remote || n.slow || s.stuck(n) {
+	if v.has == nil || f.held == nil || n.remote || n.slow || s.stuck(n) || v.barred() {
 		return false
 	}
 	return v.sealed || (!f.repair.guided && v.has.DifferenceCardinality(f.held) > 0)
 }
 
-// lonely reports whether a file has too few neighbours. If hopeful is set, links that are still being dialled count
-// too.
-func (s *Swarm) lonely(f *file, hopeful bool) bool {
+// lonely reports whether a file has too few neighbours outside the node's rack, or else inside. If hopeful is set,
+// links that are still being dialled count too.
+func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
+	sharers := 1 // A rack's gateways need about as many outside, together, as one node would.
 	var dialled, all []wire.Addr
 	for _, v := range f.views {
 		n := v.neighbour
-		counts := v.has != nil || (hopeful && !n.heard)
+		if outside && v.partner() {
+			sharers++
+		}
+		counts := n.outside == outside && (v.has != nil || (hopeful && !n.heard))
 		if !counts || n.remote || n.slow || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
 			continue
 		}
@@ -88,7 +117,9 @@ func (s *Swarm) lonely(f *file, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	few := (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && s.undersupplied)
+	spare := min(sharers, 2)
+	few := (len(dialled) < minDialled/spare && len(all) < enough/spare) ||
+		(len(all) < plenty/sharers && s.undersupplied && outside == f.gateway())
 	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }
 

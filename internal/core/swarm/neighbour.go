@@ -12,6 +12,8 @@ type neighbour struct {
 	link     wire.Link
 	outbound bool
 	remote   bool // in another site
+	outside  bool // in the same site, but not in the rack that this node is in
+	number   int
 	twin     bool // opened, by either end, beside another link to the same peer
 	opened   time.Time
 	heard    bool
@@ -24,7 +26,6 @@ type neighbour struct {
 	owesLayer bool
 
 	views []*view
-	turn  int // the view to ask from next
 
 	// slow and proven are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
 	slow, proven bool
@@ -77,6 +78,7 @@ func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
 	n := &neighbour{
 		link: link, outbound: outbound, remote: link.Site() != s.Site, opened: s.now, used: s.now, traded: s.now,
 	}
+	n.number = len(s.neighbours)
 	n.twin = !n.remote && s.neighbourAt(link.Peer(), s.Site) != nil
 	s.neighbours = append(s.neighbours, n)
 	for _, f := range s.order {
@@ -135,6 +137,8 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		}
 	case *wire.Have:
 		s.hearHave(n, m)
+	case *wire.Bringing:
+		s.hearBringing(n, m)
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:

@@ -28,12 +28,13 @@ const maxUnhashed = 256 << 20
 //   - whether the file is unchained: then mostly the earliest pieces compete, unless the neighbour has the whole file
 //     and pieces that the others lack. Its uplink is then what all wait for, and its pieces come chained;
 //   - whether the neighbour is healthy: if not, it is asked only for what nobody else has;
+//   - whether the neighbour is in another rack: then only what the rack lacks will do; see rack.go;
 //   - whether the file is under repair: then only its guide will do, since
 //     the others may hold the same wrong piece.
 func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	f := v.file
 	n := v.neighbour
-	if f.held == nil || v.has == nil || !v.wanted() || f.state != wire.Partial {
+	if f.held == nil || v.has == nil || !v.wanted() || v.barred() || f.state != wire.Partial {
 		return 0, 0, false
 	}
 	if (f.repair.guided && n.link != f.repair.guide) || (n.remote && !f.repair.guided) {
@@ -42,7 +43,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	var buffer [32][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {
-		if o.has == nil || o.neighbour.twin || f.repair.guided {
+		if o.has == nil || o.neighbour.twin || o.neighbour.outside != n.outside || f.repair.guided {
 			continue
 		}
 		if o.neighbour.link.Peer() != n.link.Peer() && s.healthy(o.neighbour) && !o.neighbour.slow {
@@ -58,10 +59,13 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	has := v.has.Words()
 	held := f.held.Words()
 	asked := f.asked.Words()
+	if n.outside && !f.repair.guided {
+		asked = s.withheld(v).Words()
+	}
 	window := 0 // how many of the earliest pieces compete, or zero for all
 	switch {
 	case !f.unchained:
-	case v.sealed && len(others) > 0 && v.hasScarce(others):
+	case v.sealed && len(others) > 0 && v.hasScarce(asked, others):
 	case f.hashMayLag():
 		window = int(min(maxUnhashed/f.layout.PieceLength, 64))
 	case s.Rand.Float64() > outOfOrderShare:
@@ -93,8 +97,8 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 }
 
 // hasScarce reports whether the neighbour has a piece to request that none of the others has.
-func (v *view) hasScarce(others [][]uint64) bool {
-	held, asked := v.file.held.Words(), v.file.asked.Words()
+func (v *view) hasScarce(asked []uint64, others [][]uint64) bool {
+	held := v.file.held.Words()
 	for i, has := range v.has.Words() {
 		if copies, _ := rarestIn(has&^held[i]&^asked[i], others, i); copies == 0 {
 			return true

@@ -43,7 +43,7 @@ func (s *Swarm) easeUplink() {
 // freeSlots returns how many upload slots are free. It is negative if too many are taken.
 func (s *Swarm) freeSlots() float64 {
 	// On a very fast link each transfer is limited by its core, so the usual number would not fill it.
-	slots := max(s.slots, min(s.up.rate/coreRate+1, maxConnections))
+	slots := max(s.slots, min(s.up.rate/coreRate+1, float64(maxConnections)))
 	// The slots open as the uplink shows what it can carry, like a window in slow start. Two are enough
 	// to show any rate.
 	slots = min(slots, max(witnesses, s.up.rate/crawlRate))

@@ -68,8 +68,8 @@ func (s *Swarm) pursueSuspects() {
 			if !f.wants() {
 				continue
 			}
-			s.approach(f, addr, true)
-			if _, starved := s.Needs(f.key); starved { // The coordinator gives up only on a suspicion that lasts.
+			s.approach(f, addr)
+			if s.Needs(f.key).Starved { // The coordinator gives up only on a suspicion that lasts.
 				s.offenders[addr].last = s.now
 			}
 		}

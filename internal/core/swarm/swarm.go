@@ -5,7 +5,7 @@
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
 // picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
-// under a lease (import.go).
+// under a lease (import.go), and those from other racks only through a few gateways (rack.go).
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -15,6 +15,7 @@
 package swarm
 
 import (
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,7 +49,9 @@ type Host interface {
 
 // Config is what a swarm needs from its node.
 type Config struct {
-	Site string
+	Self wire.Addr
+	// Rack is empty if the node is in none.
+	Site, Rack string
 	// DeadAfter is how long a peer that holds needed pieces may send none before it is reported as a suspect.
 	DeadAfter time.Duration
 	Host      Host
@@ -64,24 +67,33 @@ type Config struct {
 // end wants from the other.
 type Swarm struct {
 	Config
-	now time.Time
+	now  time.Time
+	rack uint32 // as in wire.Bitfield
 
 	files      map[source.Key]*file
 	order      []*file
+	releases   map[uint64]*release
 	neighbours []*neighbour
 	imports    []*importJob
 	offenders  map[wire.Addr]*offender
 	pursued    time.Time // when the suspects were last asked
 
 	requests uint32    // the last request ID
+	wants    uint64    // the last file.place
 	told     time.Time // when Have messages were last sent
+
+	// These are for rack.go. Promising are the files whose entries have changed, and entryTime is how long a piece
+	// usually takes to enter the rack.
+	turns     []turn
+	promising []*file
+	entryTime time.Duration
 
 	up uplink
 	// slots is how many neighbours a healthy uplink sends to at once.
 	slots float64
-	// origin is how fast the origin sends to this node, and usual how fast any one supplier does.
+	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
-	usual  float64
+	usual  struct{ inside, outside float64 }
 	// crawling is set from when every supplier has crawled until data comes quickly again.
 	crawling bool
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
@@ -91,13 +103,13 @@ type Swarm struct {
 
 // file is a file that the node has open, or is opening.
 type file struct {
-	key         source.Key
-	layout      manifest.Layout
-	state       wire.State
-	release     uint64    // the release that it is wanted for, or zero
-	releaseLeft int64     // the bytes that the node lacks of that release, as of the last tick
-	began       time.Time // when it was last wanted anew
-	news        bool      // a piece has been gained since the neighbours were told
+	key     source.Key
+	layout  manifest.Layout
+	state   wire.State
+	release *release  // that it is wanted for, or nil
+	place   uint64    // in the order in which files were wanted
+	began   time.Time // when it was last wanted anew
+	news    bool      // a piece has been gained since the neighbours were told
 	// hasBase is set if the node may store an earlier version, so that neighbours could send it deltas.
 	hasBase bool
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
@@ -114,16 +126,20 @@ type file struct {
 	// them to it, and it has passed them to none.
 	unsent     *bitset.BitSet
 	views      []*view
+	entry      entry
 	repair     repair
 	noProgress map[wire.Addr]noProgressTimer
 }
 
 // wants reports whether the node is waiting for the file.
-func (f *file) wants() bool { return f.release != 0 && f.state != wire.Sealed }
+func (f *file) wants() bool { return f.release != nil && f.state != wire.Sealed }
 
 // New returns a swarm with no files.
 func New(cfg Config) *Swarm {
-	return &Swarm{Config: cfg, slots: minSlots, files: map[source.Key]*file{}, offenders: map[wire.Addr]*offender{}}
+	return &Swarm{
+		Config: cfg, rack: crc32.ChecksumIEEE([]byte(cfg.Rack)), slots: minSlots,
+		files: map[source.Key]*file{}, releases: map[uint64]*release{}, offenders: map[wire.Addr]*offender{},
+	}
 }
 
 // Wake sets the time for the inputs that follow. That time stands still while the process is paused.
@@ -174,10 +190,11 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f := s.files[key]
 	before := f.wants()
 	f.hasBase = want.HasBase
-	f.release = want.Release
+	f.release = s.releaseOf(want.Release)
 	if f.wants() != before {
 		clear(f.noProgress)
-		f.began = s.now
+		s.wants++
+		f.began, f.place = s.now, s.wants
 		s.announce(f)
 	}
 }
@@ -228,8 +245,11 @@ func (s *Swarm) Tick() {
 	s.addConnections()
 	for _, f := range s.order {
 		s.pursueRepair(f)
+		if f.gateway() { // A promise may have become overdue.
+			f.invalidatePicks()
+		}
 	}
-	s.updateReleaseLeft()
+	s.reviewReleases()
 	s.pursueSuspects()
 	s.expireOffenders()
 }
@@ -238,10 +258,16 @@ func (s *Swarm) Tick() {
 // holds something back, it returns when to be called again.
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
+	s.startTurns()
 	s.requestPieces()
-	due = s.invite()
-	if haves := s.sendHaves(); due.IsZero() || (!haves.IsZero() && haves.Before(due)) {
-		due = haves
+	s.sendPromises()
+	return sooner(sooner(s.invite(), s.sendHaves()), s.nextTurn())
+}
+
+// sooner returns the earlier of two times. Zero means never.
+func sooner(a, b time.Time) time.Time {
+	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
+		return b
 	}
-	return due
+	return a
 }

@@ -1,5 +1,6 @@
 package swarm
 
+import "github.com/kettle-swarm/kettle/internal/trial"
 import (
 	"time"
 
@@ -30,7 +31,6 @@ const (
 	coreRate = 150e6
 	// maxConnections bounds the links that are opened for the sake of more cores, and
 	// maxNewConnections those that are opened at once beside each link that is working.
-	maxConnections    = 24
 	maxNewConnections = 3
 )
 
@@ -77,3 +77,6 @@ const (
 	// linger is how long an unused link stays open, in case the next file of a release needs it.
 	linger = 3 * time.Second
 )
+
+var maxConnections = trial.N("CONNS", 24)
+var spread = trial.N("SPREAD", 8)

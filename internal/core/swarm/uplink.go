@@ -151,7 +151,7 @@ func (s *Swarm) reviewBacklog() {
 	}))
 	waiting, taking := 0, 0
 	for _, n := range s.neighbours {
-		if n.delivery.Backlogged && (capped || n.usual > 2*rate) {
+		if n.delivery.Backlogged && !n.twin && (capped || n.usual > 2*rate) {
 			waiting++
 			if n.delivered.Sub(u.backlog.began) > limitedTime/2 {
 				taking++

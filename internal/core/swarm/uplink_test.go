@@ -154,3 +154,16 @@ func TestAnUplinkThatItsOwnLimitHoldsBackIsSlowWhateverItsNeighboursGet(t *testi
 		t.Errorf("the verdict is %+v", r.Uplink())
 	}
 }
+
+func TestOnePeerWithManyLinksIsOneWitness(t *testing.T) {
+	r, links := sendingLittle(1, testRate, true)
+	for piece := 1; piece < 3; piece++ {
+		twin := r.meet(0, r.run(0, 0))
+		r.Receive(twin, &wire.Request{ID: 1, Key: r.key, Index: piece, Usual: testRate})
+		twin.TCP.Backlogged = true
+		links = append(links, twin)
+	}
+	if r.deliver(5*time.Second, testRate/4, links); r.Uplink().Slow {
+		t.Errorf("the verdict is %+v", r.Uplink())
+	}
+}

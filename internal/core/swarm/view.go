@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -17,6 +18,10 @@ type view struct {
 
 	has           *bitset.BitSet // the neighbour's pieces, or nil until its bitfield arrives
 	sealed, wants bool
+	opened        time.Time
+	// gateway is set if the neighbour takes the file from other racks, and promises are the pieces that it is bringing.
+	gateway  bool
+	promises []promise
 	// offered is set once the neighbour has been sent this node's bitfield.
 	offered bool
 
@@ -40,7 +45,7 @@ func (n *neighbour) view(key source.Key) *view {
 }
 
 func (s *Swarm) addView(n *neighbour, f *file) *view {
-	v := &view{file: f, neighbour: n}
+	v := &view{file: f, neighbour: n, opened: s.now}
 	n.views = append(n.views, v)
 	f.views = append(f.views, v)
 	return v
@@ -79,6 +84,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
+		Rack: s.rack, Gateway: f.gateway(),
 	})
 	if !v.wanted() && !v.wants {
 		s.dropView(v)
@@ -122,6 +128,8 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	v.has = m.Held.Unpack(f.layout.Pieces())
 	v.sealed = m.Sealed
 	v.wants = m.Wants
+	v.gateway = m.Gateway
+	n.outside = s.Rack != "" && m.Rack != s.rack && !n.remote
 	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:

@@ -5,6 +5,7 @@
 // large machine those wake-ups cost more than its hashing does.
 package cpu
 
+import "github.com/kettle-swarm/kettle/internal/trial"
 import (
 	"runtime"
 	"runtime/debug"
@@ -51,20 +52,30 @@ type Governor struct {
 // then gets a small part of a core however much work waits, so use says nothing about how many cores are needed. Such a
 // process gets all of them whenever it is not idle.
 func NewGovernor(background bool) *Governor {
-	loosenTimers()
+	if trial.N("TIGHT", 0) == 0 {
+		loosenTimers()
+	}
 	g := &Governor{background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
 	g.used = used()
+	if nogov {
+		runtime.GOMAXPROCS(g.most)
+		g.most = 1
+		g.ballast = make([]byte, ballastLength)
+	}
 	return g
 }
 
 // Adjust fits the cores to the use since the last call. Call it often under load.
 func (g *Governor) Adjust(now time.Time) {
 	elapsed := now.Sub(g.measured)
-	if elapsed < window || g.most == 1 {
+	if elapsed < quick || g.most == 1 {
 		return
 	}
 	total := used()
 	share := float64(total-g.used) / float64(elapsed) / float64(g.now)
+	if elapsed < window && share < busy {
+		return
+	}
 	g.measured, g.used = now, total
 	next := g.fit(now, share, queued())
 	if next == g.now {
@@ -115,3 +126,6 @@ func used() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+var quick = time.Duration(trial.N("QUICK", 80)) * time.Millisecond
+var nogov = trial.N("NOGOV", 0) == 1

@@ -35,6 +35,8 @@ const (
 	spareAgain = 3 * time.Second
 	// compareTries is how often an origin may send other bytes, since a bit can flip on the way.
 	compareTries = 2
+	// compareTurns is how many turns a file takes. A reader that is cut off from its site reads one turn's part in vain.
+	compareTurns = 8
 	// maxHelping bounds the comparisons that a node makes for others at once.
 	maxHelping = 8
 	// siteSilence is how long an addition waits for its site before it compares by itself, and maxFruitless how often in
@@ -241,19 +243,25 @@ func (r *reader) takeTurn(ctx context.Context) (err error) {
 func (r *reader) readAll(ctx context.Context) error {
 	layout := r.loc.Key.Layout()
 	for try := 1; ; try++ {
+		left := r.share(try)
 		for first, more := r.read.NextClear(0); more; first, more = r.read.NextClear(0) {
+			if left == 0 {
+				return errTurnOver
+			}
 			end, bounded := r.read.NextSet(first)
-			if !bounded || r.unranged {
+			if !bounded {
 				end = r.read.Len()
 			}
-			if r.unranged {
-				first = 0
+			if end = min(end, first+left); r.unranged {
+				first, end = 0, r.read.Len()
 			}
-			err := r.readPieces(ctx, int(first), int(end))
-			if errcode.Is(err, errcode.Unranged) && !r.unranged {
+			switch err := r.readPieces(ctx, int(first), int(end)); {
+			case errcode.Is(err, errcode.Unranged) && !r.unranged:
 				r.unranged = true
-			} else if err != nil {
+			case err != nil:
 				return err
+			default:
+				left -= min(left, end-first)
 			}
 		}
 		if r.got != nil {
@@ -269,6 +277,15 @@ func (r *reader) readAll(ctx context.Context) error {
 		r.differs = false
 		r.mu.Unlock()
 	}
+}
+
+// share returns how many pieces one turn may read. Nobody can go on from a helper, or from a second try, and an addition
+// may have no site to ask for its next turn.
+func (r *reader) share(try int) uint {
+	if r.got != nil || try > 1 || r.waiting == nil {
+		return r.read.Len()
+	}
+	return (r.read.Len() + compareTurns - 1) / compareTurns
 }
 
 // readPieces reads a run of pieces with one request, no faster than the site may.

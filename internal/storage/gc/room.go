@@ -105,20 +105,22 @@ func (g *Collector) withRoom(ctx context.Context, take func() error, wanted dema
 		return err
 	}
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
-		var again bool
+		var again, soon bool
 		err := g.onDuty(ctx, func() (err error) {
 			// The files of a pull are refused together, and the first to get here makes room for them all.
 			if err = take(); !errcode.Is(err, errcode.NoSpace) {
 				return err
 			}
-			if again, err = g.makeRoom(ctx, wanted, err); err == nil {
+			if soon, err = g.makeRoom(ctx, wanted, err); err == nil {
 				err = take()
 				tries++
 				again = errcode.Is(err, errcode.NoSpace) && tries < roomTries
 			}
 			return err
 		})
-		if !again || time.Now().After(deadline) {
+		if late := time.Now().After(deadline); soon && late {
+			return errcode.New(errcode.NoSpace, "%v; %w", err, ErrReadByPeers)
+		} else if late || !again && !soon {
 			return err
 		}
 	}

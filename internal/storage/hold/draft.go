@@ -1,13 +1,11 @@
 package hold
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -23,16 +21,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// This file fills a hold's folder.
-
-const (
-	// nextName is where a file is made before it is renamed into the release's folder.
-	nextName = ".next"
-	// copyChunk is how much is copied between looks at whether the caller is still there.
-	copyChunk = 64 << 20
-	// overhead is the room that is made when a hold's folders, links or record do not fit on the disk.
-	overhead = 1 << 20
-)
+// overhead is the room that is made when a hold's folders, links or record do not fit on the disk.
+const overhead = 1 << 20
 
 // Terms say how long a caller wants a hold. They can make it last longer, and never shorter.
 type Terms struct {
@@ -47,9 +37,11 @@ type Terms struct {
 type Draft struct {
 	set       *Set
 	hold      *hold
+	filling   *filling
 	terms     Terms
 	recipient storage.Recipient
 	folder    string
+	began     time.Time
 	// dirs are the folder and all that are under it, and files are the rest of what it should have.
 	dirs, files map[string]bool
 }
@@ -80,7 +72,10 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 	}
 	// Any user of a container must be able to read a volume's files, so only the hold's subfolder keeps those private.
 	recipient := storage.Recipient{UID: uid, Private: release.Private && !mounted, Hold: true, ReadOnlyMount: mounted}
-	d := &Draft{set: s, hold: h, terms: terms, recipient: recipient, folder: filepath.Join(h.dir, folderName(listing))}
+	d := &Draft{
+		set: s, hold: h, filling: h.filling, terms: terms, recipient: recipient,
+		folder: filepath.Join(h.dir, folderName(listing)), began: time.Now(),
+	}
 	if err := s.withRoom(ctx, d.makeSubfolder); err != nil {
 		d.Close()
 		return nil, err
@@ -137,7 +132,9 @@ func (s *Set) join(id string, uid int, release inventory.Release) (*hold, error)
 		h.Release = release
 		s.count(release, 1)
 	}
-	h.drafts++
+	if h.drafts++; h.drafts == 1 {
+		h.filling = &filling{}
+	}
 	return h, nil
 }
 
@@ -195,145 +192,12 @@ func (d *Draft) Has(e source.Entry) bool {
 	return err == nil
 }
 
-// Put gives the folder a file that has just been verified at a path in the store, as the given version of id.
-// It makes a hard link if link is set and the store allows it. If the store does not, and there are no reflinks
-// either, it returns why the file was copied.
-func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
-	link bool,
-) (whyCopied string, err error) {
-	err = d.set.withRoom(ctx, func() (err error) {
-		whyCopied, err = d.put(ctx, e, stored, verified, id, link)
-		return err
-	})
-	return whyCopied, err
-}
-
-func (d *Draft) put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
-	link bool,
-) (string, error) {
-	select {
-	case d.hold.placing <- struct{}{}:
-		defer func() { <-d.hold.placing }()
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
-	data, err := os.Open(stored)
-	if err != nil {
-		return "", vfs.Problem(err)
-	}
-	defer func() { _ = data.Close() }()
-	check := func(path string) error {
-		placed, err := os.Open(path)
-		if err != nil {
-			return vfs.Problem(err)
-		}
-		defer func() { _ = placed.Close() }()
-		info, err := data.Stat()
-		right := err == nil && info.Size() == e.Key.Size && info.ModTime().Equal(verified.Modified)
-		// The store has just hashed its own inode, and answers for a link to it.
-		if own, _ := placed.Stat(); right && !os.SameFile(own, info) {
-			right, err = storage.Matches(ctx, placed, e.Key.Size, id)
-		}
-		if !right {
-			return cmp.Or[error](ctx.Err(), vfs.Problem(err),
-				errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", e.Path))
-		}
-		return nil
-	}
-	final := filepath.Join(d.folder, e.Path)
-	if d.mayKeep(ctx, final, e.Key, data, verified) {
-		return "", check(final)
-	}
-	next := filepath.Join(d.hold.dir, nextName)
-	_ = os.Remove(next) // a crash may have left one
-	defer func() { _ = os.Remove(next) }()
-	var refusal error
-	if link {
-		refusal = d.set.store.Share(e.Key, data, verified, d.recipient, func() error { return vfs.LinkOpen(data, nil, next) })
-	}
-	var copied bool
-	if link && refusal == nil {
-		err = data.Sync() // for its link count and permissions
-	} else {
-		copied, err = d.copy(ctx, data, next, e.Key.Size)
-	}
-	if err != nil && refusal != nil {
-		return "", fmt.Errorf("%s needs a second copy, because %s: %w", e.Path, refusal.Error(), vfs.Problem(err))
-	}
-	if err == nil {
-		err = check(next)
-	}
-	if err == nil {
-		err = d.edit(filepath.Dir(final), func() error { return os.Rename(next, final) })
-	}
-	if copied && refusal != nil {
-		return refusal.Error(), vfs.Problem(err)
-	}
-	return "", vfs.Problem(err)
-}
-
 // Layer returns the piece hashes under a root, of a file that is being put for a job. The job's endpoint needs them.
 func (d *Draft) Layer(key source.Key, root manifest.Hash) []manifest.Hash {
 	if !d.terms.Job {
 		return nil
 	}
 	return d.set.store.Layer(key, root)
-}
-
-// mayKeep reports whether the file at a path has the same bytes as data, or is data itself and may stay so. Root may
-// have written to a copy.
-func (d *Draft) mayKeep(ctx context.Context, path string, key source.Key, data *os.File, verified storage.Version) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = file.Close() }()
-	have, errHave := file.Stat()
-	want, errWant := data.Stat()
-	if errHave != nil || errWant != nil || have.Size() != want.Size() {
-		return false
-	}
-	if os.SameFile(have, want) { // Older builds let holds and deliveries share one inode.
-		err := d.set.store.Share(key, data, verified, d.recipient, func() error { return nil })
-		return err == nil || errors.Is(err, storage.ErrTaken)
-	}
-	vfs.Evict(file) // The cache can hide decay.
-	return vfs.SameBytes(ctx, file, data, want.Size())
-}
-
-// copy makes a read-only reflink if it can, and otherwise reports that it had to copy the bytes.
-func (d *Draft) copy(ctx context.Context, data *os.File, to string, size int64) (copied bool, err error) {
-	file, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = file.Close() }()
-	copied = vfs.Reflink(file, data) != nil
-	for left := size; copied && left > 0 && err == nil; left -= copyChunk {
-		if err = cmp.Or(ctx.Err(), d.set.makeRoom(ctx, left)); err == nil { // Other copies may have taken some.
-			_, err = io.CopyN(file, data, min(left, copyChunk))
-		}
-	}
-	return copied, cmp.Or(err, file.Chmod(0o444), file.Sync())
-}
-
-// edit makes one of the read-only folders if need be, and lets change write to it.
-func (d *Draft) edit(dir string, change func() error) error {
-	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
-		create := func() error { return os.Mkdir(dir, 0o755) }
-		if dir == d.folder {
-			err = create()
-		} else {
-			err = d.edit(filepath.Dir(dir), create)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := os.Chmod(dir, 0o755); err != nil {
-		return err
-	}
-	return errors.Join(change(), os.Chmod(dir, 0o555))
 }
 
 // Keep makes the hold durable on the draft's terms, once every file has been put. It returns the release's folder,
@@ -390,5 +254,7 @@ func (d *Draft) keep() (folder string, lock *os.File, err error) {
 func (d *Draft) Close() {
 	d.set.changing.Lock()
 	defer d.set.changing.Unlock()
-	d.hold.drafts--
+	if d.hold.drafts--; d.hold.drafts == 0 {
+		d.hold.filling = nil
+	}
 }

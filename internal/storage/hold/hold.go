@@ -25,6 +25,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -52,9 +54,8 @@ type hold struct {
 	// spentLocks are the lock files of jobs that are no longer counted.
 	spentLocks []string
 	// drafts counts the callers who are filling the folder.
-	drafts int
-	// placing lets one of them at a time change the folder. It is a channel so that a caller can give up.
-	placing chan struct{}
+	drafts  int
+	filling *filling
 }
 
 // Set is all the holds of a node. It is safe for concurrent use.
@@ -65,6 +66,8 @@ type Set struct {
 	added chan struct{}
 	// makeRoom returns once a copy of some size fits on the disk, or fails.
 	makeRoom func(ctx context.Context, size int64) error
+	// These bound the memory of all copies, and of their checks.
+	copying, readers *semaphore.Weighted
 
 	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
 	holds    map[string]*hold
@@ -79,6 +82,7 @@ type Set struct {
 func Open(data string, store *storage.Store, makeRoom func(context.Context, int64) error, log *slog.Logger) *Set {
 	s := &Set{
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
+		copying: semaphore.NewWeighted(maxCopying), readers: storage.NewReaders(),
 		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{}, versions: map[string]int{},
 	}
 	_ = s.scan() // List tries again.
@@ -183,7 +187,7 @@ func (s *Set) EndTime(id string) error {
 }
 
 func (s *Set) add(id string, r record) *hold {
-	h := &hold{record: r, dir: filepath.Join(s.dir, id), placing: make(chan struct{}, 1)}
+	h := &hold{record: r, dir: filepath.Join(s.dir, id)}
 	s.holds[id] = h
 	s.count(r.Release, 1)
 	select {

@@ -96,8 +96,7 @@ func (f osFile) HasWriter() bool {
 
 func (f osFile) holed() bool {
 	// On tmpfs a seek visits every page, and the count of blocks is exact.
-	var fs unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
+	if InMemory(f) {
 		info, err := f.Stat()
 		return err != nil || info.Allocated < info.Size
 	}

@@ -6,6 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,7 +32,7 @@ func (OS) Open(name string, access Access) (File, error) {
 		return nil, err
 	}
 	if access == Guard {
-		return osFile{f, guard(f)}, nil
+		return osFile{f, guard(f), new(writeQueue)}, nil
 	}
 	return osFile{File: f}, nil
 }
@@ -148,6 +151,28 @@ func (OS) Lock(name string) (io.Closer, error) {
 type osFile struct {
 	*os.File
 	intruded func() bool // ends the guard; nil if there is none
+	queue    *writeQueue // nil if it has one writer
+}
+
+// writeQueue lets one goroutine at a time write to a file. So does the kernel, but there the others spin.
+type writeQueue struct {
+	mu      sync.Mutex
+	writers atomic.Int32 // that hold or await mu
+}
+
+func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
+	q := f.queue
+	if q == nil {
+		return f.File.WriteAt(p, offset)
+	}
+	q.writers.Add(1)
+	q.mu.Lock()
+	n, err := f.File.WriteAt(p, offset)
+	q.mu.Unlock()
+	if q.writers.Add(-1) > 0 { // Go would leave the next writer waiting for this goroutine's core, and the file idle.
+		runtime.Gosched()
+	}
+	return n, err
 }
 
 func (f osFile) Close() error {
@@ -174,6 +199,9 @@ func HasWriter(f *os.File) bool { return osFile{File: f}.HasWriter() }
 
 // Evict is [File.Evict] for an open file of the machine's own filesystem.
 func Evict(f *os.File) { osFile{File: f}.Evict() }
+
+// StartSync is [File.StartSync] for an open file of the machine's own filesystem.
+func StartSync(f *os.File) { osFile{File: f}.StartSync() }
 
 // ReserveIn is [Reserve] for a file that is not in a store.
 func ReserveIn(f *os.File, size int64) { Reserve(osFile{File: f}, size) }

@@ -69,3 +69,6 @@ func bootOffset() time.Duration { return 0 }
 
 // NeedsBlocksToCreate reports whether a path's filesystem makes no file at all once it is full. Only Linux has one that is known to.
 func NeedsBlocksToCreate(string) bool { return false }
+
+// InMemory reports whether a file is on Linux's tmpfs.
+func InMemory(File) bool { return false }

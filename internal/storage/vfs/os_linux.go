@@ -113,3 +113,10 @@ func NeedsBlocksToCreate(path string) bool {
 	var fs unix.Statfs_t
 	return unix.Statfs(path, &fs) == nil && fs.Type == unix.XFS_SUPER_MAGIC
 }
+
+// InMemory reports whether a file is on tmpfs.
+func InMemory(f File) bool {
+	var fs unix.Statfs_t
+	file, ok := f.(osFile)
+	return ok && unix.Fstatfs(int(file.Fd()), &fs) == nil && fs.Type == unix.TMPFS_MAGIC
+}

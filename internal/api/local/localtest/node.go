@@ -22,7 +22,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Node has one release, of files smaller than a piece, and gives it for any target.
+// Node has one release, and gives it for any target.
 type Node struct {
 	Commit     string
 	Files      map[string]string
@@ -115,7 +115,9 @@ func (n *Node) seal(e source.Entry) (local.Sealed, string, error) {
 	if err != nil {
 		return local.Sealed{}, "", err
 	}
-	root := manifest.HashPiece(e.Key.Layout(), content)
+	hasher := manifest.NewHasher()
+	_, _ = hasher.Write(content)
+	root := hasher.File().Root
 	version := storage.Version{Modified: info.ModTime(), Touched: vfs.ChangeTime(info)}
 	return local.Sealed{Entry: e, ID: manifest.FileID(e.Key.Size, e.Key.Digest, root), Root: root, Version: version}, path, nil
 }

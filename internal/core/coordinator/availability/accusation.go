@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -23,31 +24,39 @@ func (t *Tracker) Accuse(m *Member, accused, suspects []wire.Addr) {
 			waitedFor = append(waitedFor, addr)
 		}
 	}
-	m.suspects, m.givenUp = waitedFor, givenUp
-	if accused = append(accused, givenUp...); !slices.Equal(accused, m.accused) {
-		m.accused = accused
-		t.touchAll(m)
+	accused = append(accused, givenUp...)
+	changed := !slices.Equal(accused, m.accused) || len(waitedFor) != len(m.suspects)
+	if m.accused, m.suspects, m.givenUp = accused, waitedFor, givenUp; changed {
+		m.recount()
 	}
 }
 
 // discount decides whose holdings of the file to ignore, because they are accused.
 func (f *File) discount() {
-	discounted := f.believed(func(m *Member) []wire.Addr { return m.accused })
-	for _, h := range f.Holdings {
-		h.discounted = discounted[h.Member.Addr]
+	if f.judged || len(f.sums.lists[asAccuser])+len(f.discounted) == 0 {
+		return
 	}
+	before := f.discounted
+	f.discounted = f.believed(func(m *Member) []wire.Addr { return m.accused })
+	for _, h := range slices.Concat(before, f.discounted) {
+		if discounted := slices.Contains(f.discounted, h); discounted != h.discounted {
+			h.discounted = discounted
+			h.count()
+		}
+	}
+	f.judged = true
 }
 
-// believed returns the members against whom some kind of charge stands for this file.
+// believed returns the file's holdings against whose members some kind of charge stands.
 //
 // A node with faulty memory accuses every peer that it meets, so an accusation counts only where it has to: for a file
 // that the accuser is waiting for. Where accusers accuse each other, the one with fewer accusations against it is
 // believed. At least one is always believed, so somebody is left to fetch the file. Once that member has the file, its
 // accusations no longer count for it, and those of the others do.
-func (f *File) believed(chargesOf func(*Member) []wire.Addr) map[wire.Addr]bool {
+func (f *File) believed(chargesOf func(*Member) []wire.Addr) (charged []*Holding) {
 	var accusers []*Member
-	for _, h := range f.Holdings {
-		if len(chargesOf(h.Member)) > 0 && h.Member.present && h.Wants() {
+	for _, h := range f.sums.lists[asAccuser] {
+		if len(chargesOf(h.Member)) > 0 {
 			accusers = append(accusers, h.Member)
 		}
 	}
@@ -72,5 +81,10 @@ func (f *File) believed(chargesOf func(*Member) []wire.Addr) map[wire.Addr]bool 
 			discounted[addr] = !believed[addr]
 		}
 	}
-	return discounted
+	for _, addr := range slices.SortedFunc(maps.Keys(discounted), wire.Addr.Compare) {
+		if m := f.tracker.members[addr]; discounted[addr] && m != nil && m.holdings[f.Key] != nil {
+			charged = append(charged, m.holdings[f.Key])
+		}
+	}
+	return charged
 }

@@ -2,7 +2,8 @@
 // coordinator fills a [Tracker] from the members' reports, and plans leases and introductions from it.
 //
 // A file that is in use has a [Holding] for each member that holds or wants it (availability.go), and a [Tally] that
-// sums those up (file.go). The holdings of a member that others accuse of sending wrong data or none are left out
+// sums those up (file.go). The sums are kept by differences (sums.go, counter.go), also for each rack (rack.go).
+// The holdings of a member that others accuse of sending wrong data or none are left out
 // (accusation.go), or only withheld (withheld.go). The many files that are only stored are in a compact index instead (index.go). They are learned in
 // the background (inventory.go, requests.go), and become holdings when they are needed (stored.go).
 // Until a member reports to a new coordinator, the last one's word stands for it (hearsay.go).
@@ -37,10 +38,14 @@ type Tracker struct {
 	files   map[source.Key]*File
 	wanted  []*File
 	changed map[source.Key]struct{}
+	round   uint64 // counts the calls of Changed
 
 	order        []*Member // in order of arrival
 	fingerprints map[wire.Fingerprint]*File
+	racks        map[string][]*Member
 	index        index
+	// changes counts the times that a member has come or gone.
+	changes uint64
 	// active are the files that the site has needed, or that a member with an inventory has reported, and that have not
 	// been idle since. Swept is when they were last searched for idle ones.
 	active []*File
@@ -70,12 +75,15 @@ type Tracker struct {
 // Member is the tracker's record of one node of the site.
 type Member struct {
 	Addr wire.Addr
+	// Rack is set by Tracker.SetRack.
 	Rack string
+	// Spot is set if the machine may be taken away at any time.
+	Spot bool
 	// Rank is membership.Rank of the address, a hash that orders the members.
 	Rank uint64
 	// Neighbours is how many peers the member trades with.
 	Neighbours int
-	// Uplink is its verdict on its own uplink.
+	// Uplink is its verdict on its own uplink, and is set by Tracker.SetUplink.
 	Uplink wire.Uplink
 	// Reported is when its last report came.
 	Reported time.Time
@@ -87,6 +95,7 @@ type Member struct {
 	// accused and suspects are other members, by this one's word. givenUp are the suspects that count as accused.
 	accused, suspects, givenUp []wire.Addr
 	holdings                   map[source.Key]*Holding
+	starved                    []*Holding
 	// pieces and wants are sums over holdings.
 	pieces, wants int
 	stored        row
@@ -98,6 +107,12 @@ func (m *Member) Present() bool { return m.present }
 
 // Holding returns what the member has of a file, or nil.
 func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
+
+// Starved returns the member's wanted files of which no neighbour has a piece that it lacks, and whether those are all
+// that it wants. The caller must neither change nor keep the list.
+func (m *Member) Starved() (holdings []*Holding, all bool) {
+	return m.starved, len(m.starved) == m.wants
+}
 
 // Holding is what one member has and wants of one file.
 type Holding struct {
@@ -115,17 +130,28 @@ type Holding struct {
 	FromIndex bool
 	Helping   wire.Helping
 
-	file       *File
-	held       *bitset.BitSet // in state Partial
-	discounted bool           // the member is accused, so the file's tally leaves this holding out
+	file             *File
+	held             *bitset.BitSet // in state Partial
+	discounted       bool           // the member is accused, so the file's tally leaves this holding out
+	starved, gateway bool
+	rack             *Rack
+	// counted is its part in the file's sums, and places where it is in each list, from 1.
+	counted counted
+	places  [roles]int32
 }
+
+// File returns the file that is held.
+func (h *Holding) File() *File { return h.file }
 
 // Usable reports whether the member can be counted on to supply or fetch the file:
 // it is present, and no accusation stands against it.
 func (h *Holding) Usable() bool {
-	h.file.Tally() // That brings h.discounted up to date.
+	h.file.discount()
 	return h.Member.present && !h.discounted
 }
+
+// Starved reports whether the member is waiting for the file, and no neighbour has a piece that it lacks.
+func (h *Holding) Starved() bool { return h.places[asStarved] != 0 }
 
 // Wants reports whether the member is waiting for the file.
 func (h *Holding) Wants() bool { return h.Want.Any() && h.State != wire.Sealed }
@@ -138,16 +164,18 @@ func (h *Holding) Held() *bitset.BitSet {
 	case wire.Doubted, wire.Sealed:
 		return h.file.All()
 	default:
-		return new(bitset.BitSet)
+		return nothing
 	}
 }
+
+var nothing = bitset.New(0)
 
 // New returns an empty tracker.
 func New() *Tracker {
 	return &Tracker{
 		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
 		fingerprints: map[wire.Fingerprint]*File{}, index: newIndex(), earlier: map[wire.Fingerprint]bool{},
-		saved: map[*Member]uint64{},
+		saved: map[*Member]uint64{}, racks: map[string][]*Member{},
 	}
 }
 
@@ -190,6 +218,7 @@ func (t *Tracker) IsWanted(key source.Key) bool {
 func (t *Tracker) Changed() []source.Key {
 	keys := slices.SortedFunc(maps.Keys(t.changed), source.Key.Compare)
 	clear(t.changed)
+	t.round++
 	return keys
 }
 
@@ -199,7 +228,16 @@ func (t *Tracker) SetPresent(m *Member, present bool) {
 	if present {
 		t.unpause(m)
 	}
-	t.touchAll(m)
+	t.changes++
+	m.recount()
+}
+
+// SetUplink records a member's verdict on its uplink.
+func (t *Tracker) SetUplink(m *Member, verdict wire.Uplink) {
+	changed := verdict.Proven != m.Uplink.Proven || verdict.Slow != m.Uplink.Slow
+	if m.Uplink = verdict; changed {
+		m.recount()
+	}
 }
 
 // Clear forgets all that a member holds.
@@ -227,6 +265,7 @@ func (t *Tracker) MarkDead(m *Member) {
 	m.present = false
 	t.unpause(m)
 	t.setState(m, unreported)
+	t.SetRack(m, "")
 	delete(t.members, m.Addr)
 	t.order = slices.DeleteFunc(t.order, func(other *Member) bool { return other == m })
 }
@@ -256,6 +295,7 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 	h.State = report.State
 	h.Want = report.Want
 	if report.State == wire.Sealed {
+		f.sums.ids.replace(h.ID, report.ID)
 		h.ID = report.ID
 	}
 	h.held = nil
@@ -275,7 +315,9 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 		f.listed = true
 		t.wanted = append(t.wanted, f)
 	}
-	t.touch(f)
+	h.starved = report.Starved
+	h.gateway = h.Wants() && (h.gateway || report.Gateway) // The report may have crossed the appointment.
+	h.count()
 	return f
 }
 
@@ -297,38 +339,42 @@ func (t *Tracker) close(f *File) {
 
 func (t *Tracker) add(m *Member, key source.Key) *Holding {
 	f := t.open(key)
-	h := &Holding{Member: m, file: f}
+	h := &Holding{Member: m, file: f, rack: f.rack(m.Rack)}
 	m.pieces += f.Layout.Pieces()
 	m.holdings[key] = h
-	f.Holdings = append(f.Holdings, h)
+	h.place(&f.Holdings, asHolder, true)
 	return h
 }
 
 func (t *Tracker) remove(h *Holding) {
 	f := h.file
 	t.detach(h)
-	f.Holdings = slices.DeleteFunc(f.Holdings, func(other *Holding) bool { return other == h })
 	if len(f.Holdings) == 0 {
 		t.close(f)
 	}
 }
 
-// detach takes a holding away from its member.
+// detach takes a holding away from its member and its file.
 func (t *Tracker) detach(h *Holding) {
 	h.countWant(-1)
 	h.Member.pieces -= h.file.Layout.Pieces()
 	delete(h.Member.holdings, h.file.Key)
-	t.touch(h.file)
+	h.place(&h.file.Holdings, asHolder, false)
+	h.file.sums.ids.replace(h.ID, manifest.Hash{})
+	h.count()
 }
 
 func (t *Tracker) touch(f *File) {
-	f.tally = nil
-	t.changed[f.Key] = struct{}{}
+	f.tally, f.judged = nil, false
+	if f.touched != t.round+1 {
+		f.touched = t.round + 1
+		t.changed[f.Key] = struct{}{}
+	}
 }
 
-func (t *Tracker) touchAll(m *Member) {
+func (m *Member) recount() {
 	for _, h := range m.holdings {
-		t.touch(h.file)
+		h.count()
 	}
 }
 

@@ -19,13 +19,19 @@ type File struct {
 	wanters int  // the holdings that want it, silent ones included
 	listed  bool // in Tracker.wanted
 	all     *bitset.BitSet
+	sums    sums
 	tally   *Tally // nil when out of date
+	// discounted are the holdings of accused members, and judged is set while that list is up to date.
+	discounted []*Holding
+	judged     bool
+	touched    uint64 // one more than Tracker.round, while the file is in Tracker.changed
 
 	tracker     *Tracker
 	fingerprint wire.Fingerprint
 	active      bool      // in Tracker.active
 	needed      time.Time // when the site last used the file
 	asked       uint64    // the InventoryRequest that named it, or zero
+	searched    uint64    // see Tracker.Need
 	mayBeStored bool      // when it was last reviewed as wanted
 }
 
@@ -39,9 +45,16 @@ type Tally struct {
 
 	// These list usable members only.
 	Wanters, Unproven, Doubted, Sealed []*Holding
+	// Wants are the distinct wants of the Wanters, without their credentials.
+	Wants  []wire.Want
+	Askers Askers
 	// SilentSealed is set if a silent member has sealed the file.
 	SilentSealed bool
 }
+
+// Askers counts the usable members that wait for a file: those whose uplinks are proven, or slow, and those that are not
+// spot machines.
+type Askers struct{ Proven, Slow, Lasting int32 }
 
 // All returns the set of all the file's pieces. The caller must not change it.
 func (f *File) All() *bitset.BitSet {
@@ -68,49 +81,53 @@ func (f *File) Bytes(pieces *bitset.BitSet) int64 {
 	return n
 }
 
-// Tally returns the file's sums. The caller must not change them.
+// Tally returns the file's sums. The caller must not change them. The sets stay as they are, but the lists are good only
+// until the tracker next changes.
 func (f *File) Tally() *Tally {
-	if f.tally == nil {
-		f.tally = &Tally{Once: f.None(), Twice: f.None(), Paid: f.None()}
-		f.discount()
-		for _, h := range f.Holdings {
-			f.tally.add(h)
-		}
+	if f.discount(); f.tally == nil {
+		f.tally = f.sums.tally(f)
 	}
 	return f.tally
 }
 
-func (t *Tally) add(h *Holding) {
-	if h.discounted {
-		return
+func (s *sums) tally(f *File) *Tally {
+	return &Tally{
+		Once: s.usable.positive(f), Twice: s.usable.halved().positive(f), Paid: s.paid.positive(f),
+		Wanters: s.lists[asWanter], Unproven: s.lists[asUnproven], Doubted: s.lists[asDoubted], Sealed: s.lists[asSealed],
+		Wants: s.wants.values, Askers: s.askers, SilentSealed: s.silentSealed > 0,
 	}
-	if !h.Member.present {
-		t.Paid.InPlaceUnion(h.Held())
-		if h.State == wire.Unproven && !h.Member.dormant {
-			t.Paid.SetAll()
-		}
-		t.SilentSealed = t.SilentSealed || (h.State == wire.Sealed && !h.Member.dormant)
-		return
+}
+
+func (f *File) list(as role) []*Holding {
+	f.discount()
+	return f.sums.lists[as]
+}
+
+// Helpers returns the holdings that are there only for others. The list is as those of a Tally.
+func (f *File) Helpers() []*Holding { return f.list(asHelper) }
+
+// SlowHolders returns the usable holdings of members whose uplinks are slow. The list is as those of a Tally.
+func (f *File) SlowHolders() []*Holding { return f.list(asSlow) }
+
+// Identifiers returns the distinct identifiers of the file's copies, and whether a usable, sealed copy has yet to give its own.
+func (f *File) Identifiers() (ids []manifest.Hash, more bool) {
+	return f.sums.ids.values, len(f.list(asUnidentified)) > 0
+}
+
+// AtRisk returns a new set of the pieces that usable members hold, none of which has proved its uplink.
+func (f *File) AtRisk() *bitset.BitSet { return f.Tally().Once.Difference(f.sums.proven.positive(f)) }
+
+// Lacked returns a new set of the pieces that some usable member is waiting for.
+func (f *File) Lacked() *bitset.BitSet {
+	wanters := len(f.list(asWanter))
+	return f.sums.waiting.other(f, wanters)
+}
+
+// HeldOnlyBy returns a new set of the pieces that some distinct holdings have, and no other usable one.
+func (f *File) HeldOnlyBy(holdings []*Holding) *bitset.BitSet {
+	once, others := f.Tally().Once, f.sums.usable.clone()
+	for _, h := range holdings {
+		others.replace(h.counted.usable, nil)
 	}
-	once := t.Once.Words()
-	twice := t.Twice.Words()
-	paid := t.Paid.Words()
-	for i, word := range h.Held().Words() {
-		twice[i] |= once[i] & word
-		once[i] |= word
-		paid[i] |= word
-	}
-	if h.Wants() {
-		t.Wanters = append(t.Wanters, h)
-	}
-	switch h.State {
-	case wire.Unproven:
-		t.Unproven = append(t.Unproven, h)
-		t.Paid.SetAll()
-	case wire.Doubted:
-		t.Doubted = append(t.Doubted, h)
-	case wire.Sealed:
-		t.Sealed = append(t.Sealed, h)
-	default:
-	}
+	return once.Difference(others.positive(f))
 }

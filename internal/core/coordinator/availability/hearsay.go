@@ -29,7 +29,7 @@ func (t *Tracker) SetPaused(m *Member) {
 	m.stored.paused = true
 	t.paused = append(t.paused, m)
 	t.coverageChanged, t.pausedChanged = true, true
-	t.touchAll(m)
+	m.recount()
 	for slot := range m.stored.slots() {
 		t.index.name(slot, m.stored.tag)
 	}
@@ -75,7 +75,14 @@ func (f *File) ChiefHolder() (wire.Tag, wire.Bits) {
 	}
 	var chief *Holding
 	var most uint
-	for _, h := range f.Holdings {
+	candidates := f.Holdings
+	if whole {
+		candidates = f.list(asSilent)
+		if i := slices.IndexFunc(tally.Sealed, func(h *Holding) bool { return h.Helping != wire.Cached }); i >= 0 {
+			candidates = append(slices.Clip(candidates), tally.Sealed[i])
+		}
+	}
+	for _, h := range candidates {
 		if h.discounted || h.Helping == wire.Cached || (whole && h.State != wire.Sealed) {
 			continue
 		}

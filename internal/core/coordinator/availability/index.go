@@ -21,6 +21,8 @@ type index struct {
 	free    []int32
 	// changed are the files that have come, gone or had another holder named, since the replicas were told.
 	changed map[wire.Fingerprint]struct{}
+	// added counts the copies that have ever been added.
+	added uint64
 }
 
 type entry struct {
@@ -72,6 +74,7 @@ func (x *index) add(r *row, f wire.Fingerprint, sealed bool) bool {
 		x.entries[slot].holders++
 		x.entries[slot].tags ^= r.tag
 		r.count++
+		x.added++
 	}
 	r.set(slot, true, sealed)
 	return true

@@ -17,6 +17,8 @@ const (
 	// waiting for the file it is suppliersPerWanter for each, so the cost follows demand and not the number of copies.
 	minSuppliers       = 8
 	suppliersPerWanter = 2
+	// maxRackSearch bounds the members of a rack that are searched for a copy. A subnet may pass for a rack of thousands.
+	maxRackSearch = 256
 	// idleAfter is how long a file keeps its holdings after it was last needed.
 	idleAfter = 10 * time.Second
 	// sweepPause is the time between searches for idle files.
@@ -56,27 +58,37 @@ func (t *Tracker) Need(now time.Time, f *File, by *Member) {
 	if by != nil {
 		start = by.Rank
 	}
-	start %= uint64(len(t.order))
-	promote := func(state wire.State, sameRack bool) {
-		for i := 0; i < len(t.order) && short > 0; i++ {
-			m := t.order[(int(start)+i)%len(t.order)]
-			if m.present && m.stored.state(slot) == state && (!sameRack || m.Rack == by.Rack) && m.hasRoom(f.Key) {
+	promote := func(members []*Member, limit int, state wire.State) {
+		for i := 0; i < min(len(members), limit) && short > 0; i++ {
+			m := members[(start%uint64(len(members))+uint64(i))%uint64(len(members))]
+			if m.present && m.stored.state(slot) == state && m.hasRoom(f.Key) {
 				t.promote(m, f, state)
 				short--
 			}
 		}
 	}
 	if by != nil && by.Rack != "" {
-		promote(wire.Sealed, true)
+		if len(f.rack(by.Rack).Holdings) <= 1 { // A rack's own copies are worth having, however many others there are.
+			short = max(short, suppliersPerWanter)
+		}
+		promote(t.racks[by.Rack], maxRackSearch, wire.Sealed)
 	}
-	promote(wire.Sealed, false)
-	promote(wire.Unproven, false)
+	// A search of the whole site that came up short is not repeated until it could find more.
+	version := t.changes + t.index.added
+	if f.searched == version {
+		return
+	}
+	promote(t.order, len(t.order), wire.Sealed)
+	promote(t.order, len(t.order), wire.Unproven)
 	// What is left in the index counts as paid in full, and without a name. That is too much for a dormant member. It
 	// cannot prove its copy, but that was whole when it was last open.
 	for i := 0; i < len(t.order) && short > 0; i++ {
 		if m := t.order[i]; m.dormant && m.stored.state(slot) != wire.Gone && t.index.holders(f.fingerprint) > 0 {
 			t.promote(m, f, wire.Sealed)
 		}
+	}
+	if short > 0 {
+		f.searched = version
 	}
 }
 
@@ -86,7 +98,7 @@ func (t *Tracker) promote(m *Member, f *File, state wire.State) {
 	h := t.add(m, f.Key)
 	h.State = state
 	h.FromIndex = true
-	t.touch(f)
+	h.count()
 	if f.Key.Kind == source.URL && state == wire.Sealed {
 		// Copies of a URL's file are compared by identifier, which the index does not have.
 		t.wantIdentifier(m, f.Key)
@@ -115,6 +127,7 @@ func (t *Tracker) sweep(now time.Time) {
 		if t.files[f.Key] != f {
 			return true // It lost its last holding, and has been forgotten already.
 		}
+		f.searched = 0 // A member that had no room for another holding may have some now.
 		if f.needed.IsZero() {
 			f.needed = now
 		}
@@ -130,22 +143,22 @@ func (t *Tracker) deactivate(f *File) {
 	f.active = false
 	f.needed = time.Time{}
 	f.asked = 0
-	f.Holdings = slices.DeleteFunc(f.Holdings, t.demote)
+	for _, h := range slices.Clone(f.Holdings) {
+		t.demote(h)
+	}
 	if len(f.Holdings) == 0 {
 		t.close(f)
 	}
 }
 
-// demote moves a holding into the index if it can, and reports whether it did. The caller takes it out of its file.
-func (t *Tracker) demote(h *Holding) bool {
+// demote moves a holding into the index if it can.
+func (t *Tracker) demote(h *Holding) {
 	if !h.FromIndex && !indexable(h.State, h.Want, h.Spent) {
-		return false
+		return
 	}
-	if !t.index.add(&h.Member.stored, h.file.fingerprint, h.State == wire.Sealed) {
-		return false
+	if t.index.add(&h.Member.stored, h.file.fingerprint, h.State == wire.Sealed) {
+		t.detach(h)
 	}
-	t.detach(h)
-	return true
 }
 
 // Copy is a member's copy of a file.

@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -34,7 +35,8 @@ func (t *Tracker) SetDormant(m *Member) {
 			h.State = wire.Sealed
 		}
 	}
-	t.touchAll(m)
+	t.changes++
+	m.recount()
 }
 
 // Dormant reports whether the member has been silent for long, on a machine that shows it to be alive.
@@ -49,30 +51,35 @@ func (t *Tracker) GiveUpSuspects() {
 		if len(m.suspects) > 0 {
 			m.givenUp = slices.Concat(m.givenUp, m.suspects)
 			m.accused, m.suspects = slices.Concat(m.accused, m.suspects), nil
-			t.touchAll(m)
+			m.recount()
 		}
 	}
 }
 
 // Reach returns the file without its holders that are out of reach, or nil if it has none.
 func (f *File) Reach() *Reach {
-	if !slices.ContainsFunc(f.Holdings, func(h *Holding) bool { return h.Member.dormant || len(h.Member.suspects) > 0 }) {
-		return nil
-	}
 	full := f.Tally()
-	suspected := f.believed(func(m *Member) []wire.Addr { return m.suspects })
-	r := &Reach{Tally: &Tally{Once: f.None(), Twice: f.None(), Paid: f.None()}, Withheld: f.None()}
-	var away []*Holding
-	for _, h := range f.Holdings {
-		if !h.discounted && (h.Member.dormant || (suspected[h.Member.Addr] && h.Member.present)) {
+	suspects := f.believed(func(m *Member) []wire.Addr { return m.suspects })
+	suspects = slices.DeleteFunc(suspects, func(h *Holding) bool { return !h.Usable() })
+	away := slices.Clip(suspects)
+	for _, h := range f.list(asSilent) {
+		if h.Member.dormant {
 			away = append(away, h)
-		} else {
-			r.Tally.add(h)
 		}
 	}
 	if len(away) == 0 {
 		return nil
 	}
+	rest := f.sums
+	rest.usable, rest.proven, rest.waiting, rest.paid = rest.usable.clone(), rest.proven.clone(), rest.waiting.clone(), rest.paid.clone()
+	rest.wants = bag[wire.Want]{slices.Clone(rest.wants.values), maps.Clone(rest.wants.entries)}
+	for _, h := range away {
+		rest.replace(h.counted, counted{})
+	}
+	for as := asWanter; as <= asSealed && len(suspects) > 0; as++ {
+		rest.lists[as] = slices.DeleteFunc(slices.Clone(rest.lists[as]), func(h *Holding) bool { return slices.Contains(suspects, h) })
+	}
+	r := &Reach{Tally: rest.tally(f), Withheld: f.None()}
 	alone := full.Paid.Difference(r.Tally.Paid)
 	for _, h := range away {
 		if pieces := alone.Intersection(h.Held()); pieces.Any() {

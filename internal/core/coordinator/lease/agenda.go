@@ -79,7 +79,7 @@ func (t *Table) dealTurns(now time.Time, wanted []*availability.File) (files []*
 		case len(tally.Wanters) == 0:
 			w.unreplicated = unreplicated{}
 		default:
-			a := applicant{f, w, t.agenda.remaining.leadWanter(tally.Wanters).Want.Release, neverHadOne}
+			a := applicant{f, w, t.agenda.remaining.leadWant(tally.Wants).Release, neverHadOne}
 			if now.Sub(w.turnBegan) < turnLength && !tally.Once.All() {
 				a.waited = running
 			} else if !w.turnBegan.IsZero() {

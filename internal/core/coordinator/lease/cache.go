@@ -3,7 +3,6 @@ package lease
 import (
 	"maps"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -76,7 +75,7 @@ func (p *plan) tendCaches() {
 		f := p.cfg.Tracker.File(key)
 		maps.DeleteFunc(team.barred, func(_ *availability.Member, until time.Time) bool { return p.now.After(until) })
 		// A silent asker still counts, and so may a member that has yet to report.
-		if p.Blocked != "" || p.Awaiting || p.borrowed(key) || (f != nil && wanted(f)) {
+		if p.Blocked != "" || p.Awaiting || p.borrowed(key) || p.cfg.Tracker.IsWanted(key) {
 			team.needed = p.now
 		}
 		if idle := p.now.Sub(team.needed); idle > helpLinger && (idle > keepUndelivered || !p.worthKeeping(f, team)) {
@@ -85,10 +84,6 @@ func (p *plan) tendCaches() {
 			p.trimCaches(f, team)
 		}
 	}
-}
-
-func wanted(f *availability.File) bool {
-	return slices.ContainsFunc(f.Holdings, (*availability.Holding).Wants)
 }
 
 // worthKeeping reports whether the caches have room to spare for a file that nobody waits for, and hold a piece of it
@@ -149,7 +144,7 @@ func (p *plan) trimCaches(f *availability.File, team *team) {
 
 // delivered adds to some stored pieces of a file those that were lent, and that no other site still needs.
 func (p *plan) delivered(f *availability.File, pieces *bitset.BitSet) *bitset.BitSet {
-	if wanted(f) || p.Blocked != "" || p.Awaiting {
+	if p.cfg.Tracker.IsWanted(f.Key) || p.Blocked != "" || p.Awaiting {
 		return pieces
 	}
 	if lacks := p.lackedRemotely(f); lacks != nil {

@@ -13,11 +13,15 @@ const (
 	minDeprioritise = time.Minute
 	maxDeprioritise = time.Hour
 	initialSpread   = 500 * time.Millisecond
+	// shortlist is how many candidates for a lease are compared, if one of them is sound.
+	shortlist = 256
 )
 
 // fetchers are the members that have had a lease.
 type fetchers struct {
 	records map[*availability.Member]*fetcher
+	// laggards are those that lag although their uplinks are not slow, as of this round, in no order.
+	laggards []*availability.Member
 	// spread is how long a fetched run usually takes to reach a second member.
 	spread time.Duration
 }
@@ -58,6 +62,26 @@ func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
 func (fs *fetchers) lags(now time.Time, m *availability.Member) bool {
 	record := fs.records[m]
 	return slow(m) || (!m.Uplink.Proven && record != nil && now.Before(record.lagging))
+}
+
+func (fs *fetchers) findLaggards(now time.Time) {
+	fs.laggards = nil
+	for m, record := range fs.records {
+		if now.Before(record.lagging) && !slow(m) && fs.lags(now, m) {
+			fs.laggards = append(fs.laggards, m)
+		}
+	}
+}
+
+// laggingHolders returns a new list of a file's holdings whose members lag.
+func (fs *fetchers) laggingHolders(f *availability.File) []*availability.Holding {
+	holdings := slices.Clone(f.SlowHolders())
+	for _, m := range fs.laggards {
+		if h := m.Holding(f.Key); h != nil {
+			holdings = append(holdings, h)
+		}
+	}
+	return holdings
 }
 
 func (fs *fetchers) resting(now time.Time, m *availability.Member) bool {
@@ -103,7 +127,10 @@ func (p *plan) choose(
 	load := p.loads(n)
 	var best *availability.Member
 	var bestCost [4]int
-	for _, h := range candidates {
+	for i, h := range candidates {
+		if i >= shortlist && best != nil && bestCost[0] < uplink.MaxSlots {
+			break
+		}
 		if !eligible(h) || h.Opening {
 			continue
 		}

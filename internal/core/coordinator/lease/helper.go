@@ -304,16 +304,11 @@ func (p *plan) volunteers() []*availability.Member {
 }
 
 // helpersOf returns the holdings of a file that are there only for others. The file may be nil.
-func helpersOf(f *availability.File) (holdings []*availability.Holding) {
+func helpersOf(f *availability.File) []*availability.Holding {
 	if f == nil {
 		return nil
 	}
-	for _, h := range f.Holdings {
-		if h.Helping != wire.NotHelping && !h.Want.Any() {
-			holdings = append(holdings, h)
-		}
-	}
-	return holdings
+	return f.Helpers()
 }
 
 // mayFetch reports whether one of a file's fetchers can be given a lease on the origin now. A helper needs room for

@@ -53,7 +53,7 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 		return slow(m) || (m.Uplink.Limiting && m.Holding(f.Key).State == wire.Sealed)
 	}
 	lags := func(m *availability.Member) bool { return limits(m) || t.fetchers.lags(now, m) }
-	stuck := heldOnlyBy(f, lags)
+	stuck := heldOnlyBy(f, slices.DeleteFunc(slices.Clone(f.Holdings), func(h *availability.Holding) bool { return !lags(h.Member) }))
 	for _, h := range f.Holdings {
 		switch m := h.Member; {
 		case !m.Present() && h.State == wire.Unproven:

@@ -13,9 +13,9 @@ func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
 	key := wiretest.Key(1, 16)
 	for why, spoil := range map[string]func(*site, *member){
 		"it is silent":       (*site).silence,
-		"it uploads at only": func(_ *site, m *member) { m.Uplink = weakUplink },
+		"it uploads at only": func(s *site, m *member) { s.Tracker.SetUplink(m.Member, weakUplink) },
 		"it uploads at only 10 MiB/s": func(s *site, m *member) {
-			m.Uplink = wire.Uplink{Rate: 10 << 20, Proven: true, Limiting: true}
+			s.Tracker.SetUplink(m.Member, wire.Uplink{Rate: 10 << 20, Proven: true, Limiting: true})
 			s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Sealed})
 		},
 		"its disk may be slow or frozen": func(s *site, m *member) {
@@ -25,7 +25,7 @@ func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
 		s := newSite(4)
 		holder, spare := s.members[0], s.members[1]
 		for _, m := range s.members {
-			m.Uplink = goodUplink
+			s.Tracker.SetUplink(m.Member, goodUplink)
 		}
 		s.hold(holder, key, 0, 16)
 		s.want(key, s.members[2:]...)

@@ -294,7 +294,7 @@ func TestASmallReleaseGoesAlongsideABigOne(t *testing.T) {
 func TestTheTinyFilesOfAReleaseDependOnOneFetcher(t *testing.T) {
 	s := newSite(20)
 	for _, m := range s.members {
-		m.Uplink = goodUplink
+		s.Tracker.SetUplink(m.Member, goodUplink)
 	}
 	s.want(key, s.members...)
 	for n := range 5 {

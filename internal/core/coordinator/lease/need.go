@@ -25,7 +25,7 @@ type need struct {
 	budget budget.Budget
 	place  int // among the round's needs
 
-	// These come from the want of the member that leadWanter chose. Origin is nil if nobody who wants the file knows
+	// These come from the want that leadWant chose. Origin is nil if nobody who wants the file knows
 	// where the origin keeps it.
 	release  uint64
 	origin   *uplink.Health
@@ -76,7 +76,7 @@ func (p *plan) assess(f *availability.File) *need {
 	n.returnable = p.reviewLent(f, n.watch)
 	n.budget = p.book.Budget(p.now, f, p.knowledge())
 	p.allowForWithheld(n)
-	want := p.remaining.leadWanter(n.tally.Wanters).Want
+	want := p.remaining.leadWant(n.tally.Wants)
 	n.release = want.Release
 	if want.Origin {
 		n.origin = p.origin.health(n.release)
@@ -88,18 +88,18 @@ func (p *plan) assess(f *availability.File) *need {
 	}
 	n.pause = p.origin.pauses.blocking(n.tally.Wanters)
 	p.chooseFetchers(n)
-	n.anyProven = slices.ContainsFunc(n.fetchers, proven)
+	n.anyProven = (n.source != nil || n.tally.Askers.Proven > 0) && slices.ContainsFunc(n.fetchers, proven)
 	// While the origin is down, the pieces of the one lease that tests it still count as lacking, so that they can be
 	// imported.
 	down := n.origin != nil && n.origin.Down(p.now)
 	coming := p.leased(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
-	n.exposed = f.Bytes(atRisk(f).Union(p.leased(f, (*lease).fetches)))
+	n.exposed = f.Bytes(f.AtRisk().Union(p.leased(f, (*lease).fetches)))
 	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers))
 	// There is no need to wait and see whether weak askers pass a piece on, if a helper is known to do better.
 	if !n.relieved.IsZero() && n.anyProven {
-		n.unreplicatedPieces.InPlaceUnion(n.budget.Permitted(heldOnlyBy(f, unproven)))
+		n.unreplicatedPieces.InPlaceUnion(n.budget.Permitted(f.AtRisk().Intersection(f.Lacked())))
 	}
 	n.unreplicatedPieces.InPlaceDifference(coming)
 	// A new coordinator also waits before it fetches stranded pieces, because their holders are probably joining it.

@@ -1,5 +1,6 @@
 package lease
 
+import "github.com/kettle-swarm/kettle/internal/trial"
 import (
 	"slices"
 
@@ -134,7 +135,7 @@ type queue struct {
 // bid is a file's place in a queue. The release's own rank, which changes with every grant, is left out of the cost.
 type bid struct {
 	*offer
-	cost [7]int64
+	cost [8]int64
 	// made is how many leases the round had granted when the offer was made.
 	made int
 }
@@ -173,6 +174,7 @@ func (p *plan) enqueue(q *queue, n *need) {
 		rankInCost: 0,
 		int64(o.urgency),
 		p.risk(n),
+		int64(float64(p.leasesOf[n.Key].running((*lease).fetches)) * p.origin.routeOf(n.release).Rate() / fileRate),
 		n.Bytes(n.lacking),
 		int64(n.place),
 	}, p.originGrants}
@@ -231,3 +233,5 @@ func (p *plan) bestOffer(queues []*queue, full bool) (*queue, *offer) {
 		}
 	}
 }
+
+var fileRate = float64(trial.N("FILERATE", 500)) * 1e6

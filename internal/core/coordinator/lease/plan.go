@@ -71,6 +71,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		t.retract(now, (*lease).draft)
 	}
 	t.origin.pauses.expire(now, p.remaining)
+	t.fetchers.findLaggards(now)
 	p.revive()
 	p.noteSilence()
 	for _, f := range t.agenda.files {

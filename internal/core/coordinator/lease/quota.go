@@ -79,7 +79,7 @@ func (ps pauses) mayFetch(h *availability.Holding) bool {
 func (ps pauses) blocking(wanters []*availability.Holding) *pause {
 	var soonest *pause
 	for _, h := range wanters {
-		if ps.mayFetch(h) {
+		if len(ps) == 0 || ps.mayFetch(h) {
 			return nil
 		}
 		if p := ps.of(h.Want); p != nil && (soonest == nil || p.until.Before(soonest.until)) {

@@ -110,8 +110,8 @@ func TestMembersWhoseAuditsFailTakeTurns(t *testing.T) {
 		m.hung = true
 		s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Doubted, Want: wire.Want{Release: 1, Origin: true}})
 	}
-	s.members[0].Uplink.Proven = true // so that it is the best fetcher, even after it has failed
-	s.members[2].Uplink.Slow = true
+	s.Tracker.SetUplink(s.members[0].Member, wire.Uplink{Proven: true}) // so that it is the best fetcher, even after it has failed
+	s.Tracker.SetUplink(s.members[2].Member, wire.Uplink{Slow: true})
 	turns := make([]int, len(s.members))
 	for range 60 {
 		s.pass(time.Second)

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -15,18 +16,16 @@ type remaining map[uint64]int64
 func remainingOf(files []*availability.File) remaining {
 	b := remaining{}
 	later := map[uint64]uint64{} // The latest want of a release has the least.
-	var releases []uint64
+	counted := map[uint64]*availability.File{}
 	for _, f := range files {
-		releases = releases[:0]
-		for _, h := range f.Tally().Wanters {
-			release := h.Want.Release
-			if slices.Contains(releases, release) {
-				continue
+		tally := f.Tally()
+		for _, want := range tally.Wants {
+			if counted[want.Release] != f {
+				counted[want.Release] = f
+				b[want.Release] += wire.Effort(f.Key.Size - f.Bytes(tally.Once))
 			}
-			releases = append(releases, release)
-			b[release] += wire.Effort(f.Key.Size - f.Bytes(f.Tally().Once))
-			if least, seen := later[release]; !seen || h.Want.Later < least {
-				later[release] = h.Want.Later
+			if least, seen := later[want.Release]; !seen || want.Later < least {
+				later[want.Release] = want.Later
 			}
 		}
 	}
@@ -36,19 +35,12 @@ func remainingOf(files []*availability.File) remaining {
 	return b
 }
 
-// leadWanter returns the member whose want decides how a file is fetched. It prefers one that knows the origin, and
-// among those the one whose release has the least left to fetch.
-func (b remaining) leadWanter(wanters []*availability.Holding) *availability.Holding {
-	best := wanters[0]
-	for _, h := range wanters[1:] {
-		if h.Want == best.Want || (best.Want.Origin && !h.Want.Origin) {
-			continue
-		}
-		if h.Want.Origin != best.Want.Origin || b[h.Want.Release] < b[best.Want.Release] {
-			best = h
-		}
-	}
-	return best
+// leadWant returns the want that decides how a file is fetched. It prefers one that knows the origin, and among those
+// the one whose release has the least left to fetch.
+func (b remaining) leadWant(wants []wire.Want) wire.Want {
+	return slices.MinFunc(wants, func(x, y wire.Want) int {
+		return cmp.Or(flag(y.Origin)-flag(x.Origin), cmp.Compare(b[x.Release], b[y.Release]))
+	})
 }
 
 // turns shares a link between releases. The one with the least left goes first, and what it cannot use goes to the

@@ -73,7 +73,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 		return false
 	})
 	// A second copy is no help if it is on a member as slow as the first.
-	h.linger(now, heldOnlyBy(f, func(m *availability.Member) bool { return fs.lags(now, m) && !sharesAsSet(m, f) }))
+	h.linger(now, heldOnlyBy(f, slices.DeleteFunc(fs.laggingHolders(f), sharesAsSet)))
 	if now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
@@ -82,8 +82,8 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 
 // sharesAsSet reports whether a member has the whole file, and is slow only as its operator has asked. That is no fault, so
 // nothing that it has is fetched again.
-func sharesAsSet(m *availability.Member, f *availability.File) bool {
-	return m.Uplink.Capped && m.Holding(f.Key).State == wire.Sealed
+func sharesAsSet(h *availability.Holding) bool {
+	return h.Member.Uplink.Capped && h.State == wire.Sealed
 }
 
 // linger narrows the lingering pieces to those in the given set. When none is left, it starts again with that set.
@@ -97,16 +97,10 @@ func (h *unreplicated) linger(now time.Time, pieces *bitset.BitSet) {
 	}
 }
 
-// heldOnlyBy returns the pieces that some asker lacks, and whose usable holders all match.
-func heldOnlyBy(f *availability.File, match func(*availability.Member) bool) *bitset.BitSet {
-	pieces := f.Tally().Once.Intersection(lackedByAskers(f))
-	for _, h := range f.Holdings {
-		if pieces.None() {
-			break
-		}
-		if h.Usable() && !match(h.Member) {
-			pieces.InPlaceDifference(h.Held())
-		}
+// heldOnlyBy returns the pieces that some asker lacks, and that no usable holding has but the given ones.
+func heldOnlyBy(f *availability.File, holdings []*availability.Holding) *bitset.BitSet {
+	if len(holdings) == 0 {
+		return f.None()
 	}
-	return pieces
+	return f.HeldOnlyBy(holdings).Intersection(f.Lacked())
 }

@@ -3,8 +3,6 @@ package lease
 import (
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 )
@@ -25,8 +23,6 @@ func (t *Table) SlowBelow(median int64) int64 {
 }
 
 func proven(h *availability.Holding) bool { return h.Member.Uplink.Proven }
-
-func unproven(m *availability.Member) bool { return !m.Uplink.Proven }
 
 func slow(m *availability.Member) bool { return m.Uplink.Slow }
 
@@ -90,20 +86,6 @@ func (p *plan) chooseWithinAllowance(o *offer, eligible func(*availability.Holdi
 		return nil
 	}
 	return to
-}
-
-// atRisk returns the pieces that are in the site, and that no proven uploader holds.
-func atRisk(f *availability.File) *bitset.BitSet {
-	pieces := f.Tally().Once.Clone()
-	for _, h := range f.Holdings {
-		if proven(h) && h.Usable() {
-			pieces.InPlaceDifference(h.Held())
-			if pieces.None() {
-				break
-			}
-		}
-	}
-	return pieces
 }
 
 // overexposed reports whether the slack could not replace what is at risk of the file, and one more piece.

@@ -16,9 +16,9 @@ var (
 func TestLeasesGoToGoodUploaders(t *testing.T) {
 	s := newSite(12)
 	for n, m := range s.members {
-		m.Uplink = weakUplink
+		s.Tracker.SetUplink(m.Member, weakUplink)
 		if n >= 8 {
-			m.Uplink = goodUplink
+			s.Tracker.SetUplink(m.Member, goodUplink)
 		}
 	}
 	s.want(key, s.members...)
@@ -32,10 +32,10 @@ func TestLeasesGoToGoodUploaders(t *testing.T) {
 
 func TestWeakUploadersFetchWhenNobodyElseCan(t *testing.T) {
 	s := newSite(3)
-	s.members[0].Uplink = goodUplink
+	s.Tracker.SetUplink(s.members[0].Member, goodUplink)
 	s.members[0].hung = true
 	for _, m := range s.members[1:] {
-		m.Uplink = weakUplink
+		s.Tracker.SetUplink(m.Member, weakUplink)
 	}
 	s.want(key, s.members[1:]...)
 	if s.pass(time.Minute); !s.members[1].held[key].All() {
@@ -60,7 +60,7 @@ func TestATinyFileWaitsForAProvenUploaderWhileThereIsOtherWork(t *testing.T) {
 		}
 		m.hung = m == proven
 	}
-	proven.Uplink = goodUplink
+	s.Tracker.SetUplink(proven.Member, goodUplink)
 	s.pass(3 * tick)
 	for _, l := range proven.leases {
 		if l.Key == tiny {
@@ -99,7 +99,8 @@ func TestAHolderThatItsOwnLimitMakesSlowCostsNoSlack(t *testing.T) {
 	for _, capped := range []bool{false, true} {
 		s := newSite(3)
 		holder := s.members[0]
-		holder.Uplink, holder.cutOff = weakUplink, true // Nothing has come from it yet.
+		s.Tracker.SetUplink(holder.Member, weakUplink)
+		holder.cutOff = true // Nothing has come from it yet.
 		holder.Uplink.Capped = capped
 		s.hold(holder, key, 0, key.Layout().Pieces())
 		s.want(key, s.members[1:]...)

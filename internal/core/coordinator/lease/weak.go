@@ -40,13 +40,11 @@ type weakAskers struct {
 // relieveWeakAskers makes helpers the fetchers of a file if some of its askers have slow uplinks, and none is proven.
 // Until some are ready, or if they turn out no better, the askers go on.
 func (p *plan) relieveWeakAskers(n *need) {
-	isSlow := func(h *availability.Holding) bool { return slow(h.Member) }
-	mayBeFast := func(h *availability.Holding) bool { return !isSlow(h) }
+	mayBeFast := func(h *availability.Holding) bool { return !slow(h.Member) }
 	begun := p.helpers.teams[n.Key] != nil && !p.helpers.teams[n.Key].weak.since.IsZero()
 	// Weak askers are the last to reach a new coordinator, but their helpers show that they exist.
 	inherited := p.Awaiting && !p.borrowed(n.Key) && len(helpersOf(n.File)) > 0
-	if !(begun || inherited || slices.ContainsFunc(n.tally.Wanters, isSlow)) || slices.ContainsFunc(n.tally.Wanters, proven) ||
-		slices.ContainsFunc(n.tally.Sealed, mayBeFast) {
+	if !(begun || inherited || n.tally.Askers.Slow > 0) || n.tally.Askers.Proven > 0 || slices.ContainsFunc(n.tally.Sealed, mayBeFast) {
 		return
 	}
 	team := p.helpers.team(p.now, n.Key)
@@ -88,7 +86,7 @@ func (p *plan) introduceWeakAskers(n *need, w *weakAskers, helpers []*availabili
 			}
 		}
 	}
-	w.metHelpers, w.metAskers = helpers, askers
+	w.metHelpers, w.metAskers = helpers, slices.Clone(askers)
 }
 
 // trialsLeft reports whether it is still worth trying members whose uplinks are unknown. If many idle ones have proved
@@ -115,21 +113,9 @@ func (w *weakAskers) taken(now time.Time, f *availability.File) *bitset.BitSet {
 		w.latest = onDisk
 		w.sampled = now
 	}
-	pieces := f.All().Difference(lackedByAskers(f))
+	pieces := f.All().Difference(f.Lacked())
 	if w.settled != nil {
 		pieces.InPlaceUnion(w.settled)
 	}
 	return pieces.Intersection(onDisk)
-}
-
-// lackedByAskers returns the pieces that some usable asker has yet to get.
-func lackedByAskers(f *availability.File) *bitset.BitSet {
-	everywhere := f.All().Clone()
-	for _, h := range f.Tally().Wanters {
-		everywhere.InPlaceIntersection(h.Held())
-		if everywhere.None() {
-			break
-		}
-	}
-	return f.All().Difference(everywhere)
 }

@@ -1,0 +1,169 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A member is starved of a file while none of its neighbours has a piece that it lacks. That is usual, since it may be
+// waiting for the origin. But if the site has had such a piece for a while, the member is introduced to a holder.
+
+const (
+	// spreadTime is how long a new piece is given to spread before a member that lacks it is sent to its holders.
+	spreadTime = 500 * time.Millisecond
+	// rescuesPerSample bounds the searches for one file in each spreadTime, in the site and in each rack. Otherwise, when
+	// pieces are merely spreading slowly, every member would be sent to the few that are ahead. One link is enough to join
+	// two groups that have no connection.
+	rescuesPerSample = 8
+	// rescuesPerReport bounds the files for which one report leads to a search.
+	rescuesPerReport = 16
+	// crowded is more neighbours than a member looks for by itself.
+	crowded = 20
+	// stallTime is how long a member of a rack may gain none of the pieces that the site has, before it is made a gateway
+	// whatever its mates are doing.
+	stallTime = 3 * time.Second
+)
+
+// spread has the last two samples of the pieces that the site holds of one file. Expected is the older one: those
+// pieces have had time to spread, so every member ought to be able to get them.
+type spread struct {
+	expected, latest *bitset.BitSet
+	// searches counts those since the last sample, by rack. Nil stands for the whole site.
+	searches map[*availability.Rack]int
+	stalls   map[*availability.Rack]stall
+}
+
+// stall is a starved member that is watched for its rack, and how many pieces it has had since when.
+type stall struct {
+	holding *availability.Holding
+	held    uint
+	since   time.Time
+}
+
+// sample records which pieces the site holds, once every spreadTime. It reports whether a sample was due.
+func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
+	if now.Sub(w.sampled) < spreadTime {
+		return false
+	}
+	files := map[*availability.File]*spread{}
+	for _, f := range wanted {
+		once := f.Tally().Once
+		if once.None() {
+			continue
+		}
+		s := w.files[f]
+		if s == nil {
+			s = &spread{latest: f.None(), searches: map[*availability.Rack]int{}, stalls: map[*availability.Rack]stall{}}
+		}
+		s.expected, s.latest = s.latest.Intersection(once), once
+		clear(s.searches)
+		files[f] = s
+	}
+	w.files = files
+	w.sampled = now
+	return true
+}
+
+// rescueAll looks for holders of the files that the member is starved of. It runs at each report, since only then is
+// it certain what the member holds.
+func (w *meeting) rescueAll() {
+	starved, idle := w.member.Starved()
+	searched := 0
+	for _, h := range starved {
+		s := w.files[h.File()]
+		if s == nil || (h.State != wire.Doubted && s.expected.DifferenceCardinality(h.Held()) == 0) {
+			continue
+		}
+		if w.rescue(h, s, idle) {
+			searched++
+		}
+		if searched == rescuesPerReport {
+			return
+		}
+	}
+}
+
+// rescue introduces the member to one that has what it needs of a file, and reports whether it searched for one. Idle
+// is set if it is starved of all its files.
+func (w *meeting) rescue(own *availability.Holding, s *spread, idle bool) bool {
+	f, rack := own.File(), own.Rack()
+	needed := s.expected.Difference(own.Held())
+	supplies := func(h *availability.Holding) bool {
+		if own.State == wire.Doubted {
+			return h.State == wire.Sealed
+		}
+		return h.Held().IntersectionCardinality(needed) > 0
+	}
+	intro := &wire.Introduce{Key: f.Key, Rescue: true}
+	if rack != nil && !own.Gateway() && own.State != wire.Doubted {
+		if !s.stalled(w.now, own) && !slices.Contains(w.appointed, own.Want.Release) {
+			if s.searches[rack] == rescuesPerSample {
+				return false
+			}
+			s.searches[rack]++
+			if w.sendRescuer(intro, supplies, s.searches[rack] == 1, rack.Holdings) || !idle || !needsGateway(own) {
+				return true
+			}
+		}
+		appointment := &wire.Introduce{Key: f.Key}
+		w.appoint(own, appointment)
+		w.send(w.member.Addr, appointment)
+	}
+	if s.searches[nil] == rescuesPerSample {
+		return false
+	}
+	s.searches[nil]++
+	intro.Gateway = own.Gateway() // The file by which it was appointed may have been finished first.
+	w.sendRescuer(intro, supplies, s.searches[nil] == 1, f.Exporters(), f.Holdings)
+	return true
+}
+
+// sendRescuer completes and sends an introduction, if one of some lists has a holder that supplies. A holder whose uplink is
+// slow, or that has many neighbours already, could not serve another well. One such holder is still tried in each
+// sample, as a last resort, in case its present neighbours are not passing pieces on.
+func (w *meeting) sendRescuer(
+	intro *wire.Introduce, supplies func(*availability.Holding) bool, lastResort bool, lists ...[]*availability.Holding,
+) bool {
+	var other *availability.Member
+	for _, m := range w.rescuers {
+		if h := m.Holding(intro.Key); h != nil && h.Usable() && supplies(h) && (intro.Gateway || w.inside(h)) {
+			other = m
+		}
+	}
+	for _, from := range lists {
+		if other == nil {
+			other = w.draw(from, func(h *availability.Holding) bool {
+				return !h.Member.Uplink.Slow && h.Member.Neighbours < crowded && supplies(h)
+			})
+		}
+	}
+	if other == nil && lastResort {
+		other = w.draw(lists[len(lists)-1], supplies)
+	}
+	if other == nil {
+		return false
+	}
+	if !slices.Contains(w.rescuers, other) {
+		other.Neighbours++
+		w.rescuers = append(w.rescuers, other)
+	}
+	intro.Peers = []wire.Addr{other.Addr}
+	w.send(w.member.Addr, intro)
+	return true
+}
+
+// stalled reports whether a starved member has gained nothing for stallTime. It watches one member of each rack at a
+// time, so a rack whose link is merely slow gains gateways only slowly.
+func (s *spread) stalled(now time.Time, h *availability.Holding) bool {
+	watched := s.stalls[h.Rack()]
+	if w := watched.holding; w == nil || !w.Starved() || !w.Member.Present() || w.Gateway() || w.Held().Count() != watched.held {
+		watched = stall{h, h.Held().Count(), now}
+		s.stalls[h.Rack()] = watched
+	}
+	return watched.holding == h && now.Sub(watched.since) > stallTime
+}

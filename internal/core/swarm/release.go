@@ -1,0 +1,44 @@
+package swarm
+
+import (
+	"maps"
+	"time"
+)
+
+// newFor is how long a release counts as new after its first file was wanted.
+const newFor = time.Second
+
+// release is what the files of one pull have in common.
+type release struct {
+	left int64 // the bytes that the node lacks of it, as of the last tick
+	// began is when its first file was wanted, and wanted when any last was.
+	began, wanted time.Time
+	// gateway is set once the node may take its files from other racks; see rack.go.
+	gateway bool
+}
+
+// releaseOf returns the release with a number, or nil for zero.
+func (s *Swarm) releaseOf(number uint64) *release {
+	if number != 0 && s.releases[number] == nil {
+		s.releases[number] = &release{began: s.now, wanted: s.now}
+	}
+	return s.releases[number]
+}
+
+// reviewReleases works out how much the node lacks of each release, and forgets those that are over.
+func (s *Swarm) reviewReleases() {
+	for _, r := range s.releases {
+		r.left = 0
+	}
+	for _, f := range s.order {
+		if f.release == nil {
+			continue
+		}
+		f.release.wanted = s.now
+		f.release.left += f.key.Size
+		if f.held != nil {
+			f.release.left -= min(f.key.Size, int64(f.held.Count())*f.layout.PieceLength)
+		}
+	}
+	maps.DeleteFunc(s.releases, func(_ uint64, r *release) bool { return s.now.Sub(r.wanted) > linger })
+}

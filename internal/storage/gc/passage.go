@@ -1,0 +1,64 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// ErrReadByPeers is part of a refusal of room that will be there once neighbours have what they are reading.
+var ErrReadByPeers = errors.New("other machines are still reading the files that would make room")
+
+// Passage says how much of a pull the store can have at once, with all other cache evicted. It returns nil if all the files
+// fit. Otherwise they must pass through the store, and it returns as many of the largest as fit together. It fails with
+// NoSpace if not even one does. It evicts nothing.
+func (g *Collector) Passage(ctx context.Context, keys []source.Key) (fit []source.Key, _ error) {
+	if short, err := g.cfg.Store.Shortage(storage.Need{Files: keys}); err != nil || !short.Any() {
+		return nil, nil //nolint:nilerr // Stored files need no room, and opening any other gives the error.
+	}
+	err := g.onDuty(ctx, func() (err error) {
+		if err = g.host.CloseAbandoned(ctx); err == nil {
+			fit, err = g.passageOnDuty(keys)
+		}
+		return err
+	})
+	return fit, err
+}
+
+func (g *Collector) passageOnDuty(keys []source.Key) ([]source.Key, error) {
+	files, err := g.survey()
+	if err != nil {
+		return nil, err
+	}
+	lacking := func(keys []source.Key) evict.Room {
+		short, failure := g.cfg.Store.Shortage(storage.Need{Files: keys})
+		err = cmp.Or(err, failure)
+		_, short = evict.Choose(forEviction(withoutPeers(sparing(files, keys))), short)
+		return short
+	}
+	missing := slices.DeleteFunc(slices.Collect(maps.Keys(setOf(keys))), func(key source.Key) bool {
+		record, _ := g.cfg.Store.Record(key)
+		return record.Sealed
+	})
+	if len(missing) == 0 || !lacking(keys).Any() {
+		return nil, err
+	}
+	slices.SortFunc(missing, func(a, b source.Key) int { return cmp.Compare(b.Size, a.Size) })
+	count := sort.Search(len(missing), func(i int) bool { return lacking(missing[:i+1]).Any() })
+	if count > 0 || err != nil {
+		return missing[:count], err
+	}
+	room, refusal := g.cfg.Store.Reserve(storage.Need{Files: missing[:1]})
+	if refusal != nil {
+		return nil, g.noRoom(refusal, files, lacking(missing[:1]))
+	}
+	room.Release() // It has come free meanwhile.
+	return missing[:1], nil
+}

@@ -1,0 +1,257 @@
+package hold
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file fills a hold's folder. Many files are put at once, by one caller or by several.
+
+const (
+	// nextPrefix starts the name under which a file is made, before it is renamed into the release's folder.
+	nextPrefix = ".next-"
+	// A node makes maxCopying copies at once, each with 2 MiB of buffers. One of at most smallCopy bytes does not queue.
+	smallCopy  = 1 << 20
+	maxCopying = 16
+)
+
+// filling is what the drafts of a hold share, for as long as it has any.
+type filling struct {
+	places sync.Map // path to *place
+	// editing is held while one of the read-only folders can be written to.
+	editing sync.Mutex
+	// allocating is held while a copy makes room, and takes it.
+	allocating sync.Mutex
+}
+
+// place is one path of the folder.
+type place struct {
+	// turn lets one draft at a time work on it, and guards the rest. It is a channel so that a caller can give up.
+	turn chan struct{}
+	// checked is the copy that checker found right, by a read from the disk that began at checkedAt.
+	checked   vfs.Info
+	checker   *Draft
+	checkedAt time.Time
+}
+
+// placing is one call of Put, while it has its place's turn.
+type placing struct {
+	*Draft
+	*place
+	entry    source.Entry
+	id       manifest.Hash
+	data     *os.File
+	verified storage.Version
+}
+
+// Put gives the folder a file that has just been verified at a path in the store, as the given version of id. A copy is
+// checked much faster if the entry has its root. Put makes a hard link if link is set and the store allows it. If the store
+// does not, and there are no reflinks either, it returns why the file was copied. Calls may overlap.
+func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
+	link bool,
+) (whyCopied string, err error) {
+	found, _ := d.filling.places.LoadOrStore(e.Path, &place{turn: make(chan struct{}, 1)})
+	p := placing{Draft: d, place: found.(*place), entry: e, id: id, verified: verified}
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	if p.data, err = os.Open(stored); err != nil {
+		return "", vfs.Problem(err)
+	}
+	defer func() { _ = p.data.Close() }()
+	err = d.set.withRoom(ctx, func() (err error) {
+		whyCopied, err = p.put(ctx, link)
+		return err
+	})
+	return whyCopied, err
+}
+
+func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
+	final := filepath.Join(p.folder, p.entry.Path)
+	if p.mayKeep(ctx, final) && p.check(ctx, final) == nil {
+		return "", nil
+	}
+	if _, err := p.describeStored(); err != nil {
+		return "", err
+	}
+	next := filepath.Join(p.hold.dir, fmt.Sprintf("%s%.12x", nextPrefix, sha256.Sum256([]byte(p.entry.Path))))
+	_ = os.Remove(next) // a crash may have left one
+	var refusal error
+	if link {
+		refusal = p.set.store.Share(p.entry.Key, p.data, p.verified, p.recipient, func() error { return vfs.LinkOpen(p.data, nil, next) })
+	}
+	var copied bool
+	if link && refusal == nil {
+		err = p.data.Sync() // for its link count and permissions
+	} else {
+		copied, err = p.copy(ctx, next)
+	}
+	defer func() { _ = os.Remove(next) }()
+	if err != nil && refusal != nil {
+		return "", fmt.Errorf("%s needs a second copy, because %s: %w", p.entry.Path, refusal.Error(), vfs.Problem(err))
+	}
+	if err == nil {
+		err = p.check(ctx, next)
+	}
+	if err == nil {
+		err = p.rename(next, final)
+	}
+	if copied && refusal != nil {
+		return refusal.Error(), vfs.Problem(err)
+	}
+	return "", vfs.Problem(err)
+}
+
+// mayKeep reports whether the file at a path is the store's own and may stay so, or else is worth a check.
+func (p placing) mayKeep(ctx context.Context, path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	have, errHave := file.Stat()
+	want, errWant := p.data.Stat()
+	if errHave != nil || errWant != nil || have.Size() != want.Size() {
+		return false
+	}
+	if os.SameFile(have, want) { // Older builds let holds and deliveries share one inode.
+		err := p.set.store.Share(p.entry.Key, p.data, p.verified, p.recipient, func() error { return nil })
+		return err == nil || errors.Is(err, storage.ErrTaken)
+	}
+	return storage.EndAlike(ctx, file, p.data, want.Size())
+}
+
+// check fails unless the file at a path has the content that was verified. Root may have written to a copy.
+func (p placing) check(ctx context.Context, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	defer func() { _ = file.Close() }()
+	stored, err := p.describeStored()
+	if err != nil {
+		return err
+	}
+	placed, err := vfs.Describe(file)
+	switch {
+	case err != nil:
+		return vfs.Problem(err)
+	case placed.Inode == stored.Inode: // The store has just checked its own inode, and answers for a link to it.
+		return nil
+	case placed == p.checked && p.checker != p.Draft && p.checkedAt.After(p.began): // Callers who come together share a check.
+		return nil
+	}
+	p.checked, p.checker, p.checkedAt = vfs.Info{}, p.Draft, time.Now()
+	vfs.Evict(file) // The cache can hide decay.
+	content := storage.Content{Size: p.entry.Key.Size, Root: p.entry.Root, ID: p.id}
+	if right, err := content.IsIn(ctx, file, p.set.readers); !right {
+		return cmp.Or(ctx.Err(), vfs.Problem(err), p.errChanged())
+	}
+	p.checked = placed
+	return nil
+}
+
+// describeStored fails if the store's file is no longer the version that was verified.
+func (p placing) describeStored() (vfs.Info, error) {
+	info, err := vfs.Describe(p.data)
+	if err == nil && (info.Size != p.entry.Key.Size || !info.Modified.Equal(p.verified.Modified)) {
+		return info, p.errChanged()
+	}
+	return info, vfs.Problem(err)
+}
+
+func (p placing) errChanged() error {
+	return errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", p.entry.Path)
+}
+
+// copy makes a read-only reflink if it can, and otherwise reports that it had to copy the bytes.
+func (p placing) copy(ctx context.Context, to string) (copied bool, err error) {
+	file, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = file.Close() }()
+	if copied = vfs.Reflink(file, p.data) != nil; copied {
+		err = p.copyBytes(ctx, file)
+	}
+	if errors.Is(err, io.EOF) {
+		err = p.errChanged()
+	}
+	return copied, cmp.Or(err, file.Chmod(0o444), file.Sync())
+}
+
+func (p placing) copyBytes(ctx context.Context, file *os.File) error {
+	size := p.entry.Key.Size
+	if size > smallCopy {
+		if err := p.set.copying.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer p.set.copying.Release(1)
+	}
+	if err := p.takeRoom(ctx, file, size); err != nil {
+		return err
+	}
+	return storage.Copy(ctx, file, p.data, size)
+}
+
+// takeRoom allocates a copy's blocks at once, or the copies beside it would count on the same room.
+func (p placing) takeRoom(ctx context.Context, file *os.File, size int64) error {
+	if size == 0 {
+		return nil
+	}
+	p.filling.allocating.Lock()
+	defer p.filling.allocating.Unlock()
+	err := p.set.makeRoom(ctx, size)
+	if err == nil {
+		vfs.ReserveIn(file, size)
+	}
+	return err
+}
+
+// rename moves a file that has just been checked into the release's folder.
+func (p placing) rename(from, to string) error {
+	p.filling.editing.Lock()
+	err := p.edit(filepath.Dir(to), func() error { return os.Rename(from, to) })
+	p.filling.editing.Unlock()
+	if moved, statErr := (vfs.OS{}).Stat(to); statErr == nil {
+		p.checked.Touched = moved.Touched
+	}
+	return err
+}
+
+// edit makes one of the read-only folders if need be, and lets change write to it.
+func (d *Draft) edit(dir string, change func() error) error {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		create := func() error { return os.Mkdir(dir, 0o755) }
+		if dir == d.folder {
+			err = create()
+		} else {
+			err = d.edit(filepath.Dir(dir), create)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := os.Chmod(dir, 0o755); err != nil {
+		return err
+	}
+	return errors.Join(change(), os.Chmod(dir, 0o555))
+}
