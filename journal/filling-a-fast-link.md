@@ -3,7 +3,7 @@
 8 January 2027
 
 With [cheaper hashes](midstates.md) and [frames](sealed-frames.md), we sampled a pull's rate every 40 ms to see what else it waits for. Unless noted, it
-is 8 GiB in 16 shards on tmpfs, with both ends on one idle machine of 32 Zen 3 cores. The scripts and switches are in f1c9df30.
+is 8 GiB in 16 shards on tmpfs, with both ends on one idle machine of 32 Zen 3 cores. The scripts and switches are in 403fb9e3.
 
 | Late machine, one holder | Seconds | CPU s/GiB, receiver and sender | Peak, MiB |
 |---|---|---|---|
@@ -14,6 +14,9 @@ is 8 GiB in 16 shards on tmpfs, with both ends on one idle machine of 32 Zen 3 c
 That is 0.53 of the CPU, and 1.7 times curl's time, where the target was 1.5. Three holders took 1.69 to 2.06 s. At 3.9 s a GiB, 32 cores need 0.97 s, and
 the rest is the start and the last read-back. The first run after a large allocation is left out. It took up to 26 s, and curl's 3.5,
 probably while the host backed the machine's memory.
+
+On disks we have only two runs of 2 GiB each, on eight very busy cores. On ext4 they took 3.1 and 5.2 CPU seconds a GiB, against 7.5 and 5.8 for 1e4ae05. On a loop XFS they
+took 3.8 and 3.2, against 12.1 and 7.6.
 
 ## One file takes 2 GB/s
 
@@ -29,6 +32,8 @@ The origin's leases went file by file too. A file now yields to others while it 
 | 300 MB/s | 2.57, 2.47 |
 
 With all changes and a daemon that is ready, it takes 1.87 to 1.98 s, which is 36 Gbit/s. One file of 4 GiB takes 4.2 s, or 8 Gbit/s; the serial chain would allow 12.
+
+The daemon then peaked at 170 to 352 MiB, against a target of 256. A lone machine gets every lease, some 150 at the height of the search for slots, and each has a chunk. That is not yet bounded.
 
 ## Cores came late
 

@@ -35,7 +35,7 @@ The cipher is now the largest cost at both ends, at 0.3 each. Go's does not use 
 
 ## Around it
 
-These were switches in f1c9df30, on an idle Zen 3. They are the receiver's CPU seconds a GiB.
+These were switches in 403fb9e3, on an idle Zen 3. They are the receiver's CPU seconds a GiB.
 
 | | |
 |---|---|
