@@ -101,10 +101,10 @@ func (s *Swarm) easeDownlink() {
 		}
 	}
 	if intake >= 4*crawlRate {
-		s.crawling, s.choked = false, false
+		s.crawling, s.manyCrawl = false, false
 	} else if len(suppliers) > 1 && crawling {
 		s.crawling = true
-		s.choked = s.choked || slices.ContainsFunc(suppliers, func(n *neighbour) bool { return n.link.Peer() != suppliers[0].link.Peer() })
+		s.manyCrawl = s.manyCrawl || slices.ContainsFunc(suppliers, func(n *neighbour) bool { return n.link.Peer() != suppliers[0].link.Peer() })
 		slices.SortStableFunc(suppliers, func(a, b *neighbour) int { return cmp.Compare(b.rate, a.rate) })
 		for _, n := range suppliers[1:] {
 			s.cancel(func(r *request) bool { return slices.Contains(n.requests, r) })
@@ -114,9 +114,9 @@ func (s *Swarm) easeDownlink() {
 
 func (n *neighbour) supplying() bool { return len(n.requests) > 0 && !n.remote && !n.slow }
 
-// awaited reports whether the node still needs what a supplier owes it. A paused one owes answers long after the download.
-func (n *neighbour) awaited() bool {
-	return n.supplying() && slices.ContainsFunc(n.requests, func(r *request) bool { return !r.cancelled })
+// choked reports whether the node's own link seems to have failed. A paused supplier owes answers long after a download has ended.
+func (s *Swarm) choked() bool {
+	return s.manyCrawl && slices.ContainsFunc(s.neighbours, (*neighbour).supplying) && slices.ContainsFunc(s.order, (*file).wants)
 }
 
 func (s *Swarm) crawls(n *neighbour) bool {
