@@ -101,9 +101,10 @@ func (s *Swarm) easeDownlink() {
 		}
 	}
 	if intake >= 4*crawlRate {
-		s.crawling = false
+		s.crawling, s.manyCrawl = false, false
 	} else if len(suppliers) > 1 && crawling {
 		s.crawling = true
+		s.manyCrawl = s.manyCrawl || slices.ContainsFunc(suppliers, func(n *neighbour) bool { return n.link.Peer() != suppliers[0].link.Peer() })
 		slices.SortStableFunc(suppliers, func(a, b *neighbour) int { return cmp.Compare(b.rate, a.rate) })
 		for _, n := range suppliers[1:] {
 			s.cancel(func(r *request) bool { return slices.Contains(n.requests, r) })
@@ -115,7 +116,7 @@ func (n *neighbour) supplying() bool { return len(n.requests) > 0 && !n.remote &
 
 // choked reports whether the node's own link seems to have failed. A paused supplier owes answers long after a download has ended.
 func (s *Swarm) choked() bool {
-	return s.crawling && slices.ContainsFunc(s.neighbours, (*neighbour).supplying) && slices.ContainsFunc(s.order, (*file).wants)
+	return s.manyCrawl && slices.ContainsFunc(s.neighbours, (*neighbour).supplying) && slices.ContainsFunc(s.order, (*file).wants)
 }
 
 func (s *Swarm) crawls(n *neighbour) bool {
