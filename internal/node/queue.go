@@ -40,7 +40,7 @@ type fileQueue struct {
 	delivered int
 }
 
-// newFileQueue orders the files. Fit is as in narrow. If there is any, the stored files go before all others, whose room
+// newFileQueue puts tiny files first. Fit is as in narrow. If there is any, the stored files go before all others, whose room
 // they would otherwise be evicted for.
 func newFileQueue(entries []source.Entry, fit []source.Key, stored func(source.Key) bool) *fileQueue {
 	class := func(e source.Entry) int {
@@ -58,22 +58,10 @@ func newFileQueue(entries []source.Entry, fit []source.Key, stored func(source.K
 		c := class(e)
 		classes[c] = append(classes[c], e)
 	}
-	q := &fileQueue{entries: slices.Concat(classes[0], mingle(classes[1], classes[2]))}
+	q := &fileQueue{entries: slices.Concat(classes[:]...)}
 	q.keys = source.Keys(q.entries)
 	q.narrow(fit)
 	return q
-}
-
-// mingle puts the first tiny files first, since a loader reads its configuration before its weights. It spreads the large ones
-// among any others. Tiny files mostly wait for round trips, and only a large one can fill a link meanwhile.
-func mingle(tiny, large []source.Entry) []source.Entry {
-	const lead = 128
-	all, rest := slices.Clone(tiny[:min(lead, len(tiny))]), tiny[min(lead, len(tiny)):]
-	for i, e := range large {
-		share := len(rest) / (len(large) - i)
-		all, rest = append(append(all, e), rest[:share]...), rest[share:]
-	}
-	return append(all, rest...)
 }
 
 func footprint(key source.Key) int64 { return storage.Footprint(key.Size).Disk }

@@ -37,22 +37,6 @@ func TestAPullAsksForAFewShardsAtATimeAndForTheNextAsSoonAsOneIsSealed(t *testin
 	}
 }
 
-func TestShardsDoNotWaitForThousandsOfTinyFiles(t *testing.T) {
-	t.Parallel()
-	for tiny, want := range map[int][]int{5: {5, 6}, 3128: {128, 1629}} {
-		var places []int
-		turns := takeAll(newFileQueue(append(shardsOf(2, 1<<30), shardsOf(tiny, 100)...), nil, noneStored), noneStored)
-		for i, taken := range turns {
-			if !taken.entry.Key.Tiny() {
-				places = append(places, i)
-			}
-		}
-		if len(turns) != tiny+2 || !slices.Equal(places, want) {
-			t.Errorf("beside %d tiny files, the shards are at %v of %d", tiny, places, len(turns))
-		}
-	}
-}
-
 func TestStoredShardsAreAllCheckedAtOnce(t *testing.T) {
 	t.Parallel()
 	stored := func(source.Key) bool { return true }
