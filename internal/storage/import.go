@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
@@ -56,7 +55,7 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 		copyFrom = io.NewSectionReader(body, 0, in.Size)
 	case asClone:
 	}
-	records, err := s.ingest(ctx, temp, copyFrom, r.passFor(in), unshared, extra, func(keys []source.Key) error {
+	records, err := s.ingest(ctx, temp, copyFrom, unshared, extra, func(keys []source.Key) error {
 		if after, err := src.Stat(); err != nil || after.Size() != in.Size || !after.ModTime().Equal(before.ModTime()) {
 			return errUnsteady
 		}
@@ -67,21 +66,6 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 		r.Spend(body.left)
 	}
 	return records, classify(err)
-}
-
-// passFor gives an import several cores if the others of its reservation would leave them idle.
-func (r *Reservation) passFor(in Import) passFunc {
-	if in.Size <= stripeLength {
-		return inTurn
-	}
-	var total int64
-	for _, other := range r.imports {
-		total += other.Size
-	}
-	if total/in.Size >= int64(max(2, min(runtime.GOMAXPROCS(0), 32)/2)) {
-		return inTurn
-	}
-	return fanOut
 }
 
 var errUnsteady = errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
@@ -161,7 +145,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	if err := s.spool(ctx, temp, r); err != nil {
 		return Record{}, err
 	}
-	records, err := s.ingest(ctx, temp, nil, fanOut, func(source.Key) bool { return true }, nil, func([]source.Key) error { return nil })
+	records, err := s.ingest(ctx, temp, nil, func(source.Key) bool { return true }, nil, func([]source.Key) error { return nil })
 	if err != nil {
 		return Record{}, classify(err)
 	}
@@ -224,10 +208,10 @@ func (in staged) record(key source.Key) Record {
 // ingest hashes the data at path and seals it under all its keys, provided that accept takes those. If copyFrom is set,
 // the data is copied from there in the same pass. The inode of a usable twin takes its place. Usable is nil if linkTwin
 // has made the path.
-func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionReader, pass passFunc, usable func(source.Key) bool,
+func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionReader, usable func(source.Key) bool,
 	extra []source.Key, accept func([]source.Key) error,
 ) ([]Record, error) {
-	sv := surveyor{store: s, pass: pass}
+	sv := surveyor{store: s}
 	defer sv.close()
 	if copyFrom != nil {
 		err := s.create(path, func(write spanFunc) error { return sv.survey(ctx, copyFrom, copyFrom.Size(), write) })

@@ -13,7 +13,9 @@ import (
 
 // survey reads data that has no claims once, fills in its annex, and returns a complete table. It passes each span to
 // also, in order.
-func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, pass passFunc, also spanFunc) (*table, error) {
+//
+// The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself.
+func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, also spanFunc) (*table, error) {
 	// ends returns the piece of a span, and whether the span is its last.
 	ends := func(span []byte, offset int64) (int, bool) {
 		piece := int(offset / layout.PieceLength)
@@ -43,26 +45,11 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a ann
 		}
 		return nil
 	}
-	err := pass(ctx, data, 0, layout.Size, link, hash, also)
+	err := fanOut(ctx, data, 0, layout.Size, link, hash, also)
 	for piece, hash := range layer {
 		t.proofs[piece].Hash = hash
 	}
 	return t, err
-}
-
-// passFunc reads src once from start up to end, and passes each span to all users, in order. It is inTurn or fanOut.
-type passFunc func(ctx context.Context, src io.ReaderAt, start, end int64, users ...spanFunc) error
-
-// inTurn keeps each span in one core's cache. That takes the least CPU, and so the least time if other files fill the other cores.
-func inTurn(ctx context.Context, src io.ReaderAt, start, end int64, users ...spanFunc) error {
-	return eachSpan(ctx, src, start, end-start, spanLength, func(span []byte, offset int64) error {
-		for _, use := range users {
-			if err := use(span, offset); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // fanOut reads a range of src once, and passes each span to all users, in order. They run side by side.
@@ -112,7 +99,6 @@ func fanOut(ctx context.Context, src io.ReaderAt, start, end int64, users ...spa
 // surveyor surveys a file whose keys are not known yet, and keeps its annex in a temporary file meanwhile.
 type surveyor struct {
 	store *Store
-	pass  passFunc
 	table *table
 	annex annex
 	path  string // of the annex, if there is one
@@ -128,7 +114,7 @@ func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, al
 		}
 		sv.annex = sv.store.annexOf(file, layout)
 	}
-	sv.table, err = survey(ctx, data, layout, sv.annex, sv.pass, also)
+	sv.table, err = survey(ctx, data, layout, sv.annex, also)
 	return err
 }
 
