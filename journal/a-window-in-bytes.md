@@ -13,8 +13,8 @@ A pull asks for the next file while under 32 GiB, or fewer than three shards, ar
 count when it is sealed, not when it is delivered, and stored files never enter it. The number is arithmetic, and was not tuned. A window that follows the measured rate
 was not built, since it would throttle the only traffic that could correct it.
 
-Tiny files used to go first. With 3,000 of them the link idled between round trips, and only then did the one large file begin. Large files are now spread among
-all but the first 128. @MINGLE@
+Tiny files go first. With 3,000 of them I expected the link to idle between round trips until the one large file began, so 37bc51c5 spread the large files
+among them. That took 13.2 s from the hub and from another site, against 12.9 and 12.7, in one run each on 16 busy threads. It was removed, and never ran on an idle machine.
 
 ## A store smaller than the release
 

@@ -49,7 +49,7 @@ placed last. That one has only just been read, and reading it again would only m
 | The endpoint by tags, one stream | 0.97 to 0.89 s a GiB |
 | The same with an `io.Pipe` to the sender, in 24026a29 | 1.09 to 0.99 s in a later run. Each side slept after every span. |
 | **The same with eight spans queued** | 0.73 s, or 1.11 times `sendfile`. Only eight responses at once get a queue, so slow clients cannot tie up memory. |
-@ADD@
+| `add` on one core a file when there are many, in 2e494e21 | 1.21 s for 3 GiB on 16 threads against 1.16, with 6% less CPU and 67 MiB in place of 101. Removed. |
 
 ## Small files
 
