@@ -60,6 +60,23 @@ CPU a file, for a ledger, several names and their syncs. Going much further need
 
 ## What is left
 
+Ratios to plain tools by `kettle-lab speed`, for 16 shards / one file. Misses are in bold.
+
+| | tmpfs | ext4 | XFS | Target |
+|---|---|---|---|---|
+| `add` | **4.1** / 1.2 | **1.6** / 1.1 | **1.9** / 1.2 | 1.5 |
+| `publish`, with both copies on one disk | **6.9** / 2.0 | **4.1** / 2.3 | **4.8** / **2.54** | 2.5 |
+| `path` | 0.5 / 0.7 | 0.9 / 1.19 | **1.22** / 0.8 | 1.2 |
+
+The tmpfs column is one or two runs of 8 GiB / 2 GiB on 32 idle threads, of builds from earlier that day. The others are medians of three runs of 1.5 GiB on eight shared
+threads, with `add` still on one core a file. On eight threads, one run of 16 shards had given 18, 7.8 and 2.3 for `add` before, and 21, 9.6 and 13 for `publish`.
+
+On tmpfs and eight threads, `path` takes 0.33 CPU-s/GiB against 0.51 at 1e4ae05, and eight at once 0.84 against 1.76. A successor with 2% changed takes 0.44 s a GiB against 0.75.
+50,000 small files take 25 s from a peer and 18 s to add, which is 15 and 11 times `cp`, with a daemon of 339 and 477 MiB.
+
+Many shards are bound by the CPU: `add` does the work of both references, and then hashes the leaves and reads both files again. `publish` makes its second copy only after that.
+
+One idle run each gave 1.029 for `cold-60`, 1.057 for `line-rate` and 1.116 for `site-1000`.
 The cold rows put 60 to 1,000 machines on one, and they all read their file back at the same moment. With 200 nodes, half of the CPU in the tail was
 that check: a third of it the tag, a third the copy, and a third finding and activating 4 KiB pages. Even at 100 GB/s, the 30 GiB of `cold-60` take 0.32 s,
 or 1.6% of its floor. So 1.01 is out of reach on one machine while the check follows the last piece. A machine of its own needs 20 ms.
