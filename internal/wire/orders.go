@@ -152,6 +152,9 @@ type OrderReport struct {
 	Machine MachineInfo `cbor:"1,keyasint"`
 	// States has the orders that select it, by key.
 	States map[uint64]OrderState `cbor:"2,keyasint,omitempty"`
+	// Process tells the machine's daemons apart, and Serial rises with each report of one.
+	Process uint64 `cbor:"3,keyasint,omitzero"`
+	Serial  uint64 `cbor:"4,keyasint,omitzero"`
 }
 
 // OrderState is how far one machine is with a standing order.

@@ -30,6 +30,7 @@ const (
 func (s *Service) report(ctx context.Context) {
 	var said wire.OrderReport
 	var saidIn int // the term
+	process, serial := rand.Uint64(), uint64(0)
 	for {
 		select {
 		case <-ctx.Done():
@@ -45,6 +46,8 @@ func (s *Service) report(ctx context.Context) {
 		delay := reportSpacing + rand.N(spread)
 		_ = loop.Sleep(ctx, delay) // The call fails if ctx has ended.
 		now := s.describe()
+		serial++
+		now.Process, now.Serial = process, serial
 		if _, _, err := s.fleet.CallOrders(ctx, s.cfg.Self.Addr, wire.OrderCall{Reach: wire.ReachSite, Report: &now}); err == nil {
 			said, saidIn = now, site.term
 		} else {
@@ -69,10 +72,13 @@ type board struct {
 	reports map[wire.Addr]wire.OrderReport
 }
 
+// hear ignores a report that a later one has overtaken, as when a former coordinator passes it on after a split.
 func (b *board) hear(r wire.OrderReport) (machines int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.reports[r.Machine.Addr] = r
+	if last := b.reports[r.Machine.Addr]; r.Process != last.Process || r.Serial >= last.Serial {
+		b.reports[r.Machine.Addr] = r
+	}
 	return len(b.reports)
 }
 
