@@ -30,7 +30,7 @@ type Excerpt struct {
 	Readers *semaphore.Weighted
 
 	annex annex
-	// starts has the Start of each piece, or is nil. With them, a piece that has to be hashed gains its midstates.
+	// starts has the Start of each piece, for checkPiece. With them, a piece that has to be hashed gains its midstates.
 	starts []sha256x.State
 	opened []vfs.File
 }
@@ -114,16 +114,10 @@ func splitClaims(claims []Claim) (layer []manifest.Hash, starts []sha256x.State)
 }
 
 // Check reads all the data, on all cores. Its error is a *BadPieceError or comes from ctx.
-func (e Excerpt) Check(ctx context.Context) error { return e.each(ctx, ignore) }
-
-// CopyTo is Check, and also writes the data to dst, whose errors it returns as they are. After any error, dst may have
-// wrong bytes.
-func (e Excerpt) CopyTo(ctx context.Context, dst io.WriterAt) error { return e.each(ctx, writeTo(dst)) }
-
-func (e Excerpt) each(ctx context.Context, use spanFunc) error {
+func (e Excerpt) Check(ctx context.Context) error {
 	return eachStripe(ctx, e.Layout, cmp.Or(e.Readers, NewReaders()), func(s stripe) error {
 		for piece := s.first; piece < s.end; piece++ {
-			if err := e.readPiece(ctx, piece, use); errors.Is(err, ErrChanged) || unreadable(err) {
+			if err := e.checkClaim(ctx, piece, Claim{Hash: e.Layer[piece]}); errors.Is(err, ErrChanged) || unreadable(err) {
 				return &BadPieceError{piece, err}
 			} else if err != nil {
 				return err
@@ -138,13 +132,13 @@ func (e Excerpt) checkPiece(ctx context.Context, piece int) error {
 	if e.Layer[piece].IsZero() {
 		return nil
 	}
-	return e.readPiece(ctx, piece, ignore)
+	return e.checkClaim(ctx, piece, Claim{e.Layer[piece], e.starts[piece]})
 }
 
 // Sound reads a held piece, and reports whether it still matches its claim.
 func (f *File) Sound(piece int) bool {
 	claim, held := f.Claim(piece)
-	return held && Excerpt{Data: f, Layout: f.layout, annex: f.annex()}.readClaimed(f.ctx, piece, claim, ignore) == nil
+	return held && Excerpt{Data: f, Layout: f.layout, annex: f.annex()}.checkClaim(f.ctx, piece, claim) == nil
 }
 
 // hashPiece is checkPiece without the use of tags.
@@ -152,27 +146,18 @@ func (e Excerpt) hashPiece(ctx context.Context, piece int) error {
 	if e.Layer[piece].IsZero() {
 		return nil
 	}
-	_, err := e.prove(ctx, piece, Claim{Hash: e.Layer[piece]}, ignore)
+	_, err := e.prove(ctx, piece, Claim{Hash: e.Layer[piece]})
 	return err
 }
 
-// readPiece passes a piece to use, perhaps twice. Unless it fails, the bytes that use got last for each
-// span were right.
-func (e Excerpt) readPiece(ctx context.Context, piece int, use spanFunc) error {
-	claim := Claim{Hash: e.Layer[piece]}
-	if e.starts != nil {
-		claim.Start = e.starts[piece]
-	}
-	return e.readClaimed(ctx, piece, claim, use)
-}
-
-func (e Excerpt) readClaimed(ctx context.Context, piece int, claim Claim, use spanFunc) error {
+// checkClaim fails unless a piece matches its tags, or else its hash.
+func (e Excerpt) checkClaim(ctx context.Context, piece int, claim Claim) error {
 	if tags := e.annex.tags(piece, claim.Hash); tags != nil {
 		err := e.eachSpan(ctx, piece, spanLength, func(span []byte, offset int64) error {
 			if !e.annex.secret.fits(tags, span, offset, e.Layout) {
 				return ErrChanged
 			}
-			return use(span, offset)
+			return nil
 		})
 		if !errors.Is(err, ErrChanged) {
 			return err
@@ -181,7 +166,7 @@ func (e Excerpt) readClaimed(ctx context.Context, piece int, claim Claim, use sp
 	if e.annex.file == nil { // There is no place for midstates.
 		claim.Start = unknown
 	}
-	_, err := e.prove(ctx, piece, claim, use)
+	_, err := e.prove(ctx, piece, claim)
 	return err
 }
 
@@ -194,14 +179,14 @@ func (e Excerpt) eachSpan(ctx context.Context, piece int, step int64, use spanFu
 	return err
 }
 
-// prove hashes a piece while it passes it to use, and fails with ErrChanged unless it matches the claim. It then brings
+// prove hashes a piece, and fails with ErrChanged unless it matches the claim. It then brings
 // the annex up to date.
-func (e Excerpt) prove(ctx context.Context, piece int, claim Claim, use spanFunc) (*pieceHasher, error) {
+func (e Excerpt) prove(ctx context.Context, piece int, claim Claim) (*pieceHasher, error) {
 	hints := e.annex.midstates(piece)
 	p := newPieceHasher(e.Layout, piece, claim.Start, hints, e.annex.secret)
-	err := e.eachSpan(ctx, piece, e.Layout.ChunkLength(), func(span []byte, offset int64) error {
+	err := e.eachSpan(ctx, piece, e.Layout.ChunkLength(), func(span []byte, _ int64) error {
 		p.add(span)
-		return use(span, offset)
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -263,7 +248,7 @@ func (r *spanReader) read(span []byte, offset int64) error {
 	if r.annex.secret == nil {
 		r.annex.secret = randomSecret().secret()
 	}
-	p, err := r.prove(context.Background(), r.piece, Claim{Hash: r.Layer[r.piece]}, ignore)
+	p, err := r.prove(context.Background(), r.piece, Claim{Hash: r.Layer[r.piece]})
 	if err != nil {
 		return err
 	}

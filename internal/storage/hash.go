@@ -38,13 +38,6 @@ type spanFunc func(span []byte, offset int64) error
 
 func ignore([]byte, int64) error { return nil }
 
-func writeTo(dst io.WriterAt) spanFunc {
-	return func(span []byte, offset int64) error {
-		_, err := dst.WriteAt(span, offset)
-		return err
-	}
-}
-
 // eachSpan passes length bytes of src, from offset on, to use, step bytes at a time.
 func eachSpan(ctx context.Context, src io.ReaderAt, offset, length, step int64, use spanFunc) error {
 	buffer := chunk.Get(int(min(step, length)))
@@ -108,7 +101,7 @@ func (p *pieceHasher) midstates() []byte { return p.hasher.Midstates() }
 
 // provePiece hashes a piece of data. It fails with ErrChanged if that does not match the claim.
 func (f *File) provePiece(ctx context.Context, data io.ReaderAt, piece int, claim Claim) (proof, error) {
-	p, err := f.excerptOf(data, nil).prove(ctx, piece, claim, ignore)
+	p, err := f.excerptOf(data, nil).prove(ctx, piece, claim)
 	if err != nil {
 		return proof{}, err
 	}
