@@ -63,7 +63,25 @@ Bytes pass the page cache only if nobody would read them from it.
 - Writes stay on the link's goroutine.
 
 Such a file is preallocated whole, since direct writes run side by side only in blocks that it has. The free space then falls at once, so
-admissions wait while a file is allocated; otherwise they would count it twice.
+admissions wait while a file is allocated; otherwise they would count it twice. The first design did, and refused 4 GiB on a disk of 5.
+
+## The result
+
+A late machine pulls 2.1 GiB from one holder on tmpfs. Both ends share eight cores of a busy machine, and XFS is on a loop device. CPU
+is for both ends and the command. The second of each pair is 315b33b9, which also has the new frames, hashes and delivery; the first is 1e4ae05.
+
+| | Pull, s | CPU | Ratio of CPU | Peak, MiB |
+|---|---|---|---|---|
+| tmpfs, 16 shards | 1.56, 1.02 | 4.41, 3.17 | 0.72 | 74 |
+| ext4, 16 shards | 1.56, 1.21 | 3.75, 2.80 | 0.75 | 78 |
+| XFS, 16 shards | 1.85, 1.59 | 4.02, 2.84 | 0.71 | 76 |
+| tmpfs, one file | 3.55, 1.33 | 4.39, 2.86 | 0.65 | 71 |
+| ext4, one file | 1.68, 1.36 | 3.23, 2.55 | 0.79 | 103 |
+| XFS, one file | 3.86, 1.54 | 4.25, 2.75 | 0.65 | 107 |
+| ext4, one file, two machines at once | 3.77, 2.97 | 3.83, 3.20 | 0.84 | 105 |
+
+The target of 0.6 is missed. The sender is where it was, at 0.7 to 0.8, and on XFS the command spends 0.56. The run with too little
+memory was not repeated on the final design.
 
 ## Huge pages
 
