@@ -74,3 +74,5 @@ A file of one piece has no tags. Its seal took four syncs and six unlinks of nam
 Now they take three, of which the directory's is shared, and none. In `BenchmarkSmallFiles` on a busy machine, one run each, a file went from
 1,170 to 770 µs, and its second delivery from 237 to 85. A whole pull of 5,000 files showed no gain (5.2 s before and 6.8 s after, one
 run each, in that order). That ext4 has no journal, and then searches the inodes that were lately deleted for each new one, which was an eighth of a profile.
+On XFS, 20,000 files of 4 KiB took 27 s at 315b33b9 and 42 s at 1e4ae05, in one run each on four busy cores. The daemon's CPU stayed at
+1.7 ms a file, so that gain may well be the command's.
