@@ -1,7 +1,6 @@
 package hf
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -32,17 +31,5 @@ func TestTheResolversHeadersShowTheKindOfADigest(t *testing.T) {
 		if file, err := said.entry("file"); file.Key.Kind != c.want {
 			t.Errorf("%+v: got %s, %v", c, file.Key, err)
 		}
-	}
-}
-
-func TestOnlyXetsSecondFormatIsRefused(t *testing.T) {
-	digest := strings.Repeat("b", 64)
-	listed := treeEntry{Type: "file", Path: "weights", Size: new(int64), OID: strings.Repeat("a", 40), Xet: digest}
-	if _, err := listed.entry(); !errors.Is(err, errXet) {
-		t.Errorf("without a SHA-256: %v", err)
-	}
-	listed.LFS = &lfsEntry{OID: digest}
-	if _, err := listed.entry(); err != nil {
-		t.Errorf("with a SHA-256: %v", err)
 	}
 }

@@ -27,9 +27,6 @@ const (
 // errMasked marks an entry whose digest the hub hides from the caller.
 var errMasked = errors.New("the digest is masked")
 
-// errXet marks an entry in Xet's second format. Only its pointer has a digest that Kettle can compute.
-var errXet = errors.New("it is in Xet's second format, which Kettle cannot verify")
-
 // treeEntry is one file or folder as the hub lists it.
 type treeEntry struct {
 	Type string    `json:"type"`
@@ -37,7 +34,6 @@ type treeEntry struct {
 	Size *int64    `json:"size"`
 	OID  string    `json:"oid"`
 	LFS  *lfsEntry `json:"lfs"`
-	Xet  string    `json:"xetHash"`
 }
 
 // lfsEntry describes the content of a file that git holds only a pointer to.
@@ -61,12 +57,9 @@ func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit st
 		if err != nil {
 			return nil, err
 		}
-		switch err := list.add(page); {
-		case errors.Is(err, errMasked):
+		if err := list.add(page); errors.Is(err, errMasked) {
 			return nil, r.Gated()
-		case errors.Is(err, errXet):
-			return nil, r.Fail(errcode.Invalid, "%w; download the repository from the hub itself, and share it with `kettle add`", err)
-		case err != nil:
+		} else if err != nil {
 			return nil, hostile(r, "%v", err)
 		}
 		target, more := httpclient.NextLink(header)
@@ -157,8 +150,6 @@ func (t treeEntry) entry() (source.Entry, error) {
 		return source.Entry{}, errors.New("it is neither a file nor a folder")
 	case strings.HasPrefix(digest, "*"):
 		return source.Entry{}, errMasked
-	case t.LFS == nil && t.Xet != "":
-		return source.Entry{}, errXet
 	case digest == "":
 		return source.Entry{}, errors.New("it has no digest in oid or lfs.oid")
 	case !isObjectName(digest), kind == source.SHA256 && len(digest) != sha256Digits:
