@@ -84,7 +84,7 @@ A limit on the download rate could space out requests, or slow down reads. Spaci
 the node would go on telling its neighbours that its link is fast. Slow reads look like a slower link, which flow control
 and leases handle already. So the limit is on reads, from peers and from the origin together.
 
-[The measurements](../docs/design/benchmarks.md#one-machine-at-full-speed) were a surprise. `background` did nothing for a job
+[The measurements](past-benchmarks.md#one-machine-at-full-speed) were a surprise. `background` did nothing for a job
 that writes to the disk. The likely reasons are that the kernel's own threads do much of the writing back, and that
 `mq-deadline` ignores levels within a class. Beside a job that fills every core, it slows a pull to 40 MB/s: the node gets a
 tenth of one core, and the governor sees no reason to add another. `download-rate` helped the first job, and kept the pull going beside the second.

@@ -50,7 +50,7 @@ It never filled, but three runs of 1,000 nodes had to be stopped:
 What worked (`9cd866a`) was to leave each write in the page cache for 30 s, where neighbours' reads find it. Daemons ended with
 11 threads each. A file that is opened only for reading bypasses the cache, so the lab's check reads what is stored.
 
-The fourth run [finished](../docs/design/benchmarks.md#large-files): 1.8 TiB in a process of 4.2 GiB, which took 1.7 s of CPU for each
+The fourth run [finished](past-benchmarks.md#large-files): 1.8 TiB in a process of 4.2 GiB, which took 1.7 s of CPU for each
 GiB, with the reading back. We had expected 30 GiB of page cache and saw 70, all of it clean. To spare the machine's other users we
 evicted some by hand, from the twenty-first minute on. A bound in bytes would be better than one in seconds.
 

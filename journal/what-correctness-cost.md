@@ -17,7 +17,7 @@ Each row is three runs of each build, in turn, on an idle virtual machine of 32 
 The first three ran once more on each build at 3c5d55f6, after many further fixes: 40.8 and 41.3, 26.4 and 26.8, 8.7 and 8.9. The small release then missed
 its limit by under a tenth of a second on one machine.
 
-The rows of [the benchmarks](../docs/design/benchmarks.md) ran once on each build, on fresh seeds. Their data is on tmpfs, where a pull hashes
+The rows of [the benchmarks](past-benchmarks.md) ran once on each build, on fresh seeds. Their data is on tmpfs, where a pull hashes
 its large files once more at its end. These are the worst wait over its floor:
 
 | Row | 068da50 | a7509c6 |

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,36 +12,27 @@ import (
 const SuiteFile = "benchmarks/suite.toml"
 
 const (
-	runsFile      = "benchmarks/runs.csv"
-	simulatedFile = "benchmarks/simulated.txt"
-	documentFile  = "docs/design/benchmarks.md"
-	chartFolder   = "docs/images"
+	runsFile     = "benchmarks/runs.csv"
+	documentFile = "docs/design/benchmarks.md"
+	chartFile    = "docs/images/bench-rows.svg"
 )
-
-// Simulated is one line that `kettle-lab sim scale` printed.
-type Simulated struct{ Nodes, Faults, OverFloor, Origin, Messages float64 }
 
 // slot matches the place of a table, such as <!-- table waits floor faults -->
 // for the layout "waits" and two groups.
 var slot = regexp.MustCompile(`(?s)(<!-- table ([^>]+) -->\n).*?<!-- end -->`)
 
-// Publish returns the document and its charts, by their paths, as the data files
+// Publish returns the document and its chart, by their paths, as the data files
 // of the repository at root make them.
 func Publish(root string) (map[string]string, error) {
 	suite, errSuite := LoadSuite(filepath.Join(root, SuiteFile))
 	runs, errRuns := LoadRuns(filepath.Join(root, runsFile))
-	simulated, errSimulated := os.ReadFile(filepath.Join(root, simulatedFile))
 	document, errDocument := os.ReadFile(filepath.Join(root, documentFile))
-	if err := errors.Join(errSuite, errRuns, errSimulated, errDocument); err != nil {
+	if err := errors.Join(errSuite, errRuns, errDocument); err != nil {
 		return nil, err
 	}
-	results := Results{suite, runs, parseSimulated(string(simulated))}
+	results := Results{suite, runs}
 	filled, err := results.fill(string(document))
-	files := map[string]string{filepath.Join(root, documentFile): filled}
-	for name, svg := range results.Charts() {
-		files[filepath.Join(root, chartFolder, name)] = svg
-	}
-	return files, err
+	return map[string]string{filepath.Join(root, documentFile): filled, filepath.Join(root, chartFile): results.rowChart()}, err
 }
 
 // fill replaces the table in each slot of a document.
@@ -55,15 +45,4 @@ func (r Results) fill(document string) (_ string, err error) {
 		return match[1] + "\n" + table + "\n<!-- end -->"
 	})
 	return filled, err
-}
-
-// parseSimulated passes over headings.
-func parseSimulated(text string) (all []Simulated) {
-	for line := range strings.Lines(text) {
-		var s Simulated
-		if _, err := fmt.Sscan(line, &s.Nodes, &s.Faults, &s.OverFloor, &s.Origin, &s.Messages); err == nil {
-			all = append(all, s)
-		}
-	}
-	return all
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"html"
-	"math"
 	"strings"
 )
 
@@ -56,21 +55,4 @@ type scale struct{ low, high, from, to float64 }
 
 func (s scale) at(value float64) float64 {
 	return s.from + (s.to-s.from)*(min(max(value, s.low), s.high)-s.low)/(s.high-s.low)
-}
-
-// roundScale starts at low and reaches high in a few round steps, which it also returns.
-func roundScale(low, high, from, to float64) (s scale, ticks []float64) {
-	const steps = 6
-	span := max(high-low, 0.01)
-	step := math.Pow(10, math.Floor(math.Log10(span/steps)))
-	for _, factor := range []float64{1, 2, 5, 10} {
-		if span/(step*factor) <= steps {
-			step *= factor
-			break
-		}
-	}
-	for i := range int(math.Ceil(span/step)) + 1 {
-		ticks = append(ticks, math.Round(1e6*(low+float64(i)*step))/1e6)
-	}
-	return scale{low, ticks[len(ticks)-1], from, to}, ticks
 }

@@ -9,9 +9,8 @@ import (
 
 // Results are the runs of a suite.
 type Results struct {
-	Suite     Suite
-	Runs      []Run
-	Simulated []Simulated
+	Suite Suite
+	Runs  []Run
 }
 
 var subjects = []string{Kettle, Baseline, "libtorrent", "http"}

@@ -1,14 +1,17 @@
-# Benchmarks
+# Past benchmarks
+
+This was the page of benchmarks until the data path was redesigned. It has every run from the first version up to 525308ee.
+[The present page](../docs/design/benchmarks.md) has the figures that hold now.
 
 Kettle is judged by the worst wait of any machine for a verified copy, over the physical floor, and
 by the bytes that a site takes from the origin. Every run is of real processes with the default
 configuration, TLS and all verification, on fresh content, and the lab hashes every delivered file.
-[lab.md](../reference/lab.md) defines the measures. [The journal](../../journal/separate-machines.md) has runs on more
+[lab.md](../docs/reference/lab.md) defines the measures. [The journal](separate-machines.md) has runs on more
 than one machine.
 
-![Worst wait over floor for each row](../images/bench-rows.svg)
+![Worst wait over floor for each row](past-benchmarks/bench-rows.svg)
 
-These rows are of the present design, and the README quotes them. Each has three runs on 32 idle AMD EPYC cores, with node data on tmpfs,
+These rows are of e39e2c3. Each has three runs on 32 idle AMD EPYC cores, with node data on tmpfs,
 by `kettle-lab bench run ROW --kettle new=bin/kettle`. libtorrent ran once.
 
 | Row | Worst wait / floor | libtorrent | Origin / size |
@@ -20,7 +23,7 @@ by `kettle-lab bench run ROW --kettle new=bin/kettle`. libtorrent ran once.
 
 **The rest of this page is of earlier builds.** The chart has the latest commit on which each row ran. **Not every row was measured again for this release**, and none on
 its last commit. Among the later changes, c6f5485 alters how leases on the origin are timed, and **every delivery is now hashed again**, which adds
-1 to 9 s to most rows. [The journal](../../journal/what-correctness-cost.md) has the rows that were measured since.
+1 to 9 s to most rows. [The journal](what-correctness-cost.md) has the rows that were measured since.
 
 | Commit | Runs | Rows |
 |---|---|---|
@@ -45,9 +48,9 @@ A cell with several numbers has one for each run, in order; none is left out. Co
 tail, memory, traffic and sockets have only the highest. A row is *met* only if every run was correct
 and within both targets, which are given as (wait, origin). *Correct* marks a row without targets.
 There are two *baselines*: d29f215, the first commit that did the main job, and 4c99ebf, from before the rewrite. Old runs are
-judged by the present targets. [benchmarks/runs.csv](../../benchmarks/runs.csv)
+judged by the present targets. [benchmarks/runs.csv](past-benchmarks/runs.csv)
 holds every run with its seed, and a test keeps the tables and charts true to it.
-[earlier-runs.csv](../../benchmarks/earlier-runs.csv) has the batches of earlier commits, up to O, S, which compares 96fd828 with 0bad69e, and U.
+[earlier-runs.csv](past-benchmarks/earlier-runs.csv) has the batches of earlier commits, up to O, S, which compares 96fd828 with 0bad69e, and U.
 
 A row's name is its command. As root on Linux, with `iproute2`, `python3-libtorrent` and `curl`:
 
@@ -59,7 +62,7 @@ go run ./cmd/kettle-lab run scenarios/cold-60.toml   # one run, with its full re
 ```
 
 Most rows need 32 cores and up to 64 GiB of memory.
-[benchmarks/suite.toml](../../benchmarks/suite.toml) lists the rows and their targets.
+[benchmarks/suite.toml](../benchmarks/suite.toml) lists the rows and their targets.
 
 | Batch | Machine | How |
 |---|---|---|
@@ -139,7 +142,7 @@ slow: without that, a first run of `line-rate-far-hub` took 1.37 times the floor
 `narrow-hub` suffers from sharing the machine with other rows: run as a pair (batch S), 0bad69e took 1.11 to 1.13.
 
 Before batch T, the floors of `busy-week` supposed that each release had the links to itself, which
-[the lab](../reference/lab.md#what-is-measured) no longer does, so its ratios cannot be compared across commits. Its longest wait was
+[the lab](../docs/reference/lab.md#what-is-measured) no longer does, so its ratios cannot be compared across commits. Its longest wait was
 59 s on 6d76ce8, 63 to 77 s on 0bad69e and 69 to 76 s on d29f215.
 
 libtorrent has its torrent before the clock starts and one webseed user in the site,
@@ -148,9 +151,9 @@ in E, where it was given longer. Its full mesh may suit such narrow links badly.
 
 ## Random scenarios
 
-[The sweep](../reference/lab.md#the-sweep) has 60 draws at real sizes and rates. The 50 smaller ones were **simulated** once each on 7e69a4a.
+[The sweep](../docs/reference/lab.md#the-sweep) has 60 draws at real sizes and rates. The 50 smaller ones were **simulated** once each on 7e69a4a.
 The median draw took 1.08 times its floor (target 1.05), 18 took more than 1.2, and the worst 4.63. Most of those start at one holder.
-[The journal](../../journal/the-real-range.md) has the larger draws, and compares four with real processes.
+[The journal](the-real-range.md) has the larger draws, and compares four with real processes.
 
 ## Faults
 
@@ -243,7 +246,7 @@ libtorrent was not run again, so the first three lines below are of 0bad69e. The
 | Hub requests follow files, not nodes | 10 lookups for 10 nodes, 18 for 60, and 24 to 41 for 1,000 | met, though 4c99ebf made 19 for 1,000 |
 
 On an AMD machine, f8471f6 took 0.44 to 0.50 times libtorrent's CPU (batch J of the earlier runs). What remains is the work done on every byte: copies through the kernel, TLS and two hashes
-([the journal](../../journal/one-fast-link.md)). Idle memory grows with the site at the coordinator, which keeps a
+([the journal](one-fast-link.md)). Idle memory grows with the site at the coordinator, which keeps a
 TLS connection to every node.
 
 Below, *tail* runs from the hub's last byte until the last pull exits, so it bounds the time from
@@ -301,7 +304,7 @@ an otherwise idle virtual machine of 32 AMD EPYC cores that ran both ends. They 
 | 8 GiB in 16 shards, ext4 | `--holders 1 --against plain,direct --dir /var/tmp` | 2.74 2.90 3.09 | plain: 2.20 1.91 2.00 | 1.45 | 60 |
 
 The target of 1.1 times the disk's own time is for a release larger than memory, which was not run.
-[The journal](../../journal/a-late-machine-at-full-speed.md) has the profile and the designs that lost.
+[The journal](a-late-machine-at-full-speed.md) has the profile and the designs that lost.
 
 When the node's own link is the limit, a file is sealed 0.1 to 0.2 s after its last piece (`scenarios/slow-pair.toml` and
 `slow-nodes.toml`; daemons log it as `since_last_piece`).
@@ -321,7 +324,7 @@ time. Here the release is 2 GiB from one holder, and the job's speed is given ov
 The work of `site-1000`, in sites of each size. Only the largest was run again, so the chart joins different commits and machines:
 0bad69e and d29f215 up to 300 nodes, and 6d76ce8 and 4c99ebf at 1,000.
 
-![Wait, CPU and the coordinator's CPU from 10 to 1,000 nodes](../images/bench-sweep.svg)
+![Wait, CPU and the coordinator's CPU from 10 to 1,000 nodes](past-benchmarks/bench-sweep.svg)
 
 <!-- table sweep sweep site-1000 -->
 
@@ -352,16 +355,16 @@ CPU per GiB is higher here than in `cold-60`, since a node's fixed costs are spr
 48 MiB. In sites above 256 nodes the lab gives each node one thread. Plain HTTP waits as many floors as
 there are nodes, and is left off the chart.
 
-Beyond 1,000 nodes there is only [simulation](simulation.md), which runs the real decisions and has
+Beyond 1,000 nodes there is only [simulation](../docs/design/simulation.md), which runs the real decisions and has
 no processors to run short of. This is `kettle-lab sim scale` at commit 0bad69e, which takes about eight
-minutes and needs some 35 GB; its output is in [benchmarks/simulated.txt](../../benchmarks/simulated.txt).
+minutes and needs some 35 GB; its output is in [benchmarks/simulated.txt](past-benchmarks/simulated.txt).
 
-![Simulated wait and coordinator messages from 10 to 10,000 nodes](../images/bench-simulated.svg)
+![Simulated wait and coordinator messages from 10 to 10,000 nodes](past-benchmarks/bench-simulated.svg)
 
 ## Large files
 
 These show correctness and memory. Each ran once on 0bad69e, without a baseline, and was not run again. In the `shared` runs the machine decided the speed. All but `huge-file` are on
-[deduplicating storage](../reference/lab.md#more-copies-than-the-machine-has-room-for).
+[deduplicating storage](../docs/reference/lab.md#more-copies-than-the-machine-has-room-for).
 
 <!-- table large large -->
 
@@ -388,11 +391,11 @@ These show correctness and memory. Each ran once on 0bad69e, without a baseline,
   both pulls ended within 0.31 s of the hub's last byte.
 - **140 GB**, of content that repeats every 1,028 MiB. In the latest run both pulls ended within 1.2 s of the hub's last byte, at 1.004 times
   the floor, and the daemons peaked at 33 MiB. The first two runs had long tails. In the first the swarm fell behind the hub and
-  [filled the file at random](../../journal/filling-in-order.md), which is fixed. The second shared its machine with 1,000 daemons, and what it lost was not traced.
+  [filled the file at random](filling-in-order.md), which is fixed. The second shared its machine with 1,000 daemons, and what it lost was not traced.
 - **The same with node links of 200 MB/s**, below the origin's, still has a tail. The hash then has to read pieces back at several
   times the link's rate. With 30 GB the two nodes ended 3.6 and 2.7 s after their last pieces. With 140 GB it was 9.5 and 6.9 s,
   and 1.057 times the floor (434b4a0). On the overloaded machine (112f3f4) it had been 310 and 72 s. These runs are not in the data file, and came before
-  [the change that shortens this tail](../../journal/filling-in-order.md#roaming-has-to-stop-2027-01-05).
+  [the change that shortens this tail](filling-in-order.md#roaming-has-to-stop-2027-01-05).
 - **1,000 nodes and 500 MB**, at 400 KiB/s: all 1,000 copies, 466 GiB, were right, for one origin copy
   and 1.002 times the floor. The last pull ended 1.8 s after the hub's last byte, and a daemon and its pull took up to 62 MiB. The failed run was at 1 MiB/s.
 - **1,000 nodes and 2 GB**, at 1 MiB/s: all 1,000 copies, 1.8 TiB, were read back and were right, for 1.002 origin copies and 1.004 times the floor.
@@ -406,4 +409,4 @@ These show correctness and memory. Each ran once on 0bad69e, without a baseline,
     yet returned, and 4 for the collector. What it has beyond any other node goes with its thousand TLS sessions. A
     pull adds 15, of which 9 is the same program counted again. Profiling was on, and two daemons were asked for a profile.
   - Seven attempts before that failed or were stopped, and only the first left a line of data. Four were on the lab's first volume,
-    on XFS, which the first 140 GB run and the first two 500 MB runs also used. [The journal](../../journal/more-copies-than-room.md) has them all.
+    on XFS, which the first 140 GB run and the first two 500 MB runs also used. [The journal](more-copies-than-room.md) has them all.
