@@ -2,8 +2,8 @@
 # Measures two commits beside libtorrent, adds the runs to benchmarks/runs.csv
 # and redraws docs/design/benchmarks.md. Further arguments go to `kettle-lab bench run`.
 #
-#   sudo benchmarks/run.sh d29f215 HEAD                 # every row: about two hours
-#   sudo benchmarks/run.sh d29f215 HEAD cold-60 sweep   # one row and one group
+#   sudo benchmarks/run.sh 1e4ae05 HEAD                 # every row: about two hours
+#   sudo benchmarks/run.sh 1e4ae05 HEAD cold-60 sweep   # one row and one group
 set -eu
 [ $# -ge 2 ] || { echo "usage: $0 BASELINE COMMIT [ROW|GROUP|FLAG]..." >&2; exit 2; }
 cd "$(dirname "$0")/.."

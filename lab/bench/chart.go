@@ -16,7 +16,7 @@ func (r Results) latest(row, subject string) []Run {
 // rowChart has a dot for each run of each row that aims near the floor.
 func (r Results) rowChart() string {
 	const width, left, top, pitch, limit = 760, 190, 56, 26, 1.7
-	rows := where(r.Suite, func(row Row) bool { return row.Wait >= 1 })
+	rows := where(r.Suite, func(row Row) bool { return row.Wait >= 1 && len(r.of(row.Name, Kettle)) > 0 })
 	bottom := top + pitch*float64(len(rows))
 	c, x := newCanvas(width, bottom+30), scale{1, limit, left, width - 30}
 	c.text(16, 20, "start", ink, "Worst wait / floor, with a dot for each run. Left is better; what lies beyond the scale is drawn at its end.")
