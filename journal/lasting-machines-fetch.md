@@ -17,3 +17,8 @@ file would need four rounds of requests, and a lease is at most an eighth of the
 The changes to the swarm made 14 schedules of 60 late where ten weak uploaders ask first, against 3 or 4 before. Pieces that only slow members held were fetched again in
 batches, each after its own wait of some seconds, and the last batch began after everything else was done. Once one batch is overdue, further pieces now join it at once.
 One schedule of 60 is then late, and the mean of the worst waits fell from 19.0 s to 17.5 s.
+
+## On real daemons
+
+On 3e8f06a2, 900 of 1,000 daemons fell silent half way through a release of 8 MiB, and were replaced. The floor is 8 s, and each figure is one run on 32 idle cores. Unmarked, with the coordinator among them, the survivors' worst wait was 25.3 s, for 1.18 copies.
+With `--spot` on all but the three seeds, which stayed, it was 22.1 s, for 1.00. On 525308ee those were 36 s and 70 s.
