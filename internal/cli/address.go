@@ -48,7 +48,7 @@ func locate(ctx context.Context, node local.Client, settings config.Settings, gi
 // credentialFor returns the credential for an address. The token, if set, is from --token, and stands for the user's own
 // wherever that would be used.
 func credentialFor(address source.Address, token string) *origin.Credential {
-	if kind := address.Origin(); token != "" && (kind == source.HubOrigin || kind == source.NoOrigin) {
+	if token != "" && address.Origin().TakesHubToken() {
 		return origin.FixedCredential(token)
 	}
 	return origin.CredentialFor(address)

@@ -109,7 +109,7 @@ func runKeep(cmd *cobra.Command, opts keepOptions, argument string) (err error) 
 	}
 	r.Order.Sites, r.Order.Selector, r.Order.Hosts = opts.selection.Sites, opts.selection.Selector, opts.selection.Hosts
 	r.Since, r.Everywhere = time.Duration(opts.since), r.End && !opts.selection.Any() && !opts.all
-	if r.Order.Single().Origin() != source.S3Origin {
+	if r.Order.Single().Origin().TakesHubToken() {
 		r.Token = origin.Token()
 	}
 	switch err := r.Order.Check(); {

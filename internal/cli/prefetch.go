@@ -228,7 +228,7 @@ func (p *prefetcher) expand(ctx context.Context, prefix string) error {
 
 func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err error) {
 	var token string
-	if p.target.Origin() != source.S3Origin {
+	if p.target.Origin().TakesHubToken() {
 		token = origin.Token()
 	}
 	err = p.withDaemon(ctx, func(daemon local.Client) error {

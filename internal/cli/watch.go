@@ -75,7 +75,7 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	switch w.address, err = opts.hub.parse(argument); {
 	case err != nil:
 		return err
-	case w.address.Origin() != source.HubOrigin && w.address.Origin() != source.S3Origin || w.address.Path != "" || w.address.NamesCommit():
+	case !w.address.Origin().HasVersions() || w.address.Path != "" || w.address.NamesCommit():
 		return errcode.New(errcode.Invalid, "%s has no versions to watch; give a published name, a branch or an s3:// prefix", w.address.Target)
 	case opts.interval < wire.MinInterval || opts.linger < 0 || opts.timeout < 0:
 		return errcode.New(errcode.Invalid, "--interval must be at least %s, and --linger and --timeout cannot be negative", wire.MinInterval)

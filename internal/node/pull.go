@@ -259,7 +259,7 @@ func (p *pull) want() {
 // reader returns the private repository that has let the caller in, or zero. A bucket is none, since it may let a caller
 // read some of its objects and not others.
 func (p *pull) reader() access.Owner {
-	if p.listing.Private && p.listing.Origin() == source.HubOrigin {
+	if p.listing.Private && p.listing.Origin().HasRevisions() {
 		return p.permit.Source()
 	}
 	return access.Owner{}

@@ -101,7 +101,7 @@ func (l Listing) Commits() []Target {
 // Permissions returns the targets that the origin must go on allowing while the listing's files are fetched. A
 // presigned URL has none: as at the store itself, a download that began in time outlasts its signature.
 func (l Listing) Permissions() []Target {
-	if l.Origin() == S3Origin {
+	if kind := l.Origin(); kind.HasAccessRules() && !kind.HasRevisions() {
 		return []Target{l.Target()}
 	}
 	return l.Commits()

@@ -33,9 +33,10 @@ type Target struct {
 // of one target give equal values, and a presigned URL loses its signature. Its errors are of kind
 // errcode.Invalid.
 func ParseTarget(text string) (Target, error) {
-	if scheme, rest, ok := strings.Cut(text, "://"); ok && strings.EqualFold(scheme, "s3") {
-		return parseS3(rest)
-	} else if ok {
+	if scheme, rest, ok := strings.Cut(text, "://"); ok {
+		if kind := kindByScheme(strings.ToLower(scheme) + "://"); kind != NoOrigin {
+			return originKinds[kind].parse(rest)
+		}
 		url, err := NormalizeURL(text)
 		url, _ = cutSignature(url)
 		return Target{URL: url}, err

@@ -160,7 +160,7 @@ type OutlinedFile struct {
 
 // Valid reports whether peers will accept the order.
 func (o Order) Valid() bool {
-	if o.Objects != "" && (o.Target.ID.IsZero() || o.Pinned().Origin() != source.S3Origin || !short(o.Objects)) {
+	if o.Objects != "" && (o.Target.ID.IsZero() || !o.Pinned().Origin().HasPrefixes() || !short(o.Objects)) {
 		return false
 	}
 	target, err := source.ParseTarget(o.Target.String())

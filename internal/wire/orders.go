@@ -49,7 +49,7 @@ func (o StandingOrder) Check() error {
 		return err
 	case o.Newest < 1 || o.Newest > MaxNewest:
 		return errcode.New(errcode.Invalid, "--newest must be from 1 to %d", MaxNewest)
-	case o.Newest > 1 && o.Single().Origin() == source.S3Origin:
+	case o.Newest > 1 && o.Single().Origin().HasPrefixes():
 		return errcode.New(errcode.Invalid, "an object store has only its present version, so --newest must be 1")
 	case o.Interval < MinInterval:
 		return errcode.New(errcode.Invalid, "--interval must be at least %s", MinInterval)
@@ -128,10 +128,10 @@ type Snapshot struct {
 // SnapshotOf returns the version that a target's listing is of.
 func SnapshotOf(target source.Target, l source.Listing) Snapshot {
 	v := Snapshot{Target: target, Taken: l.Taken, Private: l.Private}
-	switch target.Origin() {
-	case source.HubOrigin:
+	switch kind := target.Origin(); {
+	case kind.HasRevisions():
 		v.Commit = l.Commit
-	case source.S3Origin:
+	case kind.HasPrefixes():
 		v.Commit = l.ObjectsSum().String()
 	}
 	return v
@@ -140,7 +140,7 @@ func SnapshotOf(target source.Target, l source.Listing) Snapshot {
 // Order returns the order to get some files of the version. It has no ID, and selects every machine.
 func (v Snapshot) Order(include, exclude []string) Order {
 	o := Order{Target: v.Target, Commit: v.Commit, Taken: v.Taken, Private: v.Private, Include: include, Exclude: exclude}
-	if v.Target.Origin() == source.S3Origin {
+	if v.Target.Origin().HasPrefixes() {
 		sum, _ := manifest.ParseHash(v.Commit) // No listing has the zero sum.
 		o.Objects, o.Target, o.Commit = v.Target.URL, source.Target{ID: sum}, ""
 	}

@@ -50,7 +50,7 @@ func parseVolume(r *spec.NodePublishVolumeRequest) (v volume, err error) {
 	if err != nil {
 		return v, err
 	}
-	if v.address.Origin() == source.S3Origin {
+	if kind := v.address.Origin(); kind.HasAccessRules() && !kind.TakesHubToken() { // A pod must not get the driver's own login.
 		return v, errors.New("a volume cannot name S3; use a presigned URL, or `kettle add` the files and give their identifier")
 	}
 	// A Secret that was made from a file often ends in a newline.

@@ -36,7 +36,7 @@ func InheritedNames() (Names, error) {
 
 // Commit returns what a target means, or nothing if that is for its origin to say.
 func (n Names) Commit(t source.Target) string {
-	if t.Origin() != source.HubOrigin || t.NamesCommit() {
+	if !t.Origin().HasRevisions() || t.NamesCommit() {
 		return ""
 	}
 	if commit, ok := n[nameOf(t.Repo, t.Revision)]; ok {

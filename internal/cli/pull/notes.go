@@ -34,7 +34,7 @@ func doubtIn(resolved local.Resolved, plan Plan) string {
 // NoDigestNote tells the user which files an object store has no SHA-256 for. It is empty if there are none.
 func NoDigestNote(target source.Target, files []source.Entry) string {
 	bare := withoutDigest(files)
-	if target.Origin() != source.S3Origin || len(bare) == 0 {
+	if !target.Origin().HasPrefixes() || len(bare) == 0 {
 		return ""
 	}
 	which := bare[0]

@@ -17,7 +17,7 @@ import (
 // narrow limits the pull to the request's path. Only the listing shows whether that is a file or a folder. A file is
 // delivered alone under its base name, as from any other URL. A folder's files keep their paths in the repository.
 func (p *Pull) narrow(remote *local.Pull) error {
-	p.request.oneObject = p.request.Target.Origin() == source.S3Origin && remote.Listing.Commit == ""
+	p.request.oneObject = p.request.Target.Origin().HasPrefixes() && remote.Listing.Commit == ""
 	path := p.request.Path
 	if path == "" {
 		return nil
@@ -81,12 +81,8 @@ func (r Request) explainMismatch(err error) error {
 // hasDigest reports whether there is a digest to check each file against: the origin's, an identifier, or one in the
 // URL. Without one, the bytes rest on the server's word.
 func (r Request) hasDigest(files []source.Entry) bool {
-	switch r.Target.Origin() {
-	case source.HTTPOrigin:
+	if r.Target.Origin() == source.HTTPOrigin { // Its key may be the SHA-256 of whatever was downloaded.
 		return !r.SHA256.IsZero()
-	case source.S3Origin:
-		return len(withoutDigest(files)) == 0
-	default:
-		return true
 	}
+	return r.Target.Origin().HasDigests() || len(withoutDigest(files)) == 0
 }

@@ -44,7 +44,7 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 		return Preview{}, err
 	}
 	preview := Preview{Folder: d.dir(), Remembered: remote.Remembered}
-	if remote.Listing.Origin() == source.HubOrigin {
+	if remote.Listing.Origin().HasRevisions() {
 		preview.Commit = remote.Listing.Commit
 	}
 	for _, e := range files {

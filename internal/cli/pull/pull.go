@@ -357,7 +357,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		}
 	}
 	p.plan = Plan{Target: p.request.Target, Remembered: resolved.Remembered, Files: files}
-	if resolved.Listing.Origin() == source.HubOrigin {
+	if resolved.Listing.Origin().HasRevisions() {
 		p.plan.Commit = resolved.Listing.Commit
 	}
 	p.planned = make(map[string]source.Key, len(files))

@@ -73,7 +73,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 
 // sourceName returns what a folder's record calls the source of a pull. Pulls of one name are revisions of each other.
 func sourceName(target source.Target) string {
-	if target.Origin() == source.S3Origin {
+	if target.Origin().HasPrefixes() {
 		return strings.TrimSuffix(target.URL, "/")
 	}
 	return target.Repo

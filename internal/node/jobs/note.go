@@ -43,7 +43,7 @@ func (n Note) End(failure error) {
 // releaseNumber is the same on every node of the fleet, and means nothing outside it.
 func (c *Worker) releaseNumber(target source.Target, l source.Listing) uint64 {
 	name := fmt.Sprintln("release", l.Repo, l.Commit)
-	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
+	if !l.Origin().HasRevisions() && len(l.Files) > 0 {
 		name = fmt.Sprintln("release", target, l.Files[0].Key) + l.Commit
 	}
 	sum := c.cfg.Fingerprint(name)

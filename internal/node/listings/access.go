@@ -44,10 +44,10 @@ const (
 func (s *Service) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	for began := time.Now(); ; {
-		switch target.Origin() {
-		case source.NoOrigin:
+		switch kind := target.Origin(); {
+		case kind == source.NoOrigin:
 			listing, remembered, err = s.resolveID(ctx, target, token, waiting)
-		case source.HubOrigin:
+		case kind.HasRevisions():
 			listing, remembered, err = s.resolveRepo(ctx, target, token, waiting)
 		default:
 			listing, remembered, err = s.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
@@ -63,7 +63,7 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, token strin
 	}
 }
 
-// resolveURL resolves a target at an origin other than the hub. Callers with different credentials do not share
+// resolveURL resolves a target that has no revisions. Callers with different credentials do not share
 // lookups, so the origin checks each credential itself, even if the site has the files already.
 func (s *Service) resolveURL(ctx context.Context, target source.Target, token string, need freshness, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
@@ -76,9 +76,9 @@ func (s *Service) resolveURL(ctx context.Context, target source.Target, token st
 	case err == nil:
 		s.gate.allowed(listing, q.Credential, remembered)
 		return listing, remembered, nil
-	case errcode.Is(err, errcode.FileNotFound), target.Origin() == source.S3Origin && errcode.Is(err, errcode.RepoNotFound):
+	case errcode.Is(err, errcode.FileNotFound), target.Origin().HasPrefixes() && errcode.Is(err, errcode.RepoNotFound):
 		q.Refusal = wire.RevisionRefused
-	case target.Origin() == source.S3Origin && refusalIn(err, token) == wire.TokenInvalid:
+	case target.Origin().HasAccessRules() && refusalIn(err, token) == wire.TokenInvalid:
 		q.Refusal = wire.TokenInvalid
 	case errcode.Is(err, errcode.Denied) && (q.Credential != Credential{} || !target.Confined):
 		// A confined caller may have been refused by this node, which says nothing about other callers without a token.

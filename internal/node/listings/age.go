@@ -32,11 +32,11 @@ func (f freshness) accepts(answer *wire.Answer) bool {
 	switch {
 	case f.renewal || answer.Remembered || q.OfPins():
 	case answer.Ownership != nil && len(answer.Ownership.Owned) > 0:
-	case q.Target.Origin() == source.S3Origin:
+	case q.Target.Origin().HasPrefixes():
 		allowed = 0 // A folder has no commits, so an earlier look may have seen half of an upload.
 	case q.OfMemory() && answer.Listing == nil:
 		allowed = 0 // The files may have just been added.
-	case q.Target.Origin() == source.HubOrigin && !q.Target.NamesCommit() && !f.repeated &&
+	case q.Target.Origin().HasRevisions() && !q.Target.NamesCommit() && !f.repeated &&
 		age(answer.Asked) > staleOnArrival:
 		return false
 	}

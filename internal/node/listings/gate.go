@@ -71,7 +71,7 @@ func anyoneAt(target source.Target) access.Caller { return callerOf(target, Cred
 // revisionOf returns the caller who is refused once a revision, a URL or a prefix of one store is gone.
 func revisionOf(q wire.Question) access.Caller {
 	switch {
-	case q.Target.Origin() == source.HubOrigin:
+	case q.Target.Origin().HasRevisions():
 		return access.Caller{Name: source.OwnerOf(strings.ToLower(q.Target.Repo) + "@" + q.Target.Revision)}
 	case q.Realm != "": // No URL has a line break.
 		return access.Caller{Name: source.OwnerOf(q.Target.URL + "\n^store " + q.Realm)}
@@ -91,7 +91,7 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 	case remembered:
 	case l.Private:
 		g.warn(g.ledger.Grant(caller, access.Grant{Scope: l.Scope(), At: l.Allowed}))
-		if l.Origin() == source.HubOrigin { // A signed URL does not imply that the file is closed to others.
+		if l.Origin().HasRevisions() { // A signed URL does not imply that the file is closed to others.
 			g.closeToAll(l.Target(), l.Allowed)
 		}
 	default:

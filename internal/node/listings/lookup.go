@@ -87,7 +87,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	open.busy = true
 	ctx, cancel := context.WithCancel(r.loop.Context())
 	open.detach = context.AfterFunc(open.ctx, cancel)
-	if q.Target.Origin() == source.HubOrigin && r.lookups < maxDetached {
+	if q.Target.Origin().HasRevisions() && r.lookups < maxDetached {
 		open.detach()
 	}
 	detach := open.detach
@@ -96,7 +96,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	r.loop.Work(func() {
 		answer, downloaded := r.askOrigin(ctx, q, open.token, known, func() { r.awaitLeave(ctx, q, open) })
 		var correction *wire.Correction
-		if q.Target.Origin() == source.HubOrigin && answer.Listing != nil {
+		if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
 			answer.Handed = known != nil && known == m.Confirmed && known.Commit == correction.Commit
 		}
@@ -119,7 +119,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 					r.save(q, *answer.Listing)
 				}
 			}
-			if open.ctx.Err() != nil && ctx.Err() == nil && q.Target.Origin() == source.HubOrigin {
+			if open.ctx.Err() != nil && ctx.Err() == nil && q.Target.Origin().HasRevisions() {
 				r.lookups++
 				r.loop.Work(func() {
 					r.unheard(answer, open.token)

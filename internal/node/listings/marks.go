@@ -55,7 +55,7 @@ func (g *gate) importing(ctx context.Context, owners ...access.Owner) context.Co
 // closeFiles makes private the files of a repository that has been public until now. Those that are also in a pin, or have
 // been delivered from some other public source, stay as they are.
 func (g *gate) closeFiles(opened []catalog.Item) {
-	opened = slices.DeleteFunc(slices.Clone(opened), func(item catalog.Item) bool { return item.Origin() != source.HubOrigin })
+	opened = slices.DeleteFunc(slices.Clone(opened), func(item catalog.Item) bool { return !item.Origin().HasRevisions() })
 	if len(opened) == 0 {
 		return
 	}

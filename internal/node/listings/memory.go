@@ -99,7 +99,7 @@ func (g *gate) searchBy(target source.Target, offers func(catalog.Item) bool, wi
 // have lost a refusal, a public one needs a yes since then, unless its files show that it has never been closed.
 func (g *gate) offersByName(item catalog.Item, q wire.Question) bool {
 	if item.Private {
-		return q.Credential != Credential{} || item.Origin() != source.HubOrigin
+		return q.Credential != Credential{} || !item.Origin().HasRevisions()
 	}
 	last := g.ledger.Standing(anyoneAt(q.Target))
 	if last.Refused || !last.At.IsZero() || !g.ledger.Doubted() {
@@ -197,7 +197,7 @@ func isOf(item catalog.Item, r inventory.Release) bool {
 		_, has := r.Paths[item.Files[0].Key]
 		return has && r.Name == source.WithoutDigest(item.URL)
 	}
-	return item.Origin() == source.HubOrigin && r.Name == item.Repo && r.Version == item.Commit
+	return item.Origin().HasRevisions() && r.Name == item.Repo && r.Version == item.Commit
 }
 
 func sameVersion(a, b source.Listing) bool {

@@ -36,19 +36,18 @@ func (p *Permit) CheckOutdated(files []status.File) error {
 // outdated returns why the listing can no longer be fetched from the origin, if that is so, given why a file waits.
 func (p *Permit) outdated(waiting string) error {
 	commit := p.listing.Target()
-	switch p.question.Target.Origin() {
-	case source.HTTPOrigin:
+	switch kind := p.question.Target.Origin(); {
+	case kind == source.HTTPOrigin:
 		// Without an ETag the lookup is the download, and no piece can be fetched by itself.
 		if !p.listing.Locate(p.listing.Files[0]).HasOrigin() && strings.HasSuffix(waiting, wire.NoSourceLeft) {
 			return errcode.New(errcode.Changed, "the node that downloaded the file has gone, and the server gives no ETag to resume by")
 		}
-	case source.HubOrigin:
+	case kind.HasRevisions():
 		// Every fetch asks about its commit now and then, to renew its access.
 		since := min(time.Since(p.began), accessLimit)
 		if p.service.gate.refusals.has(p.key(commit), since) && !p.Pinned() {
 			return errcode.New(errcode.Changed, "the hub no longer has commit %s, and no node that answers has the rest of it", commit.Revision)
 		}
-	default:
 	}
 	return nil
 }

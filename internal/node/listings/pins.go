@@ -103,7 +103,7 @@ func aliasesIn(err error) []wire.Alias {
 
 // pinnedAlias returns what a branch or a tag last meant on this node, if that commit has ever been pinned.
 func (g *gate) pinnedAlias(target source.Target) []wire.Alias {
-	if target.Origin() != source.HubOrigin || target.NamesCommit() {
+	if !target.Origin().HasRevisions() || target.NamesCommit() {
 		return nil
 	}
 	listing, known := g.catalog.Search(target, func(catalog.Item) bool { return true })
@@ -189,10 +189,10 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 	group.SetLimit(pinsAtOnce)
 	for _, pin := range pins {
 		target, err := source.ParseTarget(pin.Name)
-		if kind := target.Origin(); err != nil || pin.Private || kind != source.HubOrigin && kind != source.HTTPOrigin {
+		if err != nil || pin.Private || target.Origin() == source.NoOrigin {
 			continue
 		}
-		if target.Origin() == source.HTTPOrigin {
+		if !target.Origin().HasRevisions() {
 			group.Go(func() error { s.announcePin(ctx, target, ""); return nil })
 			continue
 		}
@@ -238,7 +238,7 @@ func (s *Service) announceCommit(ctx context.Context, commit source.Target) {
 
 // noteSaved announces a revision that has turned out to name a commit that this node has pinned.
 func (s *Service) noteSaved(target source.Target) {
-	if target.Origin() != source.HubOrigin || s.gate.heardOfPin(target) {
+	if !target.Origin().HasRevisions() || s.gate.heardOfPin(target) {
 		return
 	}
 	if _, pinned := s.gate.pinned(target); !pinned {

@@ -134,7 +134,7 @@ func (s *Service) resolveAgain(ctx context.Context, listing source.Listing, comm
 	switch {
 	case listing.Partial:
 		current, _, err = s.ResolveFile(ctx, commit, listing.Files[0].Path, token)
-	case commit.Origin() == source.HubOrigin:
+	case commit.Origin().HasRevisions():
 		current, _, err = s.resolveRepo(ctx, commit, token, waiting)
 	default:
 		current, _, err = s.resolveURL(ctx, commit, token, freshness{since: began, renewal: true}, waiting)
@@ -173,10 +173,9 @@ func (p *Permit) excusable() bool {
 	})
 }
 
-// NoteRefusal reports it if the hub or a store has refused the pull's own token a private file, just as if it had refused a lookup.
+// NoteRefusal reports it if the origin has refused the pull's own token a private file, just as if it had refused a lookup.
 func (p *Permit) NoteRefusal(ctx context.Context, own *errcode.Error) {
-	if origin := p.listing.Origin(); !p.listing.Private || origin != source.HubOrigin && origin != source.S3Origin ||
-		own == nil || own.Local || !revokes(own, p.token) {
+	if !p.listing.Private || !p.listing.Origin().HasAccessRules() || own == nil || own.Local || !revokes(own, p.token) {
 		return
 	}
 	q := p.service.question(p.listing.Target(), p.token)

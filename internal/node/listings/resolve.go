@@ -16,7 +16,7 @@ func (s *Service) question(target source.Target, token string) wire.Question {
 		token = "" // The hub's token is never sent to a bare server.
 	}
 	q := wire.Question{Target: target, Credential: CredentialOf(token)}
-	if target.Origin() == source.S3Origin {
+	if target.Origin().HasPrefixes() {
 		q.Realm = source.RealmOf(s.cfg.Origin.Owner(target, token))
 	}
 	if token != "" || q.Realm != "" {

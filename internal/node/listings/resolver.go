@@ -117,7 +117,7 @@ func (r *resolver) Answered(answer *wire.Answer) {
 	for _, a := range open.askers {
 		a.answer <- answer
 	}
-	if open.busy && answer.Remembered && answer.Listing != nil && answer.Question.Target.Origin() == source.HubOrigin &&
+	if open.busy && answer.Remembered && answer.Listing != nil && answer.Question.Target.Origin().HasRevisions() &&
 		(answer.Listing.Private || r.lookups < maxOvertaken) {
 		open.detach()
 	}

@@ -29,7 +29,7 @@ type Caller struct {
 // NameOf returns the Caller.Name of a target's repository or URL, however that is spelt.
 func NameOf(target source.Target) Owner {
 	address := source.WithoutDigest(target.URL)
-	if target.Origin() == source.S3Origin {
+	if target.Origin().HasPrefixes() {
 		address = strings.TrimSuffix(target.URL, "/")
 	}
 	return source.OwnerOf(strings.ToLower(target.Repo) + address)

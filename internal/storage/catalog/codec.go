@@ -70,7 +70,7 @@ func (r record) check() error {
 	switch {
 	case !slices.IsSortedFunc(l.Files, byPath):
 		return errors.New("the files are out of order")
-	case l.Origin() != source.S3Origin && (l.Repo == "") != (l.Commit == ""):
+	case !l.Origin().HasPrefixes() && (l.Repo == "") != (l.Commit == ""):
 		return errors.New("a repository and its commit go together")
 	}
 	_, err := l.Taken.MarshalJSON()

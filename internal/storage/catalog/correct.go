@@ -22,7 +22,7 @@ func (r record) isFrom(hub string) bool { return r.Hub == "" || r.Hub == hub }
 // commit differ then one is false, and their union would be false too. Only a part of what the same hub listed before
 // can be merged.
 func (r record) replaces(stored record) bool {
-	if r.Listing.Origin() != source.HubOrigin || len(r.Revisions) == 0 {
+	if !r.Listing.Origin().HasRevisions() || len(r.Revisions) == 0 {
 		return false
 	}
 	if stored.Hub != r.Hub {

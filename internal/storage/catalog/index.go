@@ -45,7 +45,7 @@ func (r record) address() address {
 	for _, commit := range l.Requires {
 		identity = fmt.Appendf(identity, " %q", commit)
 	}
-	if len(r.Revisions) == 0 || l.Origin() != source.HubOrigin {
+	if len(r.Revisions) == 0 || !l.Origin().HasRevisions() {
 		for _, file := range l.Files {
 			identity = fmt.Appendf(identity, " %q %s", file.Path, file.Key)
 		}

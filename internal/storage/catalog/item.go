@@ -92,7 +92,7 @@ func (c *Catalog) Public(target source.Target) (items []Item) {
 func (c *Catalog) CommitOf(owner source.Owner, key source.Key) (source.Target, bool) {
 	for _, found := range c.matching(func(s summary) bool { return s.owner == owner }) {
 		item, ok := c.item(found.at)
-		if ok && item.Origin() == source.HubOrigin && slices.ContainsFunc(item.Files, func(e source.Entry) bool { return e.Key == key }) {
+		if ok && item.Origin().HasRevisions() && slices.ContainsFunc(item.Files, func(e source.Entry) bool { return e.Key == key }) {
 			return item.Target(), true
 		}
 	}

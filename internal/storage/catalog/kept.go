@@ -74,7 +74,7 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 			best, found = l, true
 		}
 	}
-	if found && target.Origin() == source.HubOrigin {
+	if found && target.Origin().HasRevisions() {
 		best.Files = c.withRootsByIdentifier(best)
 	}
 	return best, found

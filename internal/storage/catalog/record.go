@@ -37,7 +37,7 @@ type record struct {
 
 // revisionOf returns the key of a repository or URL target in record.Revisions.
 func revisionOf(target source.Target) string {
-	if target.Origin() != source.HubOrigin {
+	if !target.Origin().HasRevisions() {
 		return ""
 	}
 	return cmp.Or(target.Revision, "main")

@@ -65,7 +65,7 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 		r.Paths[e.Key] = e.Path
 	}
 	r.Repeats = len(r.Paths) < len(l.Files)
-	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
+	if !l.Origin().HasRevisions() && len(l.Files) > 0 {
 		address := source.WithoutDigest(l.URL) // A digest that the URL states is its version.
 		r.Name, r.Version, r.Revisions = cmp.Or(address, l.Files[0].Path), id.String(), nil
 		if l.URL != "" {
