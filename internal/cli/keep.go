@@ -47,9 +47,9 @@ lose their disks or change their labels follow by themselves.
 
 With no target, list the orders, and the machines that are behind.
 
-TARGET is a repository or a branch, a published name, an s3:// prefix or an
-identifier. As ORG/ or 'ORG/NAME-*' it is each repository that appears from now on.
-Giving the same target and machines again changes that order.
+TARGET is a repository or a branch, a published name, an oci:// tag, an s3://
+prefix or an identifier. As ORG/ or 'ORG/NAME-*' it is each repository that appears
+from now on. Giving the same target and machines again changes that order.
 
 Only root and the daemon's user may give an order. Your token only checks that the
 target exists: for a private one, each selected machine uses its daemon's own.

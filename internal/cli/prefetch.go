@@ -36,7 +36,7 @@ type prefetchOptions struct {
 func newPrefetchCommand() *cobra.Command {
 	var opts prefetchOptions
 	cmd := &cobra.Command{
-		Use:   "prefetch [datasets/]ORG/NAME[@REV] | s3://BUCKET/PREFIX | ID",
+		Use:   "prefetch [datasets/]ORG/NAME[@REV] | s3://BUCKET/PREFIX | oci://HOST/REPO[:TAG] | ID",
 		Short: "Get a release onto many machines",
 		Long: `Have the daemons of many machines get one commit of a repository, so that a pull
 there finds it at once. Show their progress, and name those that hold it up.
@@ -51,8 +51,8 @@ With --follow, the target may also be an organisation, as ORG/ or 'ORG/NAME-*'.
 Each repository that appears there is prefetched, and so are its later commits.
 
 Only root and the daemon's user may run it. Your token is not sent to other
-machines: for a private repository, each daemon uses its own. For s3://, each
-daemon uses its own AWS settings and credentials, and yours are not used.`,
+machines: for a private repository, each daemon uses its own. For s3:// and
+oci://, each daemon uses its own settings and credentials, and yours are not used.`,
 		Example: `  kettle prefetch org/model --site paris
   kettle prefetch org/model@v2 --label 'gpu=h100|b200' --exclude 'original/'
   kettle prefetch org/model@nightly --all --follow

@@ -45,7 +45,7 @@ func newPullCommand() *cobra.Command {
 	var opts fetchOptions
 	var dryRun bool
 	cmd := &cobra.Command{
-		Use:     "pull [datasets/]ORG/NAME[@REV] [FILE]... | URL | s3://BUCKET/PREFIX | ID",
+		Use:     "pull [datasets/]ORG/NAME[@REV] [FILE]... | URL | s3://BUCKET/PREFIX | oci://HOST/REPO[:TAG] | ID",
 		Aliases: []string{"download"},
 		Short:   "Get a verified copy of a repository or a file",
 		Long: `Get a repository from the hub, a file from any HTTP server, or a file or release
@@ -54,6 +54,9 @@ from peers by its identifier. Print the resulting path.
 A URL of the hub, or hf://ORG/NAME[@REV][/PATH], names a repository or a part of
 one. Any other URL is checked only if it ends in sha256:HEX or #sha256=HEX.
 Presigned URLs of one object share a download, and signatures are never shown.
+
+oci://HOST/REPO:TAG, or @sha256:DIGEST, is an artifact in a registry with one file
+in each layer. The login is the one that "docker login" or "oras login" saved.
 
 s3://BUCKET/PREFIX is one object, or all those under PREFIX/. The store and the
 credentials are found as the aws command finds them, and stay on this machine.

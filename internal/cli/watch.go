@@ -33,9 +33,10 @@ func newWatchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch NAME",
 		Short: "Print a folder for each new version, once it is here",
-		Long: `Get the present version of a published name, a branch or an s3:// prefix, and then
-each new one. For each, print a line with the version and a read-only folder, as
-"kettle path" gives. A name may be watched before its first tag.
+		Long: `Get the present version of a published name, a branch, an oci:// tag or an s3://
+prefix, and then each new one. For each, print a line with the version and a
+read-only folder, as "kettle path" gives. A name may be watched before its first
+tag.
 
 A folder stays until the next line has been read and --linger has passed, or until
 the command ends. A tag is known at once, and the hub is asked every --interval.
@@ -76,7 +77,7 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	case err != nil:
 		return err
 	case !w.address.Origin().HasVersions() || w.address.Path != "" || w.address.NamesCommit():
-		return errcode.New(errcode.Invalid, "%s has no versions to watch; give a published name, a branch or an s3:// prefix", w.address.Target)
+		return errcode.New(errcode.Invalid, "%s has no versions to watch; give a published name, a branch, an oci:// tag or an s3:// prefix", w.address.Target)
 	case opts.interval < wire.MinInterval || opts.linger < 0 || opts.timeout < 0:
 		return errcode.New(errcode.Invalid, "--interval must be at least %s, and --linger and --timeout cannot be negative", wire.MinInterval)
 	}

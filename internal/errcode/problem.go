@@ -34,7 +34,7 @@ type Error struct {
 	Message string `json:"message"`
 	// RetryAfter is the pause that the origin asked for, if any.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
-	// Gated is set on a denial that accepting the repository's terms would lift.
+	// Gated is set on a denial by a repository that lets in only some callers, such as those who have accepted its terms.
 	Gated bool `json:"gated,omitempty"`
 	// BadToken is set on a denial of the token itself, whatever it asks for.
 	BadToken bool `json:"bad_token,omitempty"`

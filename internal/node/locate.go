@@ -30,9 +30,9 @@ func (l *locator) Locate(key source.Key) {
 	loc := x.location
 	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), From: x.source, Delay: loc.Delay}
 	if loc.Origin() != source.HubOrigin || !x.private {
-		found.Repo = loc.Repo // Only a file of the hub has one.
-		found.Commit = loc.Commit
-		found.Path = loc.Path
+		if loc.Origin() == source.HubOrigin { // Helpers fetch from no other origin.
+			found.Repo, found.Commit, found.Path = loc.Repo, loc.Commit, loc.Path
+		}
 		l.loop.Post(func() { l.sendSource(x, found) })
 		return
 	}

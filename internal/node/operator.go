@@ -37,7 +37,7 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 // meaning reads a name in a request as a pull would.
 func (n *Node) meaning(name string) (m inventory.Meaning) {
 	address, err := source.ParseAddress(name)
-	if address = address.OnHub(n.Hub()); err != nil || !address.Origin().HasRevisions() {
+	if address = address.OnHub(n.Hub()); err != nil || address.Origin() != source.HubOrigin {
 		return m
 	}
 	m.Names, m.Part = []string{address.Repo + "@" + address.Revision}, address.Path != ""

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -79,7 +80,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	defer permit.Close()
 	p := &pull{
 		node: n, permit: permit, target: target, token: token, listing: listing, update: update,
-		release: releaseOf(n.origin.Owner(listing.Target(), ""), entries),
+		release: releaseOf(strings.ToLower(listing.Repo)+n.origin.Server(listing.Target(), ""), entries),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, maxHanding),
 		delivery: how.delivery, stock: how.stock, lent: how.expected > 0,

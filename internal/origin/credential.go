@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
+	"github.com/kettle-swarm/kettle/internal/origin/oci"
 	"github.com/kettle-swarm/kettle/internal/origin/s3"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -92,12 +93,15 @@ func (c *Credential) mayRenew() bool {
 	return !c.fixed && c.renewals <= maxRenewals
 }
 
-func (c *Credential) find(ctx context.Context) (string, error) {
+func (c *Credential) find(ctx context.Context) (token string, _ error) {
 	switch c.address.Origin() {
 	case source.HTTPOrigin:
 		return c.address.Presigned, nil
 	case source.S3Origin:
 		return s3.Token(ctx)
+	case source.RegistryOrigin:
+		token, c.trouble = oci.Token(ctx, c.address.Repo)
+		return token, ctx.Err()
 	default: // An identifier may turn out to be of a repository.
 		login := hf.FindLogin(ctx)
 		c.trouble = login.Trouble

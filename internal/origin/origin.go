@@ -3,11 +3,11 @@
 //
 //	hf        a Hugging Face-style hub
 //	httpfile  a file on any HTTP server, presigned or not
+//	oci       an artifact in a registry
 //	s3        objects in an S3 bucket
 //
-// The folder httpclient has the HTTP code that they share. A new kind needs a folder beside those, a
-// [source.OriginKind], a case in [source.ParseTarget], an entry in the table in [New], and a case in [Credential] that
-// finds the user's token. The steps are in docs/design/architecture.md.
+// The folder httpclient has the HTTP code that they share. A new kind needs a folder beside those, a row that says what it can do
+// beside [source.OriginKind], an entry in the table in [New], and a case in [Credential] that finds the user's token.
 //
 // Every error is an [errcode.Error] or the caller's context's error. A read is not retried, except to renew an expired
 // signed link once: whether the origin is asked again is for the holder of a lease to decide. Tokens and query strings
@@ -26,6 +26,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
+	"github.com/kettle-swarm/kettle/internal/origin/oci"
 	"github.com/kettle-swarm/kettle/internal/origin/s3"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -49,10 +50,9 @@ type Origin interface {
 	// errcode.Unranged.
 	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
 
-	// Owner names the place whose permissions apply to a target's files, such as a repository or a bucket. A file that is
-	// private to one owner is given to a caller of another only on proof that the second owner has it too. For every kind
-	// but the hub it must be an HTTP URL, because its server is checked against the origins that the operator allows.
-	Owner(target source.Target, token string) string
+	// Server returns the HTTP URL of the place that has a target's files, such as its bucket, which is checked against the
+	// origins that the operator allows. It is empty for the hub, which every caller may use.
+	Server(target source.Target, token string) string
 }
 
 // DefaultHub is the hub of a client that is configured with none.
@@ -88,9 +88,10 @@ func New(config Config) (*Client, error) {
 	shared := httpclient.New(httpclient.Config{Hub: hub, LocalIP: config.LocalIP, Origins: config.Origins, Answered: config.Answered})
 	c := &Client{Hub: hf.New(shared, hub), Files: httpfile.New(shared), http: shared}
 	c.kinds = map[source.OriginKind]Origin{
-		source.HubOrigin:  c.Hub,
-		source.HTTPOrigin: c.Files,
-		source.S3Origin:   s3.New(shared),
+		source.HubOrigin:      c.Hub,
+		source.HTTPOrigin:     c.Files,
+		source.S3Origin:       s3.New(shared),
+		source.RegistryOrigin: oci.New(shared),
 	}
 	return c, nil
 }
@@ -125,20 +126,20 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	return c.kinds[loc.Origin()].Open(ctx, loc, token, offset, length)
 }
 
-// Owner implements Origin. It is empty for an identifier.
-func (c *Client) Owner(target source.Target, token string) string {
+// Server implements Origin. It is empty for an identifier.
+func (c *Client) Server(target source.Target, token string) string {
 	if kind := c.kinds[target.Origin()]; kind != nil {
-		return kind.Owner(target, token)
+		return kind.Server(target, token)
 	}
 	return ""
 }
 
-// StoreOf returns what [Client.ProbeStore] needs to find a target's server: its Owner, and for Amazon "#" and the region.
+// StoreOf returns what [Client.ProbeStore] needs to find a target's server: its Server, and for Amazon "#" and the region.
 func (c *Client) StoreOf(target source.Target, token string) string {
 	if store, ok := c.kinds[target.Origin()].(*s3.Client); ok {
 		return store.Locator(target, token)
 	}
-	address, _, _ := strings.Cut(c.Owner(target, token), "#")
+	address, _, _ := strings.Cut(c.Server(target, token), "#")
 	return address
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Listing is what a target meant at one moment: a fixed set of files.
 type Listing struct {
-	// Repo and Commit are set when a hub gave the listing. A folder in an object store has a Commit too: the start of
+	// Repo and Commit are set when a hub or a registry gave the listing. A folder in an object store has a Commit too: the start of
 	// its ObjectsSum.
 	Repo   string `json:"repo,omitempty"`
 	Commit string `json:"commit,omitempty"`
@@ -130,7 +130,7 @@ func (l Listing) Sum() manifest.Hash {
 
 // Target returns what to ask the origin about to get the listing again. It is zero for files that were added.
 func (l Listing) Target() Target {
-	if l.Origin() == HubOrigin {
+	if l.Origin().HasRevisions() {
 		return Target{Repo: l.Repo, Revision: l.Commit}
 	}
 	return Target{URL: l.URL}

@@ -21,6 +21,8 @@ const (
 	HTTPOrigin
 	// S3Origin is an object store, which has one object or a folder of them at an s3:// URL.
 	S3Origin
+	// RegistryOrigin is an OCI registry, which has artifacts in a repository at an oci:// address.
+	RegistryOrigin
 )
 
 // originKinds describes each kind. The methods below say what the fields mean.
@@ -31,10 +33,11 @@ var originKinds = [...]struct {
 
 	digests, revisions, prefixes, accessRules, hubToken bool
 }{
-	NoOrigin:   {digests: true, hubToken: true},
-	HubOrigin:  {digests: true, revisions: true, accessRules: true, hubToken: true},
-	HTTPOrigin: {},
-	S3Origin:   {scheme: s3Scheme, parse: parseS3, prefixes: true, accessRules: true},
+	NoOrigin:       {digests: true, hubToken: true},
+	HubOrigin:      {digests: true, revisions: true, accessRules: true, hubToken: true},
+	HTTPOrigin:     {},
+	S3Origin:       {scheme: s3Scheme, parse: parseS3, prefixes: true, accessRules: true},
+	RegistryOrigin: {scheme: ociScheme, parse: parseOCI, digests: true, revisions: true, accessRules: true},
 }
 
 // HasDigests reports whether every file is listed with a digest of its content.
@@ -90,4 +93,21 @@ func (l Location) Origin() OriginKind {
 		return HubOrigin
 	}
 	return originOf(l.Repo, l.URL)
+}
+
+// OwnToken returns a caller's token if it is for the target's origin, and otherwise nothing. One origin can lead to another,
+// as an identifier or a shared file does, and must not be sent the other's secret.
+func (t Target) OwnToken(token string) string {
+	own := !strings.HasPrefix(token, ociScheme)
+	switch t.Origin() {
+	case HTTPOrigin:
+		own = IsPresigned(t.URL, token)
+	case RegistryOrigin:
+		own = strings.HasPrefix(token, RegistryTokenPrefix(t.Repo))
+	default:
+	}
+	if !own {
+		return ""
+	}
+	return token
 }

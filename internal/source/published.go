@@ -37,7 +37,7 @@ func IsShortID(text string) bool {
 // the hub ignores case, and another spelling must not lead there.
 func Namespace(repo string) string {
 	_, name := SplitRepo(repo)
-	if namespace, _, ok := strings.Cut(name, "/"); ok {
+	if namespace, _, ok := strings.Cut(name, "/"); ok && originOf(repo, "") == HubOrigin {
 		return strings.ToLower(namespace)
 	}
 	return ""

@@ -2,7 +2,6 @@ package source
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -41,33 +40,6 @@ func parseS3(text string) (Target, error) {
 func SplitS3(url string) (bucket, key string) {
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(url, s3Scheme), "/")
 	return bucket, key
-}
-
-// Unfit is an object that a listing cannot offer: its key can be no file's path, as with .git/config, or it is being written.
-type Unfit struct {
-	// Path is the rest of its key, as valid UTF-8. It is only for matching, and never safe to open.
-	Path string `json:"path"`
-	// Rule is the one that the path breaks. It is empty for an object that changed between the last two lists.
-	Rule string `json:"rule,omitempty"`
-}
-
-// ErrUnsettled means that a later listing may do.
-var ErrUnsettled = errors.New("objects are being written to the prefix")
-
-// Refuse returns an error if a filter chooses an unfit object. Leaving that out would pass a part off as the whole.
-func (l Listing) Refuse(f Filter) error {
-	for _, u := range l.Unfit {
-		switch {
-		case !f.Match(u.Path):
-		case u.Rule == "":
-			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude",
-				l.URL, ErrUnsettled, u.Path)
-		default:
-			return errcode.New(errcode.Invalid, "%s: the keys cannot all be names of files: %.200q: %s; "+
-				"leave that object out with --exclude, or rename it", l.URL, u.Path, u.Rule)
-		}
-	}
-	return nil
 }
 
 // ObjectsSum is a digest of the paths, sizes and ETags of a listing from an object store. Unlike Sum, it does not

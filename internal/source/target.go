@@ -16,26 +16,30 @@ const DefaultRevision = "main"
 // maxNameLength is the hub's limit on an organisation's or repository's name.
 const maxNameLength = 96
 
+const targetForms = "[datasets/]ORG/NAME[@REV], an http(s) URL, s3://BUCKET/PREFIX, oci://HOST/REPOSITORY[:TAG] or a 64-digit identifier"
+
 // Target is what a user asks for. Exactly one of Repo, URL and ID is set.
 type Target struct {
 	Repo     string        `json:"repo,omitempty"`
 	Revision string        `json:"revision,omitempty"` // set with Repo
 	URL      string        `json:"url,omitempty"`
 	ID       manifest.Hash `json:"id,omitzero"`
-	// Confined is set by the node on a URL or an identifier that an ordinary user asks
+	// Confined is set by the node on anything but the hub that an ordinary user asks
 	// for, or that a caller sends with it set. Requests on its behalf go only to the origins that the operator allows.
 	Confined bool `json:"confined,omitempty"`
 	// Glance is set on a URL of which only a name and a size are wanted, so that it is not downloaded to learn its key.
 	Glance bool `json:"glance,omitempty"`
 }
 
-// ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, s3://BUCKET/PREFIX, or an identifier. Spellings
-// of one target give equal values, and a presigned URL loses its signature. Its errors are of kind
+// ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, s3://BUCKET/PREFIX, oci://HOST/REPOSITORY[:TAG],
+// or an identifier. Spellings of one target give equal values, and a presigned URL loses its signature. Its errors are of kind
 // errcode.Invalid.
 func ParseTarget(text string) (Target, error) {
 	if scheme, rest, ok := strings.Cut(text, "://"); ok {
 		if kind := kindByScheme(strings.ToLower(scheme) + "://"); kind != NoOrigin {
 			return originKinds[kind].parse(rest)
+		} else if _, known := defaultPorts[strings.ToLower(scheme)]; !known { // The rest may hold a secret.
+			return Target{}, errcode.New(errcode.Invalid, "Kettle cannot read %.40q addresses: give %s", scheme+"://", targetForms)
 		}
 		url, err := NormalizeURL(text)
 		url, _ = cutSignature(url)
@@ -49,9 +53,7 @@ func ParseTarget(text string) (Target, error) {
 	}
 	repo, revision, pinned := strings.Cut(text, "@")
 	if !validRepo(repo) {
-		return Target{}, errcode.New(errcode.Invalid,
-			"%q is not a target: give [datasets/]ORG/NAME[@REV], an http(s) URL, s3://BUCKET/PREFIX "+
-				"or a 64-digit identifier", text)
+		return Target{}, errcode.New(errcode.Invalid, "%q is not a target: give %s", text, targetForms)
 	}
 	if !pinned {
 		revision = DefaultRevision
@@ -65,6 +67,8 @@ func ParseTarget(text string) (Target, error) {
 // String returns the target as ParseTarget reads it.
 func (t Target) String() string {
 	switch {
+	case t.Origin() == RegistryOrigin:
+		return spellOCI(t.Repo, cmp.Or(t.Revision, LatestTag))
 	case t.Repo != "":
 		return t.Repo + "@" + cmp.Or(t.Revision, DefaultRevision)
 	case t.URL != "":

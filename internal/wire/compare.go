@@ -50,7 +50,7 @@ type PublicFile struct {
 
 // Valid reports whether peers accept the file in a message.
 func (f *PublicFile) Valid() bool {
-	return f.Repo != "" && len(f.Repo)+len(f.Commit)+len(f.Path) <= maxString
+	return source.Target{Repo: f.Repo}.Origin() == source.HubOrigin && len(f.Repo)+len(f.Commit)+len(f.Path) <= maxString
 }
 
 // CompareReply answers a Compare. A member that is told to wait asks again shortly.

@@ -59,7 +59,9 @@ type Source struct {
 }
 
 // Usable reports whether a helper can fetch from the source.
-func (s *Source) Usable() bool { return s != nil && (s.Repo != "" || s.Link != "") }
+func (s *Source) Usable() bool {
+	return s != nil && source.Location{Repo: s.Repo, Link: s.Link}.Origin() == source.HubOrigin
+}
 
 // Borrow asks another site to fetch pieces of a file over its own origin link. It holds until the next Poll.
 type Borrow struct {

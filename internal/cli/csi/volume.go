@@ -51,7 +51,7 @@ func parseVolume(r *spec.NodePublishVolumeRequest) (v volume, err error) {
 		return v, err
 	}
 	if kind := v.address.Origin(); kind.HasAccessRules() && !kind.TakesHubToken() { // A pod must not get the driver's own login.
-		return v, errors.New("a volume cannot name S3; use a presigned URL, or `kettle add` the files and give their identifier")
+		return v, errors.New("a volume cannot name S3 or a registry; use a presigned URL, or `kettle add` the files and give their identifier")
 	}
 	// A Secret that was made from a file often ends in a newline.
 	v.token = strings.TrimSpace(cmp.Or(r.Secrets["token"], r.Secrets["HF_TOKEN"]))

@@ -35,8 +35,11 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		variables = append(variables, fmt.Sprintf("KETTLE_PATH_%d=%s", i+1, held.Folder))
 	}
 	repos := slices.DeleteFunc(slices.Clone(holds), func(h pull.Held) bool { return h.Target.Origin() != source.HubOrigin })
-	if len(repos) == 0 {
+	if !slices.ContainsFunc(holds, func(h pull.Held) bool { return h.Target.Origin().HasRevisions() }) {
 		return variables, func() {}, nil
+	} else if len(repos) == 0 {
+		namesPath, err := names.save()
+		return append(variables, namesVariable+"="+namesPath), func() { _ = os.Remove(namesPath) }, err
 	}
 	cache, err := os.MkdirTemp("", "kettle-run-")
 	if err != nil {

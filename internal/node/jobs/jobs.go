@@ -78,7 +78,7 @@ func WithToken(ctx context.Context, order wire.Order, use func(token string, fro
 	return credential.Use(ctx, func(token string) error {
 		if token == "" {
 			return errcode.New(errcode.Denied,
-				"the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
+				"the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH, or for a registry DOCKER_CONFIG")
 		}
 		return use(token, credential)
 	})
@@ -133,6 +133,11 @@ type Resolver func(ctx context.Context, target source.Target, token string, wait
 func List(ctx context.Context, resolve Resolver, order wire.Order, token string, waiting func(reason string),
 ) (listing source.Listing, want []source.Entry, err error) {
 	listing, _, err = resolve(ctx, order.Pinned(), token, waiting)
+	if order.Target.Origin() == source.RegistryOrigin && errcode.Is(err, errcode.RevisionNotFound) { // Some find a manifest only by its tag.
+		if named, _, again := resolve(ctx, order.Named(), token, waiting); again == nil && named.Commit == order.Commit {
+			listing, err = named, nil
+		}
+	}
 	if err != nil {
 		return listing, nil, err
 	}

@@ -101,6 +101,10 @@ func unusable(q wire.Question, err error) bool { return errcode.Is(err, errcode.
 // refuses, it succeeds only for a release that an operator has pinned.
 func (s *Service) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
+	if err := s.checkAllowed(target, token); err != nil { // It must not be recorded as the origin's refusal.
+		return listing, false, err
+	}
+	token = target.OwnToken(token)
 	q := s.question(target, token)
 	if own, err := s.ownsName(ctx, q, waiting); err != nil {
 		return listing, false, err
@@ -126,15 +130,31 @@ func (s *Service) resolveRepo(ctx context.Context, target source.Target, token s
 			listing, remembered, err = s.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
 		}
 	}
+	if target.Origin() == source.RegistryOrigin && target.NamesCommit() && errcode.Is(err, errcode.RevisionNotFound) {
+		listing, err = s.byItsTags(ctx, target, token, err, waiting)
+	}
 	if held, ok := s.heldInstead(ctx, q, token, err); ok {
 		waiting("the hub no longer has this commit, but a job on this machine holds it")
 		return held, true, nil
 	}
 	refusal := err
 	if listing, remembered, err = s.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
-		waiting("the hub refuses " + target.Repo + ", but an operator has pinned it")
+		waiting("the origin refuses " + target.Repo + ", but an operator has pinned it")
 	}
 	return listing, remembered, err
+}
+
+// byItsTags returns a commit's listing if a tag that has named it here still does, and otherwise the refusal. Some registries
+// find a manifest only by its tag.
+func (s *Service) byItsTags(ctx context.Context, commit source.Target, token string, refusal error, waiting func(reason string),
+) (source.Listing, error) {
+	named := commit
+	for _, named.Revision = range s.gate.namesOf(commit) {
+		if l, remembered, err := s.lookUp(ctx, s.question(named, token), token, waiting); err == nil && l.Commit == commit.Revision && !remembered {
+			return l, nil
+		}
+	}
+	return source.Listing{}, refusal
 }
 
 // heldInstead returns the listing of a commit that the hub has dropped, while a hold on this node has it and the hub still lets
@@ -143,7 +163,7 @@ func (s *Service) heldInstead(ctx context.Context, q wire.Question, token string
 	if !errcode.Is(err, errcode.RevisionNotFound) || !q.Target.NamesCommit() || !s.host.HoldsCommit(q.Target) {
 		return source.Listing{}, false
 	}
-	current, _, err := s.resolveRepo(ctx, source.Target{Repo: q.Target.Repo, Revision: source.DefaultRevision}, token, func(string) {})
+	current, _, err := s.resolveRepo(ctx, s.gate.branchOf(q.Target), token, func(string) {})
 	held, found := s.gate.catalog.Search(q.Target, func(item catalog.Item) bool {
 		return item.Realm == current.Realm && item.Private == current.Private && s.gate.hasHad(item.Listing, q.Credential)
 	})

@@ -186,7 +186,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
 	if err == nil {
 		answer.Listing = &listing
-	} else if q.Target.URL != "" && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
+	} else if q.Target.Origin() != source.HubOrigin && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
 		if store := r.origin.StoreOf(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
 			answer.Store = &store
 		}

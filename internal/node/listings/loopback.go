@@ -46,8 +46,11 @@ func (s *Service) answerHere(ctx context.Context, q wire.Question, token string,
 			return nil, err
 		}
 		if answer.Listing != nil {
+			if answer.Listing.Private && q.Target.Origin().HasRevisions() { // Another machine's repository may have the same name.
+				answer.Listing.Realm = source.RealmOf(s.cfg.Listen.Addr().String())
+			}
 			for i, e := range answer.Listing.Files {
-				answer.Listing.Files[i].Key = s.OwnKey(s.cfg.Origin.Owner(q.Target, token), e.Key)
+				answer.Listing.Files[i].Key = s.OwnKey(s.cfg.Origin.Server(q.Target, token), e.Key)
 			}
 		}
 		if answer.Problem == nil || !answer.Problem.Passing() {

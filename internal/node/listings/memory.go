@@ -130,6 +130,26 @@ func (g *gate) isGone(commit source.Target) bool {
 	return g.ledger.Standing(revisionOf(wire.Question{Target: commit})).Refused
 }
 
+// namesOf returns the branches and tags that have named a commit on this node.
+func (g *gate) namesOf(commit source.Target) (names []string) {
+	for item := range g.catalog.Named(commit) {
+		if item.Commit == commit.Revision {
+			names = append(names, item.Revisions...)
+		}
+	}
+	return slices.DeleteFunc(names, source.IsCommit)
+}
+
+// branchOf returns the revision by which to ask about access to a repository, once one of its commits is gone. A registry has
+// no default branch.
+func (g *gate) branchOf(commit source.Target) source.Target {
+	branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
+	if commit.Origin() == source.RegistryOrigin {
+		branch.Revision = append(g.namesOf(commit), source.LatestTag)[0]
+	}
+	return branch
+}
+
 // lacks reports whether a file is not whole on this node.
 func (g *gate) lacks(e source.Entry) bool {
 	record, _ := g.store.Record(e.Key)

@@ -76,7 +76,7 @@ func (p *Permit) Pinned() bool {
 }
 
 func (p *Permit) key(commit source.Target) recentKey {
-	return recentKey{target: commit, credential: p.question.Credential}
+	return recentKey{target: commit, credential: CredentialOf(commit.OwnToken(p.token))}
 }
 
 // Check returns nil if the caller may have a sealed file now.

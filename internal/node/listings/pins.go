@@ -118,12 +118,8 @@ func (g *gate) aliasesOf(commit source.Target) (aliases []wire.Alias) {
 	if !commit.NamesCommit() {
 		return nil
 	}
-	for item := range g.catalog.Named(commit) {
-		for _, revision := range item.Revisions {
-			if item.Commit == commit.Revision {
-				aliases = append(aliases, g.pinnedAlias(source.Target{Repo: commit.Repo, Revision: revision})...)
-			}
-		}
+	for _, revision := range g.namesOf(commit) {
+		aliases = append(aliases, g.pinnedAlias(source.Target{Repo: commit.Repo, Revision: revision})...)
 	}
 	return wire.MergeAliases(aliases, nil)
 }
@@ -196,6 +192,7 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 			group.Go(func() error { s.announcePin(ctx, target, ""); return nil })
 			continue
 		}
+		revisions := []string{target.Revision} // the default
 		target.Revision = pin.Version
 		group.Go(func() error {
 			if !s.heardOfPinLately(target) || fresh(pin) {
@@ -203,7 +200,6 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 			}
 			return nil
 		})
-		revisions := []string{source.DefaultRevision}
 		for item := range s.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
 			revisions = append(revisions, item.Revisions...)
 		}

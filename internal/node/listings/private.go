@@ -224,7 +224,7 @@ func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.
 	due := map[access.Owner]source.Target{}
 	for _, s := range sources {
 		l, known := p.lenders[s.Owner]
-		if s.Owner != p.source && (!known || age(l.asked) > AccessLife || l.files != nil && !l.files[key]) {
+		if s.Owner != p.source && s.Commit.OwnToken(p.token) != "" && (!known || age(l.asked) > AccessLife || l.files != nil && !l.files[key]) {
 			due[s.Owner] = s.Commit
 		}
 	}

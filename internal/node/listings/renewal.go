@@ -92,11 +92,10 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 		current, err := s.resolveAgain(ctx, listing, commit, token, waiting)
 		err = finalFor(listing, token, err)
 		gone, other := refusalIn(err, token) == wire.RevisionRefused, false
-		if gone && commit.Origin() == source.HubOrigin {
+		if gone && commit.Origin().HasRevisions() {
 			// A forced push takes no access away. But a gated repository tells anyone that it has no such commit, and so
 			// does one that has only inherited the name.
-			branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
-			current, _, err = s.resolveRepo(ctx, branch, token, waiting)
+			current, _, err = s.resolveRepo(ctx, s.gate.branchOf(commit), token, waiting)
 			err = finalFor(listing, token, err)
 			gone = refusalIn(err, token) == wire.RevisionRefused
 			other = err == nil && listing.Private && !current.Private && (listing.Realm == "" || listing.Partial)
@@ -106,9 +105,9 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 			return errOtherRepository(commit.Repo)
 		case err == nil:
 			s.gate.permissions.addAt(key, current.Allowed)
-		case gone && listing.Private && commit.Origin() == source.HubOrigin:
-			return errcode.New(errcode.Denied, "%s has neither this commit nor a branch %s, so the hub cannot confirm "+
-				"access to it; pull another revision", commit.Repo, source.DefaultRevision)
+		case gone && listing.Private && commit.Origin().HasRevisions():
+			return errcode.New(errcode.Denied, "%s has neither this commit nor a revision %s, so its origin cannot confirm "+
+				"access to it; pull another revision", commit.Repo, s.gate.branchOf(commit).Revision)
 		case gone:
 			s.gate.permissions.addAt(key, began)
 		default:

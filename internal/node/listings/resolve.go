@@ -3,6 +3,7 @@ package listings
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -12,12 +13,10 @@ import (
 )
 
 func (s *Service) question(target source.Target, token string) wire.Question {
-	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
-		token = "" // The hub's token is never sent to a bare server.
-	}
+	token = target.OwnToken(token)
 	q := wire.Question{Target: target, Credential: CredentialOf(token)}
 	if target.Origin().HasPrefixes() {
-		q.Realm = source.RealmOf(s.cfg.Origin.Owner(target, token))
+		q.Realm = source.RealmOf(s.cfg.Origin.Server(target, token))
 	}
 	if token != "" || q.Realm != "" {
 		q.Grace = s.cfg.AccessGrace
@@ -74,11 +73,8 @@ func (s *Service) listingIn(answer *wire.Answer) (listing source.Listing, _ erro
 // ask returns the first final answer to a question that is recent enough.
 func (s *Service) ask(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
 ) (*wire.Answer, error) {
-	target, ofOrigin := q.Target, q.Kind == wire.FindListing && q.Target.URL != ""
-	server := s.cfg.Origin.Owner(target, token)
-	if target.Confined && target.URL != "" && !s.cfg.Origins.Allows(server) {
-		// This is checked here, since the lookup may be made by another node, which allows other origins.
-		return nil, httpclient.Forbidden(server)
+	if err := s.checkAllowed(q.Target, token); err != nil {
+		return nil, err
 	}
 	if !q.Valid() {
 		return nil, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
@@ -87,7 +83,7 @@ func (s *Service) ask(ctx context.Context, q wire.Question, token string, need f
 		return &wire.Answer{Question: q, Listing: &own, Asked: time.Now()}, nil
 	}
 	await := s.awaitAnswer
-	if ofOrigin && s.isOwnServer(server) {
+	if q.Kind == wire.FindListing && s.isOwnServer(s.cfg.Origin.Server(q.Target, token)) {
 		await = s.answerHere
 	}
 	for ; ; need.repeated = true {
@@ -95,6 +91,15 @@ func (s *Service) ask(ctx context.Context, q wire.Question, token string, need f
 			return answer, err
 		}
 	}
+}
+
+// checkAllowed refuses a confined target whose server the operator has not allowed. That cannot be left to the lookup, which
+// may be made by a node that allows other origins.
+func (s *Service) checkAllowed(target source.Target, token string) error {
+	if server := s.cfg.Origin.Server(target, token); target.Confined && (server != "" || target.URL != "") && !s.cfg.Origins.Allows(server) {
+		return httpclient.Forbidden(server)
+	}
+	return nil
 }
 
 // awaitAnswer asks the coordinator a question, and returns its final answer.
@@ -158,11 +163,17 @@ func checkListing(target source.Target, l source.Listing) error {
 	return nil
 }
 
-// confine takes the URL out of a listing that was found by its identifier, unless
-// the caller could have named that URL itself, and meant the same server. Its files then come from peers only.
+// confine takes the origin out of a listing that was found by its identifier, if that is another server here, or is a URL which
+// the caller could not have named itself. Its files then come from peers only.
 func (s *Service) confine(target source.Target, l source.Listing) source.Listing {
-	if target.URL == "" && (s.isOwnServer(l.URL) || target.Confined && (l.HasQuery() || !s.cfg.Origins.Allows(l.URL))) {
+	if target.Origin() != source.NoOrigin {
+		return l
+	}
+	if s.isOwnServer(l.URL) || target.Confined && (l.HasQuery() || !s.cfg.Origins.Allows(l.URL)) {
 		l.URL = ""
+	}
+	if slices.ContainsFunc(l.Commits(), func(c source.Target) bool { return s.isOwnServer(s.cfg.Origin.Server(c, "")) }) {
+		l.Repo, l.Commit, l.Requires = "", "", nil
 	}
 	return l
 }

@@ -60,7 +60,7 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 		return source.Listing{}, r.Garbled("an answer that names no commit, or another")
 	}
 	listing := source.Listing{
-		Repo: target.Repo, Commit: said.commit, Taken: hubTime(resp.Header, time.Now()), Partial: true,
+		Repo: target.Repo, Commit: said.commit, Taken: httpclient.OriginTime(resp.Header, time.Now()), Partial: true,
 	}
 	if absent {
 		return listing, nil

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -68,5 +67,5 @@ func (c *Client) fileRequest(loc source.Location, token string) (httpclient.Requ
 	return httpclient.Request{URL: u, Token: token, Subject: subject, Missing: errcode.FileNotFound}, err
 }
 
-// Owner implements origin.Origin. The hub ignores case in the names of repositories.
-func (c *Client) Owner(target source.Target, _ string) string { return strings.ToLower(target.Repo) }
+// Server implements origin.Origin.
+func (c *Client) Server(source.Target, string) string { return "" }

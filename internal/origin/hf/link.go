@@ -48,7 +48,7 @@ func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key sourc
 		if to.direct && resp.Request.URL != to.url {
 			c.links.drop(name, to) // the hub redirects after all
 		}
-		if to.direct || !isLinkRefused(resp.StatusCode) {
+		if to.direct || !httpclient.IsLinkRefused(resp.StatusCode) {
 			return resp, nil
 		}
 		status = resp.StatusCode
@@ -57,15 +57,6 @@ func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key sourc
 	}
 	// The hub accepted the token just now, so this is not the caller's fault.
 	return nil, r.Garbled("a fresh link that is refused with status %d", status)
-}
-
-// isLinkRefused reports whether a status is one that stores give to expired links.
-func isLinkRefused(status int) bool {
-	switch status {
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusGone:
-		return true
-	}
-	return false
 }
 
 // resolve asks the hub where a file is. It sends no Range, which would bind the

@@ -124,7 +124,7 @@ func (c *Client) pin(ctx context.Context, r httpclient.Request, repo, name strin
 		return rev, r.Garbled("something other than a listing")
 	}
 	rev.info = infoIn(text)
-	rev.taken = hubTime(header, began)
+	rev.taken = httpclient.OriginTime(header, began)
 	if !isObjectName(rev.Commit) {
 		return rev, r.Garbled("an answer that names no commit")
 	}
@@ -146,17 +146,6 @@ func infoIn(text []byte) []byte {
 		return nil
 	}
 	return info
-}
-
-// hubTime returns the time of a response by the hub's clock, which is the one clock that all nodes share. The Date
-// header has whole seconds only, so the local time stands if the two are close.
-func hubTime(header http.Header, local time.Time) time.Time {
-	const tolerance = 2 * time.Second
-	date, err := http.ParseTime(header.Get("Date"))
-	if err != nil || local.Sub(date).Abs() < tolerance {
-		return local
-	}
-	return date
 }
 
 // listedBy reports whether known, which may be nil, lists this very commit.

@@ -2,6 +2,7 @@ package httpclient
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -22,9 +23,9 @@ func (r Request) Fail(kind errcode.Kind, format string, args ...any) *errcode.Er
 	return problem
 }
 
-// misconfigured reports a problem with this machine's own way to the origin. Waiting would not help, so it is not an
+// Misconfigured reports a problem with this machine's own way to the origin. Waiting would not help, so it is not an
 // outage. Nor is it errcode.Denied, which would be taken for the hub's word on what the caller may read.
-func (r Request) misconfigured(format string, args ...any) *errcode.Error {
+func (r Request) Misconfigured(format string, args ...any) *errcode.Error {
 	err := r.Fail(errcode.Invalid, format, args...)
 	err.Local = true
 	return err
@@ -59,7 +60,7 @@ func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error 
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	_, misnamed := errors.AsType[x509.HostnameError](err)
 	if unknown || misnamed {
-		return r.misconfigured(
+		return r.Misconfigured(
 			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
 			at.Host, r.scrub(at, err))
 	}
@@ -69,8 +70,12 @@ func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error 
 		why.Exhausted = true
 		return why
 	}
-	return r.Fail(errcode.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
+	why := r.Fail(errcode.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
 		at.Host, r.scrub(at, err))
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok { // Other causes may quote a secret.
+		why.Cause = notTLS
+	}
+	return why
 }
 
 // exhausted reports whether a request failed for want of something on this machine. The resolver keeps only the text of
@@ -136,7 +141,7 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 			"use another token, or wait for it to be renewed", host)
 		err.OverAllowance = true
 	case http.StatusProxyAuthRequired:
-		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
+		return r.Misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
 	err.MayBeLocal = true
 	return err

@@ -42,6 +42,17 @@ func ServerTime(h http.Header) time.Time {
 	return time.Now()
 }
 
+// OriginTime returns the time of a response by the origin's clock, which is the one clock that all nodes share. The Date
+// header has whole seconds only, so the local time stands if the two are close.
+func OriginTime(header http.Header, local time.Time) time.Time {
+	const tolerance = 2 * time.Second
+	date, err := http.ParseTime(header.Get("Date"))
+	if err != nil || local.Sub(date).Abs() < tolerance {
+		return local
+	}
+	return date
+}
+
 // Seconds reads a count of seconds. Anything else is zero.
 func Seconds(text string) time.Duration {
 	n, _ := strconv.ParseUint(text, 10, 32) // saturates

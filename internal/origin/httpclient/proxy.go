@@ -45,5 +45,5 @@ func (r Request) proxyRefused(at *url.URL, e tunnelError) *errcode.Error {
 	if e.status == http.StatusProxyAuthRequired {
 		advice = "put the proxy's user name and password in the daemon's HTTPS_PROXY"
 	}
-	return r.misconfigured("cannot reach %s: %v; %s", at.Host, e, advice)
+	return r.Misconfigured("cannot reach %s: %v; %s", at.Host, e, advice)
 }

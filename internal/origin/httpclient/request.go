@@ -129,6 +129,25 @@ func IsRedirect(resp *http.Response) bool {
 	return false
 }
 
+// IsLinkRefused reports whether a status is one that stores give to expired links.
+func IsLinkRefused(status int) bool {
+	switch status {
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusGone:
+		return true
+	}
+	return false
+}
+
+// ReadFailure closes a response that is no success, and returns as much of its body as came promptly. That only adds detail to its status.
+func ReadFailure(resp *http.Response) []byte {
+	const maxSize, patience = 16 << 10, time.Second
+	defer resp.Body.Close()
+	stalled := time.AfterFunc(patience, func() { _ = resp.Body.Close() })
+	defer stalled.Stop()
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxSize))
+	return text
+}
+
 // Discard closes a response, keeping its connection if the body is short.
 func Discard(resp *http.Response) {
 	defer resp.Body.Close()

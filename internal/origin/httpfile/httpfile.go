@@ -233,8 +233,8 @@ func probedSize(r httpclient.Request, resp *http.Response) (int64, error) {
 	return 0, r.Refused(resp)
 }
 
-// Owner implements origin.Origin.
-func (c *Client) Owner(target source.Target, _ string) string { return target.URL }
+// Server implements origin.Origin.
+func (c *Client) Server(target source.Target, _ string) string { return target.URL }
 
 // fallbackName is the name of a file whose URL offers no usable one.
 const fallbackName = "download"

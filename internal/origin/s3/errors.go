@@ -3,19 +3,12 @@ package s3
 import (
 	"encoding/xml"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
-)
-
-// Bounds on reading the body of a failure, which only adds detail to its status.
-const (
-	maxFailureSize = 16 << 10
-	failureTimeout = time.Second
 )
 
 // failure is what a store says about a request that it has refused. The rest of its answer is not read, because it may
@@ -27,11 +20,8 @@ type failure struct {
 
 // readFailure reads and closes a response that is not a success.
 func readFailure(resp *http.Response) failure {
-	defer resp.Body.Close()
 	var why failure
-	stalled := time.AfterFunc(failureTimeout, func() { _ = resp.Body.Close() })
-	_ = xml.NewDecoder(io.LimitReader(resp.Body, maxFailureSize)).Decode(&why) // The status will do without it.
-	stalled.Stop()
+	_ = xml.Unmarshal(httpclient.ReadFailure(resp), &why) // The status will do without it.
 	if named := resp.Header.Get("X-Amz-Bucket-Region"); named != "" {
 		why.Region = named
 	}

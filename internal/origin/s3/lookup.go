@@ -50,7 +50,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
-	listing := source.Listing{URL: target.URL, Realm: source.RealmOf(c.Owner(target, token)), Private: true, Taken: time.Now()}
+	listing := source.Listing{URL: target.URL, Realm: source.RealmOf(c.Server(target, token)), Private: true, Taken: time.Now()}
 	_, key := source.SplitS3(target.URL)
 	prefix := folderPrefix(key)
 

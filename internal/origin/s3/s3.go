@@ -35,13 +35,13 @@ func New(client *httpclient.Client) *Client {
 	return &Client{http: client, regions: map[string]string{}}
 }
 
-// Owner implements origin.Origin. It is the bucket's address, since two stores may have buckets of the same name.
-func (c *Client) Owner(target source.Target, token string) string {
+// Server implements origin.Origin. It is the bucket's address, since two stores may have buckets of the same name.
+func (c *Client) Server(target source.Target, token string) string {
 	b, _ := c.bucket(target.URL, token, false) // A bad token has an empty address, and fails every request.
 	return b.address
 }
 
-// Locator returns a target's Owner and, if that is at Amazon, "#" and the region to which its requests go.
+// Locator returns a target's Server and, if that is at Amazon, "#" and the region to which its requests go.
 func (c *Client) Locator(target source.Target, token string) string {
 	b, err := c.bucket(target.URL, token, false)
 	if err != nil || b.Endpoint != "" {

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strings"
 
@@ -61,7 +62,8 @@ func (s *Snapshot) spells(r Release, name string) bool {
 	case !source.IsCommit(r.Version) || !source.SameRepo(address.Repo, r.Name):
 		return false
 	}
-	return !strings.Contains(name, "@") || source.MeansCommit(address.Revision, r.Version, r.Revisions)
+	hasRevision := strings.Contains(name, "@") || strings.Contains(path.Base(name), ":")
+	return !hasRevision || source.MeansCommit(address.Revision, r.Version, r.Revisions)
 }
 
 // mayHave reports false if a URL's file is known to have another SHA-256 than one that was stated.

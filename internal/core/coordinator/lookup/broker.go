@@ -444,7 +444,7 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	q.retryAt = time.Time{}
 	q.backoff = 0
 	b.forgetYesTo(q, answer.Problem)
-	if q.ofHub() && answer.Listing != nil {
+	if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
 		informed := b.history.record(now, q.hub, agent, correction, answer.Listing.Private, b.hubs.arrivals)

@@ -65,11 +65,12 @@ func (h *hubs) foreign(member wire.Addr) bool {
 	return own != "" && usual != "" && !sameHub(own, usual)
 }
 
-// users returns the members that use a hub, in order, leaving out the first so many arrivals.
+// users returns the members that use a hub, in order, leaving out the first so many arrivals. The empty address
+// stands for an origin that is the same to all of them.
 func (h *hubs) users(address string, skip int) []wire.Addr {
 	var users []wire.Addr
 	for member, used := range h.of {
-		if used.address == address && used.arrival > skip {
+		if (address == "" || used.address == address) && used.arrival > skip {
 			users = append(users, member)
 		}
 	}

@@ -34,15 +34,10 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	if m.Listing.Taken.Before(b.site.WallTime(now).Add(clockSlack)) {
 		offered.taken = m.Listing.Taken
 	}
-	if target.Origin() != source.HubOrigin {
-		offered.trusted = true // A URL means the same to every node.
-		return offered, true
-	}
-
 	hub := b.hubs.of[from].address
 	usual := b.hubs.usual()
 	switch {
-	case !remote && hub == r.hub:
+	case target.Origin() != source.HubOrigin, !remote && hub == r.hub: // Any other origin's name means the same to every node.
 		offered.trusted = true
 	case !remote && hub != "" && hub != usual:
 		return memory{}, false // A listing from an unusual hub is used only for that hub's own users.

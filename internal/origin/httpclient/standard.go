@@ -1,0 +1,29 @@
+package httpclient
+
+import (
+	"net/http"
+	"strings"
+)
+
+// Standard returns the client in the form that libraries take. A hop that gets no response fails as in [Client.Send], with
+// r's subject. Whoever uses it decides which headers follow a redirect.
+func (c *Client) Standard(r Request) *http.Client { return &http.Client{Transport: standard{c, r}} }
+
+type standard struct {
+	client  *Client
+	request Request
+}
+
+func (s standard) RoundTrip(hop *http.Request) (*http.Response, error) {
+	hop = hop.Clone(hop.Context())
+	hop.Header.Set("User-Agent", "kettle")
+	hop.Header.Set("Accept-Encoding", "identity")
+	hop.Header.Del("Referer") // It may be a signed link.
+	resp, err := s.client.roundTrip(hop)
+	if err != nil {
+		_, s.request.Secret, _ = strings.Cut(hop.Header.Get("Authorization"), " ")
+		return nil, s.request.unreachable(hop.Context(), hop.URL, err)
+	}
+	mendStatus(resp)
+	return resp, nil
+}

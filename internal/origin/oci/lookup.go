@@ -1,0 +1,168 @@
+package oci
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
+	spec "github.com/opencontainers/image-spec/specs-go/v1"
+	"oras.land/oras-go/v2/registry/remote/auth"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const (
+	manifestTypes = spec.MediaTypeImageManifest + ", " + spec.MediaTypeImageIndex + ", " +
+		"application/vnd.docker.distribution.manifest.v2+json, application/vnd.docker.distribution.manifest.list.v2+json"
+	// maxManifestSize is what the specification asks every registry to take. It holds about 15,000 layers.
+	maxManifestSize = 4 << 20
+)
+
+// artifact is what one manifest says.
+type artifact struct {
+	commit string
+	files  []source.Entry
+	unfit  []source.Unfit
+}
+
+// document is a manifest, or an index of manifests.
+type document struct {
+	spec.Manifest
+	Manifests []spec.Descriptor `json:"manifests"`
+
+	commit string
+	header http.Header
+}
+
+// Lookup implements origin.Origin. Each has a new session: a bearer token outlasts the access for which it was given, so
+// only a new one is a new yes.
+func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing) (source.Listing, error) {
+	if err := c.checkAllowed(target.Repo, target.Confined); err != nil {
+		return source.Listing{}, err
+	}
+	target = source.Target{Repo: target.Repo, Revision: cmp.Or(target.Revision, source.LatestTag)}
+	r, s, began := httpclient.Request{Subject: target.String()}, c.newSession(target.Repo, token), time.Now()
+	found, header, err := c.find(ctx, s, r, target)
+	if err != nil {
+		return source.Listing{}, err
+	}
+	listing := source.Listing{
+		Repo: target.Repo, Commit: found.commit, Files: slices.Clone(found.files), Unfit: found.unfit,
+		Taken: httpclient.OriginTime(header, began), Allowed: began,
+	}
+	if s.login != auth.EmptyCredential {
+		if listing.Private, err = c.isPrivate(ctx, s, r, target); err != nil {
+			return source.Listing{}, err
+		}
+	}
+	c.sessions.Set(holdingOf(target.Repo, token), s, reuseFor)
+	return listing, nil
+}
+
+// find returns what a target means now. Some registries count each GET of a manifest against a quota, but no HEAD.
+func (c *Client) find(ctx context.Context, s *session, r httpclient.Request, target source.Target) (artifact, http.Header, error) {
+	if last := c.artifacts.Get(target); last != nil {
+		header, err := s.head(ctx, r, target.Revision)
+		if err == nil && header.Get("Docker-Content-Digest") == source.Reference(last.Value().commit) {
+			return last.Value(), header, nil
+		} else if settles(err) {
+			return artifact{}, nil, err
+		}
+	}
+	top, err := s.read(ctx, r, target.Revision)
+	chosen := top
+	if err == nil && len(top.Manifests) > 0 {
+		chosen, err = s.readOnly(ctx, r, top.Manifests)
+	}
+	if err != nil {
+		return artifact{}, nil, err
+	}
+	found := artifact{commit: top.commit}
+	if found.files, found.unfit, err = layOut(r, chosen.Manifest); err != nil {
+		return artifact{}, nil, err
+	}
+	c.artifacts.Set(target, found, ttlcache.NoTTL)
+	c.artifacts.Set(source.Target{Repo: target.Repo, Revision: found.commit}, found, ttlcache.NoTTL)
+	return found, top.header, nil
+}
+
+// settles reports whether a GET would fail as a HEAD has. A 404 needs its body, and some registries have no HEAD.
+func settles(err error) bool {
+	return err != nil && (errcode.From(err).Passing() || errcode.Is(err, errcode.Denied))
+}
+
+// isPrivate reports whether a caller with no login is kept from a target that a session has just read.
+func (c *Client) isPrivate(ctx context.Context, s *session, r httpclient.Request, target source.Target) (bool, error) {
+	anonymous := c.newSession(target.Repo, "")
+	anonymous.plain.Store(s.plain.Load())
+	_, err := anonymous.head(ctx, r, target.Revision)
+	if errcode.Is(err, errcode.Invalid) {
+		_, err = anonymous.read(ctx, r, target.Revision)
+	}
+	if errcode.Is(err, errcode.Unavailable) { // To call it private would close it to the whole fleet.
+		return true, err
+	}
+	return err != nil, ctx.Err()
+}
+
+func (s *session) head(ctx context.Context, r httpclient.Request, revision string) (http.Header, error) {
+	r.Method = http.MethodHead
+	resp, err := s.send(ctx, r, "/manifests/"+source.Reference(revision))
+	if err != nil {
+		return nil, err
+	}
+	httpclient.Discard(resp)
+	return resp.Header, nil
+}
+
+// read returns a manifest or an index, which has the digest that was asked for or that the registry states.
+func (s *session) read(ctx context.Context, r httpclient.Request, revision string) (d document, _ error) {
+	resp, err := s.send(ctx, r, "/manifests/"+source.Reference(revision))
+	if err != nil {
+		return d, err
+	}
+	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
+	defer body.Close()
+	text, err := io.ReadAll(io.LimitReader(httpclient.ReportProgress(ctx, body), maxManifestSize+1))
+	d.commit, d.header = manifest.Hash(sha256.Sum256(text)).String(), resp.Header
+	stated, states := strings.CutPrefix(resp.Header.Get("Docker-Content-Digest"), "sha256:")
+	switch {
+	case err != nil:
+		return d, err
+	case len(text) > maxManifestSize:
+		return d, r.Fail(errcode.Invalid, "its manifest is over %d MiB; split the artifact", maxManifestSize>>20)
+	case json.Unmarshal(text, &d) != nil || d.SchemaVersion == 0:
+		return d, r.Garbled("something other than a manifest")
+	case d.SchemaVersion != 2:
+		return d, unusable(r, "its manifest has schema version %d", d.SchemaVersion)
+	case source.IsCommit(revision) && d.commit != revision, states && d.commit != stated:
+		return d, r.Garbled("a manifest that does not have its digest")
+	}
+	return d, nil
+}
+
+// readOnly returns the one manifest of an index, not counting those that attest to it.
+func (s *session) readOnly(ctx context.Context, r httpclient.Request, index []spec.Descriptor) (document, error) {
+	var digests []string
+	for _, m := range index {
+		if digest, ok := sha256Of(m); ok && m.Annotations["vnd.docker.reference.type"] == "" {
+			digests = append(digests, digest.String())
+		}
+	}
+	if digests = slices.Compact(digests); len(digests) != 1 {
+		const few = 4
+		return document{}, r.Fail(errcode.Invalid, "it is an index of %d manifests; name one by its digest, such as @sha256:%s",
+			len(digests), strings.Join(digests[:min(len(digests), few)], " or @sha256:"))
+	}
+	return s.read(ctx, r, digests[0])
+}

@@ -1,0 +1,69 @@
+package source
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// Unfit is something that an origin lists, and that cannot be offered as a file. Its name may be no safe path, as with
+// .git/config, or it may be an archive, or still being written. It refuses only the pulls that choose it.
+type Unfit struct {
+	// Path is valid UTF-8. It is only for matching, and never safe to open.
+	Path string `json:"path"`
+	// Rule is the one that it breaks. It is empty for an object that changed between the last two lists.
+	Rule string `json:"rule,omitempty"`
+}
+
+// NewUnfit returns an Unfit that peers accept, whatever its path.
+func NewUnfit(path, rule string) Unfit {
+	return Unfit{Path: strings.ToValidUTF8(path[:min(len(path), maxKeyLength)], "?"), Rule: rule}
+}
+
+// Fit sorts files by path, and takes out those that cannot be written to one folder with the rest.
+func Fit(listed []Entry) (files []Entry, unfit []Unfit) {
+	uses, folders := make(map[string]int, len(listed)), map[string]bool{}
+	for _, e := range listed {
+		uses[e.Path]++
+		for p, end := e.Path, strings.LastIndexByte(e.Path, '/'); end > 0 && !folders[p[:end]]; end = strings.LastIndexByte(p[:end], '/') {
+			folders[p[:end]] = true
+		}
+	}
+	slices.SortFunc(listed, func(a, b Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
+	for _, e := range listed {
+		switch bad, isBad := errors.AsType[*manifest.PathError](manifest.CheckPath(e.Path)); {
+		case isBad:
+			unfit = append(unfit, NewUnfit(e.Path, bad.Rule))
+		case uses[e.Path] > 1:
+			unfit = append(unfit, NewUnfit(e.Path, "two files may not have one path"))
+		case folders[e.Path]:
+			unfit = append(unfit, NewUnfit(e.Path, "a path may not be both a file and a folder"))
+		default:
+			files = append(files, e)
+		}
+	}
+	return files, unfit
+}
+
+// ErrUnsettled means that a later listing may do.
+var ErrUnsettled = errors.New("objects are being written to the prefix")
+
+// Refuse returns an error if a filter chooses something unfit. Leaving that out would pass a part off as the whole.
+func (l Listing) Refuse(f Filter) error {
+	for _, u := range l.Unfit {
+		switch {
+		case !f.Match(u.Path):
+		case u.Rule == "":
+			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude",
+				l.URL, ErrUnsettled, u.Path)
+		default:
+			return errcode.New(errcode.Invalid, "%s: %.200q cannot be delivered as a file: %s; leave it out with --exclude",
+				cmp.Or(l.Repo, l.URL), u.Path, u.Rule)
+		}
+	}
+	return nil
+}
