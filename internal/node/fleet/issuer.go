@@ -214,9 +214,11 @@ func (x *exchange) ask(ctx context.Context, machines []Machine) error {
 	repeat := time.NewTicker(repeatPause / 4)
 	defer repeat.Stop()
 	for len(pending) > 0 {
-		if now := time.Now(); now.Before(deadline) {
+		switch now := time.Now(); {
+		case len(x.inbox) > 0: // Choosing whom to ask takes a pass over all recipients, so the replies that wait are read first.
+		case now.Before(deadline):
 			acting = latest(acting, x.repeat(now, pending))
-		} else if !now.Before(acting) {
+		case !now.Before(acting):
 			return nil
 		}
 		select {

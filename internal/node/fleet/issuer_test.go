@@ -61,3 +61,28 @@ func TestALargeSiteIsAskedAFewMachinesAtATime(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkACommandToTenThousand is the issuer's own work, since every machine answers at once.
+func BenchmarkACommandToTenThousand(b *testing.B) {
+	var infos []wire.MachineInfo
+	for n := range 10_000 {
+		infos = append(infos, wire.MachineInfo{Addr: wiretest.Addr(n), Name: "gpu", Build: "v1"})
+	}
+	var issuer *fleet.Issuer
+	issuer = fleet.NewIssuer("a", func(m wire.Message) {
+		switch m := m.(type) {
+		case *wire.MachineQuery:
+			issuer.Heard(m.ID, &wire.MachineList{ID: m.ID, Site: "a", Machines: infos})
+		case *wire.Command:
+			for _, addr := range m.To {
+				issuer.Heard(m.ID, &wire.CommandResult{ID: m.ID, Site: "a", From: addr, Body: []byte("{}")})
+			}
+		}
+	})
+	for b.Loop() {
+		report, err := issuer.Do(b.Context(), fleet.Request{Patience: time.Minute})
+		if err != nil || len(report.Machines) != len(infos) {
+			b.Fatalf("got %d machines, %v", len(report.Machines), err)
+		}
+	}
+}
