@@ -49,7 +49,7 @@ type MachineInfo struct {
 	// Name is empty if the machine has not described itself, and its labels are then unknown.
 	Name   string `cbor:"2,keyasint,omitzero"`
 	Labels Labels `cbor:"3,keyasint,omitempty"`
-	// Build is empty for a release that is too old to take commands.
+	// Build is its release of Kettle.
 	Build string `cbor:"4,keyasint,omitzero"`
 	// Silent is set if the machine cannot be reached, and Gone if it has also left the roster.
 	Silent bool `cbor:"5,keyasint,omitzero"`

@@ -120,7 +120,7 @@ type JobPoll struct {
 	Outline []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// NodeStatus is what a member says about itself: as a session starts, and to each JobPoll.
+// NodeStatus is what a member says about itself: as a session starts, to each JobPoll, and when a job ends.
 type NodeStatus struct {
 	Name   string `cbor:"1,keyasint,omitzero"`
 	Labels Labels `cbor:"2,keyasint,omitempty"`

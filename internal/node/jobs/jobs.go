@@ -31,21 +31,21 @@ type job struct {
 	cancel   context.CancelFunc
 }
 
-// obey starts, renews or stops the job for an order. It returns the job's status, or nil if there is no job.
-func (c *Worker) obey(order wire.Order) *jobs.Job {
+// obey starts, renews or stops the job for an order. It reports whether the order has a job.
+func (c *Worker) obey(order wire.Order) bool {
 	e := c.jobs[order.ID]
 	if order.Withdrawn {
 		if e != nil {
 			e.cancel()
 		}
-		return nil
+		return false
 	}
 	if e != nil {
 		e.watchdog.Reset(jobLapse)
-		return e.job
+		return true
 	}
 	if len(c.jobs) == maxJobs {
-		return nil
+		return false
 	}
 	ctx, cancel := context.WithCancel(c.loop.Context())
 	e = &job{job: jobs.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(jobLapse, cancel), cancel: cancel}
@@ -55,12 +55,13 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
 			c.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
 			c.locked(func(now time.Time) { e.job.Fail(now, err.Error()) })
+			c.announce()
 		}
 		<-ctx.Done() // The outcome is reported for as long as the order stands.
 		e.watchdog.Stop()
 		c.loop.Post(func() { delete(c.jobs, order.ID) })
 	})
-	return e.job
+	return true
 }
 
 // run carries an order out. After it succeeds it keeps the files reserved until ctx ends. Otherwise later downloads
@@ -105,8 +106,12 @@ func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job 
 				c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
 				return nil
 			})
-		if err != nil || !c.awaitLoss(ctx, want) {
+		if err != nil {
 			return err
+		}
+		c.announce()
+		if !c.awaitLoss(ctx, want) {
+			return nil
 		}
 		c.locked(job.Lose)
 	}

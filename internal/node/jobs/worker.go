@@ -41,7 +41,9 @@ type Config struct {
 	Build string
 	// Fingerprint is a hash that is keyed with the fleet key.
 	Fingerprint func(text string) [16]byte
-	Log         *slog.Logger
+	// Send passes a message to the coordinator. It is called on the loop.
+	Send func(wire.Message)
+	Log  *slog.Logger
 }
 
 // Worker answers job polls. The loop owns it, except where mu says otherwise.
@@ -52,6 +54,8 @@ type Worker struct {
 	name string
 
 	jobs                 map[uint64]*job
+	polled               []uint64 // the orders of the last poll that have jobs
+	surveyed             bool     // the last poll was also a survey
 	origin, site, remote jobs.Meter
 
 	// mu guards the logbook and every job, so that a pull's progress does not have
@@ -77,6 +81,22 @@ func (c *Worker) locked(f func(now time.Time)) {
 
 // Status carries out a job poll's orders, and describes the node. Only the loop calls it.
 func (c *Worker) Status(m *wire.JobPoll) *wire.NodeStatus {
+	c.polled = nil
+	for _, order := range m.Orders {
+		if c.obey(order) {
+			c.polled = append(c.polled, order.ID)
+		}
+	}
+	c.surveyed = m.Survey
+	return c.describe(m)
+}
+
+// announce describes the node without waiting for the next poll.
+func (c *Worker) announce() {
+	c.loop.Post(func() { c.cfg.Send(c.describe(&wire.JobPoll{Survey: c.surveyed})) })
+}
+
+func (c *Worker) describe(m *wire.JobPoll) *wire.NodeStatus {
 	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Build: jobs.Clip(c.cfg.Build), Received: c.host.Received()}
 	c.locked(func(now time.Time) {
 		reply.Rates = status.Bytes{
@@ -84,9 +104,9 @@ func (c *Worker) Status(m *wire.JobPoll) *wire.NodeStatus {
 			Site:   c.site.Read(now, reply.Received.Site),
 			Remote: c.remote.Read(now, reply.Received.Remote),
 		}
-		for _, order := range m.Orders {
-			if job := c.obey(order); job != nil {
-				reply.Jobs = append(reply.Jobs, job.Describe(now))
+		for _, id := range c.polled {
+			if e := c.jobs[id]; e != nil {
+				reply.Jobs = append(reply.Jobs, e.job.Describe(now))
 			}
 		}
 		c.logbook.Fill(now, reply, m)

@@ -39,6 +39,7 @@ type node struct {
 	pulls    chan pull
 	reserved atomic.Int64 // files
 	damaged  atomic.Bool
+	unasked  atomic.Pointer[wire.NodeStatus]
 }
 
 type pull struct {
@@ -48,7 +49,10 @@ type pull struct {
 
 func start(t *testing.T) *node {
 	n := &node{t: t, loop: looptest.Start(t), outcome: make(chan error), pulls: make(chan pull, 100)}
-	n.Worker = jobs.NewWorker(jobs.Config{Fingerprint: auth.NewKey().Fingerprint, Log: slog.New(slog.DiscardHandler)}, n.loop.Queue, n)
+	n.Worker = jobs.NewWorker(jobs.Config{
+		Fingerprint: auth.NewKey().Fingerprint, Log: slog.New(slog.DiscardHandler),
+		Send: func(m wire.Message) { n.unasked.Store(m.(*wire.NodeStatus)) },
+	}, n.loop.Queue, n)
 	return n
 }
 
@@ -246,4 +250,20 @@ func TestPullsOfOneCommitAreOneReleaseWhoseNumberDependsOnTheKey(t *testing.T) {
 			t.Error("another fleet has the same number, so it would confirm a guess at a private name")
 		}
 	})
+}
+
+func TestAJobSaysUnaskedThatItHasEnded(t *testing.T) {
+	for phase, outcome := range map[wire.Phase]error{wire.Done: nil, wire.Failed: errors.New("no room")} {
+		synctest.Test(t, func(t *testing.T) {
+			n := start(t)
+			if n.obey(order()); n.unasked.Load() != nil {
+				t.Fatal("it has spoken half way")
+			}
+			n.outcome <- outcome
+			synctest.Wait()
+			if said := n.unasked.Load(); said == nil || len(said.Jobs) != 1 || said.Jobs[0].Phase != phase {
+				t.Errorf("it has said %+v, want phase %d", said, phase)
+			}
+		})
+	}
 }

@@ -111,6 +111,8 @@ type order struct {
 	unknown map[wire.Addr]bool
 	// asked is what Sent was when the last round began.
 	asked time.Duration
+	// working are the members that got the order in the last round, and have not said since that their job has ended.
+	working map[wire.Addr]bool
 }
 
 func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Contains(o.Sites, site) }
@@ -172,7 +174,7 @@ func (b *Board) post(o *order) {
 		b.orders = append(b.orders, o)
 		b.hurry = true
 	} else if !b.orders[i].Withdrawn {
-		o.unknown, o.asked = b.orders[i].unknown, b.orders[i].asked
+		o.unknown, o.asked, o.working = b.orders[i].unknown, b.orders[i].asked, b.orders[i].working
 		b.orders[i] = o
 		b.hurry = b.hurry || o.Withdrawn
 	}
@@ -191,7 +193,7 @@ func (b *Board) view(s *subscription) {
 	}
 }
 
-// ReceiveStatus records a member's reply to a poll.
+// ReceiveStatus records a member's reply to a poll, or its news that a job has ended.
 func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
 	kept := *node
 	kept.Outlines = nil
@@ -201,6 +203,13 @@ func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
 	for _, outline := range node.Outlines {
 		if _, asked := b.outlines[outline.ID]; asked {
 			b.outlines[outline.ID] = outline
+		}
+	}
+	for _, job := range node.Jobs {
+		if i := b.find(job.ID); i >= 0 && job.Phase != wire.Working && b.orders[i].working[from] {
+			delete(b.orders[i].working, from)
+			// In a large site the next round may be 20 seconds away. A round that is under way will bring the news itself.
+			b.hurry = b.hurry || len(b.orders[i].working) == 0 && b.awaited == nil
 		}
 	}
 }
@@ -246,7 +255,7 @@ func (b *Board) poll(recipients []Recipient) {
 		}
 	}
 	for _, o := range b.orders {
-		o.asked = o.Sent
+		o.asked, o.working = o.Sent, map[wire.Addr]bool{}
 	}
 	b.awaited = map[wire.Addr]bool{}
 	asked := map[uint64]bool{}
@@ -261,6 +270,7 @@ func (b *Board) poll(recipients []Recipient) {
 				own := o.Order
 				own.Hosts = nil // The list may be as long as the site, and the member has no use for it.
 				poll.Orders = append(poll.Orders, own)
+				o.working[m.Addr] = true
 			}
 		}
 		if poll.Survey || len(poll.Orders) > 0 {

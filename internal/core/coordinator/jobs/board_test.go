@@ -323,3 +323,28 @@ func TestAnOrderListsEverySelectedMachineThatIsAway(t *testing.T) {
 		s.members = s.members[:4] // The stranger is given up for dead.
 	}
 }
+
+func TestTheEndOfALargePrefetchWaitsForNoRound(t *testing.T) {
+	s, issuer := newSite(3000), &link{purpose: wire.ForSite}
+	s.Receive(s.now, issuer, &wire.Order{ID: 1})
+	s.run(time.Second)
+	issuer.take()
+	finish := func(members []*member) {
+		s.Receive(s.now, issuer, &wire.Order{ID: 1})
+		for _, m := range members {
+			m.node.Jobs = []wire.Job{{ID: 1, Progress: wire.Progress{Phase: wire.Done}}}
+			s.ReceiveStatus(m.addr, &m.node)
+		}
+		s.run(time.Second)
+	}
+	if finish(s.members[1:]); s.polls != len(s.members) {
+		t.Errorf("%d polls before the last machine has finished", s.polls)
+	}
+	if finish(s.members[:1]); len(issuer.sent) != 1 || s.polls != 2*len(s.members) {
+		t.Fatalf("the end took %d statuses and %d polls in all", len(issuer.sent), s.polls)
+	}
+	machines := issuer.sent[0].(*wire.JobStatus).Machines
+	if len(machines) != len(s.members) || slices.ContainsFunc(machines, func(m wire.Machine) bool { return m.Phase != wire.Done }) {
+		t.Error("not every machine is done")
+	}
+}
