@@ -42,7 +42,7 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 		return errcode.New(errcode.FileNotFound, "no file of %s matches --include and --exclude; patterns match whole paths", p.target)
 	}
 	if resolved.Remembered {
-		p.view.Note(pull.RememberedNote(order.Commit))
+		p.view.Note(pull.RememberedNote(order.Target, order.Commit))
 	}
 	p.view.Planned(order, len(files), terms.Size)
 	if note := pull.PublishedNote(p.target, listing.Published); note != "" {

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	spec "github.com/opencontainers/image-spec/specs-go/v1"
+	"oras.land/oras-go/v2/content"
+
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -59,18 +62,21 @@ func TestLayersBecomeFilesAsTheirPublishersMeanThem(t *testing.T) {
 	g.allow("lab/model", anyone)
 	n := g.Serve(1)[0]
 	a, b, c := random(mib), random(100), random(200)
-	// push gives each of the three files a media type, and annotations that replace its title.
+	root := g.as("root")
+	g.push("lab/model:blobs", files{"a": a, "b": b, "c": c})
+	// push writes a manifest of the three blobs with some media types, and perhaps their paths under some annotation.
 	push := func(tag string, types [3]string, key string, paths ...string) {
-		annotations := map[string]map[string]string{}
-		for i, name := range []string{"a", "b", "c"} {
-			annotations[name] = map[string]string{"org.opencontainers.image.title": ""}
+		m := spec.Manifest{MediaType: spec.MediaTypeImageManifest, Config: spec.DescriptorEmptyJSON}
+		for i, blob := range [][]byte{a, b, c} {
+			m.Layers = append(m.Layers, content.NewDescriptorFromBytes("application/vnd."+types[i], blob))
 			if key != "" {
-				annotations[name][key] = paths[i]
+				m.Layers[i].Annotations = map[string]string{key: paths[i]}
 			}
 		}
-		text, _ := json.Marshal(annotations)
-		g.push("lab/model:"+tag, files{"a": a, "b": b, "c": c, "notes.json": text}, "--annotation-file", "notes.json",
-			"a:application/vnd."+types[0], "b:application/vnd."+types[1], "c:application/vnd."+types[2])
+		m.SchemaVersion = 2
+		text, _ := json.Marshal(m)
+		g.Must(os.WriteFile(root.Home+"/manifest.json", text, 0o644))
+		g.oras(root, "manifest", "push", g.host+"/lab/model:"+tag, "manifest.json")
 	}
 	pull := func(tag string, flags ...string) func(int, files) string {
 		return g.pull(n.User, n, g.name("lab/model:"+tag), flags...)
@@ -94,7 +100,7 @@ func TestLayersBecomeFilesAsTheirPublishersMeanThem(t *testing.T) {
 	g.push("lab/model:folder", files{"folder/a": a}, "folder")
 	g.says(pull("folder")(invalid, nil), "archive")
 
-	root, gitCommit := g.as("root"), strings.Repeat("ab", 20)
+	gitCommit := strings.Repeat("ab", 20)
 	g.oras(root, "manifest", "index", "create", g.host+"/lab/model:"+gitCommit, "ollama")
 	pull(gitCommit, "--include", "*.gguf")(0, files{"model.gguf": a})
 	g.oras(root, "manifest", "index", "create", g.host+"/lab/model:both", "ollama", "pack")

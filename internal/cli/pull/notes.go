@@ -10,20 +10,23 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// RememberedNote tells the user that a remembered listing stands in for the origin's. Only a hub's has a commit.
-// The hub may be failing, or may have refused a release that is pinned.
-func RememberedNote(commit string) string {
+// RememberedNote tells the user that a remembered listing stands in for the origin's, which may be failing, or may have
+// refused a release that is pinned.
+func RememberedNote(target source.Target, commit string) string {
 	if commit == "" {
 		return "The origin is not answering. Using the version that was seen earlier; there may be a newer one."
 	}
-	return "The hub gives no listing now. Using commit " + commit +
-		" from an earlier listing; there may be a newer one."
+	who := "The origin"
+	if target.Origin().TakesHubToken() {
+		who = "The hub"
+	}
+	return who + " gives no listing now. Using commit " + commit + " from an earlier listing; there may be a newer one."
 }
 
 // doubtIn returns the note that says why a listing may be out of date, or nothing.
 func doubtIn(resolved local.Resolved, plan Plan) string {
 	if resolved.Remembered {
-		return RememberedNote(plan.Commit)
+		return RememberedNote(plan.Target, plan.Commit)
 	}
 	if found := resolved.Listing.Published; found != nil && (len(found.Unanswered) > 0 || found.Caveat != "") {
 		return PublishedNote(plan.Target, found)

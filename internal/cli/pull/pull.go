@@ -391,7 +391,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		p.observer.Note(p.plan.Doubt)
 	}
 	if resolved.Remembered {
-		p.observer.Note(RememberedNote(p.plan.Commit))
+		p.observer.Note(RememberedNote(p.plan.Target, p.plan.Commit))
 	}
 	if note := PublishedNote(p.request.Target, resolved.Listing.Published); note != "" && p.request.Commit == "" {
 		p.observer.Note(note)
