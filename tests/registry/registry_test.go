@@ -125,7 +125,9 @@ auth: {token: {realm: "http://%[3]s/token", service: test, issuer: test, rootcer
 }
 
 // inject replaces the fault of the relay and the store.
-func (g *registry) inject(fault func(w http.ResponseWriter, r *http.Request) bool) { g.fault.Store(&fault) }
+func (g *registry) inject(fault func(w http.ResponseWriter, r *http.Request) bool) {
+	g.fault.Store(&fault)
+}
 
 func (g *registry) faulted(w http.ResponseWriter, r *http.Request) bool {
 	fault := g.fault.Load()
