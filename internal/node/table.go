@@ -42,7 +42,8 @@ func (n *Node) tellTable(node *core.Node) {
 	if coordinates {
 		site.Members = node.Present()
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
-		site.Whole = site.Majority && node.Absent() == 0 && !n.roster.edition.Away.Any()
+		away := n.roster.edition.Away
+		site.Whole = site.Majority && node.Absent() == 0 && len(away.Keepers()) == 0 && !away.Unnamed
 	}
 	n.table.Observe(site)
 }

@@ -5,6 +5,9 @@ import "slices"
 // MaxAway bounds the machines that an [Away] names.
 const MaxAway = 2048
 
+// Apart is the [Keeping.Digest] of a machine that may be running in another side of a split, where it can keep anything.
+const Apart = ^uint64(0)
+
 // Keeping is a machine that has kept files, such as additions and pins.
 type Keeping struct {
 	Addr Addr `cbor:"1,keyasint"`
@@ -14,7 +17,7 @@ type Keeping struct {
 
 func (k Keeping) valid() bool { return validAddr(k.Addr) && k.Digest != 0 }
 
-// Away is the machines that have left a site with kept files that nobody else has, and have neither come back nor been given
+// Away is the machines that have left a site and may keep files that nobody else has, and have neither come back nor been given
 // up by the operator. A copy is cheap, and is equal to its original until either changes.
 type Away struct {
 	// Named points to a list that is never changed.
@@ -31,6 +34,11 @@ func (a Away) List() []Keeping {
 		return nil
 	}
 	return *a.Named
+}
+
+// Keepers returns the named machines that are known to have left with such files.
+func (a Away) Keepers() []Keeping {
+	return slices.DeleteFunc(slices.Clone(a.List()), func(k Keeping) bool { return k.Digest == Apart })
 }
 
 // Any reports whether some machine is away.

@@ -143,3 +143,16 @@ func TestGiveUpJustAfterAPauseGivesThatMachineUp(t *testing.T) {
 		})
 	}
 }
+
+// A firewall refuses connections just as a machine without a daemon does, and a third of a site goes on behind it.
+func TestASiteThatHasLostAThirdDeniesNoIdentifierUntilGiveUp(t *testing.T) {
+	s := newSite(t, 3, []string{"--restart-grace", "100ms"}, repo("org/model", 1, 1000))
+	s.awaitReady(s.nodes...)
+	s.awaitRosters(s.nodes...)
+	s.check(s.nodes[2].daemon.cmd.Process.Kill())
+	s.awaitRosters(s.nodes[:2]...)
+	unknown := strings.Repeat("ab", 32)
+	s.contains(s.nodes[1].run(5, "pull", unknown), s.nodes[2].listen, "kettle give-up")
+	s.nodes[1].run(0, "give-up")
+	s.nodes[1].run(3, "pull", unknown)
+}

@@ -61,6 +61,15 @@ func (c lookupSite) Attendance() (quorum, all bool) {
 	return c.roster.Majority(), present == members
 }
 
+func (c lookupSite) Split() bool {
+	for _, s := range c.sites {
+		if !s.Reachable() {
+			return false
+		}
+	}
+	return c.roster.MayKnowMore(c.now) && !c.roster.AwaitsKeeper(c.now) && c.roster.Blocked(c.now) == ""
+}
+
 func (c lookupSite) Unreached() (names []string) {
 	for _, s := range c.sites {
 		if !s.Reachable() {

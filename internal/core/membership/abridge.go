@@ -60,8 +60,14 @@ func (r *Roster) placeOf(m *Entry) place {
 	return place{listed: m.role != nonVoter, votes: m.hasVote(), unconfirmed: r.line.pending[m.Addr] > 0}
 }
 
+// abridgeEdition leaves out the machines that are away. They can be thousands, and a coordinator with an abridged roster denies nothing.
+func abridgeEdition(e wire.Edition) wire.Edition {
+	e.Away = wire.Away{}
+	return e
+}
+
 func (r *Roster) abridge() *abridgement {
-	a := &abridgement{edition: r.edition.Edition, digest: r.line.digest, nearby: map[neighbourhood][]*Entry{}}
+	a := &abridgement{edition: abridgeEdition(r.edition.Edition), digest: r.line.digest, nearby: map[neighbourhood][]*Entry{}}
 	a.voters, a.voteless = r.line.head(r.cfg.head(), r.presumed())
 	for m := range r.All() {
 		if near := m.neighbourhood(); len(a.nearby[near]) < heirs {
@@ -120,7 +126,7 @@ func (r *Roster) beginRound(now time.Time) {
 	last, edition := &r.round, r.edition.Edition
 	grown := edition.Size.Machines - last.edition.Size.Machines // A size counts new votes only once a round has confirmed them.
 	changes := max(r.log.end()-last.cursor, len(r.line.changes), grown)
-	if changes == 0 && edition.Away == last.edition.Away && edition.Secession == last.edition.Secession {
+	if changes == 0 && edition.Secession == last.edition.Secession {
 		last.current, last.hurry = now, false
 		return
 	}

@@ -10,15 +10,23 @@ import (
 // A machine that has left is forgotten, unless it kept files that nobody else has. It may then be the only one that knows an
 // identifier, so the edition lists it as away until its address is present again, another machine keeps the same, or the operator
 // gives it up. A disk that has moved, or a copy of it, is thus known by what it keeps, and by nothing else.
+//
+// Machines that are lost together may have gone on as a site of their own (minority.go), which confirms additions. So those
+// are listed too, whatever they kept.
 
 // Away returns the machines that are away.
 func (r *Roster) Away() wire.Away { return r.edition.Away }
 
 // MayKnowMore reports whether a machine that is silent or away may know an identifier that no present member does.
+func (r *Roster) MayKnowMore(now time.Time) bool {
+	return r.AwaitsKeeper(now) || r.edition.Away.Any() || r.edition.Secession.Awaited > 0 || r.missingCouldGoOn(now)
+}
+
+// AwaitsKeeper is MayKnowMore for the machines that are worth waiting for: members, and those that left with files of their own.
 //
 // A silent member may be running. But it confirms no addition that its site has not heard of, until it has been out of touch
 // for Config.DeadAfter; see [Roster.Announce] and [Election.Forgotten]. So its last report stands for that long.
-func (r *Roster) MayKnowMore(now time.Time) bool {
+func (r *Roster) AwaitsKeeper(now time.Time) bool {
 	kept := r.keptByPresent()
 	mayKnow := func(m *Entry) bool {
 		if m.Present() {
@@ -27,7 +35,28 @@ func (r *Roster) MayKnowMore(now time.Time) bool {
 		stands := r.coverage.hasReported(m) && now.Sub(m.reported) < r.cfg.DeadAfter
 		return !stands || !kept[m.keeps] || r.holdsAlone(m)
 	}
-	return r.abridged || r.edition.Away.Any() || r.count(mayKnow) > 0
+	return r.abridged || len(r.edition.Away.Keepers()) > 0 || r.count(mayKnow) > 0
+}
+
+// missingCouldGoOn reports whether the members that are missing without a goodbye are enough of the site, as it was at some time,
+// to go on by themselves.
+func (r *Roster) missingCouldGoOn(asOf time.Time) bool {
+	var missing group
+	size := wire.SiteSize{Seeds: r.edition.Size.Seeds}
+	for m := range r.all {
+		if m.role == presumedVoter || m.since.After(asOf) {
+			continue
+		}
+		size.Machines, size.Voters = size.Machines+1, size.Voters+m.counted.votes
+		if m.Present() || m.left {
+			continue
+		}
+		missing.machines, missing.lasting = missing.machines+1, missing.lasting+m.counted.votes
+		if r.isAgreedSeed(m) {
+			missing.seeds++
+		}
+	}
+	return missing.machines > 0 && missing.isSizeable(size)
 }
 
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
@@ -73,9 +102,15 @@ func (r *Roster) holdsAlone(m *Entry) bool { return r.HoldsAlone == nil || r.Hol
 // noteDeaths lists those that are to be remembered of some members that are about to be dropped.
 func (r *Roster) noteDeaths(dead []*Entry) {
 	kept := r.keptByPresent()
+	apart := len(dead) > 0 && r.missingCouldGoOn(slices.MaxFunc(dead, func(a, b *Entry) int { return a.heard.Compare(b.heard) }).heard)
+	for m := range r.all { // The last of them to be dropped are too few.
+		m.apart = m.apart || apart && !m.Present() && !m.left && m.role != presumedVoter
+	}
 	for _, m := range dead {
 		if !kept[m.keeps] && r.holdsAlone(m) {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps})
+		} else if m.apart {
+			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: wire.Apart})
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// away returns the nodes that the site has as away. All that run must have the same on their disks.
+// away returns the nodes that the site has as away with files of their own. All that run must have the same on their disks.
 func (net *network) away(t *testing.T) (nodes []int, list []wire.Keeping) {
 	t.Helper()
 	at := slices.IndexFunc(net.nodes, func(n *node) bool { return !n.exited && n.Roster() != nil && n.Majority() })
@@ -18,7 +18,7 @@ func (net *network) away(t *testing.T) (nodes []int, list []wire.Keeping) {
 	}
 	away := net.nodes[at].Roster().Away()
 	for i, n := range net.nodes {
-		if slices.ContainsFunc(away.List(), func(k wire.Keeping) bool { return k.Addr == n.cfg.Self }) {
+		if slices.ContainsFunc(away.Keepers(), func(k wire.Keeping) bool { return k.Addr == n.cfg.Self }) {
 			nodes = append(nodes, i)
 		}
 		if saved := n.disk.Edition.Away.List(); !n.exited && !slices.Equal(saved, away.List()) {

@@ -66,6 +66,9 @@ type Entry struct {
 
 	presence Presence
 	heard    time.Time
+	since    time.Time // when it was entered
+	// apart is set while it is missing, if enough were missing with it to go on by themselves.
+	apart bool
 	// unmet is set until this coordinator has had a sign of life from it.
 	unmet bool
 	// slept is how long the coordinator has been paused since the member last showed life in its session.
@@ -244,7 +247,7 @@ func (ms *memberSet) intervalOf(m *Entry) time.Duration {
 func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
 	m := ms.members[addr]
 	if m == nil {
-		m = &Entry{Addr: addr, heard: now, reported: now}
+		m = &Entry{Addr: addr, since: now, heard: now, reported: now}
 		ms.members[addr] = m
 		ms.nonVoters = append(ms.nonVoters, m)
 	}

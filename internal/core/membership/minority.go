@@ -43,6 +43,11 @@ type group struct {
 	agreed bool
 }
 
+// isSizeable reports whether a group is a third of a site, has most of its seeds, or has most of its machines.
+func (g group) isSizeable(site wire.SiteSize) bool {
+	return 3*g.lasting >= site.Voters || site.Seeds > 0 && 2*g.seeds > site.Seeds || 2*g.machines > site.Machines
+}
+
 // minorityState is what a coordinator keeps in order to decide when its group goes on.
 type minorityState struct {
 	// sizes are those that members have joined with. They are not passed on, or they would never grow old.
@@ -108,7 +113,7 @@ func (r *Roster) patience(now time.Time) (_ patience, goesOn bool) {
 		return patience{grace, grace, "--restart-grace"}, true
 	case 2*g.lasting > size.Voters:
 		return patience{min(cfg.DeadAfter, cfg.GiveUpAfter), grace, "--dead-after"}, true
-	case 3*g.lasting >= size.Voters, size.Seeds > 0 && 2*g.seeds > size.Seeds, 2*g.machines > size.Machines:
+	case g.isSizeable(size):
 		return patience{cfg.GiveUpAfter, cfg.GiveUpAfter, "--give-up-after"}, cfg.GiveUpAfter != Forever
 	default:
 		return patience{}, false

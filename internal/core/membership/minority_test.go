@@ -206,8 +206,8 @@ func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 	net.pass(settle)
 	want := func(when string, lacks bool, away int) {
 		t.Helper()
-		if r := net.leaders()[0]; r.MayKnowMore(net.now) != lacks || len(r.Away().List()) != away {
-			t.Fatalf("%s, that a missing machine may know more is %t, and away are %v", when, !lacks, r.Away().List())
+		if r := net.leaders()[0]; r.AwaitsKeeper(net.now) != lacks || len(r.Away().Keepers()) != away {
+			t.Fatalf("%s, that a missing machine is waited for is %t, and away are %v", when, !lacks, r.Away().List())
 		}
 	}
 	net.nodes[0].Roster().HoldsAlone = func(wire.Addr) bool { return false }
@@ -314,5 +314,60 @@ func TestSpotMachinesKeepTheirVotesUntilTheFirstLastingOneIsAMajority(t *testing
 	net.pass(deadAfter)
 	if net.wantSite(t, "once they are dead", upTo(2, 7)...); net.nodes[6].Roster() == nil {
 		t.Error("the lasting machine does not coordinate")
+	}
+}
+
+func TestNeitherSideOfALongSplitDeniesWhatTheOtherMayHaveAdded(t *testing.T) {
+	for name, c := range map[string]struct {
+		fleet
+		side []int
+	}{
+		"a third":                  {fleet{size: 9, seeds: []int{0}}, upTo(6, 9)},
+		"a third that is replaced": {fleet{size: 9, spares: 3, seeds: []int{0}}, upTo(6, 9)},
+		"the only seed":            {fleet{size: 9, seeds: []int{8}}, []int{8}},
+		"most machines, all spot":  {fleet{size: 9, seeds: []int{0}, spot: upTo(3, 9)}, upTo(4, 9)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net := c.settled()
+			for _, n := range net.nodes {
+				n.keeps = 0
+			}
+			want := func(when string, sites int, doubt bool) {
+				t.Helper()
+				if len(net.leaders()) != sites {
+					t.Fatalf("%s there are %d sites", when, len(net.leaders()))
+				}
+				for _, r := range net.leaders() {
+					if r.MayKnowMore(net.now) != doubt || r.Away().Any() != doubt || r.AwaitsKeeper(net.now) {
+						t.Errorf("%s, that others may know more is %t, and away are %v", when, r.MayKnowMore(net.now), r.Away().List())
+					}
+				}
+			}
+			net.pass(settle)
+			net.split(c.side...)
+			net.pass(time.Second)
+			net.discover(0, upTo(c.size, c.size+c.spares)...)
+			net.pass(giveUpAfter + settle)
+			want("during the split", 2, true)
+			net.split()
+			net.pass(settle)
+			want("after it", 1, false)
+		})
+	}
+}
+
+func TestMachinesThatVanishAFewAtATimeAreForgotten(t *testing.T) {
+	net := fleet{size: 9, spares: 8, seeds: []int{0}}.settled()
+	for _, n := range net.nodes {
+		n.keeps = 0
+	}
+	net.pass(settle)
+	for i := 1; i < 9; i += 2 {
+		net.vanish(upTo(1, i+2)...)
+		net.start(8+i, 9+i)
+		if net.pass(deadAfter + settle); net.nodes[0].Roster().MayKnowMore(net.now) {
+			t.Fatalf("after %d have been replaced, away are %v", i+1, net.nodes[0].Roster().Away().List())
+		}
 	}
 }

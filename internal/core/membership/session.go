@@ -56,7 +56,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.heard, m.unmet = now, false
+	m.heard, m.unmet, m.apart = now, false, false
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure

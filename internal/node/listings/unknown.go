@@ -22,6 +22,9 @@ func (s *Service) findID(ctx context.Context, target source.Target, token string
 		if err != nil {
 			return source.Listing{}, err
 		}
+		if why := answer.Problem; why != nil && why.Inconclusive {
+			return source.Listing{}, errcode.New(errcode.Unavailable, "%s", why.Message)
+		}
 		stranger = answer.Stranger
 		return s.listingIn(answer)
 	})

@@ -99,7 +99,7 @@ func (b *Board) list(id uint64) *wire.MachineList {
 	}
 	rest := map[wire.Addr]*listed{}
 	if b.cfg.Away != nil { // Unlike the directory, that outlasts a restart of the site.
-		for _, machine := range b.cfg.Away().List() {
+		for _, machine := range b.cfg.Away().Keepers() {
 			rest[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr}}
 		}
 	}

@@ -55,6 +55,8 @@ type Site interface {
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
 	// Unreached names the sites and members that a recall cannot reach.
 	Unreached() []string
+	// Split reports whether the only machines that may know more are those of another side of a long split, if they still run.
+	Split() bool
 	// Attendance reports whether the members that are present are a majority of the site, and whether they are all of it.
 	Attendance() (quorum, all bool)
 	// SendToSites sends a message to the other sites that can be reached.
@@ -525,6 +527,10 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			answer.Problem = errcode.New(errcode.Unavailable,
 				wire.NobodyKnows+" %s, and some do not answer%s; if they are lost for good, run `kettle give-up` in their site",
 				q.Target.ID, b.nameSilent())
+			if q.Kind == wire.FindListing && r.pending == 0 && b.site.Split() { // Nothing says that they will be back.
+				answer.Problem.Kind, answer.Problem.Inconclusive = errcode.FileNotFound, true
+				break
+			}
 			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
 			}
