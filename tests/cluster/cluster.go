@@ -105,8 +105,9 @@ func (c *Cluster) Must(err error) {
 // Await waits until something is so.
 func (c *Cluster) Await(what string, so func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(Patience); !so(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	// Most conditions run a command, so a long wait looks less often.
+	for began := time.Now(); !so(); time.Sleep(min(10*time.Millisecond+time.Since(began)/20, 200*time.Millisecond)) {
+		if time.Since(began) > Patience {
 			c.Fatal("gave up waiting until " + what)
 		}
 	}
