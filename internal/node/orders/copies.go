@@ -31,7 +31,8 @@ const (
 // copies are the versions that the orders have this machine keep.
 //
 // A version that is no longer wanted stays kept while it stands in for a newer one that is still on its way. So a machine
-// that has had N whole versions goes on having N, unless their room is all that the newer one lacks.
+// that has had N whole versions goes on having N, unless their room is all that the newer one lacks. Where fewer than N fit,
+// the newest have the room.
 type copies struct {
 	*Service
 	disk    disk
@@ -50,9 +51,13 @@ type orderedCopy struct {
 	// whole is set while the store has every file, and saved while the disk has the record.
 	whole, saved bool
 	cancel       context.CancelFunc // is set while it is being fetched
-	// standIn is set if it is no longer wanted. Pressing is set while it asks for room again, after finding none. Its order's
-	// stand-ins are cache for that moment, and are evicted only if that makes it fit.
-	standIn, pressing bool
+	// older has the IDs of the copies whose room it may take, oldest first. The first standIns of them are no longer wanted.
+	older    []uint64
+	standIns int
+	// pressed is how many of those it has turned out to need, at least. Pressing is set while it asks for room again. They
+	// are cache for that moment, and are evicted only if that makes it fit.
+	pressed  int
+	pressing bool
 
 	held    map[string]int64 // by path
 	waiting map[string]string
@@ -67,6 +72,9 @@ type orderedCopy struct {
 func (k *orderedCopy) lacksRoom() bool {
 	return k.cancel == nil && !k.whole && errcode.Is(k.problem, errcode.NoSpace)
 }
+
+// rivals returns the IDs of the copies that have to give up their room when this one is next tried.
+func (k *orderedCopy) rivals() []uint64 { return k.older[:min(k.pressed, len(k.older))] }
 
 func openCopies(s *Service) *copies {
 	c := &copies{Service: s, disk: diskIn(s.cfg), wake: make(chan struct{}, 1), byID: map[uint64]*orderedCopy{}}
@@ -173,34 +181,55 @@ func (c *copies) review(ctx context.Context, goals []goal) (ended []uint64) {
 // pursue starts a goal's next fetch, and returns the IDs of the copies that it needs. Its versions are fetched one at a time, so
 // that the newest has the links and the room first. The caller holds guard.
 func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
-	key := g.order.Key()
-	busy, coming := false, 0
+	key, coming := g.order.Key(), 0
 	for _, task := range g.tasks {
 		id := g.id(task)
 		needed = append(needed, id)
-		k := c.byID[id]
-		if k == nil {
-			k = &orderedCopy{stored: stored{Order: key}}
-			c.byID[id] = k
+		if c.byID[id] == nil {
+			c.byID[id] = &orderedCopy{stored: stored{Order: key}}
 		}
-		if k.standIn = false; k.whole {
+		if !c.byID[id].whole {
+			coming++
+		}
+	}
+	standIns, busy := c.standIns(key, needed, coming), false
+	for i, task := range g.tasks {
+		k := c.byID[needed[i]]
+		if k.whole {
 			continue
 		}
-		coming++
 		if k.cancel == nil && !busy && !time.Now().Before(k.retryAt) {
-			c.fetch(ctx, g.order, task, k)
+			k.older, k.standIns = slices.Concat(standIns, g.olderThan(task)), len(standIns)
+			if busy = c.stopFetches(k.rivals()); !busy {
+				c.fetch(ctx, g.order, task, k)
+			}
 		}
 		busy = busy || k.cancel != nil && time.Since(k.moved) < stallTime
 	}
-	var outdated []uint64
+	return append(needed, standIns...)
+}
+
+// standIns returns the IDs of at most so many of an order's whole copies that are not wanted: the latest ones, oldest first. The
+// caller holds guard.
+func (c *copies) standIns(order uint64, wanted []uint64, limit int) (ids []uint64) {
 	for id, k := range c.byID {
-		if k.Order == key && k.whole && !slices.Contains(needed, id) {
-			k.standIn = true
-			outdated = append(outdated, id)
+		if k.Order == order && k.whole && !slices.Contains(wanted, id) {
+			ids = append(ids, id)
 		}
 	}
-	slices.SortFunc(outdated, func(a, b uint64) int { return c.byID[b].Arrived.Compare(c.byID[a].Arrived) })
-	return append(needed, outdated[:min(coming, len(outdated))]...)
+	slices.SortFunc(ids, func(a, b uint64) int { return c.byID[a].Arrived.Compare(c.byID[b].Arrived) })
+	return ids[max(len(ids)-limit, 0):]
+}
+
+// stopFetches cancels the fetches of some copies, and reports whether any has yet to give its room back. The caller holds guard.
+func (c *copies) stopFetches(ids []uint64) (running bool) {
+	for _, id := range ids {
+		if k := c.byID[id]; k.cancel != nil {
+			k.cancel()
+			running = true
+		}
+	}
+	return running
 }
 
 // fetch starts to get a copy's files. The caller holds guard.
@@ -217,13 +246,13 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 		log := c.cfg.Log.With("by", order.By, "release", task.Target, "version", task.Commit)
 		switch {
 		case err == nil:
-			k.Arrived, k.backoff = time.Now(), 0
+			k.Arrived, k.backoff, k.pressed = time.Now(), 0, 0
 			log.Info("keeping a release for a standing order")
 		case ctx.Err() == nil && k.problem == nil:
 			log.Warn("cannot keep a release for a standing order", "error", err)
 		}
-		if mayPress := errcode.Is(err, errcode.NoSpace) && k.backoff == 0; mayPress {
-			k.backoff = firstRetry / 2
+		if errcode.Is(err, errcode.NoSpace) && k.pressed < len(k.older) {
+			k.pressed = max(k.pressed+1, k.standIns)
 		} else if err != nil {
 			k.backoff = min(max(2*k.backoff, firstRetry), lastRetry)
 			k.retryAt = time.Now().Add(k.backoff/2 + rand.N(k.backoff/2))
@@ -313,17 +342,26 @@ func (k *orderedCopy) addTo(p *wire.Progress) {
 
 // Kept returns the releases that the orders have this node keep. It does no I/O.
 func (s *Service) Kept() (releases []inventory.Release) {
-	pressed := map[uint64]bool{}
-	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.pressing }) {
-		pressed[record.Order] = true
+	kept := s.copies.where(func(k *orderedCopy) bool { return k.Files != nil && (k.saved || !k.lacksRoom()) })
+	for _, id := range s.copies.yielding() {
+		delete(kept, id)
 	}
-	for _, record := range s.copies.where(func(k *orderedCopy) bool {
-		yields := k.standIn && pressed[k.Order]
-		return k.Files != nil && (k.saved || !k.lacksRoom()) && !yields
-	}) {
+	for _, record := range kept {
 		releases = append(releases, record.release())
 	}
 	return releases
+}
+
+// yielding returns the IDs of the copies that are cache just now, since a newer one is asking for their room.
+func (c *copies) yielding() (ids []uint64) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for _, k := range c.byID {
+		if k.pressing {
+			ids = append(ids, k.rivals()...)
+		}
+	}
+	return ids
 }
 
 // Status counts the orders that select this node, and warns of those that it has failed. Any user may read both.

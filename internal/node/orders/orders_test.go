@@ -46,6 +46,23 @@ func TestAnOldVersionStaysKeptUntilItsSuccessorIsWholeOrNeedsTheRoom(t *testing.
 	})
 }
 
+func TestWithRoomForFewerVersionsThanOrderedAMachineHasTheNewest(t *testing.T) {
+	onSite(t, 1, func(s *testSite) {
+		m := s.machines[0]
+		s.locked(func() { m.room, m.stuck["e"], m.stuck["f"] = 2, true, true })
+		s.keep(branch, 4, 0)
+		s.push("b")
+		s.push("c")
+		m.wantKept("b", "c")
+		s.push("d")
+		m.wantKept("c", "d")
+		s.push("e")
+		s.push("f") // Two fetches that never end now have all the room.
+		s.push("g")
+		m.wantKept("g")
+	})
+}
+
 func TestAStuckVersionDoesNotHoldUpTheRepairOfAnother(t *testing.T) {
 	onSite(t, 1, func(s *testSite) {
 		m := s.machines[0]

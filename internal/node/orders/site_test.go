@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -189,14 +191,18 @@ func (s *testSite) Roster(context.Context) (members, present []wire.Addr, _ erro
 
 func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err error) {
 	listing := listingOf(task.Target.Repo, task.Commit)
+	time.Sleep(time.Second) // The lookup takes time, and the search for room does not.
 	observer.Listed(listing, listing.Files)
-	time.Sleep(time.Second)
 	var stuck bool
 	kept := m.service.Kept()
 	m.locked(func() {
 		stuck, err = m.stuck[task.Commit], m.failures[task.Commit]
 		if m.room > 0 && len(kept) > m.room {
 			err = errcode.New(errcode.NoSpace, "it is full")
+		} else if len(kept) == m.room {
+			maps.DeleteFunc(m.stored, func(commit string, _ bool) bool {
+				return !slices.ContainsFunc(kept, func(r inventory.Release) bool { return r.Version == commit })
+			})
 		}
 		m.stored[task.Commit] = !stuck && err == nil
 	})
