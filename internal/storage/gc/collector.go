@@ -65,7 +65,7 @@ type Collector struct {
 	deliveries deliveryNotes
 
 	keeps                    chan *wire.Keep
-	nudge                    chan struct{}
+	nudge, evictedSome       chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
 	quota, keepFree          atomic.Int64 // the limits in force
 	verifying                sync.Map     // has the *chore of each verification under way
@@ -77,7 +77,7 @@ func New(cfg Config, host Host) *Collector {
 		cfg: cfg, host: host, imports: imports{byUser: map[*storage.Need]bool{}},
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
-		keptChanged: make(chan struct{}, 1),
+		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1),
 	}
 	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
@@ -130,6 +130,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 	var guard sync.WaitGroup
 	defer guard.Wait()
 	guard.Go(func() { g.guardKept(ctx) })
+	guard.Go(func() { g.tidyCatalog(ctx) })
 	for ctx.Err() == nil {
 		pause := sweepPause
 		var err error

@@ -67,6 +67,9 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 	var freed int64
 	var gone []evict.File
 	defer func() { g.count(gone) }()
+	if len(files) > 0 {
+		defer offer(g.evictedSome, struct{}{})
+	}
 	for _, f := range files {
 		removed, err := g.removeFile(ctx, f.Key, false)
 		if err != nil {

@@ -1,0 +1,52 @@
+package gc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// tidyCatalog calls forgetEvicted after evictions, at most once for each sweepPause, until ctx ends.
+func (g *Collector) tidyCatalog(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.evictedSome:
+		}
+		if err := g.onDuty(ctx, g.forgetEvicted); err != nil && ctx.Err() == nil {
+			g.cfg.Log.Warn("cannot remove the listing of an evicted release", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(sweepPause):
+		}
+	}
+}
+
+// forgetEvicted removes the listings of the published versions that have been evicted, since a training run makes one every few
+// minutes. Their keepers still have them. A version counts as evicted once all that is left of it is also in later ones.
+// The caller is on duty.
+func (g *Collector) forgetEvicted() error {
+	if g.cfg.Published == nil {
+		return nil
+	}
+	named := map[source.Key]bool{}
+	for item := range g.cfg.Catalog.WithSums(func(sum manifest.Hash) bool { return len(g.cfg.Published.Titles(sum)) > 0 }) {
+		left := slices.DeleteFunc(source.Keys(item.Files), func(key source.Key) bool { return !g.cfg.Store.Has(key) })
+		needed := item.Origin() != source.NoOrigin || item.Added() || len(left) == len(item.Files)
+		for _, key := range left {
+			needed, named[key] = needed || !named[key], true
+		}
+		if needed {
+			continue
+		}
+		if err := g.cfg.Catalog.Forget(item); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package gc_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+)
+
+// versions implements gc.Publications for a machine that keeps none of them. It has the name of each by its sum.
+type versions map[manifest.Hash]string
+
+func (versions) Kept() ([]inventory.Release, error) { return nil, nil }
+
+func (v versions) Titles(sum manifest.Hash) []inventory.Title {
+	if v[sum] == "" {
+		return nil
+	}
+	return []inventory.Title{{Name: "team/policy", Version: v[sum]}}
+}
+
+func TestTheListingOfAPublishedVersionGoesWithItsLastOwnFile(t *testing.T) {
+	published := versions{}
+	onMachine(t, gc.Config{Quota: 4 * unit, Published: published}, func(t *testing.T, m *machine) {
+		m.store("base")
+		m.list("org/base", "base")
+		for _, version := range []string{"1", "2", "3", "4"} {
+			listing := source.Listing{Taken: time.Now()}
+			for _, name := range []string{"a" + version, "b" + version, "config"} {
+				listing.Files = append(listing.Files, source.Entry{Path: name, Key: m.key(name)})
+			}
+			published[listing.Sum()] = version
+			check(m.cfg.Catalog.Save(source.Target{}, listing, nil))
+			m.store("a"+version, "b"+version)
+		}
+		m.store("config")
+		m.patrol(time.Minute)
+		m.wantFiles("a4", "b3", "b4", "config")
+		var listed []string
+		for item := range m.cfg.Catalog.All() {
+			listed = append(listed, item.Repo+published[item.Sum()])
+		}
+		if want := []string{"4", "3", "org/base"}; !slices.Equal(listed, want) {
+			t.Errorf("the catalog has %q, want %q", listed, want)
+		}
+	})
+}
