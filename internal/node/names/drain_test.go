@@ -1,11 +1,13 @@
 package names
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -38,6 +40,37 @@ func TestADrainedMachineHasNoVote(t *testing.T) {
 		}
 		if status, _ := site[0].Status(); slices.Contains(status.Voters, site[1].config.Self) {
 			f.t.Errorf("the voters are %s", status)
+		}
+	})
+}
+
+func TestADrainWaitsForKeepersUnderRepairThatCouldUseItsPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		keepers, puller := site[:2], site[2]
+		set(puller, &puller.cache, append(slices.Clone(files), source.Entry{Path: missing, Key: files[0].Key}))
+		f.boot(site...)
+		f.publishTo(site[0], site[1], "v1")
+		time.Sleep(time.Minute)
+		f.kill(keepers...)
+		for _, m := range site {
+			set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
+				if m == puller {
+					return errcode.New(errcode.NoSpace, "the disk is full")
+				}
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		}
+		f.start(keepers...)
+		f.agree(site, site...)
+		for _, state := range []string{"filling", "stalled"} {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*stallTime)
+			if _, err := puller.Drain(ctx, false, func(string) {}); err == nil {
+				t.Errorf("the drain succeeds while both copies are %s", state)
+			}
+			cancel()
 		}
 	})
 }
