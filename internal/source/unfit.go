@@ -61,7 +61,7 @@ func (l Listing) Refuse(f Filter) error {
 			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude",
 				l.URL, ErrUnsettled, u.Path)
 		default:
-			return errcode.New(errcode.Invalid, "%s: %.200q cannot be delivered as a file: %s; leave it out with --exclude",
+			return errcode.New(errcode.Invalid, "%s: its paths cannot all be names of files: %.200q: %s; leave that out with --exclude",
 				cmp.Or(l.Repo, l.URL), u.Path, u.Rule)
 		}
 	}

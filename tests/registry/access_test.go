@@ -54,6 +54,25 @@ func TestEachCallerProvesItsAccess(t *testing.T) {
 	}
 }
 
+func TestSeeingAManifestIsNotAccess(t *testing.T) {
+	g, want := start(t), files{"file": random(mib)}
+	gated := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if user, _, _ := r.BasicAuth(); user != "ann" && strings.Contains(r.URL.Path, "/blobs/") {
+			w.Header().Set("WWW-Authenticate", `Basic realm="gated"`)
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		serveOneFile(w, r, digestOf(want["file"]), want["file"])
+	}))
+	defer gated.Close()
+	n, ann, eve, host := g.Serve(1)[0], g.Me(), g.Me(), gated.Listener.Addr().String()
+	g.oras(ann, "login", host, "--username", "ann", "--password", "s3cret")
+	g.oras(eve, "login", host, "--username", "eve", "--password", "s3cret")
+	g.pull(ann, n, "oci://"+host+"/lab/gated")(0, want)
+	g.pull(eve, n, "oci://"+host+"/lab/gated")(denied, nil)
+	g.pull(g.Me(), n, "oci://"+host+"/lab/gated")(denied, nil)
+}
+
 func TestLoginsAreFoundAsDockerFindsThem(t *testing.T) {
 	g, want := start(t), model(mib)
 	g.push("lab/secret:v1", want)

@@ -34,8 +34,8 @@ func TestASiteTakesOneCopyOfAnArtifact(t *testing.T) {
 
 	late, sent, requests := nodes[4], g.sent.Load(), g.requests.Load()
 	g.pull(late.User, late, g.name("lab/model@sha256:"+digest))(0, want)
-	const challengeTokenAndManifest = 3
-	if more := g.requests.Load() - requests; g.sent.Load() != sent || more > challengeTokenAndManifest {
+	const lookup = 4 // a challenge, a token, the manifest, and a HEAD of a layer
+	if more := g.requests.Load() - requests; g.sent.Load() != sent || more > lookup {
 		t.Errorf("a late machine cost %d bytes and %d requests", g.sent.Load()-sent, more)
 	}
 	g.pull(late.User, late, g.name("lab/model:v2"))(notFound, nil)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -60,8 +61,13 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		Repo: target.Repo, Commit: found.commit, Files: slices.Clone(found.files), Unfit: found.unfit,
 		Taken: httpclient.OriginTime(header, began), Allowed: began,
 	}
+	// A gated repository shows its manifests to callers who may not read its weights.
+	largest := slices.MaxFunc(found.files, func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) })
+	if err := s.prove(ctx, r, largest); err != nil {
+		return source.Listing{}, err
+	}
 	if s.login != auth.EmptyCredential {
-		if listing.Private, err = c.isPrivate(ctx, s, r, target); err != nil {
+		if listing.Private, err = c.isPrivate(ctx, s, r, target, largest); err != nil {
 			return source.Listing{}, err
 		}
 	}
@@ -72,7 +78,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 // find returns what a target means now. Some registries count each GET of a manifest against a quota, but no HEAD.
 func (c *Client) find(ctx context.Context, s *session, r httpclient.Request, target source.Target) (artifact, http.Header, error) {
 	if last := c.artifacts.Get(target); last != nil {
-		header, err := s.head(ctx, r, target.Revision)
+		header, err := s.head(ctx, r, manifestPath(target.Revision))
 		if err == nil && header.Get("Docker-Content-Digest") == source.Reference(last.Value().commit) {
 			return last.Value(), header, nil
 		} else if settles(err) {
@@ -101,13 +107,13 @@ func settles(err error) bool {
 	return err != nil && (errcode.From(err).Passing() || errcode.Is(err, errcode.Denied))
 }
 
-// isPrivate reports whether a caller with no login is kept from a target that a session has just read.
-func (c *Client) isPrivate(ctx context.Context, s *session, r httpclient.Request, target source.Target) (bool, error) {
+// isPrivate reports whether a caller with no login is kept from a manifest or a file that a session has just read.
+func (c *Client) isPrivate(ctx context.Context, s *session, r httpclient.Request, target source.Target, file source.Entry) (bool, error) {
 	anonymous := c.newSession(target.Repo, "")
 	anonymous.plain.Store(s.plain.Load())
-	_, err := anonymous.head(ctx, r, target.Revision)
-	if errcode.Is(err, errcode.Invalid) {
-		_, err = anonymous.read(ctx, r, target.Revision)
+	_, _, err := c.find(ctx, anonymous, r, target)
+	if err == nil {
+		err = anonymous.prove(ctx, r, file)
 	}
 	if errcode.Is(err, errcode.Unavailable) { // To call it private would close it to the whole fleet.
 		return true, err
@@ -115,9 +121,29 @@ func (c *Client) isPrivate(ctx context.Context, s *session, r httpclient.Request
 	return err != nil, ctx.Err()
 }
 
-func (s *session) head(ctx context.Context, r httpclient.Request, revision string) (http.Header, error) {
+// prove returns nil if the session may read a file. A store's link may be signed for GET alone, and is then asked for one byte.
+func (s *session) prove(ctx context.Context, r httpclient.Request, file source.Entry) error {
+	header, err := s.head(ctx, r, blobPath(file))
+	if err == nil && header.Get("Content-Length") == strconv.FormatInt(file.Key.Size, 10) || errcode.Is(err, errcode.Denied) || file.Key.Size == 0 {
+		return err
+	}
+	r = r.ForRange(0, 1)
+	resp, err := s.send(ctx, r, blobPath(file))
+	if errcode.Is(err, errcode.RevisionNotFound) {
+		return r.Fail(errcode.RevisionNotFound, "the registry has its manifest, but not the layer %.100q; push it again", file.Path)
+	} else if err != nil {
+		return err
+	}
+	if _, err = r.ReadRange(resp, file, 0, 1); errcode.Is(err, errcode.Unranged) {
+		return nil
+	}
+	httpclient.Discard(resp)
+	return err
+}
+
+func (s *session) head(ctx context.Context, r httpclient.Request, path string) (http.Header, error) {
 	r.Method = http.MethodHead
-	resp, err := s.send(ctx, r, "/manifests/"+source.Reference(revision))
+	resp, err := s.send(ctx, r, path)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +153,7 @@ func (s *session) head(ctx context.Context, r httpclient.Request, revision strin
 
 // read returns a manifest or an index, which has the digest that was asked for or that the registry states.
 func (s *session) read(ctx context.Context, r httpclient.Request, revision string) (d document, _ error) {
-	resp, err := s.send(ctx, r, "/manifests/"+source.Reference(revision))
+	resp, err := s.send(ctx, r, manifestPath(revision))
 	if err != nil {
 		return d, err
 	}

@@ -77,7 +77,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		return nil, err
 	}
 	r := httpclient.Request{Subject: loc.Repo + "/" + loc.Path}.ForRange(offset, length)
-	blob := "/blobs/sha256:" + loc.Key.Digest.String()
+	blob := blobPath(loc.Entry)
 	name := holdingOf(loc.Repo+blob, token)
 	if link := c.links.Get(name); link != nil {
 		r.URL = link.Value()
@@ -95,7 +95,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	s := kept.Value()
 	resp, err := s.send(ctx, r, blob)
 	if errcode.Is(err, errcode.RevisionNotFound) {
-		return nil, r.Fail(errcode.RevisionNotFound, "the registry no longer has this layer; push the artifact again")
+		return nil, r.Fail(errcode.Changed, "the registry no longer has this layer; pull again, or push the artifact again")
 	} else if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,10 @@ func (c *Client) newSession(repo, token string) *session {
 	}
 }
 
+func manifestPath(revision string) string { return "/manifests/" + source.Reference(revision) }
+
+func blobPath(file source.Entry) string { return "/blobs/sha256:" + file.Key.Digest.String() }
+
 // send returns the registry's answer about a path in the repository, unless that is a refusal.
 func (s *session) send(ctx context.Context, r httpclient.Request, path string) (*http.Response, error) {
 	plain := s.plain.Load()
@@ -68,7 +72,7 @@ func (s *session) sendBy(ctx context.Context, r httpclient.Request, path string,
 	}
 	if r.Range != "" {
 		request.Header.Set("Range", r.Range)
-	} else {
+	} else if strings.HasPrefix(path, manifestPath("")) {
 		request.Header.Set("Accept", manifestTypes)
 	}
 	client := auth.Client{Client: s.http.Standard(r), Cache: s.bearers, Credential: auth.StaticCredential(s.host, s.login)}
