@@ -103,3 +103,17 @@ func TestALenderRepairsAWrongPieceThatItTakesBack(t *testing.T) {
 		wantWithin(t, s, 20*time.Second)
 	}
 }
+
+// Site b lends to site a. Just as b asks, its coordinator freezes with three helpers, so their loans go unreported.
+func TestANewCoordinatorKnowsWhatSilentHelpersHaveLent(t *testing.T) {
+	frozen := fault(sim.Pause, 99, 130, 0, 6, 7, 8)
+	frozen.Site = 1
+	s := twoSites(1, frozen)
+	s.Sites[0].Origin = sim.MiB / 8
+	s.Sites[1].Nodes = 9
+	s.WANRate = 2 * sim.MiB
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}, {Site: 1, Node: 2, At: seconds(100)}}
+	if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio > 1.3 {
+		t.Errorf("it took %.2f copies; error: %v", r.WorstRatio, r.Err)
+	}
+}

@@ -51,7 +51,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 		c.table.Book().NoteReceipts(r.Receipts)
 	}
 	for _, lent := range r.Lent {
-		c.table.NoteLent(c.now, lent.Key, lent.Pieces.Unpack(lent.Key.Layout().Pieces()))
+		c.table.Book().NoteLent(c.now, lent.Key, lent.Pieces.Unpack(lent.Key.Layout().Pieces()))
 	}
 	for _, ret := range r.Returns {
 		c.table.Return(c.now, m, ret)

@@ -28,12 +28,13 @@ const (
 	minAccountCost = 1 << 9
 )
 
-// Book holds a site's accounts. An account stays open for as long as any member reports its file, or an inherited copy
-// lists it.
+// Book holds a site's accounts. An account stays open for as long as any member reports its file, an inherited copy
+// lists it, or pieces of it are lent.
 type Book struct {
 	tracker  *availability.Tracker
 	leased   func(*availability.File) *bitset.BitSet
 	accounts map[source.Key]*account
+	lent     map[source.Key]*lentRecord
 	// inheritance is the memory that the inherited accounts take; see maxInheritance.
 	inheritance int
 	// touched are the files whose accounts have changed for another reason than a member's report.
@@ -59,11 +60,10 @@ type account struct {
 }
 
 // NewBook returns an empty book. Leased returns a new set of a file's pieces that
-// are under leases on the origin, lapsed ones included, or were lent to another site;
-// call Touch when that changes.
+// are under leases on the origin, lapsed ones included; call Touch when that changes.
 func NewBook(c *availability.Tracker, leased func(*availability.File) *bitset.BitSet) *Book {
 	return &Book{
-		tracker: c, leased: leased,
+		tracker: c, leased: leased, lent: map[source.Key]*lentRecord{},
 		accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}, receipts: map[source.Key]int64{},
 	}
 }
@@ -201,14 +201,15 @@ func (b *Book) Changed() []wire.Account {
 	for _, key := range slices.Compact(keys) {
 		f := b.tracker.File(key)
 		a := b.accounts[key]
-		switch {
+		switch unreported := b.unreported(key); {
 		case f != nil:
 			a = b.open(key)
 			account := wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: a.spent, Audited: a.audited}
 			account.Holder, account.Held = f.ChiefHolder()
 			accounts = append(accounts, account)
-		case a != nil && a.inherited != nil:
-			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent, Audited: a.audited})
+		case unreported != nil:
+			a = b.open(key)
+			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(unreported), Spent: a.spent, Audited: a.audited})
 		case a != nil && a.spent > 0 && b.tracker.MayStore(key):
 			b.stored[key] = struct{}{}
 			accounts = append(accounts, wire.Account{Key: key, Spent: a.spent})
@@ -227,10 +228,26 @@ func (b *Book) paid(f *availability.File) *bitset.BitSet {
 	if f.MayBeStored() {
 		return paid.SetAll()
 	}
-	for _, pieces := range []*bitset.BitSet{f.Tally().Paid, a.inherited, a.trail.seen} {
+	for _, pieces := range []*bitset.BitSet{f.Tally().Paid, b.unreported(f.Key), a.trail.seen} {
 		if pieces != nil {
 			paid.InPlaceUnion(pieces)
 		}
 	}
 	return paid
+}
+
+// unreported returns the pieces that are paid whatever the members report, because they are inherited or lent, or nil.
+// The caller must not change them.
+func (b *Book) unreported(key source.Key) (pieces *bitset.BitSet) {
+	if a := b.accounts[key]; a != nil {
+		pieces = a.inherited
+	}
+	switch lent := b.Lent(key); {
+	case lent == nil || lent.None():
+		return pieces
+	case pieces == nil:
+		return lent
+	default:
+		return pieces.Union(lent)
+	}
 }

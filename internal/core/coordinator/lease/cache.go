@@ -149,8 +149,8 @@ func (p *plan) delivered(f *availability.File, pieces *bitset.BitSet) *bitset.Bi
 	}
 	if lacks := p.lackedRemotely(f); lacks != nil {
 		pieces.InPlaceUnion(f.All().Difference(lacks))
-	} else if record := p.lentRecords[f.Key]; record != nil {
-		pieces.InPlaceUnion(record.pieces) // Its borrowers have finished.
+	} else if lent := p.book.Lent(f.Key); lent != nil {
+		pieces.InPlaceUnion(lent) // Its borrowers have finished.
 	}
 	return pieces
 }

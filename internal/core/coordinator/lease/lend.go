@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -33,12 +32,6 @@ type loan struct {
 	at   time.Time
 }
 
-// lentRecord is the pieces of a file that helpers of this site have been sent to fetch for other sites.
-type lentRecord struct {
-	pieces *bitset.BitSet
-	last   time.Time
-}
-
 // Lend takes what a poll of another site asks this site to fetch. It replaces that site's last request.
 func (t *Table) Lend(now time.Time, site string, borrows []wire.Borrow) {
 	if t.cfg.WANRate == 0 || t.cfg.NoLending {
@@ -58,28 +51,6 @@ func (t *Table) Lending(now time.Time, key source.Key) bool {
 	}
 	health := t.origin.releases[t.loans[i].Release]
 	return !t.unstaffed[key] && (health == nil || !health.Down(now))
-}
-
-// NoteLent records which pieces a member says it has fetched for other sites, under this coordinator or an earlier one.
-func (t *Table) NoteLent(now time.Time, key source.Key, pieces *bitset.BitSet) {
-	if r := t.lentRecordOf(now, key); r != nil {
-		r.pieces.InPlaceUnion(pieces)
-		r.last = now
-	}
-}
-
-// lentRecordOf returns a file's record, or nil if there is no room for another.
-func (t *Table) lentRecordOf(now time.Time, key source.Key) *lentRecord {
-	if t.lentRecords[key] == nil {
-		maps.DeleteFunc(t.lentRecords, func(_ source.Key, r *lentRecord) bool {
-			return now.Sub(r.last) > wire.LentLife
-		})
-		if len(t.lentRecords) == wire.MaxLent {
-			return nil
-		}
-		t.lentRecords[key] = &lentRecord{pieces: bitset.New(uint(key.Layout().Pieces())), last: now}
-	}
-	return t.lentRecords[key]
 }
 
 // borrowed reports whether another site has lately asked for a file.
@@ -133,8 +104,7 @@ func (p *plan) assessLoans() {
 // assessLoan returns what is to be fetched of a file for all its borrowers, or nil if there is nobody to do it yet.
 func (p *plan) assessLoan(first *loan) *need {
 	key := first.Source.Key
-	record := p.lentRecordOf(p.now, key)
-	if record == nil {
+	if !p.book.MayLend(p.now, key) {
 		p.unstaffed[key] = true
 		return nil
 	}
@@ -155,7 +125,7 @@ func (p *plan) assessLoan(first *loan) *need {
 		}
 	}
 	n.lacking.InPlaceUnion(n.pool.share)
-	n.lacking.InPlaceDifference(record.pieces)
+	n.lacking.InPlaceDifference(p.book.Lent(key))
 	n.lacking.InPlaceDifference(n.tally.Paid)
 	if n.lacking.Any() {
 		p.unstaffed[key] = !p.useHelpers(n, p.helpers.team(p.now, key), &first.Source, uplink.MinSlots)
@@ -179,14 +149,14 @@ func (p *plan) assessLoan(first *loan) *need {
 // them again costs slack, until every other site has said that it does not have them or DeadAfter has passed.
 func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.BitSet) {
 	returnable = f.None()
-	record := p.lentRecords[f.Key]
-	if record == nil {
+	lent := p.book.Lent(f.Key)
+	if lent == nil {
 		return returnable
 	}
-	away := record.pieces.Difference(f.Tally().Paid)
+	away := lent.Difference(f.Tally().Paid)
 	away.InPlaceDifference(p.leased(f, (*lease).fetches))
 	if p.cfg.WANRate == 0 { // The sites no longer pool their links, so nothing comes back.
-		p.writeOffLent(f, away)
+		p.book.ForgetLent(f.Key, away)
 		return returnable
 	}
 	unsure := false
@@ -218,15 +188,7 @@ func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.Bi
 		w.lentMissing = p.now
 	}
 	if !unsure || p.now.Sub(w.lentMissing) > p.cfg.DeadAfter {
-		p.writeOffLent(f, missing)
+		p.book.ForgetLent(f.Key, missing)
 	}
 	return returnable
-}
-
-// writeOffLent lets some lent pieces be fetched again, at no cost to the slack.
-func (p *plan) writeOffLent(f *availability.File, pieces *bitset.BitSet) {
-	if pieces.Any() {
-		p.lentRecords[f.Key].pieces.InPlaceDifference(pieces)
-		p.book.Touch(f.Key)
-	}
 }

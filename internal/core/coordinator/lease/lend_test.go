@@ -9,7 +9,7 @@ import (
 
 func TestALenderThatHasStoppedPoolingFetchesWhatItLent(t *testing.T) {
 	s := newPair(1 << 20)[0]
-	s.NoteLent(s.now, key, wiretest.Run(key, 0, pieces/2))
+	s.Book().NoteLent(s.now, key, wiretest.Run(key, 0, pieces/2))
 	s.SetRates(0, 0)
 	s.want(key, s.members...)
 	s.pass(time.Minute)

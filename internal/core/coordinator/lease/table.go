@@ -71,9 +71,8 @@ type Table struct {
 	imports  map[string]*importLink
 	sharing  sharing
 	helpers  helpers
-	// loans are what other sites ask this one to fetch, and lentRecords what it has fetched for them.
-	loans       []*loan
-	lentRecords map[source.Key]*lentRecord
+	// loans are what other sites ask this one to fetch.
+	loans []*loan
 	// As of the last round, ownDemand says that the site's own pulls had work for the origin link, and unstaffed has
 	// the borrowed files for which no helper could be found.
 	ownDemand bool
@@ -118,20 +117,10 @@ func New(cfg Config) *Table {
 	t := &Table{
 		cfg: cfg, leasesOf: map[source.Key]leases{}, fetchers: newFetchers(), watches: map[source.Key]*watch{},
 		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
-		helpers: newHelpers(), lentRecords: map[source.Key]*lentRecord{}, unstaffed: map[source.Key]bool{},
+		helpers: newHelpers(), unstaffed: map[source.Key]bool{},
 	}
-	t.book = budget.NewBook(cfg.Tracker, t.outstanding)
+	t.book = budget.NewBook(cfg.Tracker, func(f *availability.File) *bitset.BitSet { return t.leased(f, (*lease).fetches) })
 	return t
-}
-
-// outstanding returns a new set of the pieces that count as paid even if no member holds them: those under leases on
-// the origin, and those that were lent.
-func (t *Table) outstanding(f *availability.File) *bitset.BitSet {
-	pieces := t.leased(f, (*lease).fetches)
-	if record := t.lentRecords[f.Key]; record != nil {
-		pieces.InPlaceUnion(record.pieces)
-	}
-	return pieces
 }
 
 // Book returns the budgets that limit the table's leases.
@@ -374,7 +363,7 @@ func (t *Table) add(l *lease) {
 	t.leases = append(t.leases, l)
 	t.leasesOf[l.Key] = append(t.leasesOf[l.Key], l)
 	if f := t.cfg.Tracker.File(l.Key); f != nil && l.Lent {
-		t.NoteLent(l.granted, l.Key, f.Run(l.First, l.Count))
+		t.book.NoteLent(l.granted, l.Key, f.Run(l.First, l.Count))
 	}
 	t.book.Touch(l.Key)
 }
