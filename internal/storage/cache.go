@@ -2,10 +2,11 @@ package storage
 
 import (
 	"context"
-	"maps"
+	"runtime"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -24,7 +25,7 @@ type Cache struct {
 // NewCache returns an empty cache for a file.
 func NewCache(key source.Key) *Cache {
 	layout := key.Layout()
-	data := &memory{layout: layout, pieces: map[int][]byte{}}
+	data := newMemory(layout)
 	f := &File{
 		key: key, layout: layout, data: data, ledger: ledger{File: noLedger{}}, table: newTable(layout),
 		owners: map[int]*Writer{}, record: Record{Key: key}, pieceLocks: make([]sync.Mutex, layout.Pieces()),
@@ -65,41 +66,64 @@ func (c *Cache) CopyTo(ctx context.Context, to *File) error {
 }
 
 // memory is a cache's data. It has only the methods of a vfs.File that writing and reading pieces need, and no write
-// may cross the end of a piece.
+// may cross the end of a piece. Each piece is a mapping of its own, so a dropped one goes back to the system at once.
 type memory struct {
 	vfs.File
 	layout manifest.Layout
 
-	mu     sync.Mutex // guards the map; a piece's bytes belong to its writer until it is held
+	mu     sync.RWMutex // guards the map, and is held to use a mapping; a piece's bytes belong to its writer until it is held
 	pieces map[int][]byte
+}
+
+func newMemory(layout manifest.Layout) *memory {
+	m := &memory{layout: layout, pieces: map[int][]byte{}}
+	runtime.AddCleanup(m, func(pieces map[int][]byte) {
+		for _, data := range pieces {
+			_ = unix.Munmap(data)
+		}
+	}, m.pieces)
+	return m
 }
 
 func (m *memory) WriteAt(p []byte, offset int64) (int, error) {
 	piece := int(offset / m.layout.PieceLength)
 	within := offset - m.layout.Offset(piece)
-	m.mu.Lock()
-	if within == 0 { // A reader may still have the bytes of an earlier copy.
-		m.pieces[piece] = make([]byte, m.layout.Length(piece))
+	if within == 0 {
+		if err := m.allocate(piece); err != nil {
+			return 0, err
+		}
 	}
-	data := m.pieces[piece]
-	m.mu.Unlock()
-	if data == nil {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.pieces[piece] == nil {
 		return 0, ErrMissing
 	}
-	return copy(data[within:], p), nil
+	return copy(m.pieces[piece][within:], p), nil
+}
+
+func (m *memory) allocate(piece int) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.pieces[piece] != nil {
+		return nil
+	}
+	data, err := unix.Mmap(-1, 0, int(m.layout.Length(piece)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err == nil {
+		m.pieces[piece] = data
+	}
+	return err
 }
 
 func (m *memory) ReadAt(p []byte, offset int64) (n int, err error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
 	for n < len(p) {
 		at := offset + int64(n)
 		piece := int(at / m.layout.PieceLength)
-		m.mu.Lock()
-		data := m.pieces[piece]
-		m.mu.Unlock()
-		if data == nil {
+		if m.pieces[piece] == nil {
 			return n, ErrMissing
 		}
-		n += copy(p[n:], data[at-m.layout.Offset(piece):])
+		n += copy(p[n:], m.pieces[piece][at-m.layout.Offset(piece):])
 	}
 	return n, nil
 }
@@ -108,7 +132,12 @@ func (m *memory) ReadAt(p []byte, offset int64) (n int, err error) {
 func (m *memory) keep(needed func(piece int) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.pieces, func(piece int, _ []byte) bool { return !needed(piece) })
+	for piece, data := range m.pieces {
+		if !needed(piece) {
+			delete(m.pieces, piece)
+			_ = unix.Munmap(data) // It fails only for bytes that are no mapping.
+		}
+	}
 }
 
 // noLedger discards a cache's claims, which a ledger would keep for the next start.
