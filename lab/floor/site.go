@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -102,7 +101,7 @@ func (s Site) sharedFloors() []Terms {
 	}
 	s.addMachineTerms(floors, lacking)
 	s.addUplinkTerms(floors, lacking)
-	s.shareHolders(floors, releases, releaseOf, copies)
+	s.shareHolders(floors, lacking, copies)
 	s.addRackTerms(floors, lacking, copies)
 	return floors
 }
@@ -173,18 +172,12 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 	// Files with the same holders share their uplinks.
 	bytes := map[string]int64{}
 	for _, f := range lacking {
-		var holders []int
-		for _, c := range copies[f] {
-			if c.At <= r.Start && !slices.Contains(holders, c.Node) {
-				holders = append(holders, c.Node)
-			}
-		}
+		holders := holdersAt(copies[f], r.Start)
 		// A request that is older than the first whole copy has had other sources, so it holds pieces too.
 		since := s.wantedSince(r, f)
 		if len(holders) == 0 || since < copies[f][0].At {
 			continue
 		}
-		slices.Sort(holders)
 		key := fmt.Sprint(holders)
 		bytes[key] += s.Sizes[f]
 		longest = max(longest, flow{bytes[key], s.supply(holders, r.Node)}.time()-(r.Start-since))
@@ -192,38 +185,58 @@ func (s Site) holdersTerm(r Request, lacking []int, copies [][]Copy) (longest ti
 	return longest
 }
 
-// shareHolders lengthens the holders' terms where several releases start at the same machines, and share their uplinks.
-func (s Site) shareHolders(floors []Terms, releases []demand, releaseOf []int, copies [][]Copy) {
-	holdersOf := func(d demand) (nodes []int) {
-		if len(d.files) == 0 {
-			return nil
+// shareHolders lengthens the holders' terms where files of several releases start at the same machines, and share their
+// uplinks. Only what some asker lacks counts, and only if those machines alone had it when its release was first asked for.
+func (s Site) shareHolders(floors []Terms, lacking [][]int, copies [][]Copy) {
+	releases, releaseOf := s.releases()
+	sources := make([]map[int][]int, len(releases)) // by release and file
+	for i, files := range lacking {
+		release := releaseOf[i]
+		if sources[release] == nil {
+			sources[release] = map[int][]int{}
 		}
-		largest := slices.MaxFunc(d.files, func(a, b int) int { return cmp.Compare(s.Sizes[a], s.Sizes[b]) })
-		for _, c := range copies[largest] {
-			if c.At <= d.start {
-				nodes = append(nodes, c.Node)
+		for _, f := range files {
+			if _, known := sources[release][f]; !known {
+				sources[release][f] = holdersAt(copies[f], releases[release].start)
 			}
 		}
-		slices.Sort(nodes)
-		return slices.Compact(nodes)
 	}
-	ends := make([]time.Duration, len(releases))
-	for i, own := range releases {
-		holders, rivals := holdersOf(own), []demand{own}
-		for j, other := range releases {
-			if j != i && holders != nil && slices.Equal(holders, holdersOf(other)) {
-				rivals = append(rivals, other)
-			}
-		}
-		if len(rivals) > 1 {
-			ends[i] = share(together(s.uplinks(holders)), s.Sizes, rivals)[0]
-		}
+	from := func(holders []int, release int, files []int) demand {
+		return demand{releases[release].start, slices.DeleteFunc(slices.Clone(files), func(f int) bool {
+			return !slices.Equal(sources[release][f], holders)
+		})}
 	}
 	for i, r := range s.Requests {
-		if floors[i][Holders] > 0 {
-			floors[i][Holders] = max(floors[i][Holders], ends[releaseOf[i]]-r.Start)
+		own := releaseOf[i]
+		var last []int
+		for _, f := range lacking[i] {
+			holders := sources[own][f]
+			if floors[i][Holders] == 0 || holders == nil || slices.Equal(holders, last) {
+				continue
+			}
+			last = holders
+			rivals := []demand{from(holders, own, lacking[i])}
+			for j, other := range releases {
+				if d := from(holders, j, other.files); j != own && len(d.files) > 0 {
+					rivals = append(rivals, d)
+				}
+			}
+			if len(rivals) > 1 {
+				floors[i][Holders] = max(floors[i][Holders], share(together(s.uplinks(holders)), s.Sizes, rivals)[0]-r.Start)
+			}
 		}
 	}
+}
+
+// holdersAt returns, in order, the nodes that had one of some copies by a time.
+func holdersAt(copies []Copy, at time.Duration) (nodes []int) {
+	for _, c := range copies {
+		if c.At <= at {
+			nodes = append(nodes, c.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 func (s Site) uplinks(nodes []int) (rates []int64) {

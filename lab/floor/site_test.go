@@ -88,3 +88,16 @@ func TestAnUrgentRequestHasTheFloorOfAnEmptyLink(t *testing.T) {
 		t.Errorf("the floors are %v, want the whole queue for the large release and 10 s for the urgent one", floors)
 	}
 }
+
+func TestReleasesShareOnlyTheHoldersOfEachFile(t *testing.T) {
+	none := make([]int64, 4)
+	s := Site{
+		Up: slices.Repeat([]int64{100}, 5), Down: make([]int64, 5), Sizes: slices.Repeat([]int64{1000}, 4),
+		Copies: []Copy{{Node: 0, File: 0}, {Node: 1, File: 1}, {Node: 0, File: 2}, {Node: 2, File: 3}},
+		Requests: []Request{
+			{Node: 3, Files: []int{0, 1}, End: never, SiteLacks: none}, {Node: 4, Files: []int{2, 3}, End: never, SiteLacks: none},
+		},
+	}
+	expect(t, s, 0, 20, Holders)
+	expect(t, s, 1, 20, Holders)
+}
