@@ -118,6 +118,7 @@ func (p *process) checkCache() {
 			bytes += key.Layout().Length(int(piece))
 		}
 	}
+	p.world.result.MostCached = max(p.world.result.MostCached, bytes)
 	if bytes > p.site.HelperCache {
 		p.world.fail("%s caches %d bytes, and has offered %d", p.name, bytes, p.site.HelperCache)
 	}

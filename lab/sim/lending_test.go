@@ -117,3 +117,16 @@ func TestANewCoordinatorKnowsWhatSilentHelpersHaveLent(t *testing.T) {
 		t.Errorf("it took %.2f copies; error: %v", r.WorstRatio, r.Err)
 	}
 }
+
+func TestALenderKeepsLittleInMemoryAndFillsTheLinkBetweenSites(t *testing.T) {
+	s := twoSites(1)
+	s.Releases[0], s.WANRate = []int64{4 * sim.RealShard}, sim.RealOrigin
+	for i := range s.Sites {
+		s.Sites[i].Nodes, s.Sites[i].Link, s.Sites[i].Connection = 20, 10*sim.Gigabit, sim.Gigabit
+	}
+	s.Sites[0].Origin, s.Sites[1].Origin = sim.RealOrigin, 10*sim.Gigabit
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
+	if r := sim.Run(s, nil); r.Err != nil || r.MostCached > 48*sim.MiB || r.Longest > seconds(41) {
+		t.Errorf("a helper held %d MiB, and the pull took %v on a floor of 40 s; error: %v", r.MostCached/sim.MiB, r.Longest, r.Err)
+	}
+}

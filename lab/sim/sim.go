@@ -32,6 +32,8 @@ type Result struct {
 	Busy                time.Duration
 	// PeerBytes is what the machines sent to each other of pieces, whether it was kept or not.
 	PeerBytes int64
+	// MostCached is the most that any helper had in its cache.
+	MostCached int64
 	// Sides counts the sides of a Shatter or a Destroy that used the origin.
 	Sides int
 	// Events counts the simulation's steps.

@@ -26,6 +26,9 @@ const (
 	keptShare = 4
 	// keepUndelivered is how long helpers keep pieces that nobody else has, once nobody waits for them.
 	keepUndelivered = 5 * time.Minute
+	// lentCache is how much of its cache a helper fills for other sites, so that lending costs an idle machine little
+	// memory. It is three of the largest pieces.
+	lentCache = 48 << 20
 )
 
 // cacheUse returns how many bytes each helper holds in its cache.
@@ -49,7 +52,16 @@ func (p *plan) room(h *availability.Holding) int64 {
 	if h.Helping != wire.Cached {
 		return math.MaxInt64
 	}
-	return p.helpers.offers[h.Member].Cache - p.committed(h.Member)
+	return p.cacheSize(h) - p.committed(h.Member)
+}
+
+// cacheSize returns how full a helper's cache may get for the sake of a file.
+func (p *plan) cacheSize(h *availability.Holding) int64 {
+	size := p.helpers.offers[h.Member].Cache
+	if key := h.File().Key; p.borrowed(key) && !p.cfg.Tracker.IsWanted(key) {
+		return min(size, lentCache)
+	}
+	return size
 }
 
 // committed returns the bytes that are in a helper's cache, or on their way there.
@@ -97,7 +109,7 @@ func (p *plan) worthKeeping(f *availability.File, team *team) (worth bool) {
 		if h.Helping != wire.Cached || delivered.IsSuperSet(h.Held()) {
 			continue
 		}
-		if len(p.needs)+len(p.lent) > 0 && p.room(h) < p.helpers.offers[h.Member].Cache/keptShare {
+		if len(p.needs)+len(p.lent) > 0 && p.room(h) < p.cacheSize(h)/keptShare {
 			return false
 		}
 		worth = true
@@ -130,7 +142,7 @@ func (p *plan) trimCaches(f *availability.File, team *team) {
 			continue
 		}
 		spare := delivered
-		switch size, used := p.helpers.offers[h.Member].Cache, p.committed(h.Member); {
+		switch size, used := p.cacheSize(h), p.committed(h.Member); {
 		case used <= size/keptShare:
 			continue
 		case size-used < max(size/keptShare, f.Layout.PieceLength):

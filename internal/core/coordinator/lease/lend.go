@@ -23,6 +23,8 @@ const (
 	borrowLife = 1500 * time.Millisecond
 	// lendAhead is how far a lender may get ahead of its borrowers, as a time at the rate between sites.
 	lendAhead = 2 * time.Second
+	// lenders is how many helpers fetch a file for other sites. Their caches together hold 3 s of a 2 Gbit/s link.
+	lenders = 2 * uplink.MinSlots
 )
 
 // loan is one site's latest request for one file.
@@ -128,7 +130,7 @@ func (p *plan) assessLoan(first *loan) *need {
 	n.lacking.InPlaceDifference(p.book.Lent(key))
 	n.lacking.InPlaceDifference(n.tally.Paid)
 	if n.lacking.Any() {
-		p.unstaffed[key] = !p.useHelpers(n, p.helpers.team(p.now, key), &first.Source, uplink.MinSlots)
+		p.unstaffed[key] = !p.useHelpers(n, p.helpers.team(p.now, key), &first.Source, lenders)
 	}
 	if !known {
 		return nil
