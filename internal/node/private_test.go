@@ -229,6 +229,24 @@ func TestAComparisonGoesOnWhereAMachineThatHasGoneStopped(t *testing.T) {
 	}
 }
 
+func TestAComparisonOutlivesACoordinatorThatWasItsOnlyReader(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, sharing(hub.Public, true), 3, func(cfg *node.Config) { cfg.OriginRate = 2 * mib })
+	pullAll(s.nodes, model, "owner")
+	i := slices.IndexFunc(s.nodes, func(n *testNode) bool { return n.status().Coordinator == n.status().Listen })
+	reader, next := s.nodes[i], s.nodes[(i+1)%3]
+	first := s.hub.Sent(siteName)
+	outcome, cancel := reader.pullInBackground(tuned)
+	eventually(t, "half has been read", func() bool { return s.hub.Sent(siteName)-first >= sharedSize/2 })
+	cancel()
+	<-outcome
+	reader.stop()
+	next.pull(tuned, 1)
+	if sent := s.hub.Sent(siteName) - first; sent > sharedSize*13/10 {
+		t.Errorf("the second repository sent %d bytes of %d", sent, sharedSize)
+	}
+}
+
 func TestAServerThatHasOneByteWrongGetsNothingAndLearnsNothing(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, sharing(hub.Private, true), 1)

@@ -43,8 +43,14 @@ func TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved(t *testing.T) {
 func TestACoordinatorWithoutAQuorumGivesNoTurnToCompare(t *testing.T) {
 	o := newSite(5)
 	turn := func() bool {
-		o.Receive(o.now, o.members[0].Link, &wire.Compare{ID: 1, Key: key})
-		return wiretest.Take[wire.CompareReply](o.members[0].Link)[0].State == wire.CompareReading
+		for range 3 { // These members are no witnesses, so they are waited for twice.
+			o.Receive(o.now, o.members[0].Link, &wire.Compare{ID: 1, Key: key})
+			if wiretest.Take[wire.CompareReply](o.members[0].Link)[0].State == wire.CompareReading {
+				return true
+			}
+			o.pass(3 * time.Second)
+		}
+		return false
 	}
 	for _, silent := range []bool{true, false} {
 		for _, m := range o.members[2:] {

@@ -60,7 +60,14 @@ func (c *Coordinator) regrouping(now time.Time) bool {
 
 // routeOf returns how a member that has to compare a file can be helped to the hub.
 func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.Compare) compare.Route {
-	return compare.Route{Blocked: c.roster.Blocked(now) != "" || c.regrouping(now), CutOff: !c.hub.Reaches(member), Help: func() bool {
+	route := compare.Route{
+		From: member, Blocked: c.roster.Blocked(now) != "" || c.regrouping(now), CutOff: !c.hub.Reaches(member),
+		Witnesses: []wire.Addr{c.replicas.self}, Send: c.send, DeadAfter: c.cfg.DeadAfter,
+	}
+	for _, replica := range c.replicas.candidates() {
+		route.Witnesses = append(route.Witnesses, replica.Addr)
+	}
+	route.Help = func() bool {
 		helper, found := c.lookups.HelperFor(member)
 		if found {
 			c.send(helper, query)
@@ -68,5 +75,6 @@ func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.Compa
 			c.hub.Expect(now) // The members take turns to probe it, until one is answered.
 		}
 		return found
-	}}
+	}
+	return route
 }

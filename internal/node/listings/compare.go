@@ -28,15 +28,13 @@ import (
 
 const (
 	// minComparePoll and maxComparePoll bound the pause between questions while another member reads.
-	minComparePoll, maxComparePoll = 25 * time.Millisecond, 500 * time.Millisecond
+	minComparePoll, maxComparePoll = 2 * time.Millisecond, 500 * time.Millisecond
 	// comparePause is the time between a reader's reports, and the least pause after a failure.
 	comparePause = time.Second
 	// spareAgain is how soon a member that is still waiting looks for another way again.
 	spareAgain = 3 * time.Second
-	// compareTries is how often an origin may send other bytes, since a bit can flip on the way.
-	compareTries = 2
-	// compareTurns is how many turns a file takes. A reader that is cut off from its site reads one turn's part in vain.
-	compareTurns = 8
+	// maxWitnessed bounds the comparisons that a node remembers for the next coordinator.
+	maxWitnessed = 1 << 10
 	// maxHelping bounds the comparisons that a node makes for others at once.
 	maxHelping = 8
 	// siteSilence is how long an addition waits for its site before it compares by itself, and maxFruitless how often in
@@ -80,8 +78,9 @@ func (s *Service) CompareWithOrigin(ctx context.Context, loc source.Location, to
 // compare returns nil if the origin serves the expected bytes.
 func (s *Service) compare(ctx context.Context, c comparison) error {
 	root := manifest.Root(c.loc.Key.Layout(), c.layer)
-	r := s.newReader(wire.Compare{ID: rand.Uint64(), Key: c.loc.Key, Subject: source.OwnerOf(fmt.Sprint(c.source, root))}, c)
+	r := s.newReader(wire.Compare{ID: rand.Uint64(), Key: c.loc.Key, Subject: source.OwnerOf(fmt.Sprint(c.source, root))}, c, root)
 	defer s.comparisons.Delete(r.about.ID)
+	defer r.tell(wire.CompareAbandoned) // A turn may be on its way.
 	if file := (&wire.PublicFile{Repo: c.loc.Repo, Commit: c.loc.Commit, Path: c.loc.Path, Root: root}); c.public && file.Valid() {
 		r.about.Public = file
 	}
@@ -120,21 +119,23 @@ type reader struct {
 	about    wire.Compare
 	replies  chan *wire.CompareReply
 	unranged bool
+	alone    bool      // It has given up on its site, and reads without a turn.
 	looked   time.Time // when spared last returned
-	// heard is how far others have got, by the last reply that said.
-	heard wire.CompareProgress
 
-	mu      sync.Mutex // guards what follows during a turn
-	read    *bitset.BitSet
-	differs bool
-	// got is used in place of layer by a helper, which knows only the root.
+	mu sync.Mutex // guards what follows during a turn
+	// progress is that of the member's last turn, but for read.
+	progress wire.CompareProgress
+	read     *bitset.BitSet
+	// got has the hashes of a try that reads the whole file in one turn: a second one, or a helper's. It is otherwise nil.
 	got []manifest.Hash
+	// root is what they should add up to.
+	root manifest.Hash
 }
 
-func (s *Service) newReader(about wire.Compare, c comparison) *reader {
+func (s *Service) newReader(about wire.Compare, c comparison, root manifest.Hash) *reader {
 	r := &reader{
 		comparison: c, service: s, about: about, replies: make(chan *wire.CompareReply, 1), looked: time.Now(),
-		read: bitset.New(uint(c.loc.Key.Layout().Pieces())), unranged: c.loc.Unranged,
+		read: bitset.New(uint(c.loc.Key.Layout().Pieces())), unranged: c.loc.Unranged, root: root,
 	}
 	s.comparisons.Store(about.ID, r.replies)
 	return r
@@ -144,19 +145,20 @@ func (s *Service) newReader(about wire.Compare, c comparison) *reader {
 func (r *reader) resume(from wire.CompareProgress) {
 	r.read.InPlaceUnion(from.Read.Unpack(len(r.layer)))
 	r.read.InPlaceUnion(r.served)
-	r.differs = r.differs || from.Differs
+	from.Differs = from.Differs || r.progress.Differs
+	r.progress, r.got = from, nil
+	if from.Differs && r.read.All() { // A bit may have flipped on the way.
+		r.got = make([]manifest.Hash, len(r.layer))
+	}
 }
 
 // tell sends the coordinator a state, and returns why the site may not use the origin, if so.
 func (r *reader) tell(state wire.CompareState) (isolated string) {
 	m := r.about
-	if m.State = state; state == wire.CompareWaiting {
-		m.Progress = r.heard
-	} else if r.got == nil {
-		r.mu.Lock()
-		m.Progress = wire.CompareProgress{Read: wire.Pack(r.read), Differs: r.differs}
-		r.mu.Unlock()
-	}
+	r.mu.Lock()
+	m.State, m.Progress = state, r.progress
+	m.Progress.Read = wire.Pack(r.read)
+	r.mu.Unlock()
 	_ = r.service.loop.Call(func() { // A loop that has ended ends the caller's context too.
 		r.service.core.Send(&m)
 		isolated = r.service.core.View().Isolated
@@ -184,19 +186,17 @@ func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
 			return nil, ctx.Err()
 		case <-time.After(comparePause):
 		case reply := <-r.replies:
-			if reply.State != wire.CompareWaiting {
-				r.heard = wire.CompareProgress{}
+			// The reply to a report of the last turn may only now have come.
+			if reply.State != wire.CompareWaiting && (reply.State != wire.CompareReading || reply.Progress.Begun > r.progress.Ended) {
 				return reply, nil
-			}
-			if reply.Progress.Read != nil {
-				r.heard = reply.Progress
 			}
 			if isolated == "" {
 				answered = time.Now()
 			}
 		}
 		if r.waiting == nil && age(answered) > siteSilence {
-			return &wire.CompareReply{State: wire.CompareReading}, nil
+			r.alone = true
+			return &wire.CompareReply{State: wire.CompareReading, Progress: r.progress}, nil
 		} else if r.waiting != nil && isolated != "" {
 			r.waiting(isolated)
 		}
@@ -206,7 +206,7 @@ func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
 	}
 }
 
-// takeTurn reads what is left, and keeps the coordinator informed.
+// takeTurn reads the turn's share, and keeps the coordinator informed.
 func (r *reader) takeTurn(ctx context.Context) (err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	var reporting sync.WaitGroup
@@ -223,16 +223,18 @@ func (r *reader) takeTurn(ctx context.Context) (err error) {
 			}
 		}
 	})
-	err = r.readAll(ctx)
+	err = r.readShare(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	end(nil)
 	reporting.Wait()
+	r.progress.Ended = r.progress.Begun
 	switch {
+	case errors.Is(err, errTurnOver): // Its next question says so.
 	case err == nil:
 		r.tell(wire.CompareSame)
-	case errors.Is(err, errDifferent), r.got != nil && errcode.Is(err, errcode.FileNotFound):
+	case errors.Is(err, errDifferent), r.layer == nil && errcode.Is(err, errcode.FileNotFound):
 		r.tell(wire.CompareDifferent)
 	default:
 		r.tell(wire.CompareAbandoned)
@@ -240,52 +242,40 @@ func (r *reader) takeTurn(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *reader) readAll(ctx context.Context) error {
-	layout := r.loc.Key.Layout()
-	for try := 1; ; try++ {
-		left := r.share(try)
-		for first, more := r.read.NextClear(0); more; first, more = r.read.NextClear(0) {
-			if left == 0 {
-				return errTurnOver
-			}
-			end, bounded := r.read.NextSet(first)
-			if !bounded {
-				end = r.read.Len()
-			}
-			if end = min(end, first+left); r.unranged {
-				first, end = 0, r.read.Len()
-			}
-			switch err := r.readPieces(ctx, int(first), int(end)); {
-			case errcode.Is(err, errcode.Unranged) && !r.unranged:
-				r.unranged = true
-			case err != nil:
-				return err
-			default:
-				left -= min(left, end-first)
-			}
-		}
-		if r.got != nil {
-			r.differs = manifest.Root(layout, r.got) != r.about.Public.Root
-		}
-		if !r.differs {
-			return nil
-		} else if try == compareTries {
+// readShare reads as much as the turn allows. It returns errTurnOver unless that has settled the comparison.
+func (r *reader) readShare(ctx context.Context) error {
+	if r.got != nil {
+		err := r.readPieces(ctx, 0, len(r.got))
+		if err == nil && manifest.Root(r.loc.Key.Layout(), r.got) != r.root {
 			return errDifferent
 		}
-		r.mu.Lock()
-		r.read.ClearAll()
-		r.differs = false
-		r.mu.Unlock()
+		return err
 	}
-}
-
-// share returns how many pieces one turn may read. Nobody can go on from a helper, or from a second try, and an addition
-// may have no site to ask for its next turn.
-func (r *reader) share(try int) uint {
-	if r.got != nil || try > 1 || r.waiting == nil {
-		return r.read.Len()
+	left := uint(r.progress.Open())
+	if r.alone {
+		left = r.read.Len()
 	}
-	return (r.read.Len() + compareTurns - 1) / compareTurns
+	for first, more := r.read.NextClear(0); more && left > 0; first, more = r.read.NextClear(0) {
+		end, bounded := r.read.NextSet(first)
+		if !bounded {
+			end = r.read.Len()
+		}
+		if end = min(end, first+left); r.unranged {
+			first, end = 0, r.read.Len()
+		}
+		switch err := r.readPieces(ctx, int(first), int(end)); {
+		case errcode.Is(err, errcode.Unranged) && !r.unranged:
+			r.unranged = true
+		case err != nil:
+			return err
+		default:
+			left -= min(left, end-first)
+		}
+	}
+	if !r.read.All() || r.progress.Differs {
+		return errTurnOver
+	}
+	return nil
 }
 
 // readPieces reads a run of pieces with one request, no faster than the site may.
@@ -323,15 +313,15 @@ func (r *reader) readPieces(ctx context.Context, first, end int) error {
 func (r *reader) note(piece int, hash manifest.Hash) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.read.Set(uint(piece))
 	if r.got != nil {
 		r.got[piece] = hash
 	} else {
-		r.differs = r.differs || hash != r.layer[piece]
+		r.read.Set(uint(piece))
+		r.progress.Differs = r.progress.Differs || hash != r.layer[piece]
 	}
 }
 
-// Compared takes the coordinator's reply to a comparison, or its word to make one for another member. It runs on the loop.
+// Compared takes the coordinator's reply to a comparison, or its word to make or witness one for others. It runs on the loop.
 func (s *Service) Compared(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.CompareReply:
@@ -342,18 +332,36 @@ func (s *Service) Compared(m wire.Message) {
 			}
 		}
 	case *wire.Compare:
-		s.compareForOthers(*m)
+		if m.State == wire.CompareWitnessed {
+			s.witness(*m)
+		} else {
+			s.compareForOthers(*m)
+		}
 	}
+}
+
+// witness remembers a comparison's progress, and tells the coordinator all that this node knows of it.
+func (s *Service) witness(m wire.Compare) {
+	if i := slices.IndexFunc(s.witnessed, func(w wire.Compare) bool { return w.Subject == m.Subject && w.Key == m.Key }); i >= 0 {
+		m.Progress = m.Progress.Join(m.Key, s.witnessed[i].Progress)
+		s.witnessed = slices.Delete(s.witnessed, i, i+1)
+	}
+	s.witnessed = append(s.witnessed[max(len(s.witnessed)+1-maxWitnessed, 0):], m)
+	s.loop.Post(func() { s.core.Send(&m) })
 }
 
 // compareForOthers reads a public file for a member that cannot, with no token.
 func (s *Service) compareForOthers(m wire.Compare) {
-	if m.Public == nil || len(s.helping) == maxHelping || slices.Contains(s.helping, m.Subject) {
+	if slices.Contains(s.helping, m.Subject) {
+		return
+	} else if m.Public == nil || len(s.helping) == maxHelping {
+		m.State = wire.CompareAbandoned
+		s.loop.Post(func() { s.core.Send(&m) })
 		return
 	}
 	s.helping = append(s.helping, m.Subject)
 	loc := source.Location{Repo: m.Public.Repo, Commit: m.Public.Commit, Entry: source.Entry{Path: m.Public.Path, Key: m.Key}}
-	r := s.newReader(m, comparison{loc: loc, waiting: func(string) {}})
+	r := s.newReader(m, comparison{loc: loc, waiting: func(string) {}}, m.Public.Root)
 	r.got = make([]manifest.Hash, m.Key.Layout().Pieces())
 	s.loop.Work(func() {
 		_ = r.takeTurn(s.loop.Context()) // The coordinator has been told.

@@ -42,7 +42,7 @@ func (c *cutOff) Send(m wire.Message) {
 		c.askedAgain()
 	default:
 		c.hadTurn = true
-		c.service.Compared(&wire.CompareReply{ID: query.ID, State: wire.CompareReading})
+		c.service.Compared(&wire.CompareReply{ID: query.ID, State: wire.CompareReading, Progress: wire.CompareProgress{Begun: 1, Turn: query.ID}})
 	}
 }
 

@@ -98,8 +98,9 @@ type Service struct {
 	announcing sync.Map
 	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
 	comparisons sync.Map
-	// helping has the subjects of those that are made for others. The loop owns it.
-	helping [][16]byte
+	// helping has the subjects of those that are made for others, and witnessed the latest that it has been told of. The loop owns both.
+	helping   [][16]byte
+	witnessed []wire.Compare
 }
 
 // Open reads what the node remembers of access. The caller must call Connect before the loop runs.
