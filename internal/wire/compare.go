@@ -17,6 +17,8 @@ type Compare struct {
 	Progress CompareProgress `cbor:"5,keyasint,omitzero"`
 	// Public is set if a helper can ask the hub for the file.
 	Public *PublicFile `cbor:"6,keyasint,omitzero"`
+	// Whole is set if the sender would read all that is left in one turn.
+	Whole bool `cbor:"7,keyasint,omitzero"`
 }
 
 // CompareState is where a comparison stands for one member.

@@ -84,6 +84,7 @@ func (s *Service) compare(ctx context.Context, c comparison) error {
 	if file := (&wire.PublicFile{Repo: c.loc.Repo, Commit: c.loc.Commit, Path: c.loc.Path, Root: root}); c.public && file.Valid() {
 		r.about.Public = file
 	}
+	r.about.Whole = c.loc.Unranged || c.waiting == nil // An addition may have no site to ask for its next turn.
 	for fruitless := 0; ; fruitless++ {
 		turn, err := r.awaitTurn(ctx)
 		if err != nil || turn.State == wire.CompareSame {
@@ -119,7 +120,6 @@ type reader struct {
 	about    wire.Compare
 	replies  chan *wire.CompareReply
 	unranged bool
-	alone    bool      // It has given up on its site, and reads without a turn.
 	looked   time.Time // when spared last returned
 
 	mu sync.Mutex // guards what follows during a turn
@@ -195,7 +195,6 @@ func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
 			}
 		}
 		if r.waiting == nil && age(answered) > siteSilence {
-			r.alone = true
 			return &wire.CompareReply{State: wire.CompareReading, Progress: r.progress}, nil
 		} else if r.waiting != nil && isolated != "" {
 			r.waiting(isolated)
@@ -252,7 +251,7 @@ func (r *reader) readShare(ctx context.Context) error {
 		return err
 	}
 	left := uint(r.progress.Open())
-	if r.alone {
+	if r.about.Whole {
 		left = r.read.Len()
 	}
 	for first, more := r.read.NextClear(0); more && left > 0; first, more = r.read.NextClear(0) {

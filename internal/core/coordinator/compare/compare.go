@@ -138,7 +138,7 @@ func (e *entry) ask(now time.Time, m *wire.Compare, route Route, hasTurn bool) w
 	case route.Blocked, e.awaitsReader(now, route), !e.witnessed(now, route): // A new coordinator first hears what they know.
 		return wire.CompareWaiting
 	default:
-		e.beginTurn(m.ID)
+		e.beginTurn(m)
 	}
 	if e.heard = now; route.Blocked || !e.witnessed(now, route) {
 		return wire.CompareWaiting
@@ -164,15 +164,15 @@ func (e *entry) awaitsReader(now time.Time, route Route) bool {
 	return e.progress.Open() > 0 && now.Sub(e.heard) < patience
 }
 
-func (e *entry) beginTurn(id uint64) {
+func (e *entry) beginTurn(m *wire.Compare) {
 	p, pieces := &e.progress, e.key.Layout().Pieces()
 	share := max(1, (pieces+turns-1)/turns)
-	if p.Differs && p.Read.Unpack(pieces).All() { // Nobody can go on from a second try.
+	if m.Whole || p.Differs && p.Read.Unpack(pieces).All() { // Nobody can go on from a second try.
 		share = pieces
 	}
 	p.Lost += p.Open()
 	p.Ended = max(p.Begun, p.Ended)
-	p.Begun, p.Turn = p.Ended+uint32(share), id
+	p.Begun, p.Turn = p.Ended+uint32(share), m.ID
 }
 
 // witnessed reports whether every witness knows of the latest turn, and tells those that have not been told.
