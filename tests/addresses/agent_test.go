@@ -21,10 +21,10 @@ import (
 // stalledURL is a site of three, and a URL without an ETag whose server sends only headers.
 type stalledURL struct {
 	*cluster.Cluster
-	url      string
-	agent    *cluster.Node // It does not coordinate.
-	others   []*cluster.Node
-	underWay atomic.Int32 // downloads
+	url             string
+	agent           *cluster.Node // It does not coordinate.
+	others          []*cluster.Node
+	begun, underWay atomic.Int32 // downloads
 }
 
 // newStalledURL calls asked before it answers each request.
@@ -43,6 +43,7 @@ func newStalledURL(t *testing.T, asked func(*stalledURL), flags ...string) *stal
 		asked(u)
 		w.Header().Set("Content-Length", "7")
 		if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
+			u.begun.Add(1)
 			u.underWay.Add(1)
 			defer u.underWay.Add(-1)
 			w.(http.Flusher).Flush()
@@ -151,15 +152,11 @@ func TestAMinorityDownloadsNoFileWithoutAnETag(t *testing.T) {
 		n.Signal(syscall.SIGKILL)
 	}
 	u.Await("it knows that it is alone", func() bool { return strings.Contains(u.agent.Status(), "nodes can be reached") })
-	u.pull(u.agent)
+	wait := u.agent.Start("kettle", "pull", "--data", u.agent.Data, "--to", "url", "--timeout", "15s", u.url)
 	u.Await("it has looked the URL up", asked.Load)
-	var bug error
-	for end := time.Now().Add(time.Minute); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if u.underWay.Load() > 0 {
-			bug = errors.New("it downloads the file alone")
-		}
+	if r := wait(); u.begun.Load() > 0 || !strings.Contains(r.Stderr, "nodes can be reached") {
+		t.Errorf("it began %d downloads, and said: %s", u.begun.Load(), r.Stderr)
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAURLWithoutAnETagNeedsNoDaemon(t *testing.T) {

@@ -190,7 +190,9 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.table.Located(now, c.tracker.Member(from.Addr), m)
 		c.urgent = true
 	case *wire.LookupProgress:
-		if m.Download {
+		if blocked := c.roster.Blocked(now); m.Download && blocked != "" {
+			c.lookups.PutOffDownload(now, from.Addr, m.Question, blocked)
+		} else if m.Download {
 			c.lookups.WouldDownload(now, from.Addr, m.Question)
 		} else {
 			c.lookups.Progressed(now, from.Addr, m.Question)

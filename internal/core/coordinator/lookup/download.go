@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -20,6 +21,19 @@ const sessionPatience = time.Second
 func (b *Broker) SetRegrouping(regrouping bool) { b.regrouping = regrouping }
 
 func (q *query) ofURL() bool { return q.Target.Origin() == source.HTTPOrigin }
+
+// PutOffDownload takes the place of WouldDownload while the site may not use the origin. The member is asked again shortly.
+func (b *Broker) PutOffDownload(now time.Time, from wire.Addr, question wire.Question, why string) {
+	q := b.find(from, question)
+	if q == nil || !slices.Contains(q.agents, from) {
+		return
+	}
+	q.dismiss(from)
+	q.retryAt = now.Add(sessionPatience)
+	for _, addr := range q.waiting {
+		b.site.Send(addr, &wire.Answer{Question: question, Problem: errcode.New(errcode.Unavailable, "%s", why)})
+	}
+}
 
 // WouldDownload takes a member's request to download a question's file. It is granted to one agent at a time.
 func (b *Broker) WouldDownload(now time.Time, from wire.Addr, question wire.Question) {
