@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source/xet"
 )
 
 // Kind says what a key's digest is a digest of.
@@ -33,10 +34,12 @@ const (
 	Checked
 	// GitBlob256 keys hold the git object name of the content, in a repository whose hash is SHA-256.
 	GitBlob256
+	// Xet keys hold the hash by which the hub's Xet storage names the content.
+	Xet
 )
 
 // kindNames are the kinds as a key's text spells them.
-var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256"}
+var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet"}
 
 const gitDigestLength = 20
 
@@ -75,6 +78,8 @@ func (k Key) Hash() hash.Hash {
 	switch k.Kind {
 	case SHA256:
 		return sha256.New()
+	case Xet:
+		return xet.New()
 	case GitBlob:
 		h = sha1.New()
 	case GitBlob256:
@@ -177,7 +182,7 @@ func (k Key) Valid() bool {
 	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > lastAlgorithm) {
 		return false
 	}
-	return k.Kind >= SHA256 && k.Kind <= GitBlob256 && k.Size >= 0 && k.Size <= MaxSize
+	return k.Kind >= SHA256 && k.Kind <= Xet && k.Size >= 0 && k.Size <= MaxSize
 }
 
 // Compare orders keys, so that walks over them are repeatable.

@@ -53,7 +53,7 @@ func (q Question) OfPins() bool { return q.Kind == FindPin || q.Kind == Announce
 type Lookup struct {
 	Question Question `cbor:"1,keyasint"`
 	// Confirmed is a listing whose files two members have lately read from this member's hub. They need not be read
-	// again if the revision still names its commit.
+	// again if the revision still names its commit. For a prefix it is one member's, and gives only the sizes of parts.
 	Confirmed *source.Listing `cbor:"60,keyasint,omitzero"`
 	// Store is set with ForOthers for a question to an object store. The member only sees whether that address answers.
 	Store *string `cbor:"6,keyasint,omitzero"`

@@ -98,8 +98,8 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		var correction *wire.Correction
 		if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
-			answer.Handed = known != nil && known == m.Confirmed && known.Commit == correction.Commit
 		}
+		answer.Handed = answer.Listing != nil && known != nil && known == m.Confirmed && known.Commit == answer.Listing.Commit
 		r.loop.Post(func() {
 			defer cancel()
 			detach()

@@ -75,7 +75,7 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 
 // fileHeaders is what the resolver's responses have said of a file.
 type fileHeaders struct {
-	commit, digest, size string
+	commit, digest, xetHash, size string
 	// linked is set if the hub has stated the size of content that is kept outside git.
 	linked bool
 }
@@ -85,6 +85,7 @@ func (f *fileHeaders) add(resp *http.Response) {
 	unquote := func(name string) string { return strings.Trim(strings.TrimPrefix(resp.Header.Get(name), "W/"), `"`) }
 	f.commit = cmp.Or(f.commit, resp.Header.Get("X-Repo-Commit"))
 	f.digest = cmp.Or(f.digest, unquote("X-Linked-Etag"))
+	f.xetHash = cmp.Or(f.xetHash, resp.Header.Get("X-Xet-Hash"))
 	f.size = cmp.Or(f.size, resp.Header.Get("X-Linked-Size"))
 	f.linked = f.linked || resp.Header.Get("X-Linked-Size") != ""
 	if resp.StatusCode != http.StatusOK {
@@ -103,7 +104,9 @@ func (f *fileHeaders) entry(path string) (source.Entry, error) {
 		return source.Entry{}, err
 	}
 	listed := treeEntry{Type: "file", Path: path, Size: &size, OID: f.digest}
-	if len(f.digest) == sha256Digits && (f.linked || len(f.commit) != sha256Digits) {
+	if f.xetHash != "" && (f.digest == f.xetHash || len(f.digest) != sha256Digits) {
+		listed.XetHash = f.xetHash
+	} else if len(f.digest) == sha256Digits && (f.linked || len(f.commit) != sha256Digits) {
 		listed.LFS = &lfsEntry{OID: f.digest}
 	}
 	return listed.entry()

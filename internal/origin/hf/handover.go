@@ -16,7 +16,7 @@ import (
 // works without the token.
 func (c *Client) SignedLink(ctx context.Context, loc source.Location, token string) (string, time.Duration, error) {
 	r, err := c.fileRequest(loc, token)
-	if err != nil || loc.Key.Kind != source.SHA256 {
+	if err != nil || !isLinked(loc.Key.Kind) {
 		return "", 0, err
 	}
 	name := linkName{url: r.URL.String(), token: sha256.Sum256([]byte(token))}

@@ -46,7 +46,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	}
 	r = r.ForRange(offset, length)
 	var resp *http.Response
-	if loc.Key.Kind == source.SHA256 && !r.Handed {
+	if isLinked(loc.Key.Kind) && !r.Handed {
 		resp, err = c.sendByLink(ctx, r, loc.Key)
 	} else {
 		resp, err = c.http.Send(ctx, r)

@@ -89,18 +89,27 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 	if rev.ID != nil {
 		listing.Realm = source.RealmOf(fmt.Sprint(rev.ID))
 	}
+	var listed []source.Entry
 	switch {
+	case len(rev.Siblings) > maxFiles:
+		err = r.Fail(errcode.Invalid, "it has %d files, and Kettle lists no repository of over %d; "+
+			"a hub client can still get its files one by one through the endpoint", len(rev.Siblings), maxFiles)
 	case rev.listedBy(known, repo):
-		listing.Files = slices.Clone(known.Files)
+		listed, listing.Unfit = slices.Clone(known.Files), known.Unfit
 	case name == rev.Commit:
-		listing.Files, err = tree()
+		listed, err = tree()
 	default:
-		listing.Files, err = c.tree(ctx, r, repo, rev.Commit)
+		listed, err = c.tree(ctx, r, repo, rev.Commit)
 	}
-	if err != nil {
+	files, unfit := source.Fit(listed)
+	switch listing.Files, listing.Unfit = files, append(unfit, listing.Unfit...); {
+	case err != nil:
 		return source.Listing{}, err
-	}
-	if !rev.within(listing.Files) {
+	case len(listed) == 0:
+		return source.Listing{}, r.Fail(errcode.FileNotFound, "the revision has no files; check that the upload has finished")
+	case len(files) == 0:
+		return source.Listing{}, hostile(r, "%.200q: %s", unfit[0].Path, unfit[0].Rule)
+	case !rev.within(listing):
 		return source.Listing{}, r.Garbled("a listing that lacks some of the commit's files")
 	}
 	if listing.Private, err = c.restricted(ctx, listing, rev, token); err != nil {
@@ -151,18 +160,21 @@ func infoIn(text []byte) []byte {
 // listedBy reports whether known, which may be nil, lists this very commit.
 func (rev revision) listedBy(known *source.Listing, repo string) bool {
 	return known != nil && known.Repo == repo && known.Commit == rev.Commit &&
-		len(known.Files) > 0 && rev.within(known.Files)
+		len(known.Files) > 0 && rev.within(*known)
 }
 
-// within reports whether files has every path that the revision mentions. A
+// within reports whether a listing has every path that the revision mentions. A
 // listing that lost a page would otherwise pass for a whole, smaller release.
-func (rev revision) within(files []source.Entry) bool {
-	listed := make(map[string]bool, len(files))
-	for _, file := range files {
+func (rev revision) within(l source.Listing) bool {
+	listed := make(map[string]bool, len(l.Files))
+	for _, file := range l.Files {
 		listed[file.Path] = true
 	}
+	for _, unfit := range l.Unfit {
+		listed[unfit.Path] = true
+	}
 	for _, sibling := range rev.Siblings {
-		if !listed[sibling.Path] {
+		if !listed[sibling.Path] && !listed[source.NewUnfit(sibling.Path, "").Path] {
 			return false
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -17,7 +16,7 @@ import (
 )
 
 // Bounds on a listing, so that a hostile hub cannot exhaust memory or time. The
-// hub's own limit is 100,000 files, in pages of 1,000.
+// hub recommends at most 100,000 files, and lists them in pages of 1,000.
 const (
 	maxFiles     = 100_000
 	maxPathBytes = 16 << 20
@@ -34,6 +33,8 @@ type treeEntry struct {
 	Size *int64    `json:"size"`
 	OID  string    `json:"oid"`
 	LFS  *lfsEntry `json:"lfs"`
+	// XetHash is all that names the content of a large file, in a repository of Xet's second format.
+	XetHash string `json:"xetHash"`
 }
 
 // lfsEntry describes the content of a file that git holds only a pointer to.
@@ -43,7 +44,7 @@ type lfsEntry struct {
 	Size   *int64 `json:"size"`
 }
 
-// tree returns every file of a commit, sorted by path.
+// tree returns every file of a commit. Their paths may be anything.
 func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit string) (_ []source.Entry, err error) {
 	if r.URL, err = c.apiURL(repo, "tree", commit); err != nil {
 		return nil, err
@@ -64,7 +65,7 @@ func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit st
 		}
 		target, more := httpclient.NextLink(header)
 		if !more {
-			return list.finish(r)
+			return list.files, nil
 		}
 		if r.URL = c.nextPage(r.URL, target); r.URL == nil {
 			return nil, hostile(r, "its link to the next page leads elsewhere, and names no page of the hub's own")
@@ -121,18 +122,6 @@ func (l *fileList) add(page []treeEntry) error {
 	return nil
 }
 
-// finish checks what can only be checked of the whole list.
-func (l *fileList) finish(r httpclient.Request) ([]source.Entry, error) {
-	slices.SortFunc(l.files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
-	if len(l.files) == 0 {
-		return nil, r.Fail(errcode.FileNotFound, "the revision has no files; check that the upload has finished")
-	}
-	if err := source.CheckPaths(l.files); err != nil {
-		return nil, hostile(r, "%v", err)
-	}
-	return l.files, nil
-}
-
 // entry names a listed file by the digest of its content. The outer oid of an
 // LFS file is only that of its pointer.
 func (t treeEntry) entry() (source.Entry, error) {
@@ -145,6 +134,9 @@ func (t treeEntry) entry() (source.Entry, error) {
 		digest = strings.TrimPrefix(cmp.Or(t.LFS.OID, t.LFS.SHA256), "sha256:")
 		kind, size = source.SHA256, cmp.Or(t.LFS.Size, t.Size)
 	}
+	if t.XetHash != "" && (t.LFS == nil || digest == "") {
+		kind, digest = source.Xet, t.XetHash
+	}
 	switch {
 	case t.Type != "file":
 		return source.Entry{}, errors.New("it is neither a file nor a folder")
@@ -152,7 +144,7 @@ func (t treeEntry) entry() (source.Entry, error) {
 		return source.Entry{}, errMasked
 	case digest == "":
 		return source.Entry{}, errors.New("it has no digest in oid or lfs.oid")
-	case !isObjectName(digest), kind == source.SHA256 && len(digest) != sha256Digits:
+	case !isObjectName(digest), isLinked(kind) && len(digest) != sha256Digits:
 		return source.Entry{}, errors.New("its digest is malformed")
 	case size == nil || *size < 0 || *size > source.MaxSize:
 		return source.Entry{}, errors.New("its size is missing or impossible")
@@ -164,6 +156,9 @@ func (t treeEntry) entry() (source.Entry, error) {
 	_, err := hex.Decode(file.Key.Digest[:], []byte(digest))
 	return file, err
 }
+
+// isLinked reports whether files with some kind of key are kept outside git, and are read by a signed link.
+func isLinked(kind source.Kind) bool { return kind == source.SHA256 || kind == source.Xet }
 
 const sha256Digits = 2 * len(manifest.Hash{})
 

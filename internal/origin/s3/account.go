@@ -13,6 +13,9 @@ type account struct {
 	Endpoint     string `json:"endpoint,omitempty"`
 	VirtualHosts bool   `json:"virtual_hosts,omitempty"`
 	Region       string `json:"region,omitempty"`
+	// DualStack and FIPS choose among Amazon's endpoints. Only the first has an IPv6 address.
+	DualStack bool `json:"dual_stack,omitempty"`
+	FIPS      bool `json:"fips,omitempty"`
 	// OpaqueETags is set for a store whose ETags look like MD5s, and are not.
 	// KETTLE_S3_ETAGS=opaque sets it, and makes such a store usable; there is no gain to measure. Off because the MD5 may be all
 	// that catches a damaged read. Turn it on only if every pull from a sound store fails with a wrong digest. See

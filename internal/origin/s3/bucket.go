@@ -31,6 +31,8 @@ type bucket struct {
 	// address is the bucket's URL, without a final slash. At Amazon it names no region, so that it is the same for
 	// callers who have set different ones.
 	address string
+	// known has the keys of an earlier listing by path, during a lookup.
+	known map[string]source.Key
 }
 
 // bucket returns the bucket of an s3:// URL, for the holder of a token.
@@ -67,7 +69,14 @@ func amazonDomain(region string) string {
 
 // addressIn returns the URL to which the bucket's requests go, if it is in the given region.
 func (b bucket) addressIn(region string) string {
-	host := "s3." + region + "." + amazonDomain(region)
+	host := "s3"
+	if b.FIPS {
+		host += "-fips"
+	}
+	if b.DualStack {
+		host += ".dualstack"
+	}
+	host += "." + region + "." + amazonDomain(region)
 	switch {
 	case b.Endpoint != "":
 		return b.address
@@ -98,7 +107,8 @@ func (b bucket) send(ctx context.Context, r httpclient.Request) (*http.Response,
 	region := b.client.region(b)
 	for moved := false; ; moved = true {
 		resp, err := b.sendIn(ctx, region, r)
-		if err == nil && r.Method == http.MethodHead && !succeeded(resp) && resp.StatusCode < http.StatusNotFound {
+		if err == nil && r.Method == http.MethodHead && !succeeded(resp) &&
+			(resp.StatusCode < http.StatusNotFound || resp.StatusCode == http.StatusServiceUnavailable) { // That may be SlowDown.
 			resp, err = b.repeatAsGet(ctx, region, r, resp)
 		}
 		if err != nil || succeeded(resp) {

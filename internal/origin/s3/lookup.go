@@ -44,12 +44,13 @@ const (
 //
 // Every listing is private, even that of a bucket which is open to all. An s3:// URL does not say which store it is on,
 // so the listing must be kept from callers who have other settings.
-func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing,
+func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing,
 ) (source.Listing, error) {
 	b, err := c.bucket(target.URL, token, target.Confined)
 	if err != nil {
 		return source.Listing{}, err
 	}
+	b.known = keysByPath(known)
 	listing := source.Listing{URL: target.URL, Realm: source.RealmOf(c.Server(target, token)), Private: true, Taken: time.Now()}
 	_, key := source.SplitS3(target.URL)
 	prefix := folderPrefix(key)
@@ -189,7 +190,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 	if file.Key, err = source.URLKey(b.objectURL(key), file.ETag, size); err != nil {
 		return file, r.Fail(errcode.Invalid, "%w", err)
 	}
-	sum, err := b.checksum(ctx, key, resp)
+	sum, err := b.checksum(ctx, key, file.Entry, resp)
 	file.Key = file.Key.With(sum)
 	return file, err
 }

@@ -11,10 +11,15 @@ import (
 
 // checksum returns the checksum in the answer to an object's HEAD, or zero. That of an object which was uploaded in
 // parts is of use only if the store says how long they are, and all but the last are alike, as every common tool makes them.
-func (b bucket) checksum(ctx context.Context, key string, head *http.Response) (source.Checksum, error) {
+func (b bucket) checksum(ctx context.Context, key string, file source.Entry, head *http.Response) (source.Checksum, error) {
 	sum, parts := httpclient.Checksum(head, !b.OpaqueETags)
 	if parts == 0 {
 		return sum, nil
+	}
+	// The parts of one version never change, so two requests are saved if the rest of an earlier key still fits.
+	earlier, alike := b.known[file.Path], sum
+	if alike.PartSize = earlier.Checksum().PartSize; file.Key.With(alike) == earlier {
+		return alike, nil
 	}
 	first, last := head.ContentLength, head.ContentLength
 	if parts > 1 {
@@ -31,6 +36,17 @@ func (b bucket) checksum(ctx context.Context, key string, head *http.Response) (
 	}
 	sum.PartSize = uint32(first)
 	return sum, nil
+}
+
+func keysByPath(l *source.Listing) map[string]source.Key {
+	if l == nil {
+		return nil
+	}
+	keys := make(map[string]source.Key, len(l.Files))
+	for _, e := range l.Files {
+		keys[e.Path] = e.Key
+	}
+	return keys
 }
 
 // partSize returns the size of one of an object's parts, or zero if the store does not tell. It fails only for trouble

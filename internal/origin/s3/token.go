@@ -59,8 +59,11 @@ func Token(ctx context.Context) (string, error) {
 		Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), env.BaseEndpoint,
 			shared.Services.ServiceValues["s3"]["endpoint_url"], shared.BaseEndpoint),
 		Region:       cmp.Or(env.Region, shared.Region),
-		VirtualHosts: addressingStyle(sections) == "virtual",
-		OpaqueETags:  os.Getenv("KETTLE_S3_ETAGS") == "opaque",
+		VirtualHosts: s3Setting(sections, "addressing_style") == "virtual",
+		DualStack: cmp.Or(env.UseDualStackEndpoint, shared.UseDualStackEndpoint) == aws.DualStackEndpointStateEnabled ||
+			strings.EqualFold(s3Setting(sections, "use_dualstack_endpoint"), "true"),
+		FIPS:        cmp.Or(env.UseFIPSEndpoint, shared.UseFIPSEndpoint) == aws.FIPSEndpointStateEnabled,
+		OpaqueETags: os.Getenv("KETTLE_S3_ETAGS") == "opaque",
 	}
 	if err := a.check(); err != nil {
 		return "", err
@@ -167,11 +170,11 @@ func readProfile(name string, paths ...string) (sections []*ini.Section, _ error
 	return sections, nil
 }
 
-// addressingStyle returns the setting of that name that is indented under "s3 =", which the SDK does not read.
-func addressingStyle(sections []*ini.Section) string {
+// s3Setting returns a setting that is indented under "s3 =", which the SDK does not read.
+func s3Setting(sections []*ini.Section, name string) string {
 	for _, s := range sections {
 		for _, line := range s.Key("s3").NestedValues() {
-			if key, value, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "addressing_style" {
+			if key, value, _ := strings.Cut(line, "="); strings.TrimSpace(key) == name {
 				return strings.TrimSpace(value)
 			}
 		}

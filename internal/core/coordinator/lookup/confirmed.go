@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -33,7 +34,25 @@ func (w *witnesses) add(now time.Time, agent wire.Addr, said *wire.Correction, h
 	}
 }
 
-// confirmed returns the listing that the next agent may be handed, or nil.
+// handed returns the listing that a question's next agent is given, or nil. For a prefix, any that a member has read unaided will
+// do, with whatever credential: the agent still asks about every object, and takes only the sizes of their parts.
+func (b *Broker) handed(now time.Time, q *query) *source.Listing {
+	if !q.Target.Origin().HasPrefixes() {
+		return q.confirmed(now)
+	}
+	inParts := func(e source.Entry) bool { return e.Key.Kind == source.Checked && e.Key.Checksum().PartSize > 0 }
+	for _, other := range b.queries {
+		if a := other.answer; other.Target.URL == q.Target.URL && other.Realm == q.Realm && a != nil && a.Listing != nil && !a.Handed && !a.Remembered {
+			if slices.ContainsFunc(a.Listing.Files, inParts) {
+				return a.Listing
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// confirmed returns the listing that two members have read, or nil.
 func (q *query) confirmed(now time.Time) *source.Listing {
 	if q.hub == "" || q.answer == nil || q.answer.Listing == nil || q.answer.Remembered ||
 		now.Sub(q.witnesses.confirmed) >= confirmedFor || q.answer.Listing.Sum() != q.witnesses.sum {

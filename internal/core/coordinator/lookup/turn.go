@@ -81,7 +81,7 @@ func (b *Broker) giveTurn(now time.Time, q *query, agent wire.Addr) {
 	q.agents = append(q.agents, agent)
 	q.helpers = without(q.helpers, agent)
 	q.hedgeAt = now.Add(hedgeAfter << min(len(q.agents)-1, 5))
-	b.sendAgent(now, q, agent, &wire.Lookup{Question: q.Question, Confirmed: q.confirmed(now)})
+	b.sendAgent(now, q, agent, &wire.Lookup{Question: q.Question, Confirmed: b.handed(now, q)})
 	if q.ofHub() {
 		b.hub.Expect(now)
 		b.hub.Doubt(now, agent)
