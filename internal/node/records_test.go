@@ -20,7 +20,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -73,7 +72,7 @@ func TestAListingThatCannotBeReadIsNoAnswer(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	_, _, err := n.Resolve(ctx, source.Target{ID: id}, "", func(reason string) {
-		if strings.HasPrefix(reason, wire.NobodyKnows) {
+		if strings.HasPrefix(reason, "no node that answers knows") {
 			cancel()
 		}
 	})

@@ -26,23 +26,18 @@ func NewUnfit(path, rule string) Unfit {
 
 // Fit sorts files by path, and takes out those that cannot be written to one folder with the rest.
 func Fit(listed []Entry) (files []Entry, unfit []Unfit) {
-	uses, folders := make(map[string]int, len(listed)), map[string]bool{}
-	for _, e := range listed {
-		uses[e.Path]++
-		for p, end := e.Path, strings.LastIndexByte(e.Path, '/'); end > 0 && !folders[p[:end]]; end = strings.LastIndexByte(p[:end], '/') {
-			folders[p[:end]] = true
-		}
-	}
 	slices.SortFunc(listed, func(a, b Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
-	for _, e := range listed {
-		switch bad, isBad := errors.AsType[*manifest.PathError](manifest.CheckPath(e.Path)); {
-		case isBad:
+	for i, e := range listed {
+		// In that order, a path is beside its twins, and just before its first child.
+		err := manifest.CheckPath(e.Path)
+		for _, other := range []int{i - 1, i + 1} {
+			if err == nil && other >= 0 && other < len(listed) && strings.HasPrefix(listed[other].Path+"/", e.Path+"/") {
+				err = CheckPaths([]Entry{e, listed[other]})
+			}
+		}
+		if bad, isBad := errors.AsType[*manifest.PathError](err); isBad {
 			unfit = append(unfit, NewUnfit(e.Path, bad.Rule))
-		case uses[e.Path] > 1:
-			unfit = append(unfit, NewUnfit(e.Path, "two files may not have one path"))
-		case folders[e.Path]:
-			unfit = append(unfit, NewUnfit(e.Path, "a path may not be both a file and a folder"))
-		default:
+		} else {
 			files = append(files, e)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/source/xet"
 )
 
 // spanLength is how much is read at a time, and how much one tag covers. It divides every piece length.
@@ -144,6 +145,12 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 		found.Digest = sum
 	case source.GitBlob, source.GitBlob256:
 		found, err = KeyOf(ctx, key.Kind, data, key.Size)
+	case source.Xet:
+		if found, err = KeyOf(ctx, key.Kind, data, key.Size); err == nil && found != key {
+			h := xet.NewEarly()
+			err = stream(ctx, h, data, 0, key.Size)
+			copy(found.Digest[:], h.Sum(nil))
+		}
 	case source.Checked:
 		checker := key.Checksum().Checker()
 		if err = stream(ctx, checker, data, 0, key.Size); err == nil && !checker.Matches() {

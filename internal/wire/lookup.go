@@ -69,9 +69,6 @@ type Lookup struct {
 	Again bool `cbor:"4,keyasint,omitzero"`
 }
 
-// NobodyKnows begins the temporary problem of a search of memory that has found nothing, while some nodes were away.
-const NobodyKnows = "no node that answers knows"
-
 // PinAway begins the problem of a search for a pin, if one was made and the nodes that may have it were away.
 const PinAway = "the origin refuses it, and a machine that may have it pinned does not answer"
 
@@ -98,6 +95,8 @@ type Answer struct {
 	Handed bool `cbor:"60,keyasint,omitzero"`
 	// Dropped is set, with a temporary problem, if the coordinator has no room for the question. The member asks again.
 	Dropped bool `cbor:"8,keyasint,omitzero"`
+	// Unknown is set, with a temporary problem, if a search of memory has found nothing while some nodes were away.
+	Unknown bool `cbor:"14,keyasint,omitzero"`
 	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Store is set by an agent whose signed request to an object store has failed for now. It is the address, with no secret.

@@ -3,10 +3,13 @@
 package objectstore
 
 import (
+	"bytes"
+	"crypto/md5"
 	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -381,4 +384,32 @@ func TestOnlyAPullThatChoosesThemWaitsForObjectsThatAreBeingAdded(t *testing.T) 
 	writes = 7 // more than one lookup outlasts
 	mu.Unlock()
 	s.pull(anyone, n, run).ends(0, all)
+}
+
+func TestASiteAsksOnceForTheSizesOfParts(t *testing.T) {
+	const object = "s3://" + bucket + "/model.bin"
+	var version, asked atomic.Int32
+	// The store has two parts of this size, and then of twice that.
+	content := func() (whole []byte, part int) { return make([]byte, 2*mib<<version.Load()), mib << version.Load() }
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		whole, part := content()
+		sum := md5.Sum(whole[:part])
+		w.Header().Set("ETag", fmt.Sprintf(`"%x-2"`, md5.Sum(append(sum[:], sum[:]...))))
+		if w.Header().Set("X-Amz-Mp-Parts-Count", "2"); r.URL.Query().Has("partNumber") {
+			asked.Add(1)
+			whole = whole[:part]
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(whole))
+	}))
+	t.Cleanup(server.Close)
+	s := &store{Cluster: cluster.New(t, 0), URL: server.URL}
+	nodes := s.Serve(2)
+	for i, want := range []int32{2, 2, 4} {
+		version.Store(int32(i / 2))
+		whole, _ := content()
+		n := nodes[i%2]
+		if s.pull(s.as(n.User, fmt.Sprint("role", i)), n, object).ends(0, files{"model.bin": whole}); asked.Load() != want {
+			t.Errorf("after %d pulls, %d parts have been asked about", i+1, asked.Load())
+		}
+	}
 }

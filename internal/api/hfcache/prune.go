@@ -162,7 +162,7 @@ func (v survey) unusedBlobs(repo *os.Root) map[string][]source.Key {
 
 // keysOf is the reverse of BlobName. A name that is no digest gets keys that match nothing.
 func keysOf(name string, size int64) (keys []source.Key) {
-	kinds := []source.Kind{source.SHA256, source.GitBlob256}
+	kinds := []source.Kind{source.SHA256, source.GitBlob256, source.Xet}
 	digest, _ := hex.DecodeString(name)
 	if len(digest) == gitHashSize {
 		kinds = []source.Kind{source.GitBlob}

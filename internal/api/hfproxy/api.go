@@ -64,7 +64,7 @@ func (x *exchange) serveAPI(p place) error {
 		return nil
 	}
 	listing, err := x.lookUp(p.repo, revision)
-	switch {
+	switch err = cmp.Or(err, listing.Refuse(source.Filter{})); { // A list without its odd paths would pass for the whole.
 	case err != nil && x.hubMaySayMore(p, err) && x.tryRelay(p):
 		x.noteUnlistable(p.repo, err)
 		return nil

@@ -28,6 +28,9 @@ func (x *exchange) serveFile(p place) error {
 	}
 	i := slices.IndexFunc(listing.Files, func(e source.Entry) bool { return e.Path == path })
 	if i < 0 {
+		if err := listing.Refuse(source.Filter{Paths: []string{path}}); err != nil {
+			return err
+		}
 		return x.absent(listing.Commit, path)
 	}
 	t := x.newTransfer(target, listing, listing.Files[i])

@@ -128,7 +128,7 @@ func ignoreAbsent(err error) error {
 
 // hasContent reports whether one of the keys names the bytes of a file. It reads the file once for each kind of key.
 func hasContent(ctx context.Context, file io.ReaderAt, size int64, keys []source.Key) (bool, error) {
-	for _, kind := range []source.Kind{source.SHA256, source.GitBlob, source.GitBlob256} {
+	for _, kind := range []source.Kind{source.SHA256, source.GitBlob, source.GitBlob256, source.Xet} {
 		if !slices.ContainsFunc(keys, func(k source.Key) bool { return k.Kind == kind && k.Size == size }) {
 			continue
 		}

@@ -73,6 +73,16 @@ type question struct {
 type asker struct {
 	answer  chan *wire.Answer // has room for the final one
 	waiting string
+	// unknownSince is when it first heard that no node which answers knows its identifier.
+	unknownSince time.Time
+}
+
+// give hands the asker its final answer, unless it has one.
+func (a *asker) give(answer *wire.Answer) {
+	select {
+	case a.answer <- answer:
+	default:
+	}
 }
 
 func (r *resolver) ask(q wire.Question, token string, a *asker) {
@@ -110,12 +120,14 @@ func (r *resolver) Answered(answer *wire.Answer) {
 		}
 		open.waiting = answer.Problem.Message
 		for _, a := range open.askers {
-			a.waiting = open.waiting
+			if a.waiting = open.waiting; answer.Unknown {
+				a.nobodyKnows(*answer)
+			}
 		}
 		return
 	}
 	for _, a := range open.askers {
-		a.answer <- answer
+		a.give(answer)
 	}
 	if open.busy && answer.Remembered && answer.Listing != nil && answer.Question.Target.Origin().HasRevisions() &&
 		(answer.Listing.Private || r.lookups < maxOvertaken) {

@@ -33,3 +33,14 @@ func TestTheResolversHeadersShowTheKindOfADigest(t *testing.T) {
 		}
 	}
 }
+
+func TestAXetHashNamesAFileOnlyIfTheResolverHasNoSHA256(t *testing.T) {
+	xetHash := strings.Repeat("c", 64)
+	for tag, want := range map[string]source.Kind{"": source.Xet, xetHash: source.Xet, strings.Repeat("b", 64): source.SHA256} {
+		var said fileHeaders
+		said.add(&http.Response{Header: http.Header{"X-Linked-Etag": {tag}, "X-Linked-Size": {"9"}, "X-Xet-Hash": {xetHash}}})
+		if file, err := said.entry("file"); file.Key.Kind != want {
+			t.Errorf("%q: got %s, %v", tag, file.Key, err)
+		}
+	}
+}

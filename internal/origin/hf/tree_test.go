@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -33,7 +32,7 @@ func FuzzTreePage(f *testing.F) {
 		if json.Unmarshal([]byte(text), &entries) != nil || list.add(entries) != nil {
 			return
 		}
-		files, _ := list.finish(httpclient.Request{})
+		files, _ := source.Fit(list.files)
 		for _, file := range files {
 			if !file.Key.Valid() || manifest.CheckPath(file.Path) != nil {
 				t.Errorf("accepted %+v", file)

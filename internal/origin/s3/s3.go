@@ -41,22 +41,32 @@ func (c *Client) Server(target source.Target, token string) string {
 	return b.address
 }
 
-// Locator returns a target's Server and, if that is at Amazon, "#" and the region to which its requests go.
+// Locator returns a target's Server and, if that is at Amazon, "#" and the region to which its requests go. The words "fips"
+// and "dualstack" may follow.
 func (c *Client) Locator(target source.Target, token string) string {
 	b, err := c.bucket(target.URL, token, false)
 	if err != nil || b.Endpoint != "" {
 		return b.address
 	}
-	return b.address + "#" + c.region(b)
+	locator := b.address + "#" + c.region(b)
+	if b.FIPS {
+		locator += " fips"
+	}
+	if b.DualStack {
+		locator += " dualstack"
+	}
+	return locator
 }
 
 // AddressIn returns the URL to which requests go, given the two parts of a Locator.
-func AddressIn(owner, region string) string {
+func AddressIn(owner, endpoint string) string {
+	region, words, _ := strings.Cut(endpoint, " ")
+	a := account{FIPS: strings.Contains(words, "fips"), DualStack: strings.Contains(words, "dualstack")}
 	name, atAmazon := strings.CutSuffix(strings.TrimPrefix(owner, "https://"), ".s3."+amazonDomain(region))
 	if !atAmazon || !validRegion(region) || strings.ContainsAny(name, "/?@:") {
 		return owner
 	}
-	return bucket{name: name}.addressIn(region)
+	return bucket{name: name, account: a}.addressIn(region)
 }
 
 // Open implements origin.Origin. Every range is asked for on condition that the object still has the listed ETag, and

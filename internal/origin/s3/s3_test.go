@@ -37,6 +37,8 @@ func TestAddressesOfABucket(t *testing.T) {
 		{"b", account{}, "https://b.s3.amazonaws.com", "https://b.s3.us-east-1.amazonaws.com"},
 		{"b", account{Region: "eu-west-1"}, "https://b.s3.amazonaws.com", "https://b.s3.eu-west-1.amazonaws.com"},
 		{"b", account{Region: "cn-north-1"}, "https://b.s3.amazonaws.com.cn", "https://b.s3.cn-north-1.amazonaws.com.cn"},
+		{"b", account{DualStack: true}, "https://b.s3.amazonaws.com", "https://b.s3.dualstack.us-east-1.amazonaws.com"},
+		{"b", account{DualStack: true, FIPS: true}, "https://b.s3.amazonaws.com", "https://b.s3-fips.dualstack.us-east-1.amazonaws.com"},
 		{"a.b", account{}, "https://a.b.s3.amazonaws.com", "https://s3.us-east-1.amazonaws.com/a.b"},
 		{"b", account{Endpoint: "HTTPS://Store:443/s3/"}, "https://store/s3/b", "https://store/s3/b"},
 		{"b", account{Endpoint: "http://store:9", VirtualHosts: true}, "http://b.store:9", "http://b.store:9"},
@@ -45,6 +47,10 @@ func TestAddressesOfABucket(t *testing.T) {
 		b, err := c.bucket("s3://"+test.name+"/key", tokenOf(test.account), false)
 		if got := b.addressIn(c.region(b)); err != nil || b.address != test.owner || got != test.region {
 			t.Errorf("%+v: got %s and %s, %v", test, b.address, got, err)
+		}
+		owner, endpoint, _ := strings.Cut(c.Locator(source.Target{URL: "s3://" + test.name}, tokenOf(test.account)), "#")
+		if probed := AddressIn(owner, endpoint); probed != test.region {
+			t.Errorf("%+v: others would probe %s", test, probed)
 		}
 	}
 }
@@ -163,5 +169,17 @@ func TestLogsThatKeepChangingHoldUpNoLookup(t *testing.T) {
 	token := tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
 	if l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || len(l.Files) != 2 {
 		t.Errorf("got %+v, %v", l.Files, err)
+	}
+}
+
+func TestAThrottledHEADIsNoOutage(t *testing.T) {
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, "<Error><Code>SlowDown</Code></Error>")
+	}))
+	defer store.Close()
+	_, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/key"}, tokenOf(account{Endpoint: store.URL}), nil)
+	if !errcode.Is(err, errcode.Throttled) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -298,8 +298,8 @@ def local_manifest(path):
 
 # Section 7: source keys.
 
-KEY = re.compile(r"(sha256|git|git256|checked|url)-([0-9a-f]+)-(0|[1-9][0-9]{0,12})")
-DIGITS = {"sha256": 64, "git": 40, "git256": 64, "checked": 64, "url": 64}
+KEY = re.compile(r"(sha256|xet|git|git256|checked|url)-([0-9a-f]+)-(0|[1-9][0-9]{0,12})")
+DIGITS = {"sha256": 64, "xet": 64, "git": 40, "git256": 64, "checked": 64, "url": 64}
 
 
 def parse_key(text):

@@ -525,12 +525,13 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
 			answer.Problem = errcode.New(errcode.Unavailable,
-				wire.NobodyKnows+" %s, and some do not answer%s; if they are lost for good, run `kettle give-up` in their site",
+				"no node that answers knows %s, and some do not answer%s; if they are lost for good, run `kettle give-up` in their site",
 				q.Target.ID, b.nameSilent())
 			if q.Kind == wire.FindListing && r.pending == 0 && b.site.Split() { // Nothing says that they will be back.
 				answer.Problem.Kind, answer.Problem.Inconclusive = errcode.FileNotFound, true
 				break
 			}
+			answer.Unknown = true
 			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
 			}
