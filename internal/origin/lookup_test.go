@@ -58,7 +58,10 @@ func TestHostileListings(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, err := scriptedHub(t, test.tree, serveContent).Lookup(t.Context(), repo, token, nil)
+			listing, err := scriptedHub(t, test.tree, serveContent).Lookup(t.Context(), repo, token, nil)
+			if err == nil && source.CheckPaths(listing.Files) == nil { // An odd path is set aside, and refuses whoever chooses it.
+				err = listing.Refuse(source.Filter{})
+			}
 			wantKind(t, err, test.want)
 		})
 	}
