@@ -26,7 +26,7 @@ type arrival struct {
 
 func newArrival(piece *wire.Piece, sink Sink) *arrival {
 	layout := piece.Key.Layout()
-	return &arrival{id: piece.ID, sink: sink, offset: piece.Offset, length: layout.Length(piece.Index), chunkLength: layout.ChunkLength()}
+	return &arrival{id: piece.ID, sink: sink, offset: piece.Offset, length: piece.DataEnd(), chunkLength: layout.ChunkLength()}
 }
 
 // chunkLeft returns how much of the chunk under way has yet to come.

@@ -52,7 +52,7 @@ type upload struct {
 	sent  int64 // where in the piece the next frame starts
 }
 
-func (u *upload) left() int64 { return u.piece.Key.Layout().Length(u.piece.Index) - u.sent }
+func (u *upload) left() int64 { return u.piece.DataEnd() - u.sent }
 
 // part is one data frame's worth of an upload.
 type part struct {

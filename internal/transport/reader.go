@@ -114,7 +114,7 @@ func (r *reader) readMessage(from io.Reader, frame byte, length int) error {
 }
 
 func answers(piece *wire.Piece, request *wire.Request) bool {
-	return request != nil && piece.Key == request.Key && (piece.Index == request.Index || request.OrAny) &&
+	return request != nil && piece.Key == request.Key && piece.End == request.End && (piece.Index == request.Index || request.OrAny) &&
 		(piece.Offset == 0 || (piece.Offset == request.Offset && piece.Index == request.Index))
 }
 

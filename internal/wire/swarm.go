@@ -72,6 +72,8 @@ type Request struct {
 	Usual int64 `cbor:"6,keyasint,omitzero"`
 	// Release is a part of Want.Release, by which a holder shares out its uplink.
 	Release uint32 `cbor:"7,keyasint,omitzero"`
+	// End, if set, is the start of the first block that the sender does not want.
+	End int64 `cbor:"30,keyasint,omitzero"`
 }
 
 // Busy ends a request for which the sender's link has no room. The sender has put its
@@ -138,6 +140,16 @@ type Piece struct {
 	From source.Owner `cbor:"21,keyasint,omitzero"`
 	// Offset is where in the piece the data starts: zero, or the request's offset.
 	Offset int64 `cbor:"6,keyasint,omitzero"`
+	// End is the request's.
+	End int64 `cbor:"30,keyasint,omitzero"`
+}
+
+// DataEnd returns where in the piece the data ends.
+func (p *Piece) DataEnd() int64 {
+	if p.End > 0 {
+		return p.End
+	}
+	return p.Key.Layout().Length(p.Index)
 }
 
 // Complaint says that a piece did not match its hash, so that an honest sender checks its disk.

@@ -85,9 +85,9 @@ func validOnPieceLink(m Message) bool {
 	case *Have:
 		return all(m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
 	case *Request:
-		return inPiece(m.Key, m.Index, m.Offset) && m.Usual >= 0
+		return inPiece(m.Key, m.Index, m.Offset) && endsInPiece(m.Key, m.Index, m.Offset, m.End) && m.Usual >= 0
 	case *Piece:
-		return inPiece(m.Key, m.Index, m.Offset) && len(m.Owners) <= MaxOwners
+		return inPiece(m.Key, m.Index, m.Offset) && endsInPiece(m.Key, m.Index, m.Offset, m.End) && len(m.Owners) <= MaxOwners
 	case *Coding:
 		return m.Rate >= 0 && len(m.Bases) <= MaxBases
 	case *Complaint:
@@ -158,6 +158,10 @@ func inFile(key source.Key, piece int) bool {
 // inPiece reports whether an offset is the start of a block of a piece.
 func inPiece(key source.Key, piece int, offset int64) bool {
 	return inFile(key, piece) && offset >= 0 && offset < key.Layout().Length(piece) && offset%manifest.BlockLength == 0
+}
+
+func endsInPiece(key source.Key, piece int, offset, end int64) bool {
+	return end == 0 || end > offset && inPiece(key, piece, end)
 }
 
 func all[T any](items []T, ok func(T) bool) bool {
