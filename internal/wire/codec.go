@@ -55,6 +55,8 @@ var frames = [...]Message{
 
 	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{}, 83: Checkpoint{},
 
+	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: TotalDemand{},
+
 	170: Compare{}, 171: CompareReply{},
 
 	95: Help{}, 96: Locate{}, 97: Source{},

@@ -38,6 +38,8 @@ const (
 	ForTable
 	// ForParcels links carry long listings from one member to another.
 	ForParcels
+	// ForRanges links carry parts of a sealed file to a member that does not store them.
+	ForRanges
 )
 
 // Link is an ordered, reliable conversation with one peer. No method blocks,

@@ -82,6 +82,7 @@ type Coordinator struct {
 	paused      pauseRecord
 	mesh        mesh
 	prover      prover
+	finder      holderFinder
 	lookups     *lookup.Broker
 	comparisons compare.Table
 	board       *jobs.Board
@@ -197,6 +198,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		}
 	case *wire.Lookup:
 		c.lookups.Ask(now, from.Addr, m)
+	case *wire.FindHolders:
+		link.Send(c.finder.answer(now, c.tracker, from.Addr, m.Key))
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.Checkpoint:

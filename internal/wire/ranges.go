@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// FindHolders asks the coordinator which members have all of a file. Holders answers it.
+type FindHolders struct {
+	Key source.Key `cbor:"1,keyasint"`
+}
+
+func (FindHolders) limit() int { return SmallMessage }
+
+func (m FindHolders) valid() bool { return m.Key.Valid() }
+
+// Holders names a few members that have all of a file, best first.
+type Holders struct {
+	Key   source.Key `cbor:"1,keyasint"`
+	Addrs []Addr     `cbor:"2,keyasint,omitempty"`
+	// Unsure is set if a member that is silent, or has yet to report, may have it too.
+	Unsure bool `cbor:"3,keyasint,omitzero"`
+}
+
+func (Holders) limit() int { return SmallMessage }
+
+func (m Holders) valid() bool { return len(m.Addrs) <= MaxHolders && all(m.Addrs, validAddr) }
+
+// The rest travel on ForRanges links, beside Request, Piece and Complaint. A Refuse can answer any of the questions.
+
+// LayerRequest asks for the piece hashes of a sealed file. Hashes answers it.
+type LayerRequest struct {
+	ID  uint32     `cbor:"1,keyasint"`
+	Key source.Key `cbor:"2,keyasint"`
+	// Owner stands for the source that has listed the file to the sender's caller.
+	Owner source.Owner `cbor:"3,keyasint,omitzero"`
+}
+
+func (LayerRequest) limit() int { return SmallMessage }
+
+func (m LayerRequest) valid() bool { return m.Key.Valid() }
+
+// LeafRequest asks for the hashes of a piece's blocks. Hashes answers it.
+type LeafRequest struct {
+	ID    uint32     `cbor:"1,keyasint"`
+	Key   source.Key `cbor:"2,keyasint"`
+	Index int        `cbor:"3,keyasint,omitzero"`
+}
+
+func (LeafRequest) limit() int { return SmallMessage }
+
+func (m LeafRequest) valid() bool { return inFile(m.Key, m.Index) }
+
+// Hashes carries one level of a file's Merkle tree, or of a piece's.
+type Hashes struct {
+	ID     uint32          `cbor:"1,keyasint"`
+	Hashes []manifest.Hash `cbor:"2,keyasint"`
+	// Owned says that the readers of the LayerRequest's owner may have the file.
+	Owned bool `cbor:"3,keyasint,omitzero"`
+}
+
+func (Hashes) limit() int { return SmallMessage + maxPieces*34 }
+
+// Demand tells a holder how many bytes of a file the sender's callers have lately asked for in ranges. TotalDemand answers it.
+type Demand struct {
+	ID    uint32     `cbor:"1,keyasint"`
+	Key   source.Key `cbor:"2,keyasint"`
+	Bytes int64      `cbor:"3,keyasint,omitzero"`
+}
+
+func (Demand) limit() int { return SmallMessage }
+
+func (m Demand) valid() bool { return m.Key.Valid() && m.Bytes >= 0 }
+
+// TotalDemand is the sum of the last Demand of each reader of a file.
+type TotalDemand struct {
+	ID    uint32 `cbor:"1,keyasint"`
+	Bytes int64  `cbor:"2,keyasint,omitzero"`
+}
+
+func (TotalDemand) limit() int { return SmallMessage }
