@@ -48,6 +48,10 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 		in.table.Received(link, m)
 		return
 	}
+	if link.Purpose() == wire.ForRanges {
+		in.ranges.Received(link, m)
+		return
+	}
 	if terms, ok := m.(*wire.Coding); ok {
 		in.post(func() { in.coded.hear(link, terms) })
 		return
@@ -67,6 +71,10 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 		in.table.Closed(link, cause)
 		return
 	}
+	if link.Purpose() == wire.ForRanges {
+		in.ranges.Closed(link)
+		return
+	}
 	in.post(func() {
 		in.coded.forget(link)
 		in.core.Closed(link, cause)
@@ -74,6 +82,9 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 }
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
+	if link.Purpose() == wire.ForRanges {
+		return in.ranges.Sink(link, piece)
+	}
 	s := &sink{inbox: in, link: link, piece: piece, offset: piece.Offset, err: storage.ErrClosed, began: time.Now()}
 	s.slot = in.openFiles.loadedSlot(piece.Key)
 	if s.slot == nil {

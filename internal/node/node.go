@@ -45,6 +45,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/node/orders"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -138,6 +139,7 @@ type Node struct {
 	windows   windows
 	listings  *listings.Service
 	courier   *courier.Courier
+	ranges    *ranges.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
 	collector *gc.Collector
@@ -253,6 +255,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
+	n.ranges = newRanges(n)
 	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
 	n.courier = courier.New(n.loop.Context(), courier.Config{
 		Self: cfg.Listen, Site: cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
@@ -315,7 +318,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard,
+		Operations: n.fleet.heard, Found: n.ranges.Found,
 		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
@@ -351,6 +354,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
+	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -22,6 +23,8 @@ const (
 	// stallTimeout frees the file of a client that has stopped reading.
 	stallTimeout = 10 * time.Minute
 )
+
+var errBetterWhole = errors.New("the file is better fetched whole")
 
 // loanName says which requests can share a fetch.
 type loanName struct {
@@ -69,9 +72,71 @@ func (t *transfer) run() error {
 	return errcode.New(errcode.Disk, "the node's copy of %s keeps going bad; check its disk, and what else writes to it", t.entry.Path)
 }
 
-// attempt sends the rest of the response. It fails with storage.ErrChanged if the file has gone bad on disk, and
-// fetching it again will repair it.
+// attempt sends the rest of the response. A part of a file that this node lacks comes straight from its holders, and so
+// does any file for which there is no room.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
+	if !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
+		if err := t.fromHolders(deadline, false); !errors.Is(err, ranges.ErrNoHolder) && !errors.Is(err, errBetterWhole) {
+			return err
+		}
+	}
+	err := t.fromStore(deadline)
+	if err == nil || errcode.From(err).Kind != errcode.NoSpace {
+		return err
+	}
+	switch other := t.fromHolders(deadline, true); {
+	case errors.Is(other, ranges.ErrHolderAway):
+		return errcode.New(errcode.Unavailable, "%s: this machine has no room for it, and %v", t.entry.Path, other)
+	case errors.Is(other, ranges.ErrNoHolder):
+		return err
+	default:
+		return other
+	}
+}
+
+// fromHolders sends the rest of the response from other machines. Unless it must, it leaves a range to fromStore if the
+// whole file is worth fetching.
+func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
+	n, target, listing, entry, token := t.node, t.target, t.listing, t.entry, t.token()
+	loan, leave := t.remotes.joinAs(api.Caller(t.r.Context()), loanName{listing.Locate(entry), token},
+		func(ctx context.Context, offer func(*ranges.File)) error {
+			return n.LendRemote(ctx, target, listing, entry, token, offer)
+		})
+	defer leave(linger)
+	if err := t.await(loan.ready, nil, deadline); err != nil {
+		return err
+	} else if loan.err != nil {
+		return loan.err
+	}
+	file, start := loan.value, t.span.start+t.sent
+	if !must {
+		if !file.Admit(t.r.Context(), start, t.span.end, n.Fetching(entry.Key)) {
+			return errBetterWhole
+		}
+		defer func() { file.Forgo(t.span.end - t.span.start - t.sent) }()
+	}
+	t.saveNames()
+	sent, err := file.Copy(t, start, t.span.end, t.awaitPart)
+	t.sent += sent
+	return err
+}
+
+// awaitPart waits for the next bytes. Once the response has begun, it has the usual time to finish if the node stops.
+func (t *transfer) awaitPart(ready <-chan struct{}) error {
+	if !t.begun {
+		return t.await(ready, nil, nil)
+	}
+	select {
+	case <-ready:
+		return nil
+	case <-t.r.Context().Done():
+		return t.r.Context().Err()
+	}
+}
+
+// fromStore fetches the whole file, and sends the rest of the response. It fails with storage.ErrChanged if the file has gone
+// bad on disk, and fetching it again will repair it.
+func (t *transfer) fromStore(deadline <-chan time.Time) error {
 	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token()}, t.borrow())
 	defer leave(linger)
 	// Nothing is sent before the file is sealed, not even its header. Until then a piece rests on the word of whichever

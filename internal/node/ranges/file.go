@@ -1,0 +1,152 @@
+package ranges
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// rounds is how often the holders of a file are tried for one answer. In the first round each may be silent for
+	// firstPatience, and in each later one for twice as long as before.
+	rounds        = 3
+	firstPatience = time.Second
+	// holdersLife is how long a list of holders is used before the coordinator is asked for a newer one.
+	holdersLife = 5 * time.Second
+)
+
+var (
+	// ErrNoHolder means that no member can supply the file to this caller. A fetch of the whole file may still succeed.
+	ErrNoHolder = errors.New("no other machine of this site can supply the file")
+	// ErrHolderAway is an ErrNoHolder that may pass.
+	ErrHolderAway = fmt.Errorf("%w now", ErrNoHolder)
+
+	errForeign = errors.New("its copy is private elsewhere")
+)
+
+// File is a file that other members have sealed. Its methods are safe for concurrent use.
+type File struct {
+	service *Service
+	key     source.Key
+	layer   []manifest.Hash
+	demand  demand
+
+	mu      sync.Mutex // guards what follows
+	holders wire.Holders
+	found   time.Time
+}
+
+// Open finds the holders of a file that a listing has, and gets its piece hashes.
+//
+// Anyone can list a digest, so a holder must know that the listing's readers may have the file. The exception is a file with no
+// origin, which is listed with its root by whoever had all its bytes.
+func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Entry) (*File, error) {
+	f := &File{service: s, key: e.Key}
+	if err := f.refresh(ctx); err != nil {
+		return nil, err
+	}
+	rooted, owner := !e.Root.IsZero(), listing.Owner()
+	known := rooted && !listing.Locate(e).HasOrigin() && !listing.Nested()
+	q := func(id uint32) wire.Message { return &wire.LayerRequest{ID: id, Key: e.Key, Owner: owner} }
+	r, err := f.ask(ctx, q, func(_ *peer, r reply) error {
+		switch layout := e.Key.Layout(); {
+		case len(r.hashes) != layout.Pieces() || rooted && manifest.Root(layout, r.hashes) != e.Root:
+			return errWrong
+		case !r.owned && !known:
+			return errForeign
+		default:
+			return nil
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.layer = r.hashes
+	return f, nil
+}
+
+// ask puts a question to one holder after another, until check accepts a reply.
+func (f *File) ask(ctx context.Context, q question, check func(*peer, reply) error) (reply, error) {
+	var useless []wire.Addr
+	why := errors.New("not all machines have said what they hold")
+	for round := range rounds {
+		if round > 0 {
+			if err := errors.Join(loop.Sleep(ctx, time.Duration(round)*searchPause), f.refresh(ctx)); err != nil {
+				return reply{}, ctx.Err()
+			}
+		}
+		left, unsure := f.usable(useless)
+		if len(left) == 0 && !unsure && (round > 0 || f.layer == nil) {
+			return reply{}, ErrNoHolder
+		}
+		for len(left) > 0 {
+			p := f.service.choose(left)
+			r := f.service.call(ctx, p, firstPatience<<round, q)
+			if r.err == nil {
+				r.err = check(p, r)
+			}
+			if r.err == nil {
+				return r, nil
+			}
+			r.data.Release()
+			switch {
+			case ctx.Err() != nil, errors.Is(r.err, ErrNoHolder):
+				return reply{}, r.err
+			case errors.Is(r.err, errForeign):
+				return reply{}, ErrNoHolder
+			case errors.Is(r.err, errRefused), errors.Is(r.err, errWrong):
+				useless = append(useless, p.addr)
+			}
+			why = fmt.Errorf("%s had it, but %w", p.addr, r.err)
+			left = without(left, p.addr)
+			f.drop(p.addr)
+		}
+	}
+	return reply{}, fmt.Errorf("%w: %w", ErrHolderAway, why)
+}
+
+func without(addrs []wire.Addr, unwanted ...wire.Addr) []wire.Addr {
+	return slices.DeleteFunc(slices.Clone(addrs), func(a wire.Addr) bool { return slices.Contains(unwanted, a) })
+}
+
+// usable returns the holders that are worth asking, and whether there may be others. It has an old list renewed in the
+// background, since there may be more holders by now, or nearer ones.
+func (f *File) usable(useless []wire.Addr) (_ []wire.Addr, unsure bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.found) > holdersLife {
+		f.found = time.Now()
+		f.service.work(func() { _ = f.refresh(f.service.ctx) })
+	}
+	return without(f.holders.Addrs, useless...), f.holders.Unsure
+}
+
+// refresh asks for the holders again. Those that work are kept while the coordinator knows of none.
+func (f *File) refresh(ctx context.Context) error {
+	answer, err := f.service.find(ctx, f.key)
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(answer.Addrs) == 0 {
+		answer.Addrs = f.holders.Addrs
+	}
+	f.holders, f.found = answer, time.Now()
+	return nil
+}
+
+// drop stops the use of a holder until the coordinator names it again.
+func (f *File) drop(addr wire.Addr) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.holders.Addrs = without(f.holders.Addrs, addr)
+}

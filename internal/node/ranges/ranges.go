@@ -1,0 +1,116 @@
+// Package ranges reads parts of a file from the members that have sealed it, and stores nothing. It never uses the origin.
+//
+// A reader asks the coordinator for some holders (holders.go), and one of those for the file's piece hashes (file.go). For
+// each piece that it touches it gets the hashes of the blocks, which must add up to the piece's. It can then ask for just
+// the blocks that it needs, and check each (read.go). That happens on links of their own (peer.go), so it never waits
+// for the swarm's upload slots. serve.go is the holder's side.
+//
+// Readers pass nothing on to each other, so demand.go says when the whole file should be fetched through the swarm instead.
+package ranges
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// idleLife is how long an unused link is kept, with what is known of its holder's speed.
+const idleLife = 30 * time.Second
+
+// Config connects a service to its node.
+type Config struct {
+	Self  wire.Addr
+	Site  string
+	Store *storage.Store
+	// Dial opens a link to a member.
+	Dial func(wire.Addr) wire.Link
+	// Ask sends a question to the coordinator, if there is one. It must not block.
+	Ask func(*wire.FindHolders)
+	// Owns reports whether the readers of a source may have a file that is stored here.
+	Owns func(source.Owner, source.Key) bool
+	// Verify checks a stored file that has a bad piece, and tells the site.
+	Verify func(context.Context, source.Key)
+	// Counted is told of the bytes that have been received and verified. It must not block.
+	Counted func(bytes int64)
+}
+
+// Service is one node's end, as a reader and as a holder. Its methods are safe for concurrent use.
+type Service struct {
+	cfg     Config
+	ctx     context.Context // It is the workers' lifetime.
+	workers sync.WaitGroup
+
+	// ahead bounds the parts that all readers together have asked for before they need them.
+	ahead *semaphore.Weighted
+	// verified has the leaves that this node has checked as a reader, and hashed those that it has made as a holder.
+	verified, hashed *leafCache
+	hashing          *semaphore.Weighted
+	// checking has the stored files that are being checked after a complaint.
+	checking sync.Map
+	demands  *ttlcache.Cache[source.Key, *crowd]
+
+	mu       sync.Mutex // guards what follows, and the fields of each peer
+	peers    map[wire.Addr]*peer
+	searches map[source.Key]*search
+	lastID   uint32
+}
+
+// New returns a service that works until ctx ends. The caller must then call Run.
+func New(ctx context.Context, cfg Config) *Service {
+	s := &Service{
+		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		demands: newDemands(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
+	}
+	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
+	return s
+}
+
+// Run closes the links that are no longer used, until the service's context ends. It then waits for the workers.
+func (s *Service) Run() {
+	for s.ctx.Err() == nil {
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(idleLife):
+			s.closeIdle()
+		}
+	}
+	s.closeIdle() // It takes the lock, so no worker starts after it.
+	s.workers.Wait()
+}
+
+// work starts a worker, and reports whether it has. It has not if the service has stopped.
+func (s *Service) work(job func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.workers.Go(job)
+	return true
+}
+
+// Received takes a message from a ForRanges link, on the link's goroutine.
+func (s *Service) Received(link wire.Link, m wire.Message) {
+	if link.Site() != s.cfg.Site {
+		link.Close()
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Hashes:
+		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned})
+	case *wire.TotalDemand:
+		s.answer(link, m.ID, reply{demand: m.Bytes})
+	case *wire.Refuse:
+		s.answer(link, m.ID, reply{err: errRefused})
+	default:
+		s.serve(link, m)
+	}
+}
