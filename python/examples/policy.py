@@ -3,7 +3,7 @@
 import torch
 from torch import nn
 
-NAME = "team/policy"
+NAME = "team/example"
 WIDTH = 512
 
 
