@@ -55,7 +55,7 @@ var frames = [...]Message{
 
 	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{}, 83: Checkpoint{},
 
-	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: TotalDemand{},
+	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: DemandReply{},
 
 	170: Compare{}, 171: CompareReply{},
 

@@ -61,21 +61,22 @@ type Hashes struct {
 
 func (Hashes) limit() int { return SmallMessage + maxPieces*34 }
 
-// Demand tells a holder how many bytes of a file the sender's callers have lately asked for in ranges. TotalDemand answers it.
+// Demand tells a holder that the sender is about to read from each piece between two. DemandReply answers it.
 type Demand struct {
 	ID    uint32     `cbor:"1,keyasint"`
 	Key   source.Key `cbor:"2,keyasint"`
-	Bytes int64      `cbor:"3,keyasint,omitzero"`
+	First int        `cbor:"3,keyasint,omitzero"`
+	Last  int        `cbor:"4,keyasint,omitzero"`
 }
 
 func (Demand) limit() int { return SmallMessage }
 
-func (m Demand) valid() bool { return m.Key.Valid() && m.Bytes >= 0 }
+func (m Demand) valid() bool { return inFile(m.Key, m.First) && inFile(m.Key, m.Last) }
 
-// TotalDemand is the sum of the last Demand of each reader of a file.
-type TotalDemand struct {
-	ID    uint32 `cbor:"1,keyasint"`
-	Bytes int64  `cbor:"2,keyasint,omitzero"`
+// DemandReply says whether so many machines are reading the same pieces that they should use the swarm.
+type DemandReply struct {
+	ID      uint32 `cbor:"1,keyasint"`
+	Crowded bool   `cbor:"2,keyasint,omitzero"`
 }
 
-func (TotalDemand) limit() int { return SmallMessage }
+func (DemandReply) limit() int { return SmallMessage }

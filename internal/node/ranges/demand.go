@@ -3,11 +3,7 @@ package ranges
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/jellydator/ttlcache/v3"
-
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -16,18 +12,23 @@ import (
 // better fetched whole if
 //
 //   - it is on its way already;
-//   - they are downloading it in equal chunks from its start; or
-//   - a holder's readers have together asked it for more than the file.
+//   - they are downloading it in equal chunks from its start, or reading it for a second time; or
+//   - three machines are reading the same pieces from one holder (crowd.go).
 //
 // journal/ranges-from-holders.md has the alternatives.
 
 const (
-	// maxGlance bounds a glance, which is enough for any header and otherwise a sixteenth of the file.
+	// maxHeader is the longest range that never waits for the whole file.
+	maxHeader = 256 << 10
+	// maxGlance is enough for a header with a whole vocabulary in it, as GGUF has.
 	maxGlance = 32 << 20
-	// crowdLife is how long a holder remembers the demand for a file that nobody reads, and maxCrowds for how many files.
-	crowdLife = 2 * time.Second
-	maxCrowds = 1 << 10
 )
+
+// glance returns how much of a file is always read from its holders.
+func glance(size int64) int64 { return min(size/16, maxGlance) }
+
+// crowdGlance is glance in a crowd, where each machine's adds to what the holder sends in vain.
+func crowdGlance(size int64) int64 { return min(size/100, maxGlance) }
 
 // NearlyAll reports whether a range is so long that the whole file is at most 1.2 times as much.
 func NearlyAll(length, size int64) bool { return 6*length >= 5*size }
@@ -35,37 +36,36 @@ func NearlyAll(length, size int64) bool { return 6*length >= 5*size }
 // demand is what the callers on this machine have asked of a file.
 type demand struct {
 	mu sync.Mutex
-	// asked counts the bytes that have been sent to them or are about to be, and told is how many a holder has heard of.
-	asked, told int64
+	// asked counts the bytes that have been sent to them, or are about to be.
+	asked int64
 	// first and second are the lengths of the last ranges that could be a download's first two chunks.
 	first, second int64
-	// whole is set once the file is better fetched whole.
+	// whole is set once they seem to want all of the file.
 	whole bool
 }
 
 // Admit reports whether a range should be read from the holders, and not from a copy of the whole file. Fetching says
 // whether the node is getting one anyway. The caller must pass whatever it does not read of an admitted range to Forgo.
 func (f *File) Admit(ctx context.Context, start, end int64, fetching bool) bool {
-	admitted, untold := f.demand.add(f.key.Size, start, end, fetching)
-	if untold == 0 {
-		return admitted
+	asked, admitted := f.demand.add(f.key.Size, start, end, fetching)
+	if admitted && end-start > maxHeader && f.crowded(ctx, start, end) && asked > crowdGlance(f.key.Size) {
+		f.Forgo(end - start)
+		return false
 	}
-	holders, _ := f.usable(nil)
-	if len(holders) == 0 {
-		return true
+	return admitted
+}
+
+// crowded tells a holder of a range, and returns its verdict. Each reader tells only its first holder, so the more
+// holders there are, the fewer readers each counts.
+func (f *File) crowded(ctx context.Context, start, end int64) bool {
+	if holders, _ := f.usable(nil); len(holders) > 0 && !f.inCrowd.Load() {
+		length := f.key.Layout().PieceLength
+		r := f.service.call(ctx, f.service.choose(holders[:1]), firstPatience, func(id uint32) wire.Message {
+			return &wire.Demand{ID: id, Key: f.key, First: int(start / length), Last: int((end - 1) / length)}
+		})
+		f.inCrowd.CompareAndSwap(false, r.crowded)
 	}
-	// Each reader tells only its first holder. So a holder hears from a part of its readers, but of all that they read.
-	r := f.service.call(ctx, f.service.choose(holders[:1]), firstPatience, func(id uint32) wire.Message {
-		return &wire.Demand{ID: id, Key: f.key, Bytes: untold}
-	})
-	if r.demand <= f.key.Size+f.key.Size/8 {
-		return true
-	}
-	f.demand.mu.Lock()
-	defer f.demand.mu.Unlock()
-	f.demand.whole = true
-	f.demand.asked -= end - start
-	return false
+	return f.inCrowd.Load()
 }
 
 // Forgo takes back some bytes of an admitted range.
@@ -75,48 +75,26 @@ func (f *File) Forgo(bytes int64) {
 	f.demand.asked -= bytes
 }
 
-// add counts a range if this machine knows no reason against it. It returns the total too, if a holder should be told.
-func (d *demand) add(size, start, end int64, fetching bool) (admitted bool, untold int64) {
+// add counts a range if this machine knows no reason against it, and returns the total.
+func (d *demand) add(size, start, end int64, fetching bool) (asked int64, admitted bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	length, glance := end-start, min(size/16, maxGlance)
-	if length > partLength { // A header never waits for the file.
-		switch start {
-		case 0:
-			d.first = length
-		case length:
-			d.second = length
-		}
-		chunked := d.first == length && d.second == length && d.asked <= size/16 // Any later, too much would be moved twice.
-		if d.whole = d.whole || chunked; (d.whole || fetching) && d.asked+length > glance {
-			return false, 0
-		}
+	length := end - start
+	if length <= maxHeader {
+		d.asked += length
+		return d.asked, true
 	}
-	if d.asked += length; d.asked-d.told <= glance {
-		return true, 0
+	switch start {
+	case 0:
+		d.first = length
+	case length:
+		d.second = length
 	}
-	d.told = d.asked
-	return true, d.asked
-}
-
-// crowd is what the readers of one file have told its holder.
-type crowd struct {
-	mu    sync.Mutex
-	asked map[wire.Addr]int64
-	total int64
-}
-
-func newDemands() *ttlcache.Cache[source.Key, *crowd] {
-	return ttlcache.New(ttlcache.WithTTL[source.Key, *crowd](crowdLife), ttlcache.WithCapacity[source.Key, *crowd](maxCrowds))
-}
-
-// addDemand notes a reader's demand, and returns that of all the file's readers.
-func (s *Service) addDemand(reader wire.Addr, m *wire.Demand) int64 {
-	item, _ := s.demands.GetOrSet(m.Key, &crowd{asked: map[wire.Addr]int64{}})
-	c := item.Value()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.total += m.Bytes - c.asked[reader]
-	c.asked[reader] = m.Bytes
-	return c.total
+	chunked := d.first == length && d.second == length && d.asked <= size/16 // Any later, too much would be moved twice.
+	d.whole = d.whole || chunked || d.asked > size+glance(size)
+	if (d.whole || fetching) && d.asked+length > glance(size) {
+		return d.asked, false
+	}
+	d.asked += length
+	return d.asked, true
 }

@@ -19,7 +19,7 @@ func TestWhichRangesAreLeftToTheSwarm(t *testing.T) {
 	} {
 		var d demand
 		for i, r := range c.ranges {
-			if admitted, _ := d.add(size, r[0], r[1], c.fetching); admitted != (i < c.admitted) {
+			if _, admitted := d.add(size, r[0], r[1], c.fetching); admitted != (i < c.admitted) {
 				t.Errorf("%s: range %d is admitted: %t", name, i, admitted)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -38,6 +39,7 @@ type File struct {
 	key     source.Key
 	layer   []manifest.Hash
 	demand  demand
+	inCrowd atomic.Bool
 
 	mu      sync.Mutex // guards what follows
 	holders wire.Holders

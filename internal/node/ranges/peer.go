@@ -45,11 +45,11 @@ type peer struct {
 
 // reply is the answer to any question. Whoever gets it releases the data.
 type reply struct {
-	data   chunk.Buffer
-	hashes []manifest.Hash
-	owned  bool
-	demand int64
-	err    error
+	data    chunk.Buffer
+	hashes  []manifest.Hash
+	owned   bool
+	crowded bool
+	err     error
 }
 
 // question makes a message that has the given ID.

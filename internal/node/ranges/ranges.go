@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jellydator/ttlcache/v3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -55,7 +54,7 @@ type Service struct {
 	hashing          *semaphore.Weighted
 	// checking has the stored files that are being checked after a complaint.
 	checking sync.Map
-	demands  *ttlcache.Cache[source.Key, *crowd]
+	crowds   crowds
 
 	mu       sync.Mutex // guards what follows, and the fields of each peer
 	peers    map[wire.Addr]*peer
@@ -67,7 +66,7 @@ type Service struct {
 func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		demands: newDemands(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
+		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	return s
@@ -106,8 +105,8 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hashes:
 		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned})
-	case *wire.TotalDemand:
-		s.answer(link, m.ID, reply{demand: m.Bytes})
+	case *wire.DemandReply:
+		s.answer(link, m.ID, reply{crowded: m.Crowded})
 	case *wire.Refuse:
 		s.answer(link, m.ID, reply{err: errRefused})
 	default:

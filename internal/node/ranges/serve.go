@@ -24,11 +24,11 @@ func (s *Service) serve(link wire.Link, m wire.Message) {
 			return &wire.Hashes{ID: m.ID, Hashes: leaves}, err
 		})
 	case *wire.Request:
-		s.demands.Touch(m.Key)
+		s.crowds.hear(link, m.Key)
 		piece := &wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index, Offset: m.Offset, End: m.End}
 		transport.Upload(link, piece, stored{s, m.Key}, transport.Coder{})
 	case *wire.Demand:
-		link.Send(&wire.TotalDemand{ID: m.ID, Bytes: s.addDemand(link.Peer(), m)})
+		link.Send(&wire.DemandReply{ID: m.ID, Crowded: s.crowds.add(link, m)})
 	case *wire.Complaint:
 		s.check(m.Key, m.Index)
 	}
