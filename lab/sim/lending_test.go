@@ -103,3 +103,30 @@ func TestALenderRepairsAWrongPieceThatItTakesBack(t *testing.T) {
 		wantWithin(t, s, 20*time.Second)
 	}
 }
+
+// Site b lends to site a. Just as b asks, its coordinator freezes with three helpers, so their loans go unreported.
+func TestANewCoordinatorKnowsWhatSilentHelpersHaveLent(t *testing.T) {
+	frozen := fault(sim.Pause, 99, 130, 0, 6, 7, 8)
+	frozen.Site = 1
+	s := twoSites(1, frozen)
+	s.Sites[0].Origin = sim.MiB / 8
+	s.Sites[1].Nodes = 9
+	s.WANRate = 2 * sim.MiB
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}, {Site: 1, Node: 2, At: seconds(100)}}
+	if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio > 1.3 {
+		t.Errorf("it took %.2f copies; error: %v", r.WorstRatio, r.Err)
+	}
+}
+
+func TestALenderKeepsLittleInMemoryAndFillsTheLinkBetweenSites(t *testing.T) {
+	s := twoSites(1)
+	s.Releases[0], s.WANRate = []int64{4 * sim.RealShard}, sim.RealOrigin
+	for i := range s.Sites {
+		s.Sites[i].Nodes, s.Sites[i].Link, s.Sites[i].Connection = 20, 10*sim.Gigabit, sim.Gigabit
+	}
+	s.Sites[0].Origin, s.Sites[1].Origin = sim.RealOrigin, 10*sim.Gigabit
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
+	if r := sim.Run(s, nil); r.Err != nil || r.MostCached > 48*sim.MiB || r.Longest > seconds(41) {
+		t.Errorf("a helper held %d MiB, and the pull took %v on a floor of 40 s; error: %v", r.MostCached/sim.MiB, r.Longest, r.Err)
+	}
+}

@@ -92,11 +92,10 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 		current, err := s.resolveAgain(ctx, listing, commit, token, waiting)
 		err = finalFor(listing, token, err)
 		gone, other := refusalIn(err, token) == wire.RevisionRefused, false
-		if gone && commit.Origin() == source.HubOrigin {
+		if gone && commit.Origin().HasRevisions() {
 			// A forced push takes no access away. But a gated repository tells anyone that it has no such commit, and so
 			// does one that has only inherited the name.
-			branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
-			current, _, err = s.resolveRepo(ctx, branch, token, waiting)
+			current, _, err = s.resolveRepo(ctx, s.gate.branchOf(commit), token, waiting)
 			err = finalFor(listing, token, err)
 			gone = refusalIn(err, token) == wire.RevisionRefused
 			other = err == nil && listing.Private && !current.Private && (listing.Realm == "" || listing.Partial)
@@ -106,9 +105,9 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 			return errOtherRepository(commit.Repo)
 		case err == nil:
 			s.gate.permissions.addAt(key, current.Allowed)
-		case gone && listing.Private && commit.Origin() == source.HubOrigin:
-			return errcode.New(errcode.Denied, "%s has neither this commit nor a branch %s, so the hub cannot confirm "+
-				"access to it; pull another revision", commit.Repo, source.DefaultRevision)
+		case gone && listing.Private && commit.Origin().HasRevisions():
+			return errcode.New(errcode.Denied, "%s has neither this commit nor a revision %s, so its origin cannot confirm "+
+				"access to it; pull another revision", commit.Repo, s.gate.branchOf(commit).Revision)
 		case gone:
 			s.gate.permissions.addAt(key, began)
 		default:
@@ -134,7 +133,7 @@ func (s *Service) resolveAgain(ctx context.Context, listing source.Listing, comm
 	switch {
 	case listing.Partial:
 		current, _, err = s.ResolveFile(ctx, commit, listing.Files[0].Path, token)
-	case commit.Origin() == source.HubOrigin:
+	case commit.Origin().HasRevisions():
 		current, _, err = s.resolveRepo(ctx, commit, token, waiting)
 	default:
 		current, _, err = s.resolveURL(ctx, commit, token, freshness{since: began, renewal: true}, waiting)
@@ -173,10 +172,9 @@ func (p *Permit) excusable() bool {
 	})
 }
 
-// NoteRefusal reports it if the hub or a store has refused the pull's own token a private file, just as if it had refused a lookup.
+// NoteRefusal reports it if the origin has refused the pull's own token a private file, just as if it had refused a lookup.
 func (p *Permit) NoteRefusal(ctx context.Context, own *errcode.Error) {
-	if origin := p.listing.Origin(); !p.listing.Private || origin != source.HubOrigin && origin != source.S3Origin ||
-		own == nil || own.Local || !revokes(own, p.token) {
+	if !p.listing.Private || !p.listing.Origin().HasAccessRules() || own == nil || own.Local || !revokes(own, p.token) {
 		return
 	}
 	q := p.service.question(p.listing.Target(), p.token)
