@@ -228,7 +228,8 @@ func (f *File) openFiles() (err error) {
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()
-		f.proven, f.allocated = time.Now(), f.stamp.Allocated
+		f.proven = time.Now()
+		f.allocated.Store(f.stamp.Allocated)
 	}
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err
@@ -263,6 +264,7 @@ func (f *File) create() error {
 		return err
 	}
 	f.allocate()
+	f.useHugePages()
 	return nil
 }
 

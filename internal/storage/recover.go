@@ -84,7 +84,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	t, failed, err := f.proveClaims(ctx, h, claims)
 	// The bytes of an irreplaceable file may be good although their claims are lost; see recoverClaims.
 	unproven := unclaimed && len(claims) > 1 && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
-		(f.frozen || f.looksWhole() || f.mayHaveSpare())
+		(f.frozen || f.looksWhole() && !f.hasBlank(claims) || f.mayHaveSpare())
 	for piece, claim := range claims {
 		if claim.Hash.IsZero() && (claimsErr != nil || unproven) {
 			failed[piece] = cmp.Or(claimsErr, ErrChanged)

@@ -192,5 +192,6 @@ func (f *File) swap(data vfs.File) {
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
 	_ = f.data.Close() // what matters in it is also in the new data
-	f.data, f.allocated, f.direct = data, 0, false
+	f.data, f.huge, f.direct = data, nil, false
+	f.allocated.Store(0)
 }

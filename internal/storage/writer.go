@@ -145,6 +145,7 @@ func (w *Writer) put(chunk []byte) error {
 
 // writeAt writes to the data. The caller has locked the piece.
 func (w *Writer) writeAt(p []byte, offset int64) error {
+	w.file.prepare(offset)
 	_, err := w.destination().WriteAt(p, offset)
 	return vfs.Problem(err)
 }
@@ -211,11 +212,16 @@ func (w *Writer) Commit() (Claim, error) {
 	f.hold(w.piece, found) // A cache frees a piece that is neither owned nor held, so this comes first.
 	_ = w.finish(ErrHeld)
 	if f.store != nil { // A cache has none.
-		held, _ := f.progress()
-		f.store.setUnwritten(f.key, max(f.layout.Size-max(held, f.allocated), 0))
+		f.countUnwritten()
 	}
 	signal(f.dirty)
 	return found.Claim, nil
+}
+
+// countUnwritten tells the store how much more room the file will take.
+func (f *File) countUnwritten() {
+	held, _ := f.progress()
+	f.store.setUnwritten(f.key, max(f.layout.Size-max(held, f.allocated.Load()), 0))
 }
 
 // copyPiece writes a piece from another copy of the file. It is no error if another writer gets there first.

@@ -212,6 +212,9 @@ func StartSync(f *os.File) { osFile{File: f}.StartSync() }
 // ReserveIn is [Reserve] for a file that is not in a store.
 func ReserveIn(f *os.File, size int64) { Reserve(osFile{File: f}, size) }
 
+// HugePagesIn is [NewHugePages] for a file that is not in a store.
+func HugePagesIn(f *os.File, size int64) *HugePages { return NewHugePages(osFile{File: f}, size) }
+
 // Describe describes an open file of the machine's own filesystem.
 func Describe(f *os.File) (Info, error) { return describe(f.Stat()) }
 

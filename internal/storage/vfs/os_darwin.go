@@ -88,3 +88,12 @@ func CacheRoom() int64 { return unlimited }
 
 // Collapse does nothing here.
 func Collapse([]byte) {}
+
+// HugePages is for Linux's tmpfs.
+type HugePages struct{}
+
+// NewHugePages returns nil here.
+func NewHugePages(File, int64) *HugePages { return nil }
+
+// Prepare does nothing here.
+func (*HugePages) Prepare(int64) (grown bool) { return false }
