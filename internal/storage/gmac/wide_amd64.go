@@ -29,12 +29,13 @@ func (p *powers) set(i int, e element) { p.whole[i], p.folded[i] = e, element{e[
 func (p *powers) times(e element) (product element) {
 	var group [groupSize]byte
 	e.put(group[groupSize-Size:])
-	ghash(&product, p, &group[0], 1)
+	ghash256(&product, p, &group[0], 1)
 	return product
 }
 
 type wideKey struct {
 	block  cipher.Block
+	avx512 bool
 	powers powers
 }
 
@@ -46,7 +47,7 @@ func newWideKey(block cipher.Block) *wideKey {
 	block.Encrypt(h[:], h[:])
 	high, low := binary.BigEndian.Uint64(h[:]), binary.BigEndian.Uint64(h[8:])
 	carry := high >> 63
-	k := &wideKey{block: block}
+	k := &wideKey{block: block, avx512: cpu.X86.HasAVX512BW}
 	k.powers.set(groupBlocks-1, element{low<<1 | carry, (high<<1 | low>>63) ^ (-carry & (0xc2 << 56))}) // h times x
 	for i := groupBlocks - 2; i >= 0; i-- {
 		k.powers.set(i, k.powers.times(k.powers.whole[i+1]))
@@ -56,7 +57,11 @@ func newWideKey(block cipher.Block) *wideKey {
 
 func (k *wideKey) sum(nonce [NonceSize]byte, data []byte) (tag [Size]byte) {
 	var hash element
-	ghash(&hash, &k.powers, &data[0], len(data)/groupSize)
+	if k.avx512 {
+		ghash512(&hash, &k.powers, &data[0], len(data)/groupSize)
+	} else {
+		ghash256(&hash, &k.powers, &data[0], len(data)/groupSize)
+	}
 	hash[1] ^= 8 * uint64(len(data))
 	k.powers.times(hash).put(tag[:])
 	pad := [Size]byte{Size - 1: 1}
@@ -69,7 +74,12 @@ func (k *wideKey) sum(nonce [NonceSize]byte, data []byte) (tag [Size]byte) {
 // hasVPCLMULQDQ exists because package cpu reports that feature only together with AVX-512.
 func hasVPCLMULQDQ() bool
 
-// ghash advances a hash over at least one group.
+// ghash256 advances a hash over at least one group.
 //
 //go:noescape
-func ghash(hash *element, p *powers, data *byte, groups int)
+func ghash256(hash *element, p *powers, data *byte, groups int)
+
+// ghash512 is ghash256 with AVX-512.
+//
+//go:noescape
+func ghash512(hash *element, p *powers, data *byte, groups int)

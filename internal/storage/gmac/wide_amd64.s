@@ -48,8 +48,8 @@ GLOBL polynomial<>(SB), RODATA|NOPTR, $16
 	VPXOR from, to, to \
 	VPXOR Y0, to, to
 
-// func ghash(hash *element, p *powers, data *byte, groups int)
-TEXT ·ghash(SB), NOSPLIT, $0-32
+// func ghash256(hash *element, p *powers, data *byte, groups int)
+TEXT ·ghash256(SB), NOSPLIT, $0-32
 	MOVQ hash+0(FP), DI
 	MOVQ p+8(FP), AX
 	MOVQ data+16(FP), SI
@@ -83,6 +83,77 @@ group:
 	REDUCE(LOW, MIDDLE)
 	REDUCE(MIDDLE, HIGH)
 	VEXTRACTI128 $1, HIGH, X0
+	VPXOR X0, X10, X11
+	ADDQ $const_groupSize, SI
+	DECQ CX
+	JNZ group
+
+	VMOVDQU X11, (DI)
+	VZEROUPPER
+	RET
+
+// MULTIPLY512 is MULTIPLY for the eight blocks in Z0 and Z4.
+#define MULTIPLY512(at) \
+	VPCLMULQDQ $0x00, (powers_whole+at)(AX), Z0, Z1 \
+	VPCLMULQDQ $0x00, (powers_whole+at+64)(AX), Z4, Z5 \
+	VPCLMULQDQ $0x11, (powers_whole+at)(AX), Z0, Z2 \
+	VPCLMULQDQ $0x11, (powers_whole+at+64)(AX), Z4, Z6 \
+	VPSHUFD $0x4e, Z0, Z3 \
+	VPSHUFD $0x4e, Z4, Z7 \
+	VPXORD Z0, Z3, Z3 \
+	VPXORD Z4, Z7, Z7 \
+	VPCLMULQDQ $0x00, (powers_folded+at)(AX), Z3, Z3 \
+	VPCLMULQDQ $0x00, (powers_folded+at+64)(AX), Z7, Z7 \
+	XOR3(Z1, Z5, Z8) \
+	XOR3(Z2, Z6, Z10) \
+	XOR3(Z3, Z7, Z9)
+
+#define XOR3(a, b, to) VPTERNLOGD $0x96, a, b, to
+
+#define LOAD512(at) \
+	PREFETCHT0 (2048+at)(SI) \
+	PREFETCHT0 (2048+at+64)(SI) \
+	VMOVDQU64 (at)(SI), Z0 \
+	VMOVDQU64 (at+64)(SI), Z4 \
+	VPSHUFB Z12, Z0, Z0 \
+	VPSHUFB Z12, Z4, Z4
+
+#define REDUCE512(from, to) \
+	VPCLMULQDQ $0x01, from, Z13, Z0 \
+	VPSHUFD $0x4e, from, from \
+	XOR3(from, Z0, to)
+
+// func ghash512(hash *element, p *powers, data *byte, groups int)
+// Its registers have the numbers of those above.
+TEXT ·ghash512(SB), NOSPLIT, $0-32
+	MOVQ hash+0(FP), DI
+	MOVQ p+8(FP), AX
+	MOVQ data+16(FP), SI
+	MOVQ groups+24(FP), CX
+	VMOVDQU (DI), X11
+	VBROADCASTI32X4 reverse<>(SB), Z12
+	VBROADCASTI32X4 polynomial<>(SB), Z13
+
+group:
+	VPXORD Z8, Z8, Z8
+	VPXORD Z9, Z9, Z9
+	VPXORD Z10, Z10, Z10
+	LOAD512(128)
+	MULTIPLY512(128)
+	LOAD512(256)
+	MULTIPLY512(256)
+	LOAD512(384)
+	MULTIPLY512(384)
+	LOAD512(0)
+	VPXORD Z11, Z0, Z0
+	MULTIPLY512(0)
+
+	XOR3(Z8, Z10, Z9)
+	REDUCE512(Z8, Z9)
+	REDUCE512(Z9, Z10)
+	VEXTRACTI64X4 $1, Z10, Y0
+	VPXOR Y0, Y10, Y10
+	VEXTRACTI128 $1, Y10, X0
 	VPXOR X0, X10, X11
 	ADDQ $const_groupSize, SI
 	DECQ CX
