@@ -19,7 +19,7 @@ type Writer struct {
 	piece       int
 	claim       *Claim
 	pieceHasher *pieceHasher // nil until the first write
-	written     int64        // what has been hashed: whole chunks, or the whole piece
+	written     int64        // what has been hashed: whole spans, or the whole piece
 	partial     chunk.Buffer // what has come since
 	direct      bool         // its chunks go past the page cache
 	// withholding is set if the piece was put aside. Its chunks are then withheld, since they must not replace the old
@@ -68,9 +68,10 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength.
+// WriteChunk is Write, but does not copy whole spans or the end of the piece. Hints help only with whole chunks; see
+// manifest.Layout.ChunkLength.
 func (w *Writer) WriteChunk(b chunk.Buffer) error {
-	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) != w.nextLength() || len(b.Bytes) == 0 {
+	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) == 0 || !w.takesAtOnce(len(b.Bytes)) {
 		_, err := w.Write(b.Bytes)
 		return err
 	}
@@ -80,9 +81,15 @@ func (w *Writer) WriteChunk(b chunk.Buffer) error {
 	return w.add(b)
 }
 
-// nextLength returns the length of the chunk that is being received.
+// takesAtOnce reports whether nothing is gained by gathering so many bytes into a whole chunk.
+func (w *Writer) takesAtOnce(length int) bool {
+	return length == w.nextLength() || w.Hints == nil && length%spanLength == 0
+}
+
+// nextLength returns what is left of the chunk that is being received.
 func (w *Writer) nextLength() int {
-	return int(min(w.file.layout.ChunkLength(), w.file.layout.Length(w.piece)-w.written))
+	layout := w.file.layout
+	return int(min(layout.ChunkLength()-w.written%layout.ChunkLength(), layout.Length(w.piece)-w.written))
 }
 
 func (w *Writer) dropPartial() {

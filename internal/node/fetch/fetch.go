@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -133,10 +134,13 @@ func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, er
 	}
 }
 
-// readChunks passes the data on in whole chunks, which hash twice as fast as short reads do.
+// readLength is the least that hashes at full speed. Each lease has a buffer of it, and a lone machine may have 150 leases.
+const readLength = manifest.MinPieceLength
+
+// readChunks passes the data on, readLength bytes at a time.
 func readChunks(body io.Reader, length int64, use func(chunk.Buffer)) (err error) {
-	for ; length > 0 && err == nil; length -= chunk.MaxLength {
-		data := chunk.Get(int(min(length, chunk.MaxLength)))
+	for ; length > 0 && err == nil; length -= readLength {
+		data := chunk.Get(int(min(length, readLength)))
 		if _, err = io.ReadFull(body, data.Bytes); err == nil {
 			use(data)
 		}
