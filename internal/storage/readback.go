@@ -20,8 +20,8 @@ import (
 // read it. Any other calls Distrust.
 const proofLife = time.Hour
 
-// firstReaders is how many goroutines read new data on tmpfs. Its first read moves each page between the kernel's lists,
-// under one lock for all cores, so more would only spin.
+// firstReaders is how many goroutines read new data in ordinary pages of tmpfs. Its first read moves each page between the
+// kernel's lists, under one lock for all cores, so more would only spin.
 const firstReaders = 6
 
 // Distrust makes Seal read back from the disk, and check, all sealed data that it has not read since the given time.
@@ -67,7 +67,7 @@ func always(time.Time) bool { return true }
 // caller holds changing.
 func (f *File) findFaults(ctx context.Context, stale func(time.Time) bool, test pieceTest) (faults, error) {
 	found, readers := make([]faults, len(f.readBack)), f.store.readers
-	if f.unread && len(found) > 1 && vfs.InMemory(f.data) {
+	if f.unread && len(found) > 1 && vfs.InMemory(f.data) && !f.huge.InUse() {
 		readers = f.store.firstReaders
 	}
 	f.unread = false

@@ -95,5 +95,8 @@ type HugePages struct{}
 // NewHugePages returns nil here.
 func NewHugePages(File, int64) *HugePages { return nil }
 
+// InUse is false here.
+func (*HugePages) InUse() bool { return false }
+
 // Prepare does nothing here.
 func (*HugePages) Prepare(int64) (grown bool) { return false }

@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// openHuge returns a file on tmpfs that has its first piece.
+func openHuge(t *testing.T, s sample) *File {
+	t.Helper()
+	dir, err := os.MkdirTemp("/dev/shm", "kettle") //nolint:usetesting // It has to be on tmpfs.
+	check(t, err)
+	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
+	store := openStore(t, vfs.OS{}, dir)
+	if free, _ := store.Free(); free < 2*minFreeForHuge {
+		t.Skip("/dev/shm is too small")
+	}
+	f := openFile(t, store, s.key)
+	if !f.huge.InUse() {
+		t.Fatal("huge pages are not even tried")
+	}
+	if s.write(t, f, 0); !f.huge.InUse() {
+		t.Skip("the kernel has no huge pages to give")
+	}
+	return f
+}
+
+func TestHugePagesTakeNoMoreRoomThanTheFileAndChangeNoByte(t *testing.T) {
+	s := newSample(19<<20 + 1001)
+	f := openHuge(t, s)
+	info, err := f.data.Stat()
+	check(t, err)
+	if unwritten := f.store.unwritten[s.key]; info.Allocated+unwritten != s.key.Size {
+		t.Errorf("%d bytes are allocated and %d set aside, for a file of %d", info.Allocated, unwritten, s.key.Size)
+	}
+	var writers errgroup.Group
+	for piece := 1; piece < s.layout.Pieces(); piece++ {
+		writers.Go(func() error { return put(f, piece, nil, s.piece(piece)) })
+	}
+	check(t, writers.Wait())
+	s.finish(t, f)
+	if info, err := f.data.Stat(); err != nil || info.Allocated > s.key.Size+int64(os.Getpagesize()) {
+		t.Errorf("a file of %d bytes takes %d (%v)", s.key.Size, info.Allocated, err)
+	}
+}
+
+func TestHugePagesThatWereNeverWrittenAreNotTakenForLostPieces(t *testing.T) {
+	s := newSample(8 << 20)
+	f := openHuge(t, s)
+	f.store.Pinned = func(source.Key) bool { return true }
+	check(t, f.Close())
+	f = openFile(t, f.store, s.key)
+	if aside, _ := f.Aside(); aside > 0 {
+		t.Errorf("%d pieces were put aside", aside)
+	}
+	s.finish(t, f)
+}
