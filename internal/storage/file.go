@@ -270,6 +270,7 @@ func (f *File) close() error {
 	f.markClean()
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
+	f.huge.Close()
 	return vfs.Problem(errors.Join(err, f.data.Close(), f.ledger.Close()))
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,20 @@ func TestHugePagesTakeNoMoreRoomThanTheFileAndChangeNoByte(t *testing.T) {
 	s.finish(t, f)
 	if info, err := f.data.Stat(); err != nil || info.Allocated > s.key.Size+int64(os.Getpagesize()) {
 		t.Errorf("a file of %d bytes takes %d (%v)", s.key.Size, info.Allocated, err)
+	}
+}
+
+func TestNoMappingOutlastsASealOrAClose(t *testing.T) {
+	s := newSample(8 << 20)
+	sealed, closed := openHuge(t, s), openHuge(t, s)
+	s.finish(t, sealed)
+	check(t, closed.Close())
+	mappings, err := os.ReadFile("/proc/self/maps")
+	check(t, err)
+	for _, f := range []*File{sealed, closed} {
+		if strings.Contains(string(mappings), f.store.content) {
+			t.Errorf("%s is still mapped, and so could never be freed", f.Path())
+		}
 	}
 }
 

@@ -162,6 +162,7 @@ func (f *File) freeze(twin string) error {
 func (f *File) settle() (err error) {
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
+	f.huge.Close()
 	if err := f.data.Freeze(); err != nil {
 		return err
 	}
@@ -191,6 +192,7 @@ func (f *File) becomeTwin(twin string) error {
 func (f *File) swap(data vfs.File) {
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
+	f.huge.Close()
 	_ = f.data.Close() // what matters in it is also in the new data
 	f.data, f.huge, f.direct = data, nil, false
 	f.allocated.Store(0)

@@ -15,13 +15,11 @@ import (
 const (
 	hugePage = 2 << 20
 	// hugeRun is how much of a file gets huge pages at a time. Each time the kernel waits for all other cores.
-	hugeRun = 8 * hugePage
-	// minHugeFile is the smallest file that is worth that wait.
-	minHugeFile = hugeRun / 2
+	hugeRun = 4 * hugePage
 )
 
-// collapsing bounds the bytes that are mapped at once, since they count as the process's memory meanwhile.
-var collapsing = semaphore.NewWeighted(4 * hugeRun)
+// collapsing bounds the bytes that are being moved at once, since they count as the process's memory meanwhile.
+var collapsing = semaphore.NewWeighted(64 << 20)
 
 // HugePages puts a file on tmpfs in huge pages as it is written. With ordinary pages, writing it and reading it back cost
 // over twice as much, and one file takes only 2 GB/s; see journal/huge-pages-on-tmpfs.md.
@@ -29,17 +27,42 @@ var collapsing = semaphore.NewWeighted(4 * hugeRun)
 // It is safe for concurrent use, and a nil one does nothing.
 type HugePages struct {
 	file    *os.File
-	length  int64 // of its whole huge pages
 	runs    []sync.Once
 	refused atomic.Bool // The kernel is too old, or has no huge pages to give.
+
+	// The kernel moves only what is mapped. The file is mapped once, since every change of a mapping waits for every move.
+	mu           sync.RWMutex
+	room, mapped []byte // The second is the aligned part of the first. Both are nil after Close.
 }
 
 // NewHugePages returns nil unless a file is large and on tmpfs. It must have its full size already.
 func NewHugePages(f File, size int64) *HugePages {
-	if size < minHugeFile || !InMemory(f) {
+	if size < hugeRun || !InMemory(f) {
 		return nil
 	}
-	return &HugePages{file: f.(osFile).File, length: size - size%hugePage, runs: make([]sync.Once, size/hugeRun+1)}
+	room, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil
+	}
+	h := &HugePages{file: f.(osFile).File, runs: make([]sync.Once, size/hugeRun+1), room: room}
+	h.mapped = room[-uintptr(unsafe.Pointer(&room[0]))%hugePage:][:size-size%hugePage]
+	start, length := unsafe.Pointer(&h.mapped[0]), uintptr(len(h.mapped))
+	if _, err := unix.MmapPtr(int(h.file.Fd()), 0, start, length, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_FIXED); err != nil {
+		h.Close()
+		return nil
+	}
+	return h
+}
+
+// Close must come before the file is closed or settled. Until then, the file counts as open for writing.
+func (h *HugePages) Close() {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	_ = unix.Munmap(h.room) // It fails only if it is repeated.
+	h.room, h.mapped = nil, nil
 }
 
 // InUse reports whether the file is getting huge pages.
@@ -47,15 +70,11 @@ func (h *HugePages) InUse() bool { return h != nil && !h.refused.Load() }
 
 // Prepare comes before a write at some offset, and reports whether the file may have taken more room. It changes no byte.
 func (h *HugePages) Prepare(offset int64) (grown bool) {
-	if !h.InUse() || offset >= h.length {
+	if !h.InUse() {
 		return false
 	}
 	h.runs[offset/hugeRun].Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
-		start := offset - offset%hugeRun
-		length := min(hugeRun, h.length-start)
-		_ = collapsing.Acquire(context.Background(), length)
-		defer collapsing.Release(length)
-		if err := collapse(int(h.file.Fd()), start, length); err != nil && !errors.Is(err, unix.EAGAIN) {
+		if err := h.collapse(offset - offset%hugeRun); err != nil && !errors.Is(err, unix.EAGAIN) {
 			h.refused.Store(true)
 		}
 		grown = true
@@ -63,22 +82,21 @@ func (h *HugePages) Prepare(offset int64) (grown bool) {
 	return grown
 }
 
-// collapse moves a part of a file to huge pages, and fills its holes.
-func collapse(fd int, offset, length int64) error {
-	for at := offset; at < offset+length; at += hugePage { // The kernel passes over what is all hole.
-		if err := unix.Fallocate(fd, unix.FALLOC_FL_KEEP_SIZE, at, 1); err != nil {
+// collapse moves a run to huge pages, and fills its holes.
+func (h *HugePages) collapse(start int64) error {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	end := min(start+hugeRun, int64(len(h.mapped)))
+	if end <= start {
+		return nil
+	}
+	_ = collapsing.Acquire(context.Background(), end-start)
+	defer collapsing.Release(end - start)
+	for at := start; at < end; at += hugePage { // The kernel passes over what is all hole.
+		if err := unix.Fallocate(int(h.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, at, 1); err != nil {
 			return err
 		}
 	}
-	room, err := unix.Mmap(-1, 0, int(length+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return err
-	}
-	defer unix.Munmap(room) //nolint:errcheck // It fails only on bad arguments.
-	aligned := room[-uintptr(unsafe.Pointer(unsafe.SliceData(room)))%hugePage:][:length]
-	start := unsafe.Pointer(unsafe.SliceData(aligned))
-	if _, err := unix.MmapPtr(fd, offset, start, uintptr(length), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_FIXED); err != nil {
-		return err
-	}
-	return unix.Madvise(aligned, unix.MADV_COLLAPSE)
+	run := h.mapped[start:end]
+	return errors.Join(unix.Madvise(run, unix.MADV_COLLAPSE), unix.Madvise(run, unix.MADV_DONTNEED)) // The second only unmaps.
 }

@@ -95,6 +95,9 @@ type HugePages struct{}
 // NewHugePages returns nil here.
 func NewHugePages(File, int64) *HugePages { return nil }
 
+// Close does nothing here.
+func (*HugePages) Close() {}
+
 // InUse is false here.
 func (*HugePages) InUse() bool { return false }
 
