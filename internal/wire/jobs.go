@@ -120,7 +120,7 @@ type JobPoll struct {
 	Outline []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// NodeStatus is what a member says about itself: as a session starts, and to each JobPoll.
+// NodeStatus is what a member says about itself: as a session starts, to each JobPoll, and when a job ends.
 type NodeStatus struct {
 	Name   string `cbor:"1,keyasint,omitzero"`
 	Labels Labels `cbor:"2,keyasint,omitempty"`
@@ -160,7 +160,7 @@ type OutlinedFile struct {
 
 // Valid reports whether peers will accept the order.
 func (o Order) Valid() bool {
-	if o.Objects != "" && (o.Target.ID.IsZero() || o.Pinned().Origin() != source.S3Origin || !short(o.Objects)) {
+	if o.Objects != "" && (o.Target.ID.IsZero() || !o.Pinned().Origin().HasPrefixes() || !short(o.Objects)) {
 		return false
 	}
 	target, err := source.ParseTarget(o.Target.String())

@@ -99,7 +99,7 @@ func (g *gate) searchBy(target source.Target, offers func(catalog.Item) bool, wi
 // have lost a refusal, a public one needs a yes since then, unless its files show that it has never been closed.
 func (g *gate) offersByName(item catalog.Item, q wire.Question) bool {
 	if item.Private {
-		return q.Credential != Credential{} || item.Origin() != source.HubOrigin
+		return q.Credential != Credential{} || !item.Origin().HasRevisions()
 	}
 	last := g.ledger.Standing(anyoneAt(q.Target))
 	if last.Refused || !last.At.IsZero() || !g.ledger.Doubted() {
@@ -128,6 +128,26 @@ func (g *gate) offersByID(item catalog.Item, q wire.Question) bool {
 // isGone reports whether the hub has said that it no longer has a commit.
 func (g *gate) isGone(commit source.Target) bool {
 	return g.ledger.Standing(revisionOf(wire.Question{Target: commit})).Refused
+}
+
+// namesOf returns the branches and tags that have named a commit on this node.
+func (g *gate) namesOf(commit source.Target) (names []string) {
+	for item := range g.catalog.Named(commit) {
+		if item.Commit == commit.Revision {
+			names = append(names, item.Revisions...)
+		}
+	}
+	return slices.DeleteFunc(names, source.IsCommit)
+}
+
+// branchOf returns the revision by which to ask about access to a repository, once one of its commits is gone. A registry has
+// no default branch.
+func (g *gate) branchOf(commit source.Target) source.Target {
+	branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
+	if commit.Origin() == source.RegistryOrigin {
+		branch.Revision = append(g.namesOf(commit), source.LatestTag)[0]
+	}
+	return branch
 }
 
 // lacks reports whether a file is not whole on this node.
@@ -197,7 +217,7 @@ func isOf(item catalog.Item, r inventory.Release) bool {
 		_, has := r.Paths[item.Files[0].Key]
 		return has && r.Name == source.WithoutDigest(item.URL)
 	}
-	return item.Origin() == source.HubOrigin && r.Name == item.Repo && r.Version == item.Commit
+	return item.Origin().HasRevisions() && r.Name == item.Repo && r.Version == item.Commit
 }
 
 func sameVersion(a, b source.Listing) bool {

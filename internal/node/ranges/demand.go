@@ -1,0 +1,100 @@
+package ranges
+
+import (
+	"context"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The swarm takes one copy of a file from its holder however many machines want it, and leaves each with a copy. Ranges cost
+// the holder every byte that anyone reads. So once a machine's callers have asked for more than a glance, the file is
+// better fetched whole if
+//
+//   - it is on its way already;
+//   - they are downloading it in equal chunks from its start, or reading it for a second time; or
+//   - three machines are reading the same pieces from one holder (crowd.go).
+//
+// journal/ranges-from-holders.md has the alternatives.
+
+const (
+	// maxHeader is the longest range that never waits for the whole file.
+	maxHeader = 256 << 10
+	// maxGlance is enough for a header with a whole vocabulary in it, as GGUF has.
+	maxGlance = 32 << 20
+)
+
+// glance returns how much of a file is always read from its holders.
+func glance(size int64) int64 { return min(size/16, maxGlance) }
+
+// crowdGlance is glance in a crowd, where each machine's adds to what the holder sends in vain.
+func crowdGlance(size int64) int64 { return min(size/100, maxGlance) }
+
+// NearlyAll reports whether a range is so long that the whole file is at most 1.2 times as much.
+func NearlyAll(length, size int64) bool { return 6*length >= 5*size }
+
+// demand is what the callers on this machine have asked of a file.
+type demand struct {
+	mu sync.Mutex
+	// asked counts the bytes that have been sent to them, or are about to be.
+	asked int64
+	// first and second are the lengths of the last ranges that could be a download's first two chunks.
+	first, second int64
+	// whole is set once they seem to want all of the file.
+	whole bool
+}
+
+// Admit reports whether a range should be read from the holders, and not from a copy of the whole file. Fetching says
+// whether the node is getting one anyway. The caller must pass whatever it does not read of an admitted range to Forgo.
+func (f *File) Admit(ctx context.Context, start, end int64, fetching bool) bool {
+	asked, admitted := f.demand.add(f.key.Size, start, end, fetching)
+	if admitted && end-start > maxHeader && f.crowded(ctx, start, end) && asked > crowdGlance(f.key.Size) {
+		f.Forgo(end - start)
+		return false
+	}
+	return admitted
+}
+
+// crowded tells a holder of a range, and returns its verdict. Each reader tells only its first holder, so the more
+// holders there are, the fewer readers each counts.
+func (f *File) crowded(ctx context.Context, start, end int64) bool {
+	if holders, _ := f.usable(nil); len(holders) > 0 && !f.inCrowd.Load() {
+		length := f.key.Layout().PieceLength
+		r := f.service.call(ctx, f.service.choose(holders[:1]), firstPatience, func(id uint32) wire.Message {
+			return &wire.Demand{ID: id, Key: f.key, First: int(start / length), Last: int((end - 1) / length)}
+		})
+		f.inCrowd.CompareAndSwap(false, r.crowded)
+	}
+	return f.inCrowd.Load()
+}
+
+// Forgo takes back some bytes of an admitted range.
+func (f *File) Forgo(bytes int64) {
+	f.demand.mu.Lock()
+	defer f.demand.mu.Unlock()
+	f.demand.asked -= bytes
+}
+
+// add counts a range if this machine knows no reason against it, and returns the total.
+func (d *demand) add(size, start, end int64, fetching bool) (asked int64, admitted bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	length := end - start
+	if length <= maxHeader {
+		d.asked += length
+		return d.asked, true
+	}
+	switch start {
+	case 0:
+		d.first = length
+	case length:
+		d.second = length
+	}
+	chunked := d.first == length && d.second == length && d.asked <= size/16 // Any later, too much would be moved twice.
+	d.whole = d.whole || chunked || d.asked > size+glance(size)
+	if (d.whole || fetching) && d.asked+length > glance(size) {
+		return d.asked, false
+	}
+	d.asked += length
+	return d.asked, true
+}
