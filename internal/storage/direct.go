@@ -33,7 +33,7 @@ func (f *File) allocate() {
 	defer s.allocating.Unlock()
 	if f.direct = f.data.Allocate(f.key.Size) == nil; f.direct {
 		_ = f.ledger.Allocate(ledgerLength(f.layout)) // Its room is no longer set aside either.
-		f.allocated.Store(f.key.Size)
+		f.allocated = f.key.Size
 		s.setUnwritten(f.key, 0)
 		chunk.UseHugePages(vfs.Collapse)
 	}

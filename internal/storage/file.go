@@ -48,8 +48,8 @@ type File struct {
 	readOnly bool
 	data     vfs.File
 
-	// These change with data. Allocated is disk space that it is known to have, written or not.
-	allocated atomic.Int64
+	// These change with data. Allocated is the disk space that it had before this process wrote to it.
+	allocated int64
 	huge      *vfs.HugePages
 	direct    bool                      // it may be written past the page cache
 	lastRead  atomic.Pointer[time.Time] // by ReadAt

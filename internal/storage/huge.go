@@ -20,17 +20,6 @@ func (f *File) useHugePages() {
 	}
 }
 
-// prepare comes before a write to the data. The caller has locked the piece.
-func (f *File) prepare(offset int64) {
-	if !f.huge.Prepare(offset) {
-		return
-	}
-	if info, err := f.data.Stat(); err == nil {
-		f.allocated.Store(info.Allocated)
-		f.countUnwritten()
-	}
-}
-
 // hasBlank reports whether a piece without a claim ends in zeros, on tmpfs. In huge pages, nothing else shows that it was
 // never written.
 func (f *File) hasBlank(claims []Claim) bool {

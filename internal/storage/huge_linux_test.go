@@ -25,9 +25,7 @@ func openHuge(t *testing.T, s sample) *File {
 	if !f.huge.InUse() {
 		t.Fatal("huge pages are not even tried")
 	}
-	if s.write(t, f, 0); !f.huge.InUse() {
-		t.Skip("the kernel has no huge pages to give")
-	}
+	s.write(t, f, 0)
 	return f
 }
 
@@ -67,6 +65,8 @@ func TestNoMappingOutlastsASealOrAClose(t *testing.T) {
 func TestHugePagesThatWereNeverWrittenAreNotTakenForLostPieces(t *testing.T) {
 	s := newSample(8 << 20)
 	f := openHuge(t, s)
+	_, err := f.data.WriteAt(make([]byte, s.key.Size-s.layout.PieceLength), s.layout.PieceLength) // in case the kernel gave none
+	check(t, err)
 	f.store.Pinned = func(source.Key) bool { return true }
 	check(t, f.Close())
 	f = openFile(t, f.store, s.key)

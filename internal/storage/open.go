@@ -228,8 +228,7 @@ func (f *File) openFiles() (err error) {
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()
-		f.proven = time.Now()
-		f.allocated.Store(f.stamp.Allocated)
+		f.proven, f.allocated = time.Now(), f.stamp.Allocated
 	}
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err

@@ -194,6 +194,5 @@ func (f *File) swap(data vfs.File) {
 	defer f.swapping.Unlock()
 	f.huge.Close()
 	_ = f.data.Close() // what matters in it is also in the new data
-	f.data, f.huge, f.direct = data, nil, false
-	f.allocated.Store(0)
+	f.data, f.allocated, f.huge, f.direct = data, 0, nil, false
 }

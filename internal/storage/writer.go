@@ -152,7 +152,9 @@ func (w *Writer) put(chunk []byte) error {
 
 // writeAt writes to the data. The caller has locked the piece.
 func (w *Writer) writeAt(p []byte, offset int64) error {
-	w.file.prepare(offset)
+	if w.file.huge.Prepare(offset) {
+		w.file.countUnwritten()
+	}
 	_, err := w.destination().WriteAt(p, offset)
 	return vfs.Problem(err)
 }
@@ -225,10 +227,15 @@ func (w *Writer) Commit() (Claim, error) {
 	return found.Claim, nil
 }
 
-// countUnwritten tells the store how much more room the file will take.
+// countUnwritten tells the store how much more room the file will take. The caller has locked a piece.
 func (f *File) countUnwritten() {
 	held, _ := f.progress()
-	f.store.setUnwritten(f.key, max(f.layout.Size-max(held, f.allocated.Load()), 0))
+	taken := max(held, f.allocated)
+	if f.huge != nil {
+		info, _ := f.data.Stat() // Without it, too much is set aside.
+		taken = max(taken, info.Allocated)
+	}
+	f.store.setUnwritten(f.key, max(f.layout.Size-taken, 0))
 }
 
 // copyPiece writes a piece from another copy of the file. It is no error if another writer gets there first.

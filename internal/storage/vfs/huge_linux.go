@@ -21,6 +21,8 @@ const (
 // collapsing bounds the bytes that are being moved at once, since they count as the process's memory meanwhile.
 var collapsing = semaphore.NewWeighted(64 << 20)
 
+var collapses thrift
+
 // HugePages puts a file on tmpfs in huge pages as it is written. With ordinary pages, writing it and reading it back cost
 // over twice as much, and one file takes only 2 GB/s; see journal/huge-pages-on-tmpfs.md.
 //
@@ -28,7 +30,8 @@ var collapsing = semaphore.NewWeighted(64 << 20)
 type HugePages struct {
 	file    *os.File
 	runs    []sync.Once
-	refused atomic.Bool // The kernel is too old, or has no huge pages to give.
+	refused atomic.Bool  // The kernel is too old, or has no huge pages to give.
+	skipped atomic.Int64 // runs
 
 	// The kernel moves only what is mapped. The file is mapped once, since every change of a mapping waits for every move.
 	mu           sync.RWMutex
@@ -65,15 +68,21 @@ func (h *HugePages) Close() {
 	h.room, h.mapped = nil, nil
 }
 
-// InUse reports whether the file is getting huge pages.
-func (h *HugePages) InUse() bool { return h != nil && !h.refused.Load() }
+// InUse reports whether most of the file is getting huge pages.
+func (h *HugePages) InUse() bool {
+	return h != nil && !h.refused.Load() && 2*h.skipped.Load() < int64(len(h.runs))
+}
 
 // Prepare comes before a write at some offset, and reports whether the file may have taken more room. It changes no byte.
 func (h *HugePages) Prepare(offset int64) (grown bool) {
-	if !h.InUse() {
+	if h == nil || h.refused.Load() {
 		return false
 	}
 	h.runs[offset/hugeRun].Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
+		if !collapses.allows() {
+			h.skipped.Add(1)
+			return
+		}
 		if err := h.collapse(offset - offset%hugeRun); err != nil && !errors.Is(err, unix.EAGAIN) {
 			h.refused.Store(true)
 		}
@@ -98,5 +107,7 @@ func (h *HugePages) collapse(start int64) error {
 		}
 	}
 	run := h.mapped[start:end]
-	return errors.Join(unix.Madvise(run, unix.MADV_COLLAPSE), unix.Madvise(run, unix.MADV_DONTNEED)) // The second only unmaps.
+	var err error
+	collapses.paid(cpuTime(func() { err = unix.Madvise(run, unix.MADV_COLLAPSE) }))
+	return errors.Join(err, unix.Madvise(run, unix.MADV_DONTNEED)) // That only unmaps them.
 }
