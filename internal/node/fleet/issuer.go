@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -18,6 +17,8 @@ import (
 const (
 	// repeatPause is how long a query or a command goes unanswered before it is sent again.
 	repeatPause = time.Second
+	// maxPolls is how many machines of a site are asked in a second whether they are still at work.
+	maxPolls = 4000
 	// backlog is how many answers can wait for one request. Any more are dropped, and asked for again.
 	backlog = 1024
 )
@@ -188,6 +189,8 @@ func describe(list *wire.MachineList, info wire.MachineInfo) Machine {
 type recipient struct {
 	*Machine
 	asked time.Time
+	// running is set once it has said, since it was last asked, that it has taken the command.
+	running bool
 	// stamp is its latest, if any. Until it has run out, the machine may act.
 	stamp   *stamp
 	stamped time.Time
@@ -269,7 +272,7 @@ func (pending recipients) take(result *wire.CommandResult) (progress bool) {
 	}
 	if said.Stamp != nil {
 		first := r.stamp == nil
-		r.stamp, r.stamped = said.Stamp, time.Now()
+		r.stamp, r.stamped, r.running = said.Stamp, time.Now(), said.Running
 		if !said.Running {
 			r.asked = time.Time{}
 		}
@@ -287,16 +290,23 @@ func (pending recipients) take(result *wire.CommandResult) (progress bool) {
 // heartbeats and leases, so only a few are outstanding at a time. Those that have waited longest go first, and
 // among equals those whose stamps are running out.
 func due(now time.Time, recipients map[wire.Addr]*recipient) (to []wire.Addr) {
-	waiting := slices.DeleteFunc(slices.Collect(maps.Values(recipients)), func(r *recipient) bool {
-		return now.Sub(r.asked) < repeatPause
-	})
-	room := wire.MaxRecipients - (len(recipients) - len(waiting))
+	var waiting []*recipient
+	room, pollPause := wire.MaxRecipients, max(repeatPause, time.Duration(len(recipients))*time.Second/maxPolls)
+	for _, r := range recipients {
+		switch since := now.Sub(r.asked); {
+		case r.running && since < pollPause:
+		case since < repeatPause:
+			room--
+		default:
+			waiting = append(waiting, r)
+		}
+	}
 	if room < min(len(waiting), wire.MaxRecipients/2) { // Each message costs the coordinator a pass over its roster.
 		return nil
 	}
 	slices.SortFunc(waiting, func(a, b *recipient) int { return cmp.Or(a.asked.Compare(b.asked), b.stamped.Compare(a.stamped)) })
 	for _, r := range waiting[:min(room, len(waiting))] {
-		r.asked = now
+		r.asked, r.running = now, false
 		to = append(to, r.Addr)
 	}
 	return to

@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,4 +86,44 @@ func BenchmarkACommandToTenThousand(b *testing.B) {
 			b.Fatalf("got %d machines, %v", len(report.Machines), err)
 		}
 	}
+}
+
+func TestALongActionRunsOnAllOfALargeSiteAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const machines, action = 3000, 5 * time.Second
+		var infos []wire.MachineInfo
+		for n := range machines {
+			infos = append(infos, wire.MachineInfo{Addr: wiretest.Addr(n), Name: "gpu", Build: "v1"})
+		}
+		stamped, begun := map[wire.Addr]bool{}, map[wire.Addr]time.Time{}
+		var issuer *fleet.Issuer
+		issuer = fleet.NewIssuer("a", func(m wire.Message) {
+			switch m := m.(type) {
+			case *wire.MachineQuery:
+				issuer.Heard(m.ID, &wire.MachineList{ID: m.ID, Site: "a", Machines: infos})
+			case *wire.Command:
+				for _, addr := range m.To {
+					body := `{"stamp": {}, "running": true, "acting": true}`
+					switch {
+					case !stamped[addr]:
+						stamped[addr], body = true, `{"stamp": {}}`
+					case begun[addr].IsZero():
+						begun[addr] = time.Now()
+					case time.Since(begun[addr]) >= action:
+						body = `{}`
+					}
+					issuer.Heard(m.ID, &wire.CommandResult{ID: m.ID, Site: "a", From: addr, Body: []byte(body)})
+				}
+			}
+		})
+		began := time.Now()
+		report, err := issuer.Do(t.Context(), fleet.Request{Patience: 15 * time.Second})
+		silent := func(m fleet.Machine) bool { return m.State != fleet.Up }
+		if err != nil || len(report.Machines) != machines || slices.ContainsFunc(report.Machines, silent) {
+			t.Fatalf("not every machine has answered: %v", err)
+		}
+		if took := time.Since(began); took > action+2*time.Second {
+			t.Errorf("an action of %v took the site %v", action, took)
+		}
+	})
 }

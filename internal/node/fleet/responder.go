@@ -89,6 +89,9 @@ func (r *Responder) Obey(m *wire.Command) {
 		answer(encode(reply{Stamp: r.stamper.now(), Running: known, Acting: res.acting.Load()}))
 	case !known && len(r.results) < maxResults:
 		r.results[m.ID] = res
+		if c.changesStore() { // That can take minutes, and the issuer need not wait before it asks the next machine.
+			answer(encode(reply{Stamp: r.stamper.now(), Running: true}))
+		}
 		r.loop.Work(func() { r.carryOut(m.ID, c, res) })
 	}
 }
