@@ -72,6 +72,8 @@ type Config struct {
 	Carry func(session wire.Link, m wire.Message)
 	// Collect is its other end. It is offered each message from a session, and reports whether it has taken it.
 	Collect func(session wire.Link, m wire.Message) bool
+	// Tunnel, if set, is given each Tunnel from the session with a peer. It must not call back.
+	Tunnel func(peer wire.Addr, event *wire.Tunnel)
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
 	// limit.
 	MaxOpenFiles int
@@ -250,7 +252,9 @@ func (n *Node) receiveOnSession(link wire.Link, msg wire.Message) {
 	if link == n.reporter.session {
 		n.noteOrder(msg)
 	}
-	switch {
+	switch event, tunnelled := msg.(*wire.Tunnel); {
+	case tunnelled && n.cfg.Tunnel != nil:
+		n.cfg.Tunnel(n.election.Peer(link), event)
 	case n.cfg.Collect != nil && n.cfg.Collect(link, msg):
 	case link == n.reporter.session:
 		n.receiveFromCoordinator(msg)

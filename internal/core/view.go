@@ -47,9 +47,6 @@ func (n *Node) Majority() bool { return n.election.Majority() }
 // SiteSize returns about how many members the site has. A newcomer knows that before it has a roster.
 func (n *Node) SiteSize() int { return max(n.election.SiteSize(), n.election.Info().Members) }
 
-// Leader is [membership.Election.Leader].
-func (n *Node) Leader() wire.Addr { return n.election.Leader() }
-
 // Seceded is [membership.Election.Seceded].
 func (n *Node) Seceded() bool { return n.election.Seceded() }
 

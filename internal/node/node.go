@@ -47,6 +47,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/node/tunnel"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -138,6 +139,7 @@ type Node struct {
 	windows   windows
 	listings  *listings.Service
 	courier   *courier.Courier
+	tunnels   *tunnel.Tunnels
 	origin    *origin.Client
 	catalog   *catalog.Catalog
 	collector *gc.Collector
@@ -256,6 +258,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.courier = courier.New(n.loop.Context(), courier.Config{
 		Self: cfg.Listen, Site: cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
 	})
+	n.tunnels = tunnel.New(tunnel.Config{
+		Site: cfg.Site, Post: n.loop.Post, Carry: n.courier.Send, Received: messages.Received, Closed: messages.Closed,
+	})
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
@@ -306,7 +311,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
-			MaxMembers: descriptors.Members(),
+			MaxMembers: descriptors.Members(), Session: n.tunnels.SetSession,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
@@ -314,8 +319,8 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard,
-		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received,
+		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }
@@ -350,6 +355,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
+	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
 	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })

@@ -180,6 +180,11 @@ type namesHost struct{ *Node }
 
 // Dial implements names.Host.
 func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.Link {
+	if site == n.cfg.Site {
+		if link := n.tunnels.Dial(peer, purpose); link != nil {
+			return link
+		}
+	}
 	return n.transport.Dial(peer, site, purpose)
 }
 

@@ -50,7 +50,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.coordinator = coordinator
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
-			Coordinator: coordinator, Leader: node.Leader(), Isolated: isolated, Majority: majority, Members: r.listed, Size: node.SiteSize(),
+			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Size: node.SiteSize(),
 			Away: r.edition.Away.Any() || node.Seceded(),
 		})
 	}

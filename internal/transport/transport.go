@@ -24,8 +24,7 @@ import (
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key. A coordinator has up to
-	// three for each member.
+	// maxAccepted bounds the connections that have been accepted, and have proven the fleet key.
 	maxAccepted = 1 << 16
 )
 

@@ -143,7 +143,7 @@ func weigh(v reflect.Value) (bytes int) {
 	case reflect.Slice:
 		element := v.Type().Elem()
 		bytes = v.Len() * int(element.Size())
-		if kind := element.Kind(); kind == reflect.Struct || kind == reflect.String {
+		if kind := element.Kind(); kind == reflect.Struct || kind == reflect.String || kind == reflect.Slice {
 			for i := range v.Len() {
 				bytes += weigh(v.Index(i))
 			}

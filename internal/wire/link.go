@@ -36,6 +36,8 @@ const (
 	ForNames
 	// ForTable links keep a site's table of names: between its voters, and from each member to the coordinator.
 	ForTable
+	// Between a member and its coordinator, these two kinds run inside the session; see [Tunnel].
+
 	// ForParcels links carry long listings from one member to another.
 	ForParcels
 )

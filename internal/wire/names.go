@@ -74,11 +74,9 @@ type NameRequest struct {
 	Report *NameReport `cbor:"10,keyasint,omitzero"`
 	Notice *NameNotice `cbor:"11,keyasint,omitzero"`
 	// Refer asks a coordinator to send a Bind to the first site that answers. If that is its own, the reply is empty.
-	Refer *Binding `cbor:"12,keyasint,omitzero"`
-	// Greeting asks any member for a report of the namespaces that it knows.
-	Greeting bool       `cbor:"40,keyasint,omitzero"`
-	Orders   *OrderCall `cbor:"20,keyasint,omitzero"`
-	Part     *PartCall  `cbor:"21,keyasint,omitzero"`
+	Refer  *Binding   `cbor:"12,keyasint,omitzero"`
+	Orders *OrderCall `cbor:"20,keyasint,omitzero"`
+	Part   *PartCall  `cbor:"21,keyasint,omitzero"`
 	// Keepers asks a coordinator which lasting machines have promised a whole copy of the binding with this key.
 	Keepers uint64 `cbor:"22,keyasint,omitzero"`
 }

@@ -5,13 +5,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Parcel stands, on a session, for a message with a long listing. It has that message with the listing's Contents left out.
+// Parcel stands, on a session, for a message with long Contents. It has that message with the Contents left out.
 // The receiver fetches those by their digest.
 type Parcel struct {
-	// Exactly one of these three is set.
+	// Exactly one of these four is set.
 	Lookup *Lookup `cbor:"1,keyasint,omitzero"`
 	Answer *Answer `cbor:"2,keyasint,omitzero"`
 	Memory *Memory `cbor:"3,keyasint,omitzero"`
+	Tunnel *Tunnel `cbor:"7,keyasint,omitzero"`
 	// Digest is the SHA-256 of the frame of the Contents, and Size its length.
 	Digest manifest.Hash `cbor:"4,keyasint"`
 	Size   int           `cbor:"5,keyasint"`
@@ -24,7 +25,7 @@ const MaxHolders = 16
 
 func (p Parcel) valid() bool {
 	inner := p.Inner()
-	return inner != nil && valid(inner) && ListingOf(inner) != nil && p.Size >= HeaderLength && p.Size <= HeaderLength+MaxMessage &&
+	return inner != nil && valid(inner) && ContentsOf(inner) != nil && p.Size >= HeaderLength && p.Size <= HeaderLength+MaxMessage &&
 		len(p.Holders) <= MaxHolders && all(p.Holders, validAddr)
 }
 
@@ -37,13 +38,15 @@ func (p Parcel) Inner() Message {
 		return p.Answer
 	case p.Memory != nil:
 		return p.Memory
+	case p.Tunnel != nil:
+		return p.Tunnel
 	default:
 		return nil
 	}
 }
 
-// ListingOf returns the listing in a message, or nil.
-func ListingOf(m Message) *source.Listing {
+// listingOf returns the listing in a message, or nil.
+func listingOf(m Message) *source.Listing {
 	switch m := m.(type) {
 	case *Lookup:
 		return m.Confirmed
@@ -56,10 +59,15 @@ func ListingOf(m Message) *source.Listing {
 	}
 }
 
-// Wrap returns a parcel with a copy of a message that has a listing. The caller says where the contents are.
+// Wrap returns a parcel with a copy of a message that has contents. The caller says where those are.
 func Wrap(m Message) *Parcel {
-	listing := *ListingOf(m)
-	Contents{}.Fill(&listing)
+	if t, ok := m.(*Tunnel); ok {
+		p := &Parcel{Tunnel: new(*t)}
+		p.Tunnel.Contents = &Contents{}
+		return p
+	}
+	listing := *listingOf(m)
+	Contents{}.fill(&listing)
 	var p Parcel
 	switch m := m.(type) {
 	case *Lookup:
@@ -75,23 +83,52 @@ func Wrap(m Message) *Parcel {
 	return &p
 }
 
-// Contents are the parts of a listing that can be long. They are never sent as a frame by themselves.
+// Unwrap returns the parcel's message, with its contents.
+func (p *Parcel) Unwrap(c *Contents) Message {
+	if t, ok := p.Inner().(*Tunnel); ok {
+		t.Contents = c
+	} else {
+		c.fill(listingOf(p.Inner()))
+	}
+	return p.Inner()
+}
+
+// LongContents is the memory that contents must take to travel in a parcel. That is about 70 files.
+const LongContents = 16 << 10
+
+// Contents are the parts of a message that can be long. They are never sent as a frame by themselves.
 type Contents struct {
+	// Files, Unfit and Info are those of a listing.
 	Files []source.Entry `cbor:"1,keyasint,omitempty"`
 	Unfit []source.Unfit `cbor:"2,keyasint,omitempty"`
 	Info  []byte         `cbor:"3,keyasint,omitempty"`
+	// Records are those of TableRows, and Frame is that of a Tunnel.
+	Records [][]byte `cbor:"4,keyasint,omitempty"`
+	Frame   []byte   `cbor:"5,keyasint,omitempty"`
 }
 
-// ContentsOf returns those of a listing, without copying them.
-func ContentsOf(l *source.Listing) *Contents {
-	return &Contents{Files: l.Files, Unfit: l.Unfit, Info: l.Info}
+// ContentsOf returns those of a message, without copying them, or nil.
+func ContentsOf(m Message) *Contents {
+	if t, ok := m.(*Tunnel); ok {
+		return t.Contents
+	}
+	if l := listingOf(m); l != nil {
+		return &Contents{Files: l.Files, Unfit: l.Unfit, Info: l.Info}
+	}
+	return nil
 }
 
-// Fill gives a listing the contents.
-func (c Contents) Fill(l *source.Listing) { l.Files, l.Unfit, l.Info = c.Files, c.Unfit, c.Info }
+// Long reports whether the contents should travel in a parcel.
+func (c *Contents) Long() bool {
+	const many = 1000 // They need not be measured.
+	return len(c.Files)+len(c.Records) > many || Weight(c) > LongContents
+}
+
+func (c Contents) fill(l *source.Listing) { l.Files, l.Unfit, l.Info = c.Files, c.Unfit, c.Info }
 
 func (c Contents) valid() bool {
-	return validListing(&source.Listing{Files: c.Files, Unfit: c.Unfit, Info: c.Info})
+	return validListing(&source.Listing{Files: c.Files, Unfit: c.Unfit, Info: c.Info}) &&
+		all(c.Records, func(record []byte) bool { return len(record) <= MaxRecord })
 }
 
 // PartRequest asks for the next part of a parcel's contents.

@@ -42,6 +42,7 @@ type Election struct {
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{booted: now, cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
 	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
+	e.session.tell = e.cfg.tellSession
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
@@ -67,6 +68,17 @@ func (e *Election) SetSeeds(now time.Time, seeds, contacts []wire.Addr) {
 
 // Session returns the link on which to report, or nil.
 func (e *Election) Session() wire.Link { return e.session.link }
+
+// Peer returns the node at the other end of a session, even if that goes through a leader. It is unset for any other link.
+func (e *Election) Peer(session wire.Link) wire.Addr {
+	if session == e.session.link {
+		return e.session.coordinator
+	}
+	if e.roster != nil && e.roster.sessions[session] != nil {
+		return e.roster.sessions[session].Addr
+	}
+	return wire.Addr{}
+}
 
 // Sessions counts those that the node has begun. The first report of each must be a full one.
 func (e *Election) Sessions() int { return e.session.serial }

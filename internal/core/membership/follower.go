@@ -9,6 +9,8 @@ import (
 
 // session is a member's end of its session with the coordinator. The coordinator has one with itself.
 type session struct {
+	tell func(wire.Addr, wire.Link) // is Config.Session
+
 	// link stays open during a search, so that a coordinator that was only slow keeps its members.
 	link        wire.Link
 	coordinator wire.Addr // kept after the link has closed
@@ -47,7 +49,10 @@ func (s *session) interval() time.Duration { return max(s.heartbeat.Interval, re
 func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
 	if link != s.link {
 		s.close()
+	} else {
+		s.tell(s.coordinator, nil)
 	}
+	s.tell(theirs.Coordinator, link)
 	s.link, s.serial, s.leaderHeard = link, s.serial+1, time.Time{}
 	if link.Peer() != theirs.Coordinator || theirs.Via == link.Peer() && link.Peer().IsValid() {
 		s.leaderHeard = now
@@ -84,6 +89,7 @@ func (s *session) close() {
 	if s.link != nil {
 		s.link.Close()
 		s.link = nil
+		s.tell(s.coordinator, nil)
 	}
 }
 
@@ -98,7 +104,11 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 		s.jitter = max(late, s.jitter-s.jitter/16)
 	}
 	s.heard = now
-	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
+	if from := heartbeat.From; from.IsValid() && from != s.coordinator { // Its leader had turned to another.
+		s.tell(s.coordinator, nil)
+		s.tell(from, s.link)
+		s.coordinator = from
+	}
 	if now.Before(s.drained) {
 		return
 	}

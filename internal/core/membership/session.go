@@ -70,6 +70,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.hearAbridged(join)
 	r.keepSteward(m, join)
 	r.sessions[link] = m
+	r.cfg.tellSession(m.Addr, link)
 }
 
 // Sender returns the member whose session the link is, or nil.
@@ -231,6 +232,7 @@ func (r *Roster) hangUp(m *Entry) {
 		m.Link.Close()
 		delete(r.sessions, m.Link)
 		m.Link = nil
+		r.cfg.tellSession(m.Addr, nil)
 	}
 	m.goodbye, m.departing = time.Time{}, false
 	r.setPresence(m, Silent)
@@ -243,6 +245,7 @@ func (r *Roster) dissolve() {
 	for m := range r.all {
 		if m.Link != nil {
 			r.sendHeartbeat(m)
+			r.cfg.tellSession(m.Addr, nil)
 		}
 		if m.Link != nil && !trunk.Carries(m.Link) {
 			m.Link.Close()

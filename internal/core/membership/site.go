@@ -74,6 +74,8 @@ type Config struct {
 	// Head is how many members an abridged roster lists, and so the size above which a site is large. Zero means the default.
 	// A simulation makes it small, and it is then also the size of a crowd, so that a dozen nodes act as thousands do.
 	Head int
+	// Session, if set, is told of each session that begins, at either end, and with a nil link of each that ends. It must not call back.
+	Session func(peer wire.Addr, link wire.Link)
 }
 
 func (c *Config) head() int { return cmp.Or(c.Head, defaultHead) }
@@ -93,3 +95,9 @@ func (c *Config) isDoor(addr wire.Addr) bool {
 
 // longPause is the longest pause after which a member is sure not to have been declared dead, with room for a report to be late.
 func (c *Config) longPause() time.Duration { return c.DeadAfter * 2 / 3 }
+
+func (c *Config) tellSession(peer wire.Addr, link wire.Link) {
+	if c.Session != nil && peer != c.Self {
+		c.Session(peer, link)
+	}
+}

@@ -42,8 +42,9 @@ type convener struct {
 	proposed    wire.Epoch
 	proposedAt  ticks
 	giveUpUntil ticks
-	// busyUntil is a second after many members have last joined together. They come first.
-	busyUntil ticks
+	// best are the members to nominate, as of rankedAt.
+	best     []wire.Addr
+	rankedAt ticks
 }
 
 // otherSites is what they have said of this one.
@@ -111,27 +112,32 @@ func (r *Replica) tickConvener() {
 
 // callMembers tells the members that do not follow to do so, and looks at those that do.
 func (r *Replica) callMembers() {
-	var uncalled []wire.Addr
 	calls := 0
 	for _, addr := range r.site.Members {
 		switch p := r.peer(addr); {
 		case p.follow != nil:
 			r.compare(p)
-		case p.overdue > r.now:
+		case calls < maxCalls && p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime:
 			calls++
-		case p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime && r.now >= r.convener.busyUntil:
-			uncalled = append(uncalled, addr)
+			r.ping(addr, wire.TablePing{Ask: true})
 		}
-	}
-	// Members that cannot be dialled must not always come first.
-	r.random.Shuffle(len(uncalled), func(i, j int) { uncalled[i], uncalled[j] = uncalled[j], uncalled[i] })
-	for _, addr := range uncalled[:min(len(uncalled), max(maxCalls-calls, 0))] {
-		r.ping(addr, wire.TablePing{Ask: true})
 	}
 }
 
-// nominate tells the voters of the best members to be voters. Those that have yet to follow come last.
+// nominate tells the voters of the best members to be voters. A large site is not ranked afresh each time.
 func (r *Replica) nominate() {
+	c := r.convener
+	if c.best == nil || r.now-c.rankedAt >= ticks(len(r.site.Members)/maxCalls) {
+		c.best, c.rankedAt = r.bestMembers(), r.now
+	}
+	r.candidates, r.nominatedAt = c.best, r.now
+	for _, addr := range addrs(r.position.Voters, r.position.Outgoing) {
+		r.ping(addr, wire.TablePing{Nominates: true, Candidates: r.candidates})
+	}
+}
+
+// bestMembers ranks those that have yet to follow last.
+func (r *Replica) bestMembers() []wire.Addr {
 	machines := []wire.Standing{r.standing()}
 	var unheard []wire.Addr
 	for _, addr := range r.site.Members {
@@ -143,10 +149,7 @@ func (r *Replica) nominate() {
 	}
 	const count = maxVoters + spareCandidates
 	candidates := append(addrs(rank(machines, count, r.site.Seeds, r.position.Voters)), unheard...)
-	r.candidates, r.nominatedAt = candidates[:min(len(candidates), count)], r.now
-	for _, addr := range addrs(r.position.Voters, r.position.Outgoing) {
-		r.ping(addr, wire.TablePing{Nominates: true, Candidates: r.candidates})
-	}
+	return candidates[:min(len(candidates), count)]
 }
 
 // hasTableOf reports whether this machine has every record that a follower had when it made its last request.

@@ -526,19 +526,6 @@ func TestATagIsOnEveryMachineOfALargeSiteWithinASecond(t *testing.T) {
 	}
 }
 
-func TestANewCoordinatorOfALargeSiteGetsItsLinksAFewAtATime(t *testing.T) {
-	s := running(t, 500, 3)
-	old := s.machines[0].coordinator
-	old.kill()
-	for range 50 {
-		before := s.dialled
-		if s.run(100 * time.Millisecond); s.dialled-before > 64 {
-			t.Fatalf("%d links were dialled in a tenth of a second", s.dialled-before)
-		}
-	}
-	s.settle(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == old })...)
-}
-
 func TestALargeTableTravelsInBoundedMessages(t *testing.T) {
 	s := running(t, 4, 1)
 	late := s.machines[3]

@@ -101,7 +101,7 @@ func (r *Replica) follow() {
 }
 
 // awaitsCall reports whether this machine leaves it to the coordinator to make their link. If all members of a large site
-// dialled at once, their handshakes would delay its heartbeats, and they would all turn to the next coordinator.
+// followed a new one at once, they would delay the reports for which its first leases wait.
 func (r *Replica) awaitsCall() bool {
 	if r.peer(r.upstream.addr).link != nil || r.now >= r.upstream.dialAt || r.convener != nil || len(r.requests) > 0 {
 		return false

@@ -161,9 +161,6 @@ func (r *Replica) Observe(site Site) {
 		r.hangUp(r.lastCoordinator)
 		r.lastCoordinator = site.Coordinator
 	}
-	if r.convener != nil && len(site.Members) > max(len(r.site.Members), maxCalls)+dialsPerTick {
-		r.convener.busyUntil = r.now + second
-	}
 	r.site = site
 }
 

@@ -41,10 +41,10 @@ const (
 	maxVoters = 5
 	// spareCandidates is how many more machines the leader keeps in touch with, so that it can replace a voter at once.
 	spareCandidates = 2
-	// maxCalls is how many members a coordinator dials at a time, and in one tick.
-	maxCalls = 32
+	// maxCalls is how many members a coordinator calls in one tick.
+	maxCalls = 256
 	// dialsPerTick is about how many members dial a coordinator that does not call them, once it has had time to.
-	dialsPerTick = 5
+	dialsPerTick = maxCalls / 2
 	// batchSize is about how many bytes of records go into one message, or one entry of the log.
 	batchSize = 256 << 10
 	// maxUnacknowledged bounds the bytes of records that are on their way to followers.

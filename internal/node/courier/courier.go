@@ -1,4 +1,4 @@
-// Package courier carries long listings between the nodes of a site, so that none lies in the way of a heartbeat, and a
+// Package courier carries long listings and tables between the nodes of a site, so that none lies in the way of a heartbeat, and a
 // coordinator sends each only a few times however many members ask.
 //
 // On the session, a [wire.Parcel] stands for the message (send.go). It names the contents by their digest, and some earlier
@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// longListing is the memory that a listing must take to be carried here. That is about 70 files.
-	longListing = 16 << 10
 	// keepFor is how long contents are kept after their last use, and maxKept how many of their bytes are.
 	keepFor = 30 * time.Second
 	maxKept = 4 * wire.MaxMessage

@@ -76,8 +76,7 @@ func (c *Courier) open(session wire.Link, p *wire.Parcel) {
 		c.cfg.Post(session.Close)
 		return
 	}
-	contents.Fill(wire.ListingOf(p.Inner()))
-	c.cfg.Deliver(session, p.Inner())
+	c.cfg.Deliver(session, p.Unwrap(contents))
 }
 
 // obtain returns a parcel's contents, or nil. Parcels with one digest share a fetch, and take turns if that fails.

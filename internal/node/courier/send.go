@@ -19,39 +19,39 @@ const (
 	newsTime, newsPause = 500 * time.Millisecond, 10 * time.Millisecond
 )
 
-// identity tells contents apart by where they are in memory. Listings are never changed once they have been sent.
+// identity tells contents apart by where they are in memory. They are never changed once they have been sent.
 type identity struct {
-	file                     *source.Entry
-	unfit                    *source.Unfit
-	info                     *byte
-	files, unfits, infoBytes int
+	files       span[source.Entry]
+	unfit       span[source.Unfit]
+	records     span[[]byte]
+	info, frame span[byte]
+}
+
+type span[T any] struct {
+	first  *T
+	length int
 }
 
 func identify(c *wire.Contents) identity {
-	return identity{first(c.Files), first(c.Unfit), first(c.Info), len(c.Files), len(c.Unfit), len(c.Info)}
+	return identity{spanOf(c.Files), spanOf(c.Unfit), spanOf(c.Records), spanOf(c.Info), spanOf(c.Frame)}
 }
 
-func first[T any](items []T) *T {
+func spanOf[T any](items []T) span[T] {
 	if len(items) == 0 {
-		return nil
+		return span[T]{}
 	}
-	return &items[0]
+	return span[T]{&items[0], len(items)}
 }
 
-func isLong(l *source.Listing) bool {
-	const manyFiles = 1000 // They need not be measured.
-	return len(l.Files) > manyFiles || l.FilesBytes()+int64(len(l.Info)) > longListing
-}
-
-// Send sends a message on a session: as it is, or as a parcel if it has a long listing.
+// Send sends a message on a session: as it is, or as a parcel if it has long contents.
 func (c *Courier) Send(session wire.Link, m wire.Message) {
-	listing := wire.ListingOf(m)
-	if listing == nil || !isLong(listing) {
+	contents := wire.ContentsOf(m)
+	if contents == nil || !contents.Long() {
 		session.Send(m)
 		return
 	}
 	c.work(func() {
-		if l := c.pack(wire.ContentsOf(listing)); l != nil {
+		if l := c.pack(contents); l != nil {
 			c.send(session, c.address(wire.Wrap(m), l, session.Peer()))
 		} else {
 			c.cfg.Post(session.Close) // No peer would accept it.

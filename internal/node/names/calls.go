@@ -132,16 +132,6 @@ func (c *caller) closed(link wire.Link) {
 	}
 }
 
-// hangUp closes the connection to a peer, unless a call is under way. In a large site, links that wait for another call
-// would double the coordinator's memory.
-func (c *caller) hangUp(to peer) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if conn := c.byPeer[to]; conn != nil && len(conn.pending) == 0 {
-		c.drop(conn)
-	}
-}
-
 func (c *caller) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -217,10 +207,6 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 	case r.Notice != nil:
 		s.takeNotice(*r.Notice, nil)
 		reply.Report = s.report()
-		return reply, nil
-	case r.Greeting:
-		informed := s.informed() // It is read first, so that it covers the namespaces.
-		reply.Report = &wire.NameReport{Keeper: wire.Keeper{Addr: s.cfg.Self}, Namespaces: s.namespaces(), Informed: informed}
 		return reply, nil
 	case r.Report == nil && r.Place == nil && r.Refer == nil && r.Keepers == 0:
 		return reply, errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self)

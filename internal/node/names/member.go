@@ -135,9 +135,6 @@ func (s *Service) follow() {
 		if term != last {
 			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
 		}
-		if s.greetLeader() { // The coordinator calls it, at its own pace.
-			due = time.Now().Add(namespaceLife/5 + rand.N(namespaceLife/10))
-		}
 		next := due
 		if !s.noticed() && check.Before(due) {
 			next = check
@@ -167,7 +164,6 @@ func (s *Service) follow() {
 			wait = retryPatience + rand.N(spread)
 		default:
 			wait = namespaceLife/5 + rand.N(namespaceLife/10)
-			s.calls.hangUp(peer{addr: addr, site: s.cfg.Site})
 		}
 		due = time.Now().Add(wait)
 	}

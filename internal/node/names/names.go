@@ -63,8 +63,8 @@ type Config struct {
 
 // Site is what the membership knows of a node's site.
 type Site struct {
-	// Coordinator is unset while there is none. Leader is the member through which the node has its session, if any.
-	Coordinator, Leader wire.Addr
+	// Coordinator is unset while there is none.
+	Coordinator wire.Addr
 	// Isolated is set while the coordinator lacks the quorum to use the origin. Majority is set only while it has most of
 	// the last roster that was agreed, however long it has waited for the rest.
 	Isolated, Majority bool
@@ -119,6 +119,8 @@ type Service struct {
 	greeted  chan struct{}
 	greet    func() // closes it, once
 	searches singleflight.Group
+	// lists has the lists of files that have just been found and checked, by their sums. A coordinator is asked by every member.
+	lists sync.Map
 
 	mu sync.Mutex // guards what follows, and is never held during I/O or a call of replica
 	// listed has when a node that lists each namespace was last heard to.

@@ -122,7 +122,6 @@ func (c *coordinator) needsNotice(addr wire.Addr) bool {
 func (c *coordinator) tell(ctx context.Context, addr wire.Addr) {
 	to, notice := peer{addr: addr, site: c.cfg.Site}, c.noticeNow()
 	reply, err := c.ask(ctx, to, wire.NameRequest{Notice: notice}, memberTimeout)
-	c.calls.hangUp(to)
 	if err != nil || reply.Report == nil {
 		return
 	}

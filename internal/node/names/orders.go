@@ -58,9 +58,6 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 // CallOrders calls a member of this site, or starts from this node if the call has a reach.
 func (s *Service) CallOrders(ctx context.Context, member wire.Addr, call wire.OrderCall) (_ wire.OrderReply, unanswered []string, _ error) {
 	reply, err := s.ask(ctx, peer{addr: member, site: s.cfg.Site}, wire.NameRequest{Orders: &call}, callTimeout)
-	if call.Report != nil && s.copies.none() { // A keeper reports on the same link.
-		s.calls.hangUp(peer{addr: s.observed().Coordinator, site: s.cfg.Site})
-	}
 	return reply.Orders, reply.Unanswered, err
 }
 
@@ -98,10 +95,4 @@ func (c *coordinator) addOtherSites(ctx context.Context, call wire.OrderCall, re
 		})
 	}
 	asking.Wait()
-}
-
-func (c *copies) none() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.byKey) == 0
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -99,6 +100,9 @@ func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) w
 }
 
 func (s *Service) localFiles(sum manifest.Hash) []source.Entry {
+	if files, ok := s.lists.Load(sum); ok {
+		return files.([]source.Entry)
+	}
 	if files := s.copies.files(sum); files != nil {
 		return files
 	}
@@ -108,6 +112,27 @@ func (s *Service) localFiles(sum manifest.Hash) []source.Entry {
 		return nil
 	}
 	return s.host.Files(bindings[0])
+}
+
+// checkList returns the list with a sum, if some files are that. For a while it goes on returning the same slice, which is then
+// checked and packed only once.
+func (s *Service) checkList(sum manifest.Hash, files []source.Entry) []source.Entry {
+	if files == nil {
+		return nil
+	}
+	if known, ok := s.lists.Load(sum); ok {
+		return known.([]source.Entry)
+	}
+	var bindings []wire.Binding
+	s.read(func(t *registry.Table) { bindings = t.Listing(sum) })
+	if len(bindings) == 0 || !published.Describes(files, bindings[0]) {
+		return nil
+	}
+	known, had := s.lists.LoadOrStore(sum, files)
+	if !had {
+		time.AfterFunc(callTimeout, func() { s.lists.Delete(sum) })
+	}
+	return known.([]source.Entry)
 }
 
 // canvass puts a query to the members and, if it reaches that far, the other sites. For a list of files it tries the
@@ -213,16 +238,11 @@ func (f *findings) askAll(ctx context.Context, nodes []peer) (done bool) {
 
 // add takes a reply, and reports whether there is no need for more.
 func (f *findings) add(reply wire.NameReply) (done bool) {
-	var bindings []wire.Binding
-	if reply.Files != nil {
-		f.service.read(func(t *registry.Table) { bindings = t.Listing(f.query.Sum) })
-	}
-	sound := len(bindings) > 0 && published.Describes(reply.Files, bindings[0])
-
+	files := f.service.checkList(f.query.Sum, reply.Files)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if sound {
-		f.reply.Files = reply.Files
+	if files != nil {
+		f.reply.Files = files
 	}
 	for _, id := range reply.IDs {
 		const enoughToRefuse = 2

@@ -3,6 +3,7 @@ package names
 import (
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 )
 
@@ -52,8 +53,8 @@ const (
 
 	// maxSynced is about how many bindings go into one message.
 	maxSynced = 4096
-	// maxServing bounds the requests that other nodes can have this one work on.
-	maxServing = 4096
+	// maxServing bounds the requests that other nodes can have this one work on. Every member may call its coordinator at once.
+	maxServing = 2 * membership.LargestSite
 	// maxFanOut bounds the calls of one search that are under way.
 	maxFanOut = 128
 	// maxOrders bounds the copies that a coordinator has made or trimmed in one round.
