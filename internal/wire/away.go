@@ -2,7 +2,8 @@ package wire
 
 import "slices"
 
-// MaxAway bounds the machines that an [Away] names.
+// MaxAway bounds the machines that an [Away] names as keepers, and those that it names as [Apart]. Of the latter, so many stand for
+// any more, since a cut that has healed for all of them has healed.
 const MaxAway = 2048
 
 // Apart is the [Keeping.Digest] of a machine that may be running in another side of a split, where it can keep anything.
@@ -22,11 +23,11 @@ func (k Keeping) valid() bool { return validAddr(k.Addr) && k.Digest != 0 }
 type Away struct {
 	// Named points to a list that is never changed.
 	Named *[]Keeping `cbor:"1,keyasint,omitempty"`
-	// Unnamed is set if there have been more than MaxAway. Nothing tells when those are back.
+	// Unnamed is set if there have been more than MaxAway keepers. Nothing tells when those are back.
 	Unnamed bool `cbor:"2,keyasint,omitzero"`
 }
 
-func (a Away) valid() bool { return len(a.List()) <= MaxAway && all(a.List(), Keeping.valid) }
+func (a Away) valid() bool { return len(a.List()) <= 2*MaxAway && all(a.List(), Keeping.valid) }
 
 // List returns the machines that are named. The caller must not change it.
 func (a Away) List() []Keeping {
@@ -47,10 +48,16 @@ func (a Away) Any() bool { return a.Unnamed || len(a.List()) > 0 }
 // Add notes a machine, in place of what was known of it.
 func (a *Away) Add(machine Keeping) {
 	a.Remove(func(other Keeping) bool { return other.Addr == machine.Addr })
-	if len(a.List()) == MaxAway {
-		a.Unnamed = true
-	} else {
+	alike := 0
+	for _, other := range a.List() {
+		if (other.Digest == Apart) == (machine.Digest == Apart) {
+			alike++
+		}
+	}
+	if alike < MaxAway {
 		a.Named = new(append(slices.Clip(a.List()), machine))
+	} else if machine.Digest != Apart {
+		a.Unnamed = true
 	}
 }
 

@@ -32,7 +32,7 @@ func TestHeartbeatsThatWaitedOutAPauseDoNotShortenAGap(t *testing.T) {
 }
 
 func TestARelayedMemberLearnsWhoItsCoordinatorIs(t *testing.T) {
-	s := session{coordinator: everyone[1]}
+	s := session{tell: (&Config{}).tellSession, coordinator: everyone[1]}
 	s.hear(time.Unix(1e9, 0), &wire.Heartbeat{From: everyone[2]}, false)
 	if s.coordinator != everyone[2] {
 		t.Errorf("the member still names %s", s.coordinator)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
 func TestAListOfAbsenteesThatHasOverflowedLastsUntilTheyAreGivenUp(t *testing.T) {
@@ -33,4 +34,14 @@ func TestAListOfAbsenteesThatHasOverflowedLastsUntilTheyAreGivenUp(t *testing.T)
 	want("after a restart", wire.MaxAway, true)
 	net.nodes[0].Roster().GiveUp(net.now)
 	want("after they were given up", 0, false)
+}
+
+func TestMachinesThatMayBeApartLeaveRoomForKeepers(t *testing.T) {
+	var away wire.Away
+	for i := range 2 * wire.MaxAway {
+		away.Add(wire.Keeping{Digest: wire.Apart, Addr: wiretest.Addr(1 + i)})
+	}
+	if away.Add(wire.Keeping{Digest: 1, Addr: wiretest.Addr(0)}); len(away.Keepers()) != 1 || away.Unnamed || len(away.List()) != wire.MaxAway+1 {
+		t.Errorf("of %d machines, %v are keepers; there are more: %t", len(away.List()), away.Keepers(), away.Unnamed)
+	}
 }
