@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -46,4 +47,10 @@ func (n *Node) tellTable(node *core.Node) {
 		site.Whole = site.Majority && node.Absent() == 0 && len(away.Keepers()) == 0 && !away.Unnamed
 	}
 	n.table.Observe(site)
+}
+
+// Present implements names.Host.
+func (n namesHost) Present(ctx context.Context) ([]wire.Addr, error) {
+	_, present, err := ordersHost(n).Roster(ctx)
+	return present, err
 }

@@ -85,19 +85,20 @@ func (c *coordinator) countMembers(ctx context.Context) error {
 	return nil
 }
 
-// hear records a member's report. The link is nil unless the member has called on it.
-func (c *coordinator) hear(from wire.NameReport, link wire.Link) {
+func (c *coordinator) hearNamespaces(from wire.NameReport) {
 	c.learnNamespaces(from.Namespaces)
 	if from.Informed {
 		c.greet()
 	}
+}
+
+// hear records a member's report. The link is nil for this node's own.
+func (c *coordinator) hear(from wire.NameReport, link wire.Link) {
+	c.hearNamespaces(from)
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	addr := from.Keeper.Addr
 	last := c.reports[addr]
-	if link == nil {
-		link = last.link
-	}
 	if c.reports[addr] = (report{from.Keeper, time.Now(), link}); len(from.Keeper.Copies) == 0 {
 		delete(c.reports, addr)
 	}

@@ -271,6 +271,8 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 	return machines, absent || len(m.side) < len(m.roster), nil
 }
 
+func (m *machine) Present(context.Context) ([]wire.Addr, error) { return addrsOf(get(m, &m.side)), nil }
+
 func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()) (_ func() bool, err error) {
 	if secure := get(m, &m.secure); secure != nil {
 		err = secure(ctx, files, moved)

@@ -82,6 +82,8 @@ type Host interface {
 	// Lasting returns the addresses and racks of the lasting members that are present, and whether any member is absent.
 	// Only a coordinator knows them.
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
+	// Present returns all the members that are. Only a coordinator knows them.
+	Present(ctx context.Context) ([]wire.Addr, error)
 	// Secure returns once the files are verified and durable, share no inode with a user's file, and are safe from any
 	// eviction that began before the call. It calls moved whenever they get further. Intact reports whether they still
 	// seem to be as they were then.

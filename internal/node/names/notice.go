@@ -99,10 +99,11 @@ func (c *coordinator) announce() {
 	}
 }
 
-// untold returns the members that lack the notice, and forgets what those that have left were told.
+// untold returns the present members that lack the notice, and forgets what the others were told.
 func (c *coordinator) untold() []wire.Addr {
 	members := map[wire.Addr]bool{c.cfg.Self: true}
-	for _, addr := range c.observed().Members {
+	present, _ := c.host.Present(c.ctx) // It fails only as the role ends.
+	for _, addr := range present {
 		members[addr] = true
 	}
 	c.guard.Lock()
@@ -118,14 +119,14 @@ func (c *coordinator) needsNotice(addr wire.Addr) bool {
 	return c.told[addr] != c.current.Version
 }
 
-// tell gives a member the notice, and takes its report.
+// tell gives a member the notice, and takes its namespaces.
 func (c *coordinator) tell(ctx context.Context, addr wire.Addr) {
 	to, notice := peer{addr: addr, site: c.cfg.Site}, c.noticeNow()
 	reply, err := c.ask(ctx, to, wire.NameRequest{Notice: notice}, memberTimeout)
 	if err != nil || reply.Report == nil {
 		return
 	}
-	c.hear(*reply.Report, nil)
+	c.hearNamespaces(*reply.Report) // Its copies count only while it reports by itself, on a link whose end is noticed.
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	c.told[addr] = notice.Version
