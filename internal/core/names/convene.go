@@ -45,6 +45,8 @@ type convener struct {
 	// best are the members to nominate, as of rankedAt.
 	best     []wire.Addr
 	rankedAt ticks
+	// called counts the turns that members have had in callMembers.
+	called int
 }
 
 // otherSites is what they have said of this one.
@@ -110,15 +112,16 @@ func (r *Replica) tickConvener() {
 	c.ledAt, c.proposed = r.now, wire.Epoch{}
 }
 
-// callMembers tells the members that do not follow to do so, and looks at those that do.
+// callMembers tells the next few members to follow, or looks at them if they do.
 func (r *Replica) callMembers() {
-	calls := 0
-	for _, addr := range r.site.Members {
+	c := r.convener
+	for range min(len(r.site.Members), maxCalls) {
+		addr := r.site.Members[c.called%len(r.site.Members)]
+		c.called++
 		switch p := r.peer(addr); {
 		case p.follow != nil:
 			r.compare(p)
-		case calls < maxCalls && p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime:
-			calls++
+		case p.overdue == 0 && addr != r.cfg.Self && r.now-p.endedAt >= redialTime:
 			r.ping(addr, wire.TablePing{Ask: true})
 		}
 	}
