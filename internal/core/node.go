@@ -130,6 +130,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	if cfg.Carry == nil {
 		cfg.Carry = wire.Link.Send
 	}
+	cfg.Site.Carry = cfg.Carry
 	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
 	n.paused = cfg.Paused

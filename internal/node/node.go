@@ -255,13 +255,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
-	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
-	n.courier = courier.New(n.loop.Context(), courier.Config{
-		Self: cfg.Listen, Site: cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
-	})
-	n.tunnels = tunnel.New(tunnel.Config{
-		Site: cfg.Site, Post: n.loop.Post, Carry: n.courier.Send, Received: messages.Received, Closed: messages.Closed,
-	})
+	messages := n.openInbox()
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
@@ -272,6 +266,18 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.startCore(inside, roster)
 	return n, nil
+}
+
+// openInbox makes the transport's handler, and the parts that bring it messages by other ways.
+func (n *Node) openInbox() *inbox {
+	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
+	n.courier = courier.New(n.loop.Context(), courier.Config{
+		Self: n.cfg.Listen, Site: n.cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
+	})
+	n.tunnels = tunnel.New(tunnel.Config{
+		Site: n.cfg.Site, Post: n.loop.Post, Carry: n.courier.Send, Received: messages.Received, Closed: messages.Closed,
+	})
+	return messages
 }
 
 // startCore builds the core from the parts, and gives it to those that call it.
@@ -313,6 +319,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 			MaxMembers: descriptors.Members(), Session: n.tunnels.SetSession,
+			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,

@@ -15,9 +15,10 @@ import (
 // rosterFile saves the core's roster, and passes it on to the service for published names. An embedded node saves
 // nothing.
 type rosterFile struct {
-	loop  *loop.Queue
-	cfg   Config
-	saver loop.Saver[membership.Record]
+	loop          *loop.Queue
+	cfg           Config
+	saver         loop.Saver[membership.Record]
+	acquaintances loop.Saver[[]wire.Addr]
 	// remembered is [core.Node.Remembered]. Failing is set if the last write has failed.
 	remembered func(serial uint64)
 	failing    bool
@@ -77,4 +78,19 @@ func (r *rosterFile) Remember(record membership.Record) (done bool) {
 			r.cfg.Log.Warn("cannot save the roster, and will keep trying; mend the disk before this node restarts", "error", err)
 		})
 	return false
+}
+
+// readAcquaintances returns none without a roster, since the machine may have moved to another site.
+func (r *rosterFile) readAcquaintances(roster membership.Record) []wire.Addr {
+	if len(roster.Members) == 0 {
+		return nil
+	}
+	addrs, _ := state.Acquaintances(r.cfg.Data).Load() // If they are lost, the coordinator sends them again.
+	return addrs
+}
+
+func (r *rosterFile) keepAcquaintances(addrs []wire.Addr) {
+	r.acquaintances.Save(r.loop, addrs, state.Acquaintances(r.cfg.Data).Save, func(err error) {
+		r.cfg.Log.Warn("cannot save the addresses of the site's machines; they are needed only if most are lost", "error", err)
+	})
 }

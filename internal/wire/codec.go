@@ -42,7 +42,7 @@ var frames = [...]Message{
 	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
 	36: UsesHub{}, 37: LookupProgress{}, 38: Correction{},
 
-	180: Parcel{}, 181: Contents{}, 182: PartRequest{}, 183: Part{}, 184: Tunnel{},
+	180: Parcel{}, 181: Contents{}, 182: PartRequest{}, 183: Part{}, 184: Tunnel{}, 185: Acquaintances{},
 
 	40: Bitfield{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},

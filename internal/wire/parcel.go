@@ -8,11 +8,12 @@ import (
 // Parcel stands, on a session, for a message with long Contents. It has that message with the Contents left out.
 // The receiver fetches those by their digest.
 type Parcel struct {
-	// Exactly one of these four is set.
-	Lookup *Lookup `cbor:"1,keyasint,omitzero"`
-	Answer *Answer `cbor:"2,keyasint,omitzero"`
-	Memory *Memory `cbor:"3,keyasint,omitzero"`
-	Tunnel *Tunnel `cbor:"7,keyasint,omitzero"`
+	// Exactly one of these five is set.
+	Lookup        *Lookup        `cbor:"1,keyasint,omitzero"`
+	Answer        *Answer        `cbor:"2,keyasint,omitzero"`
+	Memory        *Memory        `cbor:"3,keyasint,omitzero"`
+	Tunnel        *Tunnel        `cbor:"7,keyasint,omitzero"`
+	Acquaintances *Acquaintances `cbor:"8,keyasint,omitzero"`
 	// Digest is the SHA-256 of the frame of the Contents, and Size its length.
 	Digest manifest.Hash `cbor:"4,keyasint"`
 	Size   int           `cbor:"5,keyasint"`
@@ -40,6 +41,8 @@ func (p Parcel) Inner() Message {
 		return p.Memory
 	case p.Tunnel != nil:
 		return p.Tunnel
+	case p.Acquaintances != nil:
+		return p.Acquaintances
 	default:
 		return nil
 	}
@@ -61,8 +64,11 @@ func listingOf(m Message) *source.Listing {
 
 // Wrap returns a parcel with a copy of a message that has contents. The caller says where those are.
 func Wrap(m Message) *Parcel {
-	if t, ok := m.(*Tunnel); ok {
-		p := &Parcel{Tunnel: new(*t)}
+	switch m := m.(type) {
+	case *Acquaintances:
+		return &Parcel{Acquaintances: &Acquaintances{Contents: &Contents{}}}
+	case *Tunnel:
+		p := &Parcel{Tunnel: new(*m)}
 		p.Tunnel.Contents = &Contents{}
 		return p
 	}
@@ -85,10 +91,13 @@ func Wrap(m Message) *Parcel {
 
 // Unwrap returns the parcel's message, with its contents.
 func (p *Parcel) Unwrap(c *Contents) Message {
-	if t, ok := p.Inner().(*Tunnel); ok {
-		t.Contents = c
-	} else {
-		c.fill(listingOf(p.Inner()))
+	switch m := p.Inner().(type) {
+	case *Acquaintances:
+		m.Contents = c
+	case *Tunnel:
+		m.Contents = c
+	default:
+		c.fill(listingOf(m))
 	}
 	return p.Inner()
 }
@@ -105,12 +114,17 @@ type Contents struct {
 	// Records are those of TableRows, and Frame is that of a Tunnel.
 	Records [][]byte `cbor:"4,keyasint,omitempty"`
 	Frame   []byte   `cbor:"5,keyasint,omitempty"`
+	// Members are those of Acquaintances.
+	Members []Addr `cbor:"6,keyasint,omitempty"`
 }
 
 // ContentsOf returns those of a message, without copying them, or nil.
 func ContentsOf(m Message) *Contents {
-	if t, ok := m.(*Tunnel); ok {
-		return t.Contents
+	switch m := m.(type) {
+	case *Acquaintances:
+		return m.Contents
+	case *Tunnel:
+		return m.Contents
 	}
 	if l := listingOf(m); l != nil {
 		return &Contents{Files: l.Files, Unfit: l.Unfit, Info: l.Info}
@@ -128,7 +142,7 @@ func (c Contents) fill(l *source.Listing) { l.Files, l.Unfit, l.Info = c.Files, 
 
 func (c Contents) valid() bool {
 	return validListing(&source.Listing{Files: c.Files, Unfit: c.Unfit, Info: c.Info}) &&
-		all(c.Records, func(record []byte) bool { return len(record) <= MaxRecord })
+		all(c.Records, func(record []byte) bool { return len(record) <= MaxRecord }) && all(c.Members, validAddr)
 }
 
 // PartRequest asks for the next part of a parcel's contents.

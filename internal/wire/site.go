@@ -114,7 +114,16 @@ type Join struct {
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 	// Late is set if the member is new, and has taken seconds to find a site. A cut may just have healed.
 	Late bool `cbor:"45,keyasint,omitzero"`
+	// Acquainted is set if it has been sent Acquaintances.
+	Acquainted bool `cbor:"14,keyasint,omitzero"`
 }
+
+// Acquaintances gives a member of a large site the addresses of all members, as its Contents.
+type Acquaintances struct {
+	Contents *Contents `cbor:"1,keyasint"`
+}
+
+func (a *Acquaintances) valid() bool { return a.Contents != nil && a.Contents.valid() }
 
 // Goodbye says that a member is leaving, and gives up its vote. In answer to a Join it says that the node does not
 // coordinate.

@@ -27,6 +27,8 @@ type disk struct {
 	receipts map[source.Key]int64
 	loans    []core.Loan
 	paused   *wire.ReplicateBudget
+
+	acquaintances []wire.Addr
 	listings map[wire.Question]*source.Listing
 }
 

@@ -1,13 +1,12 @@
 package membership
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A member that is no steward keeps an abridged roster: the head of the line, a few neighbours, itself, and the edition. That is
+// A member that is no steward keeps an abridged roster: the head of the line, itself, and the edition. That is
 // enough to find the next coordinator, and to show one with an earlier edition that its roster is old; see remind.go. So the member's
 // vote still confirms changes, although it never learns what they are.
 //
@@ -22,23 +21,6 @@ type abridgement struct {
 	edition          wire.Edition
 	digest           uint64 // of the whole line
 	voters, voteless []wire.Addr
-	// nearby has the first few in line of each neighbourhood, so that one which is cut off still agrees on a coordinator.
-	nearby map[neighbourhood][]*Entry
-}
-
-// neighbourhood is a rack, or the subnet of a member that has named none.
-type neighbourhood struct {
-	rack   string
-	subnet netip.Prefix
-}
-
-func (m *Entry) neighbourhood() neighbourhood {
-	if m.Rack != "" {
-		return neighbourhood{rack: m.Rack}
-	}
-	const hostBits = 8
-	subnet, _ := m.Addr.Addr().Prefix(m.Addr.Addr().BitLen() - hostBits) // The length is in range.
-	return neighbourhood{subnet: subnet}
 }
 
 // round is one renewal of the abridged rosters.
@@ -67,13 +49,8 @@ func abridgeEdition(e wire.Edition) wire.Edition {
 }
 
 func (r *Roster) abridge() *abridgement {
-	a := &abridgement{edition: abridgeEdition(r.edition.Edition), digest: r.line.digest, nearby: map[neighbourhood][]*Entry{}}
+	a := &abridgement{edition: abridgeEdition(r.edition.Edition), digest: r.line.digest}
 	a.voters, a.voteless = r.line.head(r.cfg.head(), r.presumed())
-	for m := range r.All() {
-		if near := m.neighbourhood(); len(a.nearby[near]) < heirs {
-			a.nearby[near] = append(a.nearby[near], m)
-		}
-	}
 	return a
 }
 
@@ -105,7 +82,7 @@ func (r *Roster) addAbridged(heartbeat *wire.Heartbeat, m *Entry) {
 		m.abridged, m.place, m.edition = true, r.placeOf(m), a.edition
 		heartbeat.Reset, heartbeat.Abridged = true, true
 		heartbeat.Edition, heartbeat.Joined, heartbeat.Voteless = &a.edition, a.voters, a.voteless
-		for _, own := range append([]*Entry{m, r.members[m.formerly]}, a.nearby[m.neighbourhood()]...) {
+		for _, own := range []*Entry{m, r.members[m.formerly]} {
 			switch {
 			case own == nil:
 			case own.role == voter:

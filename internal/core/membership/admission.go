@@ -34,8 +34,11 @@ func (e *Election) turnedAway(now time.Time, limit int) {
 
 // shuffle puts some addresses in an order that is this node's own.
 func (c *Config) shuffle(addrs []wire.Addr) []wire.Addr {
-	own := Rank(c.Self) | 1
-	slices.SortFunc(addrs, func(a, b wire.Addr) int { return cmp.Compare(Rank(a)*own, Rank(b)*own) })
+	own, order := Rank(c.Self)|1, make(map[wire.Addr]uint64, len(addrs))
+	for _, addr := range addrs {
+		order[addr] = Rank(addr) * own
+	}
+	slices.SortFunc(addrs, func(a, b wire.Addr) int { return cmp.Compare(order[a], order[b]) })
 	return addrs
 }
 

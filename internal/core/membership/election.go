@@ -40,6 +40,9 @@ type Election struct {
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
+	if cfg.Carry == nil {
+		cfg.Carry = wire.Link.Send
+	}
 	e := &Election{booted: now, cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
 	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
 	e.session.tell = e.cfg.tellSession
@@ -130,6 +133,10 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.endSearch()
 		if s := &e.session; m.Reset && !m.Abridged && s.carried() && !s.stranded && e.leaving == staying { // It is a steward now.
 			e.follow(now, e.dialer.Dial(s.coordinator, e.cfg.Name, wire.ForSite), e.Info())
+		}
+	case *wire.Acquaintances:
+		if e.cfg.Acquaintances = m.Contents.Members; e.cfg.KeepAcquaintances != nil {
+			e.cfg.KeepAcquaintances(e.cfg.Acquaintances)
 		}
 	case *wire.Goodbye:
 		switch {
@@ -308,6 +315,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
 		Tenure: e.memory.tenure, Abridged: e.memory.abridged, Late: !e.memory.tenure.Member && now.Sub(e.booted) > lateJoin,
+		Acquainted: len(e.cfg.Acquaintances) > 0,
 	})
 	e.endSearch()
 	e.tendGroup(now)

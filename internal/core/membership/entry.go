@@ -112,6 +112,8 @@ type Entry struct {
 	// abridged is set while it has an abridged roster, with this place.
 	abridged bool
 	place    place
+	// acquainted is set if it has been sent its acquaintances since it was last added to the roster.
+	acquainted bool
 	// savedEdition is the number of the latest that it has reported to be on its disk.
 	savedEdition uint64
 }

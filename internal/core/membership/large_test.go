@@ -152,19 +152,17 @@ func TestASiteThatLosesEveryStewardGoesOn(t *testing.T) {
 	}
 }
 
-func TestARackThatIsCutOffHasOneCoordinator(t *testing.T) {
-	rack := upTo(30, 40)
-	net := bootLarge(40, rack...)
-	for _, i := range rack {
-		net.nodes[i].cfg.Rack = "far"
-	}
-	net.start(rack...)
-	net.pass(settle)
-	net.split(rack...)
-	net.pass(settle)
-	for _, i := range rack {
-		if got := net.nodes[i].Info().Coordinator; got != net.nodes[30].cfg.Self {
-			t.Errorf("node %d follows %s", i, got)
+func TestAnyMachinesThatAreCutOffTogetherHaveOneCoordinator(t *testing.T) {
+	for _, side := range [][]int{upTo(30, 40), {9, 39}, {12, 20, 21, 33}} {
+		net := bootLarge(40, upTo(30, 40)...)
+		net.start(upTo(30, 40)...) // The others have their lists already.
+		net.pass(settle)
+		net.split(side...)
+		net.pass(settle)
+		for _, i := range side {
+			if got, first := net.nodes[i].Info().Coordinator, net.nodes[side[0]].Info().Coordinator; got != first || !got.IsValid() {
+				t.Errorf("node %d follows %s, and node %d follows %s", i, got, side[0], first)
+			}
 		}
 	}
 }

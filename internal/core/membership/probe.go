@@ -125,6 +125,9 @@ func (r *Roster) probeAbsent(now time.Time) {
 	}
 	r.probeInTurn(now, r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())])
 	r.probeInTurn(now, r.cfg.Contacts)
+	if r.edition.Away.Unnamed {
+		r.probeInTurn(now, r.cfg.Acquaintances)
+	}
 	if len(r.unprobed) > defaultHead { // So many are not sorted again until they have had their turns. A rival cannot wait for that.
 		r.probeInTurn(now, []wire.Addr{r.predecessor})
 		r.probeInTurn(now, []wire.Addr{r.rival.addr})
@@ -176,11 +179,12 @@ func (r *Roster) absent(now time.Time) []wire.Addr {
 			}
 		}
 	}
-	return slices.DeleteFunc(sought, func(addr wire.Addr) bool { return !r.isSought(addr) })
+	return slices.DeleteFunc(append(sought, r.unnamed()...), func(addr wire.Addr) bool { return !r.isSought(addr) })
 }
 
 // probe probes one address. The more members are absent, the less often each is probed.
 func (r *Roster) probe(now time.Time, addr wire.Addr) {
-	pause := probePause * time.Duration(1+(len(r.members)-r.present)/(4*maxProbes))
+	present, all := r.Size()
+	pause := probePause * time.Duration(1+(all-present)/(4*maxProbes))
 	r.probes.start(now, addr, pace{pause, probeTimeout}, r.info)
 }

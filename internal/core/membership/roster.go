@@ -51,6 +51,7 @@ type Roster struct {
 	memos       memos
 	abridgement *abridgement // or nil
 	round       round
+	acquainter  acquainter
 	// abridged is set while the roster is itself an abridged one. Its unnamed members were last heard of at abridgedAt, and
 	// unnamedWaived is their Entry.waived.
 	abridged, unnamedWaived bool
@@ -237,6 +238,7 @@ func (r *Roster) tick(now time.Time) {
 	r.review(now)
 	r.briefStewards(now)
 	r.tellNews(now)
+	r.acquaint(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)
 }

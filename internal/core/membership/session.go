@@ -31,6 +31,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.noteReunion(r.members[join.Member], join)
 	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
+	m.acquainted = join.Acquainted && m.role != nonVoter
 	r.hangUp(m)
 	r.hungUp(now)
 	r.coverage.hearJoin(now, join)

@@ -30,6 +30,7 @@
 //
 //	steward.go   which few members of a large site keep the whole roster, and watch the coordinator
 //	abridge.go   what the others keep, and how their votes confirm changes
+//	acquaint.go  how they find each other when the head of the line is lost
 //	leader.go    how they reach the coordinator in groups, and trunks.go its end of that
 //	memo.go      how often the roster is counted
 //	admission.go what happens when the site is full
@@ -74,6 +75,11 @@ type Config struct {
 	// Head is how many members an abridged roster lists, and so the size above which a site is large. Zero means the default.
 	// A simulation makes it small, and it is then also the size of a crowd, so that a dozen nodes act as thousands do.
 	Head int
+	// Acquaintances are the members of a large site as of some time after this node joined it. KeepAcquaintances, if set, saves them.
+	Acquaintances     []wire.Addr
+	KeepAcquaintances func([]wire.Addr)
+	// Carry sends a long message on a session. Unset, it is sent like any other.
+	Carry func(session wire.Link, m wire.Message)
 	// Session, if set, is told of each session that begins, at either end, and with a nil link of each that ends. It must not call back.
 	Session func(peer wire.Addr, link wire.Link)
 }

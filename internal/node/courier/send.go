@@ -24,6 +24,7 @@ type identity struct {
 	files       span[source.Entry]
 	unfit       span[source.Unfit]
 	records     span[[]byte]
+	members     span[wire.Addr]
 	info, frame span[byte]
 }
 
@@ -33,7 +34,7 @@ type span[T any] struct {
 }
 
 func identify(c *wire.Contents) identity {
-	return identity{spanOf(c.Files), spanOf(c.Unfit), spanOf(c.Records), spanOf(c.Info), spanOf(c.Frame)}
+	return identity{spanOf(c.Files), spanOf(c.Unfit), spanOf(c.Records), spanOf(c.Members), spanOf(c.Info), spanOf(c.Frame)}
 }
 
 func spanOf[T any](items []T) span[T] {

@@ -1,0 +1,61 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// When most of a large site vanishes, the head of the line may go with it, and each survivor then coordinates itself. So that they
+// can find each other, every member is sent the addresses of all members, once, soon after it has joined. That list is never
+// brought up to date, and need not be: of any two members, the one with the later list knows the other.
+
+// acquainter is the coordinator's end of that.
+type acquainter struct {
+	list     *wire.Acquaintances // or nil
+	listedAt time.Time
+	// sought are its own acquaintances, in the order in which to probe them.
+	sought []wire.Addr
+}
+
+// acquaint sends the list to some of the members that lack one. Many share each, so that they can pass it to each other.
+func (r *Roster) acquaint(now time.Time) {
+	if !r.large() || r.abridged || r.rush {
+		return
+	}
+	a, left, waiting := &r.acquainter, maxAcquainted, false
+	for m := range r.all {
+		switch {
+		case m.acquainted || m.steward || !m.Present() || left == 0:
+		case m.since.Before(a.listedAt):
+			m.acquainted = true
+			left--
+			r.cfg.Carry(m.Link, a.list)
+		default:
+			waiting = true
+		}
+	}
+	if waiting && left == maxAcquainted && now.Sub(a.listedAt) > r.interval() {
+		a.list, a.listedAt = &wire.Acquaintances{Contents: &wire.Contents{Members: r.line.addrs()}}, now
+	}
+}
+
+// unnamed returns where to look for the members that an abridged roster does not name.
+func (r *Roster) unnamed() []wire.Addr {
+	if !r.abridged {
+		return nil
+	}
+	if r.acquainter.sought == nil {
+		r.acquainter.sought = r.cfg.nearestFirst(r.cfg.Acquaintances)
+	}
+	return r.acquainter.sought
+}
+
+// nearestFirst orders addresses for a search. Those next to this node's come first, since a rack is cut off as a whole.
+func (c *Config) nearestFirst(addrs []wire.Addr) []wire.Addr {
+	sorted := slices.SortedFunc(slices.Values(addrs), wire.Addr.Compare)
+	own, _ := slices.BinarySearchFunc(sorted, c.Self, wire.Addr.Compare)
+	from, to := max(own-c.head()/2, 0), min(own+c.head()/2, len(sorted))
+	return slices.Concat(c.shuffle(sorted[from:to]), c.shuffle(slices.Concat(sorted[:from], sorted[to:])))
+}
