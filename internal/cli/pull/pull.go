@@ -357,7 +357,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		}
 	}
 	p.plan = Plan{Target: p.request.Target, Remembered: resolved.Remembered, Files: files}
-	if resolved.Listing.Origin() == source.HubOrigin {
+	if resolved.Listing.Origin().HasRevisions() {
 		p.plan.Commit = resolved.Listing.Commit
 	}
 	p.planned = make(map[string]source.Key, len(files))
@@ -391,7 +391,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		p.observer.Note(p.plan.Doubt)
 	}
 	if resolved.Remembered {
-		p.observer.Note(RememberedNote(p.plan.Commit))
+		p.observer.Note(RememberedNote(p.plan.Target, p.plan.Commit))
 	}
 	if note := PublishedNote(p.request.Target, resolved.Listing.Published); note != "" && p.request.Commit == "" {
 		p.observer.Note(note)
