@@ -37,6 +37,15 @@ func Crowds(nodes int, costs Processors) []Crowd {
 			joining.Pulls[node].At += 10*time.Second + time.Second*time.Duration(node)/time.Duration(nodes)
 		}
 	}
+	replace := func(kind Kind) Scenario {
+		victims := numbers(nodes/5, nodes)
+		s := Cold(1, nodes+len(victims), crowdRelease, crowdOrigin, Fault{Kind: kind, Victims: victims, Progress: 0.2, For: Forever})
+		s.Processors, s.BootstrapExpect, s.Deadline, s.Sites[0].Spares = costs, 4, 3*time.Minute, len(victims)
+		for i := range victims {
+			s.Pulls[nodes+i].At += 10*time.Second + 5*time.Second*time.Duration(i)/time.Duration(len(victims))
+		}
+		return s
+	}
 	return []Crowd{
 		{"settled", base()},
 		{"cold-start", cold},
@@ -45,6 +54,8 @@ func Crowds(nodes int, costs Processors) []Crowd {
 		{"coordinator-silent", lose(PowerOff, Coordinator, 1)},
 		{"and-its-heir", lose(PowerOff, Coordinator, 2)},
 		{"one-in-twenty-silent", lose(PowerOff, Anyone, nodes/20)},
+		{"most-killed-and-replaced", replace(Kill)},
+		{"most-silent-and-replaced", replace(Destroy)},
 	}
 }
 

@@ -29,7 +29,7 @@ type disk struct {
 	paused   *wire.ReplicateBudget
 
 	acquaintances []wire.Addr
-	listings map[wire.Question]*source.Listing
+	listings      map[wire.Question]*source.Listing
 }
 
 func newDisk() disk { return disk{listings: map[wire.Question]*source.Listing{}} }

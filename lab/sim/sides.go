@@ -294,14 +294,15 @@ func (s Scenario) WithSpot() Scenario {
 	return s
 }
 
-// joinList returns what --join means as a machine boots. For a spare it is a name that lists the live machines.
+// joinList returns what --join means as a machine boots. For a spare it is a name that lists some live machines.
 func (m *machine) joinList() (addrs []wire.Addr) {
 	s := m.site
 	if !slices.Contains(s.machines[s.Nodes-s.Spares:], m) {
 		return s.seeds
 	}
 	for _, other := range s.machines[:s.Nodes-s.Spares] {
-		if other.isUp() {
+		const longestAnswer = 64
+		if other.isUp() && len(addrs) < longestAnswer {
 			addrs = append(addrs, other.addr)
 		}
 	}

@@ -14,9 +14,14 @@ import (
 
 func (c *Config) maxMembers() int { return min(cmp.Or(c.MaxMembers, LargestSite), LargestSite) }
 
-// admits reports whether there is room for a node that wants to join. There always is for one that the roster lists.
-func (r *Roster) admits(addr wire.Addr) bool {
-	return r.members[addr] != nil || len(r.members) < r.cfg.maxMembers() || r.cfg.isSeed(addr)
+// admits reports whether there is room for a node that wants to join. There always is for one that the roster lists. The missing
+// keep their places, unless the site has no majority without their replacements.
+func (r *Roster) admits(now time.Time, addr wire.Addr) bool {
+	taken := len(r.members)
+	if !r.hasMajority && now.Sub(r.began) > silenceTimeout(r.pulse()) {
+		taken = max(len(r.sessions), taken/2)
+	}
+	return r.members[addr] != nil || taken < r.cfg.maxMembers() || r.cfg.isSeed(addr)
 }
 
 // turnedAway has a node wait before it asks again, and say why.

@@ -197,3 +197,16 @@ func TestAFullSiteTurnsNewcomersAway(t *testing.T) {
 	net.pass(5 * settle)
 	net.wantSite(t, "once there is room", 0, 1, 2, 3)
 }
+
+func TestAFullSiteThatHasLostMostOfItsMachinesAdmitsTheirReplacements(t *testing.T) {
+	net := fleet{size: 9, spares: 7, seeds: []int{8}}.settled()
+	for _, n := range net.nodes {
+		n.cfg.MaxMembers = 9
+	}
+	net.start(upTo(0, 9)...)
+	net.pass(settle)
+	net.vanish(upTo(0, 7)...)
+	net.start(upTo(9, 16)...)
+	net.pass(grace + settle)
+	net.wantSite(t, "after the grace", upTo(7, 16)...)
+}

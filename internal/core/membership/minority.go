@@ -161,19 +161,21 @@ func (r *Roster) reviewMinority(now time.Time) {
 }
 
 // hasListened reports whether the members that are in reach have had time to answer since the coordinator's last long pause.
-func (r *Roster) hasListened(now time.Time) bool {
-	return now.Sub(r.awake) > silenceTimeout(r.interval())+replyTimeout(len(r.members))
+func (r *Roster) hasListened(now time.Time) bool { return now.Sub(r.awake) > r.gatherTime() }
+
+// gatherTime is how long a member takes to miss its coordinator or its leader, and to find the next.
+func (r *Roster) gatherTime() time.Duration {
+	return silenceTimeout(reportInterval(min(len(r.members), gathersAs))+r.stretch) + replyTimeout(len(r.members))
 }
 
-// settleTime is how long the machines that are in reach take to gather at one coordinator.
+// settleTime is how long the machines that are in reach take to gather at one coordinator, if some need several attempts.
 func (r *Roster) settleTime() time.Duration {
-	reply := replyTimeout(len(r.members))
-	return max(min(r.cfg.RestartGrace, 10*reply), silenceTimeout(r.interval())+reply)
+	return max(min(r.cfg.RestartGrace, 10*replyTimeout(len(r.members))), r.gatherTime())
 }
 
 // noteReturn is called when a machine that has been a member shows life, before that is recorded.
 func (r *Roster) noteReturn(now time.Time, m *Entry) {
-	if m == nil || now.Sub(m.heard) > r.settleTime() {
+	if m == nil || now.Sub(m.heard) > max(r.settleTime(), silenceTimeout(r.intervalOf(m))) {
 		r.minority.regathered = now
 	}
 }

@@ -17,7 +17,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.closed(now, link, wire.Garbled)
 		return
 	}
-	if !r.admits(join.Member) {
+	if !r.admits(now, join.Member) {
 		link.Send(&wire.Goodbye{Full: r.cfg.maxMembers()})
 		link.Close()
 		return

@@ -93,6 +93,8 @@ const (
 	rushSize, rushLife = 32, 5 * time.Second
 	// watchedAs is the size of site whose timeouts the stewards keep, however large theirs is.
 	watchedAs = 500
+	// gathersAs is the size of site that takes as long as any larger one to gather at a new coordinator, since members watch their leaders.
+	gathersAs = 2000
 	// roundShare is the part of the site that must have changed for a round to begin early.
 	roundShare = 32
 	// maxNews is how many heartbeats one tick sends ahead of their time.
@@ -146,7 +148,7 @@ func reportInterval(members int) time.Duration {
 func silenceTimeout(interval time.Duration) time.Duration { return 2*interval + 600*time.Millisecond }
 
 // replyTimeout is how long a node has to say whom it follows. It grows with the site, because all members ask the
-// same successor at once.
+// same successor at once. Beyond some size, more members only make larger groups.
 func replyTimeout(members int) time.Duration {
-	return 600*time.Millisecond + time.Duration(members)*2*time.Millisecond
+	return 600*time.Millisecond + time.Duration(min(members, gathersAs))*2*time.Millisecond
 }
