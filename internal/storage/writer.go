@@ -19,7 +19,7 @@ type Writer struct {
 	piece       int
 	claim       *Claim
 	pieceHasher *pieceHasher // nil until the first write
-	written     int64        // what has been hashed: whole chunks, or the whole piece
+	written     int64        // what has been hashed: whole spans, or the whole piece
 	partial     chunk.Buffer // what has come since
 	direct      bool         // its chunks go past the page cache
 	// withholding is set if the piece was put aside. Its chunks are then withheld, since they must not replace the old
@@ -68,9 +68,10 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteChunk is Write, but does not copy a whole chunk; see manifest.Layout.ChunkLength.
+// WriteChunk is Write, but does not copy whole spans or the end of the piece. Hints help only with whole chunks; see
+// manifest.Layout.ChunkLength.
 func (w *Writer) WriteChunk(b chunk.Buffer) error {
-	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) != w.nextLength() || len(b.Bytes) == 0 {
+	if w.err != nil || w.partial.Bytes != nil || len(b.Bytes) == 0 || !w.takesAtOnce(len(b.Bytes)) {
 		_, err := w.Write(b.Bytes)
 		return err
 	}
@@ -80,9 +81,15 @@ func (w *Writer) WriteChunk(b chunk.Buffer) error {
 	return w.add(b)
 }
 
-// nextLength returns the length of the chunk that is being received.
+// takesAtOnce reports whether nothing is gained by gathering so many bytes into a whole chunk.
+func (w *Writer) takesAtOnce(length int) bool {
+	return length == w.nextLength() || w.Hints == nil && length%spanLength == 0
+}
+
+// nextLength returns what is left of the chunk that is being received.
 func (w *Writer) nextLength() int {
-	return int(min(w.file.layout.ChunkLength(), w.file.layout.Length(w.piece)-w.written))
+	layout := w.file.layout
+	return int(min(layout.ChunkLength()-w.written%layout.ChunkLength(), layout.Length(w.piece)-w.written))
 }
 
 func (w *Writer) dropPartial() {
@@ -145,6 +152,7 @@ func (w *Writer) put(chunk []byte) error {
 
 // writeAt writes to the data. The caller has locked the piece.
 func (w *Writer) writeAt(p []byte, offset int64) error {
+	w.file.prepare(offset)
 	_, err := w.destination().WriteAt(p, offset)
 	return vfs.Problem(err)
 }
@@ -211,11 +219,16 @@ func (w *Writer) Commit() (Claim, error) {
 	f.hold(w.piece, found) // A cache frees a piece that is neither owned nor held, so this comes first.
 	_ = w.finish(ErrHeld)
 	if f.store != nil { // A cache has none.
-		held, _ := f.progress()
-		f.store.setUnwritten(f.key, max(f.layout.Size-max(held, f.allocated), 0))
+		f.countUnwritten()
 	}
 	signal(f.dirty)
 	return found.Claim, nil
+}
+
+// countUnwritten tells the store how much more room the file will take.
+func (f *File) countUnwritten() {
+	held, _ := f.progress()
+	f.store.setUnwritten(f.key, max(f.layout.Size-max(held, f.allocated.Load()), 0))
 }
 
 // copyPiece writes a piece from another copy of the file. It is no error if another writer gets there first.
