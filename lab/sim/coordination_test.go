@@ -87,8 +87,8 @@ func TestOnlyOneSideOfASplitUsesTheOrigin(t *testing.T) {
 			nodes: 4, faults: []sim.Fault{fault(sim.Split, 4, 30, 0, 1)}, pulls: map[int]float64{1: 8, 3: 8},
 		},
 		"nodes that join a minority get no vote": {
-			nodes: 7, seeds: 3, grace: 13 * time.Second, // After that, newcomers do let a side go on.
-			faults: []sim.Fault{fault(sim.Kill, 0, 8, 3, 4, 5, 6), fault(sim.Split, 4, 15, 0, 3, 4, 5, 6)},
+			nodes: 7, seeds: 3, grace: 30 * time.Second, // After that, newcomers do let a side go on.
+			faults: []sim.Fault{fault(sim.Kill, 0, 8, 3, 4, 5, 6), fault(sim.Split, 4, 28, 0, 3, 4, 5, 6)},
 			pulls:  map[int]float64{0: 13, 2: 7},
 		},
 		"nodes that join just after a cut make no quorum": {
