@@ -1,6 +1,9 @@
 package wire
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+)
 
 // Tunnel is the next event of a link that runs inside a session. With a Purpose it opens the link, with a message it passes that
 // on, and with neither it closes the link.
@@ -54,10 +57,14 @@ func (t *Tunnel) Message() (Message, error) {
 	if len(frame) == 0 {
 		frame = contents.Frame
 	}
-	if len(frame) < HeaderLength || len(frame) > HeaderLength+limit(frame[0]) {
+	if len(frame) < HeaderLength {
 		return nil, ErrGarbled
 	}
-	m, err := Decode(frame[0], frame[HeaderLength:])
+	kind, length, err := ParseHeader(frame)
+	if err != nil || HeaderLength+length > len(frame) {
+		return nil, errors.Join(ErrGarbled, err)
+	}
+	m, err := Decode(kind, frame[HeaderLength:][:length]) // What follows it is a later release's.
 	switch m := m.(type) {
 	case *TableRows:
 		m.Records = contents.Records

@@ -21,7 +21,7 @@ type acquainter struct {
 
 // acquaint sends the list to some of the members that lack one. Many share each, so that they can pass it to each other.
 func (r *Roster) acquaint(now time.Time) {
-	if !r.large() || r.abridged || r.rush {
+	if r.abridged || r.rush {
 		return
 	}
 	a, left, waiting := &r.acquainter, maxAcquainted, false

@@ -238,7 +238,6 @@ func (r *Roster) tick(now time.Time) {
 	r.review(now)
 	r.briefStewards(now)
 	r.tellNews(now)
-	r.acquaint(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)
 }

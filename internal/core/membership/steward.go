@@ -122,6 +122,7 @@ func (r *Roster) briefStewards(now time.Time) {
 		r.abridgement = r.abridge()
 	}
 	r.beginRound(now)
+	r.acquaint(now)
 	for _, m := range r.watchers() {
 		if m.Present() {
 			r.beat(now, m)

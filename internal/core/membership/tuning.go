@@ -99,8 +99,8 @@ const (
 	roundShare = 32
 	// maxNews is how many heartbeats one tick sends ahead of their time.
 	maxNews = 2000
-	// maxAcquainted is how many members one tick sends their acquaintances.
-	maxAcquainted = 16
+	// maxAcquainted is how many members are sent their acquaintances in one pulse.
+	maxAcquainted = 100
 	// crowdStride is the search.stride of a node that has never been in its site, and so may be one of thousands.
 	crowdStride = 2 * time.Second
 	// fullPause is the least time for which a node stays away from a site that is full.
