@@ -27,7 +27,9 @@ type disk struct {
 	receipts map[source.Key]int64
 	loans    []core.Loan
 	paused   *wire.ReplicateBudget
-	listings map[wire.Question]*source.Listing
+
+	acquaintances []wire.Addr
+	listings      map[wire.Question]*source.Listing
 }
 
 func newDisk() disk { return disk{listings: map[wire.Question]*source.Listing{}} }
