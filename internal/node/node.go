@@ -48,6 +48,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/node/tunnel"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -139,6 +140,7 @@ type Node struct {
 	windows   windows
 	listings  *listings.Service
 	courier   *courier.Courier
+	tunnels   *tunnel.Tunnels
 	ranges    *ranges.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
@@ -256,10 +258,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.ranges = newRanges(n)
-	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
-	n.courier = courier.New(n.loop.Context(), courier.Config{
-		Self: cfg.Listen, Site: cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
-	})
+	messages := n.openInbox()
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
@@ -270,6 +269,18 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.startCore(inside, roster)
 	return n, nil
+}
+
+// openInbox makes the transport's handler, and the parts that bring it messages by other ways.
+func (n *Node) openInbox() *inbox {
+	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
+	n.courier = courier.New(n.loop.Context(), courier.Config{
+		Self: n.cfg.Listen, Site: n.cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
+	})
+	n.tunnels = tunnel.New(tunnel.Config{
+		Site: n.cfg.Site, Post: n.loop.Post, Carry: n.courier.Send, Received: messages.Received, Closed: messages.Closed,
+	})
+	return messages
 }
 
 // startCore builds the core from the parts, and gives it to those that call it.
@@ -310,7 +321,8 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
-			MaxMembers: descriptors.Members(),
+			MaxMembers: descriptors.Members(), Session: n.tunnels.SetSession,
+			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
@@ -318,7 +330,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard, Found: n.ranges.Found,
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Found,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
@@ -354,6 +366,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
+	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })

@@ -263,6 +263,7 @@ func (f *File) create() error {
 		return err
 	}
 	f.allocate()
+	f.useHugePages()
 	return nil
 }
 
