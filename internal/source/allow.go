@@ -18,13 +18,16 @@ type Origins struct {
 type originGroup struct{ prefix, suffix string }
 
 // ParseOrigins reads patterns of the forms SCHEME://HOST[:PORT],
-// SCHEME://*.DOMAIN[:PORT] and *.
+// SCHEME://*.DOMAIN[:PORT] and *. The scheme oci stands for the one by which that registry is allowed.
 func ParseOrigins(patterns []string) (Origins, error) {
 	var o Origins
 	for _, pattern := range patterns {
 		if pattern == "*" {
 			o.all = true
 			continue
+		}
+		if host, ok := strings.CutPrefix(pattern, ociScheme); ok {
+			pattern = RegistryServer(strings.TrimSuffix(host, "/"))
 		}
 		plain := strings.Replace(pattern, "://*.", "://", 1)
 		origin, rest, ok := splitOrigin(plain)

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 func digestOf(content []byte) string { return fmt.Sprintf("sha256:%x", sha256.Sum256(content)) }
@@ -165,12 +167,26 @@ func TestOrdinaryUsersReachOnlyAllowedRegistries(t *testing.T) {
 	g.push("lab/model:v1", want)
 	g.allow("lab/model", anyone)
 	u := g.User(12345)
-	strict, open := g.Me().Serve(), g.Me().Serve("--allow-origin", "http://"+g.host)
+	strict, open := g.Me().Serve(), g.Me().Serve("--allow-origin", "oci://"+g.host)
 	g.Settle()
 	g.pull(u, open, g.name("lab/model:v1"))(0, want)
 	requests := g.requests.Load()
 	g.says(g.pull(u, strict, g.name("lab/model:v1"))(denied, nil), "--allow-origin http://"+g.host)
 	if g.requests.Load() != requests {
 		t.Error("the registry was asked for a user who may not name it")
+	}
+}
+
+func TestTheHubIsNotAskedAboutAPublishedNameAsARegistry(t *testing.T) {
+	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "team") {
+			t.Errorf("the hub was asked for %s", r.URL)
+		}
+		http.NotFound(w, r)
+	}))
+	t.Cleanup(hub.Close)
+	n := cluster.New(t, 0).Me().Serve("--hub", hub.URL, "--namespace", "team")
+	if r := n.Start("kettle", "pull", "--data", n.Data, "oci://"+hub.Listener.Addr().String()+"/team/policy")(); !strings.Contains(r.Stderr, "namespace") {
+		t.Errorf("the pull said: %s", r.Stderr)
 	}
 }

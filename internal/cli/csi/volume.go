@@ -2,6 +2,7 @@ package csi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 
+	"github.com/kettle-swarm/kettle/internal/origin/oci"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -50,15 +52,29 @@ func parseVolume(r *spec.NodePublishVolumeRequest) (v volume, err error) {
 	if err != nil {
 		return v, err
 	}
-	if kind := v.address.Origin(); kind.HasAccessRules() && !kind.TakesHubToken() { // A pod must not get the driver's own login.
-		return v, errors.New("a volume cannot name S3 or a registry; use a presigned URL, or `kettle add` the files and give their identifier")
+	v.token, err = tokenFor(v.address.Target, r.Secrets)
+	return v, err
+}
+
+// tokenFor returns a volume's token. It comes only from the pod's Secret, and is never the driver's own.
+func tokenFor(target source.Target, secrets map[string]string) (string, error) {
+	switch kind := target.Origin(); {
+	case kind == source.RegistryOrigin:
+		token, ok := oci.TokenFrom(context.Background(), []byte(secrets[".dockerconfigjson"]), target.Repo)
+		if len(secrets) > 0 && !ok {
+			return "", errors.New("the volume's Secret has no login for this registry under .dockerconfigjson; " +
+				"make it with `kubectl create secret docker-registry`")
+		}
+		return token, nil
+	case kind.HasAccessRules() && !kind.TakesHubToken():
+		return "", errors.New("a volume cannot name S3; use a presigned URL, or `kettle add` the files and give their identifier")
 	}
 	// A Secret that was made from a file often ends in a newline.
-	v.token = strings.TrimSpace(cmp.Or(r.Secrets["token"], r.Secrets["HF_TOKEN"]))
-	if len(r.Secrets) > 0 && v.token == "" {
-		return v, errors.New("the volume's Secret has no key named token or HF_TOKEN")
+	token := strings.TrimSpace(cmp.Or(secrets["token"], secrets["HF_TOKEN"]))
+	if len(secrets) > 0 && token == "" {
+		return "", errors.New("the volume's Secret has no key named token or HF_TOKEN")
 	}
-	return v, nil
+	return token, nil
 }
 
 // patterns splits a list at commas and line breaks.

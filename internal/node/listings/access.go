@@ -104,6 +104,11 @@ func (s *Service) resolveRepo(ctx context.Context, target source.Target, token s
 	if err := s.checkAllowed(target, token); err != nil { // It must not be recorded as the origin's refusal.
 		return listing, false, err
 	}
+	if host, name := source.SplitOCI(target.Repo); target.Origin() == source.RegistryOrigin { // The hub is a registry too.
+		if err := s.checkURL(ctx, source.RegistryServer(host)+"/v2/"+name, waiting); err != nil {
+			return listing, false, err
+		}
+	}
 	token = target.OwnToken(token)
 	q := s.question(target, token)
 	if own, err := s.ownsName(ctx, q, waiting); err != nil {

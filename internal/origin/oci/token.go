@@ -22,18 +22,37 @@ func Token(ctx context.Context, repo string) (token, trouble string) {
 	if err != nil {
 		return "", "no login was sent: " + err.Error()
 	}
-	host, _ := source.SplitOCI(repo)
-	login, err := store.Get(ctx, credentials.ServerAddressFromRegistry(host))
-	if err != nil {
+	if token, err = tokenIn(ctx, store, loginName(repo), repo); err != nil {
 		// The library quotes an entry that it cannot split, and that may be a password.
 		why, _, _ := strings.Cut(err.Error(), "'")
 		return "", "no login was sent, since " + store.ConfigPath() + " or its credential helper gave none: " + strings.TrimSpace(why)
 	}
-	if login == auth.EmptyCredential {
-		return "", ""
+	return token, ""
+}
+
+// TokenFrom is Token for the text of a Docker config file, as in a Kubernetes pull secret. It runs no credential helper.
+func TokenFrom(ctx context.Context, config []byte, repo string) (token string, ok bool) {
+	store, err := credentials.NewMemoryStoreFromDockerConfig(config)
+	if err == nil {
+		host, _, _ := strings.Cut(strings.TrimPrefix(loginName(repo), "https://"), "/") // This store keeps no more of a name.
+		token, err = tokenIn(ctx, store, host, repo)
 	}
-	text, _ := json.Marshal(login) // It has only strings.
-	return source.RegistryTokenPrefix(repo) + string(text), ""
+	return token, err == nil && token != ""
+}
+
+// loginName returns the name under which Docker saves the login for a repository's registry. Docker Hub's is a URL.
+func loginName(repo string) string {
+	host, _ := source.SplitOCI(repo)
+	return credentials.ServerAddressFromRegistry(host)
+}
+
+func tokenIn(ctx context.Context, store credentials.Store, name, repo string) (string, error) {
+	login, err := store.Get(ctx, name)
+	if err != nil || login == auth.EmptyCredential {
+		return "", err
+	}
+	text, err := json.Marshal(login)
+	return source.RegistryTokenPrefix(repo) + string(text), err
 }
 
 // loginIn returns the login in a token, if that is for a repository's registry.
