@@ -27,8 +27,9 @@ import (
 type xetHub struct {
 	files map[string][]byte
 	tree  []map[string]any
-	// flip has it damage the next response.
-	flip atomic.Bool
+	// flip has it damage the next response, and status, if set, is all that it answers.
+	flip   atomic.Bool
+	status atomic.Int32
 }
 
 func startXetHub(t *testing.T, hashes map[string]hash.Hash) (*xetHub, *cluster.Node) {
@@ -47,6 +48,8 @@ func startXetHub(t *testing.T, hashes map[string]hash.Hash) (*xetHub, *cluster.N
 
 func (h *xetHub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch content := h.files[path.Base(r.URL.Path)]; {
+	case h.status.Load() != 0:
+		w.WriteHeader(int(h.status.Load()))
 	case strings.Contains(r.URL.Path, "/tree/"):
 		_ = json.NewEncoder(w).Encode(h.tree)
 	case content == nil:
@@ -74,7 +77,7 @@ func TestAFileWithOnlyAXetHashIsHeldToIt(t *testing.T) {
 }
 
 func TestAnOddPathRefusesOnlyThePullsThatChooseIt(t *testing.T) {
-	_, n := startXetHub(t, map[string]hash.Hash{"fine.bin": xet.New(), "../outside": xet.New(), "sub/.git/config": xet.New()})
+	h, n := startXetHub(t, map[string]hash.Hash{"fine.bin": xet.New(), "../outside": xet.New(), "sub/.git/config": xet.New()})
 	const invalid = 2
 	if said := n.Run(invalid, "kettle", "pull", "--data", n.Data, "org/model", "--to", "out").Stderr; !strings.Contains(said, "--exclude") {
 		t.Errorf("the pull said: %s", said)
@@ -96,5 +99,17 @@ func TestAnOddPathRefusesOnlyThePullsThatChooseIt(t *testing.T) {
 	}
 	if status, text := get("/org/model/resolve/main/sub/.git/config"); status == http.StatusNotFound {
 		t.Errorf("the answer is %s", text)
+	}
+
+	// Nor does a listing from the disk, in an outage or by a pin. An identifier names only the files that were chosen.
+	n.Run(0, "kettle", "pull", "--data", n.Data, n.Run(0, "kettle", "hash", "out").Stdout, "--to", "same")
+	n.Run(0, "kettle", "pin", "--data", n.Data, "org/model")
+	for _, status := range []int32{0, http.StatusServiceUnavailable, http.StatusNotFound} {
+		h.status.Store(status)
+		n.Stop()
+		n.Boot()
+		n.Run(invalid, "kettle", "pull", "--data", n.Data, "org/model", "--to", "out")
+		n.Run(invalid, "kettle", "run", "--data", n.Data, "org/model", "--", "true")
+		n.Run(0, "kettle", "run", "--data", n.Data, "org/model", "--include", "*.bin", "--", "true")
 	}
 }

@@ -1,0 +1,29 @@
+# A second read that survives its coordinator
+
+8 January 2027
+
+## The problem
+
+A site [reads a private file again](private-files-and-grants.md) when a second repository lists it. How far that had got was known to the reader, the coordinator and
+members that were already waiting. Recorded runs took 2.00 copies when the reader was cut off, and, after turns were made short, 1.37 when the coordinator was. Nothing counted the waste, so repeated cuts had no bound.
+
+## Options
+
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| Fetch it by ordinary leases under a second key, compare the roots, and delete the reader | It needs room for a second copy on every machine, so a pull of one large file that fits today would fail. Pieces that this origin had already served would be fetched again, which itself breaks the bound. |
+| Leases whose pieces are empty receipts | Every part of the swarm and the store would need that case. |
+| The audit's lease, whose progress the budget already copies | It is one for each file, and this is one for each file and repository. A lost budget counts all pieces as paid, which here would mean "served". |
+| Keep the reader, and give it the two rules of leases | It adds a message state. |
+
+The rules are that a turn is written to the replicas before it begins, and that waste beyond a quarter of the file waits for `--dead-after`. Progress only grows, so any two
+reports can be joined. That replaced the rules about which of two readers had got further, and waiting members no longer repeat it. Turns are a sixteenth, so four cuts fit in the slack.
+
+The two recorded seeds that had failed, and a new one, then held in one run each. That is weak evidence, since a seed does not fix timing; the unit tests have the schedules.
+
+## Left
+
+- A lease and a comparison do not know of each other. One recorded run had both fetch a file of 26 bytes, a tenth of a second apart, just after a takeover.
+- Giving `add --url` short turns too would have cost a plain server 16 requests and their confirmations. It takes one turn for the whole file.
