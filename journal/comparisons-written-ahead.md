@@ -23,6 +23,11 @@ reports can be joined. That replaced the rules about which of two readers had go
 
 The two recorded seeds that had failed, and a new one, then held in one run each. That is weak evidence, since a seed does not fix timing; the unit tests have the schedules.
 
+## URLs without an ETag
+
+Such a download is the other read outside the leases, and had the same two faults: a minority began one, and a paused coordinator's own was begun again by its successor. The witnesses now also remember who last
+began one. Waiting for every silent member after a takeover would have needed no record, but a large site always has some. The price is a wait of up to `--dead-after` if that one member is silent, even if it had finished.
+
 ## Left
 
 - A lease and a comparison do not know of each other. One recorded run had both fetch a file of 26 bytes, a tenth of a second apart, just after a takeover.

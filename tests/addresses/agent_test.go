@@ -3,7 +3,6 @@
 package addresses
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // stalledURL is a site of three, and a URL without an ETag whose server sends only headers.
@@ -135,14 +133,17 @@ func TestADownloadingCoordinatorThatIsPausedCostsNoCopy(t *testing.T) {
 	u.pull(u.Nodes[i])
 	u.awaitDownload()
 	u.Nodes[i].Signal(syscall.SIGSTOP)
-	u.pull(slices.Delete(slices.Clone(u.Nodes), i, i+1)...)
-	var bug error
-	for end := time.Now().Add(time.Minute); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if u.underWay.Load() > 1 {
-			bug = errors.New("another machine downloads the file beside the paused one")
-		}
+	other := u.Nodes[(i+1)%len(u.Nodes)]
+	u.Await("the others wait for it", func() bool {
+		r := other.Start("kettle", "pull", "--data", other.Data, "--to", "url", "--timeout", "8s", u.url)()
+		return u.begun.Load() > 1 || strings.Contains(r.Stderr, "may be downloading it")
+	})
+	if u.begun.Load() > 1 {
+		t.Fatal("another machine downloads the file beside the paused one")
 	}
-	knownissue.Expect(t, bug)
+	u.Nodes[i].Kill()
+	u.pull(other)
+	u.Await("another machine has taken over from the dead one", func() bool { return u.begun.Load() == 2 })
 }
 
 func TestAMinorityDownloadsNoFileWithoutAnETag(t *testing.T) {

@@ -85,6 +85,7 @@ type Coordinator struct {
 	finder      holderFinder
 	lookups     *lookup.Broker
 	comparisons compare.Table
+	downloads   []download
 	board       *jobs.Board
 	alarms      []string // warnings about files whose copies have different identifiers
 	// checkpoints are waiting for the replicas, oldest first.
@@ -191,10 +192,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.table.Located(now, c.tracker.Member(from.Addr), m)
 		c.urgent = true
 	case *wire.LookupProgress:
-		if blocked := c.roster.Blocked(now); m.Download && blocked != "" {
-			c.lookups.PutOffDownload(now, from.Addr, m.Question, blocked)
-		} else if m.Download {
-			c.lookups.WouldDownload(now, from.Addr, m.Question)
+		if m.Download {
+			c.askToDownload(now, download{from.Addr, m.Question})
 		} else {
 			c.lookups.Progressed(now, from.Addr, m.Question)
 		}
@@ -210,6 +209,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		if reply := c.comparisons.Receive(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
 			link.Send(reply)
 		}
+		c.answerDownloads(now)
 	case *wire.Withdraw:
 		c.lookups.Withdraw(from.Addr, m.Question)
 	case *wire.Answer:
@@ -234,6 +234,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.reviewPaused(now)
 	c.probe(now)
 	c.lookups.SetRegrouping(c.regrouping(now))
+	c.answerDownloads(now)
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)

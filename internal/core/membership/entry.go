@@ -129,6 +129,11 @@ func (m *Entry) Paused() bool {
 	return !m.Present() && !m.exited() && !m.waived && m.accepting.After(m.reported)
 }
 
+// OutOfTouch reports whether the member is silent, with nothing to show that its daemon has stopped.
+func (m *Entry) OutOfTouch() bool {
+	return !m.Present() && !m.exited() && !m.Leaving() && !m.writtenOff()
+}
+
 // writtenOff reports whether the coordinator goes on without a member that it still lists.
 func (m *Entry) writtenOff() bool { return m.waived || m.presence == Dormant }
 

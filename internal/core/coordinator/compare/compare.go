@@ -51,7 +51,9 @@ type entry struct {
 	// different is until when the origin is taken to serve other bytes.
 	different time.Time
 	// helped is the value of progress.Begun for the last turn that a helper took.
-	helped    uint32
+	helped uint32
+	// noted is that for the last download that this coordinator allowed.
+	noted     uint32
 	witnesses map[wire.Addr]witness
 }
 

@@ -172,3 +172,26 @@ func TestAHelperReadsForAMemberWithNoRoute(t *testing.T) {
 		t.Errorf("%d helpers were sent", helpers)
 	}
 }
+
+func TestOnlyADownloadThatAnotherCoordinatorAllowedIsWaitedFor(t *testing.T) {
+	s := newSite(t, 1)
+	begins := func(member, silent uint64) bool {
+		for {
+			noted, taken := s.table.NoteDownload(s.now, "url", member, func(m uint64) bool { return m == silent }, s.route)
+			if noted || taken {
+				return noted
+			}
+			m := s.unheard[0]
+			s.unheard, s.witnessed = s.unheard[1:], s.witnessed.Join(m.Key, m.Progress)
+			m.Progress = s.witnessed
+			s.table.Receive(s.now, m, s.route)
+		}
+	}
+	if !begins(1, 0) || !begins(2, 1) {
+		t.Fatal("a coordinator that knows what became of its own downloads is held up")
+	}
+	s.table = Table{}
+	if begins(3, 2) || !begins(3, 1) {
+		t.Error("the next coordinator does not wait for just the last member that began one")
+	}
+}
