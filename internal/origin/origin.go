@@ -78,7 +78,7 @@ type Client struct {
 	http  *httpclient.Client
 }
 
-// New returns a client. It honours HTTPS_PROXY, HTTP_PROXY, NO_PROXY, SSL_CERT_FILE and SSL_CERT_DIR.
+// New returns a client. It honours the variables for proxies and certificates.
 func New(config Config) (*Client, error) {
 	hub, err := httpclient.ParseURL(strings.TrimRight(cmp.Or(config.Hub, DefaultHub), "/"))
 	if err != nil || hub.RawQuery != "" || hub.Fragment != "" {

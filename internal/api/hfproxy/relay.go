@@ -19,6 +19,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -48,6 +49,7 @@ var (
 func newTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableCompression = true
+	transport.Proxy, transport.TLSClientConfig = httpclient.Proxies(), httpclient.TLS()
 	return transport
 }
 

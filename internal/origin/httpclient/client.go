@@ -47,8 +47,7 @@ type Client struct {
 	answered  func(status int)
 }
 
-// New returns a client. It honours HTTPS_PROXY, HTTP_PROXY, NO_PROXY,
-// SSL_CERT_FILE and SSL_CERT_DIR.
+// New returns a client. It honours the variables of environment.go.
 func New(config Config) *Client {
 	dialer := &net.Dialer{Timeout: answerTimeout, Control: bindSource(config.LocalIP.Unmap())}
 
@@ -62,7 +61,8 @@ func New(config Config) *Client {
 		answered: config.Answered,
 		transport: &http.Transport{
 			Protocols:              &protocols,
-			Proxy:                  http.ProxyFromEnvironment,
+			Proxy:                  Proxies(),
+			TLSClientConfig:        TLS(),
 			OnProxyConnectResponse: checkTunnel,
 			DialContext:            dialer.DialContext,
 			TLSHandshakeTimeout:    answerTimeout,

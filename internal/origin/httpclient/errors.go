@@ -60,9 +60,7 @@ func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error 
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	_, misnamed := errors.AsType[x509.HostnameError](err)
 	if unknown || misnamed {
-		return r.Misconfigured(
-			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
-			at.Host, r.scrub(at, err))
+		return r.Misconfigured("cannot trust %s (%s); %s", at.Host, r.scrub(at, err), trustAdvice())
 	}
 	if exhausted(err) {
 		why := r.Fail(errcode.Unavailable, "this machine cannot make a request to %s now (%s); "+

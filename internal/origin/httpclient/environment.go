@@ -1,0 +1,67 @@
+package httpclient
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+
+	"golang.org/x/net/http/httpproxy"
+)
+
+// This file reads the variables for proxies and certificates as the hub's Python client does, which is not quite as Go does.
+
+// Proxies returns the Proxy of an http.Transport.
+func Proxies() func(*http.Request) (*url.URL, error) {
+	all := proxyVariable("all_proxy")
+	config := httpproxy.Config{
+		HTTPProxy: cmp.Or(proxyVariable("http_proxy"), all), HTTPSProxy: cmp.Or(proxyVariable("https_proxy"), all),
+		NoProxy: strings.NewReplacer("http://", "", "https://", "").Replace(proxyVariable("no_proxy")),
+	}
+	proxyFor := config.ProxyFunc()
+	return func(r *http.Request) (*url.URL, error) { return proxyFor(r.URL) }
+}
+
+// proxyVariable prefers a name in lower case, even if that variable is empty.
+func proxyVariable(name string) string {
+	if value, set := os.LookupEnv(name); set {
+		return value
+	}
+	return os.Getenv(strings.ToUpper(name))
+}
+
+// TLS returns the TLSClientConfig of an http.Transport. Go itself reads SSL_CERT_FILE and SSL_CERT_DIR.
+func TLS() *tls.Config {
+	bundle, err := os.ReadFile(cmp.Or(os.Getenv("REQUESTS_CA_BUNDLE"), os.Getenv("CURL_CA_BUNDLE")))
+	if err != nil { // If that matters, trustAdvice says so.
+		return nil
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	roots.AppendCertsFromPEM(bundle)
+	return &tls.Config{RootCAs: roots}
+}
+
+// trustAdvice says what to do about a certificate from an unknown authority.
+func trustAdvice() string {
+	for _, name := range []string{"SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"} {
+		switch bundle, err := os.ReadFile(os.Getenv(name)); {
+		case os.Getenv(name) == "":
+		case err != nil:
+			return fmt.Sprintf("%s cannot be read: %v", name, err)
+		case !x509.NewCertPool().AppendCertsFromPEM(bundle):
+			return name + " names a file with no certificate in PEM form"
+		}
+	}
+	// Python brings its own list, so a container may have no other.
+	if roots, err := x509.SystemCertPool(); err != nil || roots.Equal(x509.NewCertPool()) {
+		return "this machine trusts no authority at all; install ca-certificates, or set SSL_CERT_FILE"
+	}
+	return "check the address, or name a private authority's certificate in SSL_CERT_FILE"
+}
