@@ -32,7 +32,7 @@ func (x *exchange) serveRefs(p place) error {
 		return x.serveTags(p.repo)
 	case !x.isLlama():
 		return x.relay(p)
-	case x.tryRelay(p):
+	case x.tryRelay(p, hasRefs):
 		return nil
 	}
 	// llama.cpp wants only the commit of the default branch, so the listing can stand in when the hub does not answer.
@@ -42,6 +42,14 @@ func (x *exchange) serveRefs(p place) error {
 	}
 	x.set(incompleteHeader, "true")
 	x.reply(http.StatusOK, refs(listing.Commit))
+	return nil
+}
+
+// hasRefs fails for the answer of a mirror that lists no refs. The hub's own 404 has a code.
+func hasRefs(resp *http.Response) error {
+	if resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "" {
+		return errHubFailing
+	}
 	return nil
 }
 
