@@ -1,5 +1,5 @@
-// Package models sends real models through a site of real daemons, and loads them with transformers. Its test skips unless
-// these variables are set:
+// Package models sends models through a site of real daemons, and loads them with transformers, llama.cpp and the hub's
+// client. A generated model needs only HUB_PYTHON, the interpreter of the environment in environment.yml. Real ones need:
 //
 //	MODELS          the repositories, separated by spaces, such as openai-community/gpt2
 //	MODELS_PYTHON   an interpreter with the packages of environment.yml

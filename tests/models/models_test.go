@@ -31,7 +31,7 @@ func TestTransformersGivesTheSameOutputThroughASite(t *testing.T) {
 		}
 	}
 	for model := range strings.FieldsSeq(os.Getenv("MODELS")) {
-		t.Run(model, func(t *testing.T) { throughASite(newSite(t, model)) })
+		t.Run(model, func(t *testing.T) { throughASite(newSite(t, model, os.Getenv("MODELS_PYTHON"), os.Getenv("MODELS_HUB"))) })
 	}
 }
 
@@ -84,23 +84,29 @@ func throughASite(s *site) {
 // site is a cluster, and the hub that has its model.
 type site struct {
 	*cluster.Cluster
-	model, hub string
-	infer      []string
+	model, hub, python string
+	// folder has the model's files, if the lab's hub serves them.
+	folder string
+	infer  []string
 }
 
-func newSite(t *testing.T, model string) *site {
-	script, err := filepath.Abs("infer.py")
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := &site{model: model, hub: os.Getenv("MODELS_HUB"), infer: []string{os.Getenv("MODELS_PYTHON"), "-B", script, model}}
+// newSite takes the values of the variables in doc.go.
+func newSite(t *testing.T, model, python, hub string) *site {
+	s := &site{model: model, hub: hub, python: python, folder: filepath.Join(hub, model)}
+	s.infer = s.script("infer.py")
 	if strings.Contains(s.hub, "://") {
 		s.Cluster = cluster.New(t, 0)
 		return s
 	}
-	s.Cluster = cluster.New(t, 0, readRepo(t, model, os.DirFS(filepath.Join(s.hub, model))))
+	s.Cluster = cluster.New(t, 0, readRepo(t, model, os.DirFS(s.folder)))
 	s.hub = strings.Replace(s.Hub.URL(cluster.Site), "127.0.0.1", "localhost", 1) // Python tells a hub from its CDN by the host.
 	return s
+}
+
+// script returns the command that runs one of this package's scripts on the model.
+func (s *site) script(name string) []string {
+	path, _ := filepath.Abs(name)
+	return []string{s.python, "-B", path, s.model}
 }
 
 func readRepo(t *testing.T, name string, folder fs.FS) hub.Repo {
@@ -146,10 +152,14 @@ func (s *site) output(what string, u cluster.User, command ...string) string {
 	return strings.TrimSpace(string(stdout))
 }
 
+func (s *site) status(n *cluster.Node) (node status.Node) {
+	s.Must(json.Unmarshal([]byte(n.Status()), &node))
+	return node
+}
+
 func (s *site) originBytes() (total int64) {
 	for _, n := range s.Nodes {
-		var node status.Node
-		s.Must(json.Unmarshal([]byte(n.Status()), &node))
+		node := s.status(n)
 		total += node.Received.Origin + node.Counts.OriginWasted
 	}
 	return total
