@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -106,6 +107,9 @@ func (n controlled) ServeEndpoint(ctx context.Context, conn net.Conn) error {
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(local.Sealed, string) error,
 ) error {
+	if slices.ContainsFunc(want, func(e source.Entry) bool { return n.Holds().Has(e.Key) }) {
+		n.Holds().List() // That removes the hold of a job that has just ended, whose links would make this pull copy.
+	}
 	return n.Deliver(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
 		return sealed(local.Sealed{Entry: e, ID: r.ID, Root: r.Root, Version: r.Version}, path)
 	})

@@ -5,14 +5,12 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -53,11 +51,6 @@ func newDestination(r Request, listing source.Listing, files []source.Entry, o O
 	}
 	revision := cmp.Or(r.Commit, r.Target.Revision) // What a name means in a job is no ref for anybody else.
 	c := &cache{snapshot: snapshot, commit: listing.Commit, revision: revision, prune: r.Prune, observer: o}
-	// A snapshot that has links keeps them, as under the hub's client. Replacing them would leave blobs that nothing can prune.
-	c.noLinks = hf.NoSymlinks() && !slices.ContainsFunc(listing.Files, func(e source.Entry) bool {
-		_, err := os.Readlink(filepath.Join(snapshot.Dir(), e.Path))
-		return err == nil
-	})
 	if r.Commit != "" {
 		c.heldAs = r.Target.Revision
 	}

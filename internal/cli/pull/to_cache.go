@@ -3,6 +3,8 @@ package pull
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -27,7 +30,7 @@ type cache struct {
 	heldAs   string
 	prune    bool
 	observer Observer
-	// noLinks puts the files themselves in the snapshot, as the hub's client does where it is told to make no symbolic links.
+	// noLinks puts the files themselves in the snapshot, as the hub's client does where it can make no symbolic links.
 	noLinks bool
 	// lock is the open folder of blobs. Every pull holds a shared lock on it, and pruning takes an exclusive
 	// one, because a snapshot that is still being filled has no ref and would pass for an earlier revision.
@@ -41,6 +44,11 @@ type cache struct {
 
 // open takes the lock and writes the snapshot's tree.
 func (c *cache) open(ctx context.Context, listing source.Listing, files []source.Entry, data string) (err error) {
+	// A snapshot that has links keeps them, as under the hub's client. Replacing them would leave blobs that nothing can prune.
+	c.noLinks = (hf.NoSymlinks() || lacksSymlinks(c.snapshot.RepoDir())) && !slices.ContainsFunc(listing.Files, func(e source.Entry) bool {
+		_, err := os.Readlink(filepath.Join(c.snapshot.Dir(), e.Path))
+		return err == nil
+	})
 	if err := checkFolder(c, files, data); err != nil {
 		return err
 	}
@@ -52,6 +60,20 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 	}
 	c.sweep()
 	return c.snapshot.WriteTree(listing.Files)
+}
+
+// lacksSymlinks reports whether a folder, which need not exist yet, is on a filesystem such as SMB or exFAT.
+func lacksSymlinks(dir string) bool {
+	folder, err := vfs.OpenFolder(nearestExisting(dir))
+	if err != nil {
+		return false // The pull fails for that.
+	}
+	defer func() { _ = folder.Close() }()
+	name := tempName()
+	if err = folder.Symlink("blobs", name); err == nil {
+		_ = folder.Remove(name) // The hub's clients ignore it.
+	}
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM)
 }
 
 // await takes a lock on a folder.

@@ -1,0 +1,49 @@
+package delivery
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+// refuse makes a system call fail in the processes that the test's goroutine starts, as it does on some filesystems.
+func refuse(c *cluster.Cluster, call uint32, with unix.Errno) {
+	runtime.LockOSThread() // The thread ends with the test, and the filter with it.
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: call, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(with)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	c.Must(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		c.Fatal(errno)
+	}
+}
+
+func TestACacheWithoutSymbolicLinksGetsPlainFiles(t *testing.T) {
+	c := cluster.New(t, 0, other)
+	refuse(c, unix.SYS_SYMLINKAT, unix.EOPNOTSUPP)
+	snapshot := c.Me().With("HF_ENDPOINT="+c.Hub.URL(cluster.Site)).Run(0, "kettle", "pull", other.Name).Stdout
+	c.Holds(snapshot, other.Name)
+	if _, err := os.Readlink(filepath.Join(snapshot, other.Files[0].Path)); err == nil {
+		t.Error("the pull could make links")
+	}
+}
+
+func TestAPullRightAfterAJobTakesNoCopy(t *testing.T) {
+	c := cluster.New(t, 0, other)
+	u := c.Me().With("KETTLE_DATA=" + c.Serve(1)[0].Data)
+	u.Run(0, "kettle", "run", other.Name, "--", "true")
+	if r := u.Run(0, "kettle", "pull", other.Name, "--to", "out"); strings.Contains(r.Stderr, "Copying") {
+		t.Error(r.Stderr)
+	}
+}
