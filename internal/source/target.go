@@ -52,7 +52,10 @@ func ParseTarget(text string) (Target, error) {
 		return Target{ID: id}, nil
 	}
 	repo, revision, pinned := strings.Cut(text, "@")
-	if !validRepo(repo) {
+	if name, variant, ok := strings.Cut(repo, ":"); ok && validRepo(name) { // as llama.cpp and Ollama spell a choice of files
+		return Target{}, errcode.New(errcode.Invalid, "%q is not a target: for that quantization give %s --include %q, and for a revision %q",
+			text, name, "*"+variant+"*", name+"@"+variant)
+	} else if !validRepo(repo) {
 		return Target{}, errcode.New(errcode.Invalid, "%q is not a target: give %s", text, targetForms)
 	}
 	if !pinned {
