@@ -94,10 +94,8 @@ func newManageCommand(action inventory.Action, arguments, short, more string) (*
 	}
 	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&opts.json, "json", false, "print JSON")
-	switch action {
-	case inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin:
+	if action != inventory.Verify {
 		addFleetFlags(cmd, opts)
-	default:
 	}
 	config.AddClientFlags(cmd.Flags())
 	return cmd, opts

@@ -26,8 +26,8 @@ With --site, --label, --host or --all, it acts on the selected machines instead
 of this one, and only root and the daemon's user may run it. Exit 0 then means
 that every one of them has done it; the others are named.`
 
-// maxNamedGone is how many machines that have left are named.
-const maxNamedGone = 20
+// maxNamed bounds a list of machines.
+const maxNamed = 20
 
 // addFleetFlags lets a command that manages a store act on other machines.
 func addFleetFlags(cmd *cobra.Command, opts *manageOptions) {
@@ -54,7 +54,7 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeFleetReport(opts.request, report.Machines)))
 	}
 	for i, m := range report.Gone {
-		if i == maxNamedGone {
+		if i == maxNamed {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Nor were %d more, which `kettle nodes` lists.\n", len(report.Gone)-i)
 			break
 		}
@@ -116,9 +116,11 @@ func describeFleetReport(request inventory.Request, machines []fleet.Machine) st
 	answered := slices.DeleteFunc(slices.Clone(machines), func(m fleet.Machine) bool { return m.Store == nil })
 	switch request.Action {
 	case inventory.List:
-		describeFleetReleases(&b, answered)
-	case inventory.Remove:
-		describeFleetRemoval(&b, answered, request.DryRun)
+		describeFleetReleases(&b, answered, len(request.Names) > 0)
+	case inventory.Remove, inventory.Collect:
+		describeFleetRemoval(&b, answered, request)
+	case inventory.Unhold:
+		describeFleetUnhold(&b, mergeReleases(answered))
 	default:
 		verb := map[inventory.Action]string{inventory.Pin: "Pinned", inventory.Unpin: "Unpinned"}[request.Action]
 		for _, r := range mergeReleases(answered) {
@@ -142,9 +144,10 @@ func describeFleetReport(request inventory.Request, machines []fleet.Machine) st
 type fleetRelease struct {
 	inventory.Title
 	// whole counts the machines that have every file, and size is the most that any has.
-	machines, whole, pinned int
-	size                    int64
-	used                    time.Time
+	machines, whole, pinned, held int
+	places                        []string
+	size                          int64
+	used                          time.Time
 }
 
 // mergeReleases returns the machines' releases, the most recently used first.
@@ -162,6 +165,8 @@ func mergeReleases(machines []fleet.Machine) []*fleetRelease {
 			if s.Sealed.Files == s.Listed.Files {
 				r.whole++
 			}
+			r.held += min(len(s.Holds), 1)
+			r.places = append(r.places, m.Site+"  "+machineName(m))
 			if s.Pinned {
 				r.pinned++
 			}
@@ -175,7 +180,7 @@ func mergeReleases(machines []fleet.Machine) []*fleetRelease {
 	})
 }
 
-func describeFleetReleases(b *strings.Builder, machines []fleet.Machine) {
+func describeFleetReleases(b *strings.Builder, machines []fleet.Machine, named bool) {
 	if releases := mergeReleases(machines); len(releases) > 0 {
 		table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NAME\tVERSION\tSIZE\tWHOLE ON\tIN PART ON\tPINNED ON\tUSED")
@@ -186,11 +191,28 @@ func describeFleetReleases(b *strings.Builder, machines []fleet.Machine) {
 		}
 		_ = table.Flush() // A Builder does not fail.
 		fmt.Fprintln(b)
+		for _, r := range releases {
+			if named && len(r.places) <= maxNamed {
+				fmt.Fprintf(b, "%s@%.12s is on:\n    %s\n", r.Name, r.Version, strings.Join(r.places, "\n    "))
+			}
+		}
 	}
 	fmt.Fprintf(b, "%s answered; --json has each one's list\n", count(len(machines), "machine", "machines"))
 }
 
-func describeFleetRemoval(b *strings.Builder, machines []fleet.Machine, dryRun bool) {
+func describeFleetUnhold(b *strings.Builder, releases []*fleetRelease) {
+	for _, r := range releases {
+		fmt.Fprintf(b, "%s@%.12s: not held any more on %s\n", r.Name, r.Version, count(r.machines-r.held, "machine", "machines"))
+		if r.held > 0 {
+			fmt.Fprintf(b, "    On %d more, a job or a volume still has it.\n", r.held)
+		}
+	}
+	if len(releases) == 0 {
+		b.WriteString("Nothing of that was held on the machines that answered.\n")
+	}
+}
+
+func describeFleetRemoval(b *strings.Builder, machines []fleet.Machine, request inventory.Request) {
 	add := func(a, b inventory.Count) inventory.Count {
 		return inventory.Count{Files: a.Files + b.Files, Bytes: a.Bytes + b.Bytes}
 	}
@@ -207,6 +229,8 @@ func describeFleetRemoval(b *strings.Builder, machines []fleet.Machine, dryRun b
 			sum.Spared[why] = add(sum.Spared[why], spared)
 		}
 	}
-	fmt.Fprintf(b, "Found on %d of %s\n", had, count(len(machines), "machine", "machines"))
-	describeRemoval(b, sum, dryRun)
+	if request.Action == inventory.Remove {
+		fmt.Fprintf(b, "Found on %d of %s\n", had, count(len(machines), "machine", "machines"))
+	}
+	describeRemoval(b, sum, request.DryRun)
 }

@@ -123,6 +123,24 @@ func TestStoresAreManagedFromAnyNode(t *testing.T) {
 	}
 }
 
+func TestHoldsAreEndedAndGarbageCollectedFromAnyNode(t *testing.T) {
+	s, far := newFleet(t)
+	first := s.nodes[0]
+	first.run(0, "path", "org/a")
+	first.pull("org/secret")()
+	s.contains(far.run(0, "ls", "org/a", "--all"), "is on:", first.listen)
+	if text := far.run(0, "gc", "--all", "--json"); strings.Contains(text, "secret") {
+		t.Errorf("another machine is told a private name: %s", text)
+	}
+	far.run(0, "gc", "--all", "--unused-for", "1ms")
+	s.contains(first.run(0, "ls"), "org/a")
+	s.contains(far.run(0, "unhold", "org/a", "--all"), "not held any more on 1 machine")
+	far.run(0, "gc", "--all", "--unused-for", "1ms")
+	if text := first.run(0, "ls"); strings.Contains(text, "org/") {
+		t.Errorf("gc --all left:\n%s", text)
+	}
+}
+
 func TestAMachineThatHoldsOthersUpIsNamed(t *testing.T) {
 	for name, why := range map[string]string{"silent": "it is silent", "slow": "it uploads at only"} {
 		t.Run(name, func(t *testing.T) {

@@ -174,12 +174,12 @@ func (r *Responder) describe(ctx context.Context) Answer {
 // release by its name, but is told no private names and no user's folders.
 func (r *Responder) manage(ctx context.Context, request inventory.Request, hooks inventory.Caller,
 ) (answer Answer, err error) {
-	allowed := []inventory.Action{inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin}
+	allowed := []inventory.Action{inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin, inventory.Unhold, inventory.Collect}
 	if !slices.Contains(allowed, request.Action) {
 		return answer, errcode.New(errcode.Invalid, "`kettle %s` must be run on the machine itself", request.Action)
 	}
 	const nobody = -1
-	caller := inventory.Caller{UID: nobody, Operator: len(request.Names) > 0}
+	caller := inventory.Caller{UID: nobody, Operator: len(request.Names) > 0 || request.Action == inventory.Collect}
 	names := request.Names
 	request.Names = nil
 	for _, name := range names {
@@ -200,6 +200,9 @@ func (r *Responder) manage(ctx context.Context, request inventory.Request, hooks
 	report, err := r.host.Manage(ctx, request, caller)
 	if err != nil {
 		return answer, err
+	}
+	if request.Action == inventory.Collect { // It has seen the whole store as its operator.
+		report.Releases, report.Space = nil, inventory.Space{}
 	}
 	releases := report.Releases[:min(len(report.Releases), maxReleases)]
 	answer.Omitted = len(report.Releases) - len(releases)
