@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -80,6 +82,10 @@ func originSettings(settings config.Settings) string {
 }
 
 func dataFolderProblem(err error) error {
+	_, explained := errors.AsType[*errcode.Error](err)
+	if !explained && (errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM)) {
+		return errcode.New(errcode.Disk, "cannot use the data folder (--data): %w; it needs sockets and file modes, so choose one on a local disk", err)
+	}
 	return fmt.Errorf("cannot use the data folder (--data): %w", vfs.Problem(err))
 }
 

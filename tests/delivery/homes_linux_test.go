@@ -47,3 +47,17 @@ func TestAPullRightAfterAJobTakesNoCopy(t *testing.T) {
 		t.Error(r.Stderr)
 	}
 }
+
+func TestAUserWithNoHomeNeedsOnlyACacheFolder(t *testing.T) {
+	c := cluster.New(t, 0, other)
+	u := c.User(aliceUID).With("HOME=/", "HF_ENDPOINT="+c.Hub.URL(cluster.Site))
+	c.Holds(u.Run(0, "kettle", "pull", other.Name, "--cache-dir", "cache").Stdout, other.Name)
+}
+
+func TestAHomeWithoutSocketsIsNamedAsTheCause(t *testing.T) {
+	c := cluster.New(t, 0, other)
+	refuse(c, unix.SYS_BIND, unix.EOPNOTSUPP)
+	if r := c.Me().With("HF_ENDPOINT="+c.Hub.URL(cluster.Site)).Run(7, "kettle", "pull", other.Name); !strings.Contains(r.Stderr, "needs sockets") {
+		t.Error(r.Stderr)
+	}
+}

@@ -214,7 +214,7 @@ func LoadDaemon(given *pflag.FlagSet) (Settings, error) {
 	if os.Geteuid() != 0 {
 		return Load(given)
 	}
-	return mergeStrictly(given, func() (string, error) { return SystemData, nil })
+	return mergeStrictly(given, func(*pflag.FlagSet) (string, error) { return SystemData, nil })
 }
 
 // LoadForClient is like Load, but warns of mistakes and leaves them out. Every user's commands read the daemon's
@@ -223,13 +223,13 @@ func LoadForClient(given *pflag.FlagSet, warn func(mistakes error)) (Settings, e
 	return merge(given, defaultData, warn)
 }
 
-func mergeStrictly(given *pflag.FlagSet, defaultData func() (string, error)) (Settings, error) {
+func mergeStrictly(given *pflag.FlagSet, defaultData func(*pflag.FlagSet) (string, error)) (Settings, error) {
 	var refusal error
 	s, err := merge(given, defaultData, func(mistakes error) { refusal = errcode.New(errcode.Invalid, "%w", mistakes) })
 	return s, cmp.Or(refusal, err)
 }
 
-func merge(given *pflag.FlagSet, defaultData func() (string, error), warn func(mistakes error)) (Settings, error) {
+func merge(given *pflag.FlagSet, defaultData func(*pflag.FlagSet) (string, error), warn func(mistakes error)) (Settings, error) {
 	path, text, err := readFile(given)
 	if err != nil {
 		return Settings{}, errcode.New(errcode.Invalid, "cannot read the settings: %w", err)
@@ -243,7 +243,7 @@ func merge(given *pflag.FlagSet, defaultData func() (string, error), warn func(m
 	}
 	s.Hub = cmp.Or(s.Hub, s.hubFromEnvironment(), DefaultHub)
 	if s.Data == "" {
-		if s.Data, err = defaultData(); err != nil {
+		if s.Data, err = defaultData(given); err != nil {
 			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %w; give one with --data", err)
 		}
 	}
@@ -260,7 +260,7 @@ func (s *Settings) hubFromEnvironment() string {
 	return hub
 }
 
-func defaultData() (string, error) {
+func defaultData(given *pflag.FlagSet) (string, error) {
 	if _, err := os.Stat(SystemData); !errors.Is(err, fs.ErrNotExist) {
 		return SystemData, nil
 	}
@@ -271,7 +271,12 @@ func defaultData() (string, error) {
 	}
 	// A container's home is often missing or read-only, and a volume is given for the hub's cache.
 	hubCache, _ := hf.CacheDir()
-	for _, dir := range []string{hf.Home(), hubCache} {
+	places := []string{hf.Home(), hubCache}
+	if dir, _ := given.GetString("cache-dir"); dir != "" {
+		dir, _ = filepath.Abs(hf.ExpandHome(dir))
+		places = append(places, dir)
+	}
+	for _, dir := range places {
 		if beside := filepath.Join(dir, fmt.Sprint(".kettle-", os.Geteuid())); filepath.IsAbs(dir) && isUsable(beside) && !isOthers(beside) {
 			return beside, nil
 		}
