@@ -86,6 +86,9 @@ func dataFolderProblem(err error) error {
 	if !explained && (errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM)) {
 		return errcode.New(errcode.Disk, "cannot use the data folder (--data): %w; it needs sockets and file modes, so choose one on a local disk", err)
 	}
+	if errors.Is(err, syscall.EEXIST) {
+		return errcode.New(errcode.Disk, "cannot use the data folder (--data): %w; look for a broken symbolic link there", err)
+	}
 	return fmt.Errorf("cannot use the data folder (--data): %w", vfs.Problem(err))
 }
 

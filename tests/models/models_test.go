@@ -31,7 +31,9 @@ func TestTransformersGivesTheSameOutputThroughASite(t *testing.T) {
 		}
 	}
 	for model := range strings.FieldsSeq(os.Getenv("MODELS")) {
-		t.Run(model, func(t *testing.T) { throughASite(newSite(t, model, os.Getenv("MODELS_PYTHON"), os.Getenv("MODELS_HUB"))) })
+		t.Run(model, func(t *testing.T) {
+			throughASite(newSite(t, model, os.Getenv("MODELS_PYTHON"), os.Getenv("MODELS_HUB")))
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,6 +16,8 @@ import (
 
 // This file reads the variables for proxies and certificates as the hub's Python client does, which is not quite as Go does.
 
+var errProxySetting = errors.New("the proxy's variable, such as HTTPS_PROXY, is not a valid URL; in a password, write # as %23 and / as %2F")
+
 // Proxies returns the Proxy of an http.Transport.
 func Proxies() func(*http.Request) (*url.URL, error) {
 	all := proxyVariable("all_proxy")
@@ -23,7 +26,13 @@ func Proxies() func(*http.Request) (*url.URL, error) {
 		NoProxy: strings.NewReplacer("http://", "", "https://", "").Replace(proxyVariable("no_proxy")),
 	}
 	proxyFor := config.ProxyFunc()
-	return func(r *http.Request) (*url.URL, error) { return proxyFor(r.URL) }
+	return func(r *http.Request) (*url.URL, error) {
+		proxy, err := proxyFor(r.URL)
+		if proxy != nil && strings.HasPrefix(proxy.Path, "//") { // It took a malformed URL for a bare host, and added a scheme.
+			return nil, errProxySetting
+		}
+		return proxy, err
+	}
 }
 
 // proxyVariable prefers a name in lower case, even if that variable is empty.

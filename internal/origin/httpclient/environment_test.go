@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // setOnly clears some variables, and then sets those in a text such as "A=b C=d".
@@ -39,6 +41,15 @@ func TestProxiesAreChosenAsInPython(t *testing.T) {
 		if got := New(Config{}).Proxy(&url.URL{Scheme: "https", Host: "hub.invalid"}); got != want {
 			t.Errorf("with %s the proxy is %q", settings, got)
 		}
+	}
+}
+
+func TestAMalformedProxyIsNoOutage(t *testing.T) {
+	setOnly(t, "NO_PROXY", "https_proxy=http://me:se#cret@127.0.0.1:1")
+	hub := &url.URL{Scheme: "https", Host: "hub.invalid"}
+	_, err := New(Config{Hub: hub}).Send(t.Context(), Request{URL: hub})
+	if !errcode.Is(err, errcode.Invalid) || strings.Contains(err.Error(), "cret") {
+		t.Error(err)
 	}
 }
 

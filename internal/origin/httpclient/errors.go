@@ -57,6 +57,9 @@ func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error 
 	if tunnel, ok := errors.AsType[tunnelError](err); ok && tunnel.refusal() {
 		return r.proxyRefused(at, tunnel)
 	}
+	if errors.Is(err, errProxySetting) {
+		return r.Misconfigured("cannot reach %s: %v", at.Host, err)
+	}
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	_, misnamed := errors.AsType[x509.HostnameError](err)
 	if unknown || misnamed {
