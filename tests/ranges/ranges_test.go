@@ -122,13 +122,7 @@ func TestADamagedCopyGivesNoWrongByte(t *testing.T) {
 			if readFirst {
 				c.read(mib, mib+100)
 			}
-			path := s.stored(s.Nodes[0])
-			s.Must(os.Chmod(path, 0o644))
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			s.Must(err)
-			defer file.Close()
-			_, err = file.WriteAt([]byte{^s.content[mib+50]}, mib+50)
-			s.Must(err)
+			s.damage(s.Nodes[0], mib+50)
 			c.read(mib, mib+100)
 			s.expectOneCopyFromTheHub()
 			if log, _ := os.ReadFile(s.Nodes[0].Log); !strings.Contains(string(log), "gone bad") {
@@ -136,6 +130,18 @@ func TestADamagedCopyGivesNoWrongByte(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARangeOfAStoredFileReadsOnlyItsPieces(t *testing.T) {
+	s := newSite(t, 1)
+	c := client{site: s, node: s.Nodes[0], repo: model}
+	before := s.Hub.Sent(cluster.Site)
+	s.damage(c.node, size-1)
+	if c.read(0, mib); s.Hub.Sent(cluster.Site) != before {
+		t.Error("a range at the start had the end repaired")
+	}
+	c.read(0, size)
+	s.expectOneCopyFromTheHub()
 }
 
 func TestADigestIsNoAccessToRanges(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -122,6 +123,16 @@ func (s *site) stored(n *cluster.Node) string {
 		return ""
 	}
 	return paths[0]
+}
+
+// damage changes one byte of a node's sealed copy.
+func (s *site) damage(n *cluster.Node, offset int64) {
+	s.Must(os.Chmod(s.stored(n), 0o644))
+	file, err := os.OpenFile(s.stored(n), os.O_WRONLY, 0)
+	s.Must(err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{^s.content[offset]}, offset)
+	s.Must(err)
 }
 
 func (s *site) expectOneCopyFromTheHub() {

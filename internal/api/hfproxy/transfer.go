@@ -29,7 +29,8 @@ var errBetterWhole = errors.New("the file is better fetched whole")
 // loanName says which requests can share a fetch.
 type loanName struct {
 	source.Location
-	token string
+	token   string
+	doubted bool // as in transfer
 }
 
 // transfer is an exchange that sends a file.
@@ -40,6 +41,8 @@ type transfer struct {
 	entry   source.Entry
 	span    span
 	sent    int64
+	// doubted is set once the stored copy has failed a check.
+	doubted bool
 	// names are those that have lately led to the commit, if that is what the request asks for.
 	commit question
 	names  names
@@ -59,7 +62,7 @@ func (t *transfer) run() error {
 		t.set("Content-Range", fmt.Sprintf("bytes */%d", t.span.size))
 		return refusal{status: http.StatusRequestedRangeNotSatisfiable, message: "the range starts after the end of the file"}
 	}
-	for range maxRepairs + 1 {
+	for range maxRepairs + 2 { // The first failure only has the file opened.
 		err := t.attempt(time.After(t.timing.hop))
 		if errors.Is(err, errSlow) && !t.begun {
 			t.askAgain()
@@ -68,6 +71,7 @@ func (t *transfer) run() error {
 		if !errors.Is(err, storage.ErrChanged) {
 			return err
 		}
+		t.doubted = true
 	}
 	return errcode.New(errcode.Disk, "the node's copy of %s keeps going bad; check its disk, and what else writes to it", t.entry.Path)
 }
@@ -75,7 +79,7 @@ func (t *transfer) run() error {
 // attempt sends the rest of the response. A part of a file that this node lacks comes straight from its holders, and so
 // does any file for which there is no room.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
-	if !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
+	if !t.doubted && !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
 		if err := t.fromHolders(deadline, false); !errors.Is(err, ranges.ErrNoHolder) && !errors.Is(err, errBetterWhole) {
 			return err
 		}
@@ -98,7 +102,7 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 // whole file is worth fetching.
 func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 	n, target, listing, entry, token := t.node, t.target, t.listing, t.entry, t.token()
-	loan, leave := t.remotes.joinAs(api.Caller(t.r.Context()), loanName{listing.Locate(entry), token},
+	loan, leave := t.remotes.joinAs(api.Caller(t.r.Context()), loanName{listing.Locate(entry), token, false},
 		func(ctx context.Context, offer func(*ranges.File)) error {
 			return n.LendRemote(ctx, target, listing, entry, token, offer)
 		})
@@ -137,7 +141,7 @@ func (t *transfer) awaitPart(ready <-chan struct{}) error {
 // fromStore fetches the whole file, and sends the rest of the response. It fails with storage.ErrChanged if the file has gone
 // bad on disk, and fetching it again will repair it.
 func (t *transfer) fromStore(deadline <-chan time.Time) error {
-	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token()}, t.borrow())
+	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token(), t.doubted}, t.borrow())
 	defer leave(linger)
 	// Nothing is sent before the file is sealed, not even its header. Until then a piece rests on the word of whichever
 	// repository supplied it, and anyone can list a digest.
@@ -165,9 +169,12 @@ func (t *transfer) send(file storage.Excerpt) error {
 }
 
 func (t *transfer) borrow() work[storage.Excerpt] {
-	n, target, listing, entry, token := t.node, t.target, t.listing, t.entry, t.token()
+	lend, target, listing, entry, token := t.node.LendUnread, t.target, t.listing, t.entry, t.token()
+	if t.doubted {
+		lend = t.node.Lend
+	}
 	return func(ctx context.Context, offer func(storage.Excerpt)) error {
-		return n.Lend(ctx, target, listing, entry, token, func(file storage.Excerpt) {
+		return lend(ctx, target, listing, entry, token, func(file storage.Excerpt) {
 			offer(file)
 			<-ctx.Done()
 		})

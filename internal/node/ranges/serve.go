@@ -50,6 +50,10 @@ func (s *Service) serveSlowly(link wire.Link, id uint32, answer func() (*wire.Ha
 }
 
 func (s *Service) layer(m *wire.LayerRequest) (*wire.Hashes, error) {
+	// After a crash the bytes are unproven, which the reader makes up for. It cannot tell a record that is of another file.
+	if record, _ := s.cfg.Store.Record(m.Key); !record.Proven && record.SHA256 != m.Key.Digest {
+		return nil, storage.ErrChanged
+	}
 	file, err := s.cfg.Store.Excerpt(m.Key)
 	if err != nil {
 		return nil, err

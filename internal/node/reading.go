@@ -1,0 +1,109 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func newRanges(n *Node) *ranges.Service {
+	return ranges.New(n.loop.Context(), ranges.Config{
+		Self: n.cfg.Listen, Site: n.cfg.Site, Store: n.openFiles.store, Owns: n.listings.Owns,
+		Dial: func(holder wire.Addr) wire.Link { return n.transport.Dial(holder, n.cfg.Site, wire.ForRanges) },
+		Ask:  func(m *wire.FindHolders) { n.loop.Post(func() { n.core.Send(m) }) },
+		Verify: func(ctx context.Context, key source.Key) {
+			n.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
+			_, _ = collectorHost{n}.Verify(ctx, key) // The next reader complains again.
+		},
+		Counted: func(bytes int64) { n.loop.Post(func() { n.counters.received.Site += bytes }) },
+	})
+}
+
+// LendRemote calls use with a file that stays on the other members that have sealed it, and then waits until ctx or the
+// caller's access ends. It fails with ranges.ErrNoHolder if there are none.
+func (n *Node) LendRemote(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string,
+	use func(*ranges.File),
+) error {
+	if entry.Key.ByAddress() { // Without a digest, the site must first compare its copies.
+		return ranges.ErrNoHolder
+	}
+	file, err := n.ranges.Open(ctx, listing, entry)
+	if err != nil {
+		return err
+	}
+	return n.withPermit(ctx, target, listing, token, func(allowed context.Context, permit *listings.Permit) error {
+		if err := permit.Confirm(allowed, func(string) {}); err != nil || allowed.Err() != nil {
+			return cmp.Or(context.Cause(allowed), err)
+		}
+		permit.SaveChosen(ctx, []source.Entry{entry})
+		use(file)
+		<-allowed.Done()
+		return nil
+	})
+}
+
+// LendUnread is Lend, except that it does not open a file that is stored already, since that may read all of it. The excerpt
+// checks whatever is read from it. If that fails, the caller should call Lend.
+func (n *Node) LendUnread(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string,
+	use func(storage.Excerpt),
+) error {
+	store, entries := n.openFiles.store, []source.Entry{entry}
+	record, _ := store.Record(entry.Key)
+	listed := entry.Root == record.Root || entry.Root.IsZero()
+	if !record.Proven || !listed || !target.ID.IsZero() || entry.Key.ByAddress() || !n.listings.Owns(listing.Owner(), entry.Key) {
+		return n.Lend(ctx, target, listing, entry, token, use)
+	}
+	excerpt, err := store.Excerpt(entry.Key)
+	if err != nil {
+		return n.Lend(ctx, target, listing, entry, token, use)
+	}
+	defer excerpt.Close()
+	n.loop.Post(func() { n.wants.reserve(entries, 1) })
+	defer n.loop.Post(func() { n.wants.reserve(entries, -1) })
+	file := listings.File{Location: listing.Locate(entry), Record: record, Pieces: func() ([]manifest.Hash, []source.Owner, error) {
+		return nil, nil, storage.ErrChanged // It has just turned private, and only an open file knows where its pieces came from.
+	}}
+	return n.withPermit(ctx, target, listing, token, func(allowed context.Context, permit *listings.Permit) error {
+		ended := n.meter.Begin(meter.Pull)
+		err := permit.Check(allowed, file, func(string) {})
+		if ended(meter.ResultOf(err)); err != nil {
+			return cmp.Or(context.Cause(allowed), err)
+		}
+		permit.SaveFiles(ctx, map[string]listings.Delivered{entry.Path: {Root: record.Root, ID: record.ID}})
+		_ = store.Touch(ctx, entry.Key) // At worst it is evicted early.
+		use(excerpt)
+		return nil
+	})
+}
+
+// withPermit calls do with a context that ends if the origin takes the caller's access away.
+func (n *Node) withPermit(ctx context.Context, target source.Target, listing source.Listing, token string,
+	do func(context.Context, *listings.Permit) error,
+) error {
+	permit := n.listings.NewPermit(target, listing, token)
+	allowed, err := permit.Begin(ctx, func(string) {})
+	if err != nil {
+		return err
+	}
+	defer permit.Close()
+	return do(allowed, permit)
+}
+
+// Has reports whether a file is sealed on this node.
+func (n *Node) Has(key source.Key) bool {
+	record, _ := n.openFiles.store.Record(key)
+	return record.Sealed
+}
+
+// Fetching reports whether any caller on this node is waiting for all of a file.
+func (n *Node) Fetching(key source.Key) bool {
+	var wanted bool
+	return n.loop.Call(func() { wanted = len(n.wants.byKey[key]) > 0 }) == nil && wanted
+}
