@@ -74,6 +74,8 @@ type Config struct {
 	Carry func(session wire.Link, m wire.Message)
 	// Collect is its other end. It is offered each message from a session, and reports whether it has taken it.
 	Collect func(session wire.Link, m wire.Message) bool
+	// Tunnel, if set, is given each Tunnel from the session with a peer. It must not call back.
+	Tunnel func(peer wire.Addr, event *wire.Tunnel)
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
 	// limit.
 	MaxOpenFiles int
@@ -130,6 +132,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	if cfg.Carry == nil {
 		cfg.Carry = wire.Link.Send
 	}
+	cfg.Site.Carry = cfg.Carry
 	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
 	n.paused = cfg.Paused
@@ -252,7 +255,9 @@ func (n *Node) receiveOnSession(link wire.Link, msg wire.Message) {
 	if link == n.reporter.session {
 		n.noteOrder(msg)
 	}
-	switch {
+	switch event, tunnelled := msg.(*wire.Tunnel); {
+	case tunnelled && n.cfg.Tunnel != nil:
+		n.cfg.Tunnel(n.election.Peer(link), event)
 	case n.cfg.Collect != nil && n.cfg.Collect(link, msg):
 	case link == n.reporter.session:
 		n.receiveFromCoordinator(msg)
