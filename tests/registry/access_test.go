@@ -133,6 +133,10 @@ func TestKnowingADigestIsNotAccess(t *testing.T) {
 	g.pull(ann, n, g.name("lab/copy:v1"))(0, want)
 	g.costs(want.size())
 
+	// An addition of the file would either be open to all, or have an identifier that nobody can pull.
+	g.Must(os.WriteFile(ann.Home+"/added", want["file"], 0o644))
+	g.says(ann.Run(denied, "kettle", "add", "--data", n.Data, "added").Stderr, "--private")
+
 	// Eve has a login for a registry of her own, which is not to be tried at the first.
 	bait := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, _, ok := r.BasicAuth(); !ok {

@@ -129,7 +129,8 @@ func (a *Addition) secrets(files []source.Entry) map[source.Key][]source.Listing
 			case !added, from.Owner() != access.Owner{} && g.ledger.PrivateElsewhere(e.Key, from.Owner()):
 			case !from.Private:
 				public = append(public, key)
-			case len(from.Commits()) > 0 && (e.Key == key || large): // The hub keeps small files in git, under other keys.
+			case len(from.Commits()) == 0 || !from.Commits()[0].Origin().TakesHubToken(): // A pull by identifier brings no other.
+			case e.Key == key || large: // The hub keeps small files in git, under other keys.
 				secrets[key] = append(secrets[key], from)
 			}
 		}
