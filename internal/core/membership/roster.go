@@ -51,6 +51,7 @@ type Roster struct {
 	memos       memos
 	abridgement *abridgement // or nil
 	round       round
+	acquainter  acquainter
 	// abridged is set while the roster is itself an abridged one. Its unnamed members were last heard of at abridgedAt, and
 	// unnamedWaived is their Entry.waived.
 	abridged, unnamedWaived bool
