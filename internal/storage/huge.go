@@ -13,10 +13,11 @@ const minFreeForHuge = 1 << 30
 
 // useHugePages has a new file on tmpfs put in huge pages as it is written.
 func (f *File) useHugePages() {
-	if huge := vfs.NewHugePages(f.data, f.key.Size); huge != nil {
-		if free, _ := f.store.Free(); free >= minFreeForHuge {
-			f.huge = huge
-		}
+	if f.layout.Pieces() == 1 {
+		return
+	}
+	if free, _ := f.store.Free(); free >= minFreeForHuge {
+		f.huge = vfs.NewHugePages(f.data, f.key.Size)
 	}
 }
 

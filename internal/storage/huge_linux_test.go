@@ -11,13 +11,18 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// openHuge returns a file on tmpfs that has its first piece.
-func openHuge(t *testing.T, s sample) *File {
+func dirInMemory(t *testing.T) string {
 	t.Helper()
 	dir, err := os.MkdirTemp("/dev/shm", "kettle") //nolint:usetesting // It has to be on tmpfs.
 	check(t, err)
 	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
-	store := openStore(t, vfs.OS{}, dir)
+	return dir
+}
+
+// openHuge returns a file on tmpfs that has its first piece.
+func openHuge(t *testing.T, s sample) *File {
+	t.Helper()
+	store := openStore(t, vfs.OS{}, dirInMemory(t))
 	if free, _ := store.Free(); free < 2*minFreeForHuge {
 		t.Skip("/dev/shm is too small")
 	}
@@ -48,14 +53,21 @@ func TestHugePagesTakeNoMoreRoomThanTheFileAndChangeNoByte(t *testing.T) {
 	}
 }
 
+// nearlyFull is a filesystem with too little room for huge pages.
+type nearlyFull struct{ vfs.OS }
+
+func (nearlyFull) Free(string) (int64, error) { return minFreeForHuge / 2, nil }
+
 func TestNoMappingOutlastsASealOrAClose(t *testing.T) {
 	s := newSample(8 << 20)
 	sealed, closed := openHuge(t, s), openHuge(t, s)
+	cramped := openFile(t, openStore(t, nearlyFull{}, dirInMemory(t)), s.key)
+	s.finish(t, cramped)
 	s.finish(t, sealed)
 	check(t, closed.Close())
 	mappings, err := os.ReadFile("/proc/self/maps")
 	check(t, err)
-	for _, f := range []*File{sealed, closed} {
+	for _, f := range []*File{sealed, closed, cramped} {
 		if strings.Contains(string(mappings), f.store.content) {
 			t.Errorf("%s is still mapped, and so could never be freed", f.Path())
 		}
