@@ -170,6 +170,8 @@ type Heartbeat struct {
 	Missing []Addr `cbor:"11,keyasint,omitempty"`
 	// Presumed are the seeds that are in the roster only in case the site runs there. They are not known as members.
 	Presumed []Addr `cbor:"12,keyasint,omitempty"`
+	// Stewards are the present ones that can lead groups. Members with links of their own are sent them when they have changed.
+	Stewards []Addr `cbor:"28,keyasint,omitempty"`
 	// Voteless are members that have been added without a vote, or have lost it.
 	Voteless []Addr `cbor:"13,keyasint,omitempty"`
 	// Keepers are those of Joined and Voteless that have kept files, as Report.Keeps says.

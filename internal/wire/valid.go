@@ -30,7 +30,7 @@ func valid(m Message) bool {
 		return all(m.Roster, validAddr) && all(m.Voteless, validAddr) && all(m.Keepers, Keeping.valid) && m.Edition.Away.valid()
 	case *Heartbeat:
 		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) && all(m.Voteless, validAddr) &&
-			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow &&
+			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow && all(m.Stewards, validAddr) &&
 			all(m.Keepers, Keeping.valid) && (m.Edition == nil || m.Edition.Away.valid())
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&

@@ -109,6 +109,8 @@ type Entry struct {
 	standing               standing
 	// steward is set if it is in Roster.stewards.
 	steward bool
+	// stewards are those that it was last told of in its session.
+	stewards []wire.Addr
 	// abridged is set while it has an abridged roster, with this place.
 	abridged bool
 	place    place

@@ -210,3 +210,15 @@ func TestAFullSiteThatHasLostMostOfItsMachinesAdmitsTheirReplacements(t *testing
 	net.pass(grace + settle)
 	net.wantSite(t, "after the grace", upTo(7, 16)...)
 }
+
+func TestASeedSendsNewcomersToLeadersThatAreAlive(t *testing.T) {
+	const door, newcomer = 38, 39
+	net := bootLarge(40, newcomer)
+	net.nodes[door].SetSeeds(net.now, []wire.Addr{net.nodes[door].cfg.Self}, nil)
+	net.kill(upTo(1, smallHead)...)
+	net.pass(settle / 2)
+	net.discover(door, newcomer)
+	if net.pass(time.Second); !net.nodes[newcomer].Leader().IsValid() {
+		t.Errorf("the newcomer has no leader, and says %q", net.nodes[newcomer].Isolated())
+	}
+}

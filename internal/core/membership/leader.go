@@ -142,7 +142,7 @@ func (e *Election) offer(leader wire.Addr) *wire.CoordinatorInfo {
 }
 
 // answer returns what to tell a node that asks whom this one follows. In a crowded site it names a leader: this node if it has
-// room, or its own, or else one of the first in line, in turn.
+// room, or its own, or else each of the stewards in turn.
 func (e *Election) answer() *wire.CoordinatorInfo {
 	if e.search != nil || e.SiteSize() <= e.cfg.crowd() {
 		return e.Info()
@@ -154,7 +154,11 @@ func (e *Election) answer() *wire.CoordinatorInfo {
 	if leader := e.Leader(); leader.IsValid() {
 		return e.offer(leader)
 	}
-	leaders := slices.DeleteFunc(e.likelyStewards(), func(addr wire.Addr) bool {
+	leaders := e.memory.stewards
+	if e.roster != nil {
+		leaders = e.roster.direct
+	}
+	leaders = slices.DeleteFunc(slices.Clone(leaders), func(addr wire.Addr) bool {
 		return addr == e.cfg.Self || addr == e.session.coordinator || e.cfg.isDoor(addr)
 	})
 	if len(leaders) == 0 {
@@ -162,20 +166,6 @@ func (e *Election) answer() *wire.CoordinatorInfo {
 	}
 	e.referrals++
 	return e.offer(leaders[e.referrals%len(leaders)])
-}
-
-// likelyStewards returns the stewards, or on any node but the coordinator, those who would be if all were present.
-func (e *Election) likelyStewards() (addrs []wire.Addr) {
-	if e.roster != nil {
-		for _, m := range e.roster.Stewards() {
-			if !trunk.Carries(m.Link) {
-				addrs = append(addrs, m.Addr)
-			}
-		}
-		return addrs
-	}
-	voters, voteless := e.memory.line.head(e.cfg.stewards(), e.memory.presumed)
-	return append(voters, voteless...)
 }
 
 // Leader returns the node through which this one has its session, if any.

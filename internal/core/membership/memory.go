@@ -77,6 +77,7 @@ type memory struct {
 	line       line        // the roster, as last heard
 	abridged   bool        // as in Record
 	presumed   []wire.Addr // as in wire.Heartbeat
+	stewards   []wire.Addr // likewise
 	informant  wire.Addr   // the coordinator from which it was heard, if any
 	unsaved    int         // as in that one's last wire.Heartbeat
 	tombstones tombstones
@@ -146,6 +147,9 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	}
 	m.informant, m.unsaved = heartbeat.From, heartbeat.Unsaved
 	m.presumed = heartbeat.Presumed
+	if len(heartbeat.Stewards) > 0 {
+		m.stewards = heartbeat.Stewards
+	}
 	for _, addr := range heartbeat.Gone {
 		m.tombstones.add(addr)
 	}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/trunk"
@@ -58,7 +59,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	}
 	r.probes.forget(m.Addr)
 	m.heard, m.unmet, m.apart = now, false, false
-	m.Link, m.progress = link, 0
+	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
 	r.mayBeRunning(m)
@@ -157,6 +158,9 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 	if r.agreed() && r.edition.Number != 0 && m.role != nonVoter {
 		heartbeat.Seed = r.isAgreedSeed(m)
 		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !r.line.awaitsConfirmation(m.Addr), heartbeat.Seed
+	}
+	if !trunk.Carries(m.Link) && !slices.Equal(m.stewards, r.direct) {
+		m.stewards, heartbeat.Stewards = r.direct, r.direct
 	}
 	switch {
 	case r.abridged || !r.isSteward(m):

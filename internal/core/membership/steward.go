@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/trunk"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -15,7 +16,9 @@ import (
 // stewardship is the coordinator's record of its stewards. It is empty in a small site.
 type stewardship struct {
 	// stewards are in order of succession, but for the seeds and those that have joined since the last tick.
-	stewards     []*Entry
+	stewards []*Entry
+	// direct are those that had links of their own at the last briefing, and so can lead groups. It is replaced, and never changed.
+	direct       []wire.Addr
 	nextBriefing time.Time
 	// briefedSize is how many members there were at the last briefing. A rush lasts until some time after many have joined between two,
 	// or the coordinator of a crowd has fallen behind.
@@ -120,6 +123,12 @@ func (r *Roster) briefStewards(now time.Time) {
 	r.briefedSize, r.rush = len(r.members), now.Before(r.rushUntil)
 	if a := r.abridgement; a == nil || a.edition != abridgeEdition(r.edition.Edition) || a.digest != r.line.digest {
 		r.abridgement = r.abridge()
+	}
+	r.direct = nil
+	for _, m := range r.Stewards() {
+		if !trunk.Carries(m.Link) {
+			r.direct = append(r.direct, m.Addr)
+		}
 	}
 	r.beginRound(now)
 	r.acquaint(now)
