@@ -46,6 +46,8 @@ func Crowds(nodes int, costs Processors) []Crowd {
 		}
 		return s
 	}
+	spot := replace(Destroy)
+	spot.Sites[0].Spot = numbers(nodes/5, spot.Sites[0].Nodes)
 	return []Crowd{
 		{"settled", base()},
 		{"cold-start", cold},
@@ -56,6 +58,7 @@ func Crowds(nodes int, costs Processors) []Crowd {
 		{"one-in-twenty-silent", lose(PowerOff, Anyone, nodes/20)},
 		{"most-killed-and-replaced", replace(Kill)},
 		{"most-silent-and-replaced", replace(Destroy)},
+		{"spot-silent-and-replaced", spot},
 	}
 }
 

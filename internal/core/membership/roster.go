@@ -233,6 +233,7 @@ func (r *Roster) tick(now time.Time) {
 	r.noteHandshakes(now)
 	r.noteArrivals(now)
 	r.judgeSilences(now)
+	r.dropSilentTrunks(now)
 	r.waiveChanges(now)
 	r.reviewMinority(now)
 	r.review(now)

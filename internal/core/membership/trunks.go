@@ -42,6 +42,7 @@ func (r *Roster) trunkOver(now time.Time, link wire.Link) *trunk.Trunk {
 
 func (r *Roster) unbundle(now time.Time, t *trunk.Trunk, bundle *wire.Bundle, yield func(wire.Link, wire.Message) bool) {
 	t.Take(bundle)
+	t.Heard = now
 	for _, item := range bundle.Items {
 		session := t.End(item.Channel)
 		join, joins := item.Message.(*wire.Join)
@@ -65,6 +66,17 @@ func (r *Roster) loseTrunk(now time.Time, link wire.Link) {
 		r.trunks = without(r.trunks, t)
 		for _, session := range t.Ends() {
 			r.closed(now, session, wire.Broken)
+		}
+	}
+}
+
+// dropSilentTrunks ends the sessions of the groups whose leaders have vanished. Their own silence would take far longer to notice.
+func (r *Roster) dropSilentTrunks(now time.Time) {
+	for _, t := range slices.Clone(r.trunks) {
+		leader := r.members[t.Link().Peer()]
+		if now.Sub(t.Heard) > vanishTime && (leader == nil || !leader.Present() && now.Sub(leader.heard) > vanishTime) {
+			t.Link().Close()
+			r.loseTrunk(now, t.Link())
 		}
 	}
 }

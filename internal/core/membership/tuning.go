@@ -82,6 +82,8 @@ const (
 	fullGroup, maxGroup = 700, 1024
 	// groupPulse is how often a leader shows its members that it is alive.
 	groupPulse = time.Second
+	// vanishTime is how long a leader's trunk, or the machine of one of its members, may be silent before their sessions are ended.
+	vanishTime = 4 * groupPulse
 	// groupPatience is how long they wait for one that seeks a coordinator, beyond its own timeout.
 	groupPatience = 10 * time.Second
 	// leaderPatience is how long a node that knows of a coordinator looks for a leader, before it joins directly. In a

@@ -7,6 +7,7 @@ package trunk
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -22,6 +23,9 @@ const (
 
 // Trunk is one end.
 type Trunk struct {
+	// Heard is for its owner: when the last bundle came.
+	Heard time.Time
+
 	link wire.Link
 	// ends has, for each open channel, the link that stands for it at this end.
 	ends map[uint64]wire.Link
