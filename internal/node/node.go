@@ -283,6 +283,12 @@ func (n *Node) openInbox() *inbox {
 	return messages
 }
 
+func (n *Node) setSession(peer wire.Addr, link wire.Link) {
+	if ended := n.tunnels.SetSession(peer, link); ended != nil {
+		n.courier.Ended(ended)
+	}
+}
+
 // startCore builds the core from the parts, and gives it to those that call it.
 func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 	cfg, client := n.cfg, n.origin
@@ -321,7 +327,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
-			MaxMembers: descriptors.Members(), Session: n.tunnels.SetSession,
+			MaxMembers: descriptors.Members(), Session: n.setSession,
 			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,

@@ -56,6 +56,8 @@ type Courier struct {
 	packed map[identity]*load
 	// replies has a channel for each part that is awaited.
 	replies map[exchange]chan []byte
+	// opening has the parcels whose contents are being fetched.
+	opening map[*opening]struct{}
 }
 
 // load is some contents that the node has, or is getting.
@@ -81,6 +83,7 @@ func New(ctx context.Context, cfg Config) *Courier {
 		cfg: cfg, ctx: ctx, started: make(chan struct{}),
 		waiting: semaphore.NewWeighted(maxWaiting), fetching: semaphore.NewWeighted(maxFetching),
 		loads: map[manifest.Hash]*load{}, packed: map[identity]*load{}, replies: map[exchange]chan []byte{},
+		opening: map[*opening]struct{}{},
 	}
 }
 

@@ -188,3 +188,20 @@ func TestAParcelThatNobodySuppliesEndsTheSession(t *testing.T) {
 		t.Errorf("hung up: %v; delivered: %v", n.hungUp, n.delivered)
 	}
 }
+
+func TestAParcelOfAnEndedSessionHoldsUpNoLaterOne(t *testing.T) {
+	answer := &wire.Answer{Listing: listing(100)}
+	nodes := run(t, 3, map[int]fault{0: silent}, func(nodes []*node) {
+		lost := connect(nodes[0], nodes[2], wire.ForSite)
+		nodes[0].Send(lost, answer)
+		synctest.Wait()
+		nodes[2].Ended(lost.back)
+		nodes[1].Send(connect(nodes[1], nodes[2], wire.ForSite), answer)
+		if synctest.Wait(); len(nodes[2].delivered) != 1 {
+			t.Error("the next coordinator's answer has to wait")
+		}
+	})
+	if n := nodes[2]; n.hungUp || len(n.delivered) != 1 {
+		t.Errorf("hung up: %v; delivered %d", n.hungUp, len(n.delivered))
+	}
+}

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"context"
 	"crypto/sha256"
 	"time"
 
@@ -17,6 +18,12 @@ type exchange struct {
 	digest manifest.Hash
 }
 
+// opening is the work on one parcel.
+type opening struct {
+	session wire.Link
+	abandon context.CancelFunc
+}
+
 // Received takes a message from any link, and reports whether it was for the courier.
 func (c *Courier) Received(link wire.Link, m wire.Message) bool {
 	purpose := link.Purpose()
@@ -25,7 +32,7 @@ func (c *Courier) Received(link wire.Link, m wire.Message) bool {
 	}
 	switch m := m.(type) {
 	case *wire.Parcel:
-		c.admit(link, m, func() { c.open(link, m) })
+		c.begin(link, m)
 	case *wire.PartRequest:
 		c.admit(link, m, func() { c.supply(link, m) })
 	case *wire.Part:
@@ -38,8 +45,37 @@ func (c *Courier) Received(link wire.Link, m wire.Message) bool {
 	return true
 }
 
+func (c *Courier) begin(session wire.Link, p *wire.Parcel) {
+	ctx, abandon := context.WithCancel(c.ctx)
+	o := &opening{session, abandon}
+	c.mu.Lock()
+	c.opening[o] = struct{}{}
+	c.mu.Unlock()
+	c.admit(session, p, func() {
+		c.open(ctx, session, p)
+		abandon()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.opening, o)
+	})
+}
+
+// Ended abandons the parcels of a session. Their holders may all be waiting for a coordinator that is lost, and the next
+// session's parcels would wait behind them. A link to a leader goes on to carry that session.
+func (c *Courier) Ended(session wire.Link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for o := range c.opening {
+		if o.session == session {
+			o.abandon()
+			delete(c.opening, o)
+		}
+	}
+}
+
 // Closed takes the end of any link.
 func (c *Courier) Closed(link wire.Link) {
+	c.Ended(link)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for x, reply := range c.replies {
@@ -70,8 +106,11 @@ func (c *Courier) admit(link wire.Link, m wire.Message, job func()) {
 }
 
 // open delivers a parcel's message. If it cannot, it ends the session, since the next one asks every question again.
-func (c *Courier) open(session wire.Link, p *wire.Parcel) {
-	contents := c.obtain(session, p)
+func (c *Courier) open(ctx context.Context, session wire.Link, p *wire.Parcel) {
+	contents := c.obtain(ctx, session, p)
+	if ctx.Err() != nil {
+		return
+	}
 	if contents == nil {
 		c.cfg.Post(session.Close)
 		return
@@ -80,7 +119,7 @@ func (c *Courier) open(session wire.Link, p *wire.Parcel) {
 }
 
 // obtain returns a parcel's contents, or nil. Parcels with one digest share a fetch, and take turns if that fails.
-func (c *Courier) obtain(session wire.Link, p *wire.Parcel) *wire.Contents {
+func (c *Courier) obtain(ctx context.Context, session wire.Link, p *wire.Parcel) *wire.Contents {
 	for {
 		c.mu.Lock()
 		l, begun := c.loads[p.Digest]
@@ -91,9 +130,9 @@ func (c *Courier) obtain(session wire.Link, p *wire.Parcel) *wire.Contents {
 		l.used = time.Now()
 		c.mu.Unlock()
 		if !begun {
-			c.finish(l, c.fetch(l, session, p))
+			c.finish(l, c.fetch(ctx, l, session, p))
 		}
-		if <-l.done; l.contents != nil || !begun {
+		if <-l.done; l.contents != nil || !begun || ctx.Err() != nil {
 			return l.contents
 		}
 	}
@@ -113,27 +152,27 @@ func (c *Courier) finish(l *load, contents *wire.Contents) {
 }
 
 // fetch asks each holder in turn. The session comes last, for a node that can reach nobody else.
-func (c *Courier) fetch(l *load, session wire.Link, p *wire.Parcel) *wire.Contents {
-	if c.fetching.Acquire(c.ctx, int64(p.Size)) != nil {
+func (c *Courier) fetch(ctx context.Context, l *load, session wire.Link, p *wire.Parcel) *wire.Contents {
+	if c.fetching.Acquire(ctx, int64(p.Size)) != nil {
 		return nil
 	}
 	defer c.fetching.Release(int64(p.Size))
 	<-c.started
 	for _, holder := range p.Holders {
 		link := c.dialer.Dial(holder, c.cfg.Site, wire.ForParcels)
-		contents := c.fetchFrom(link, l, p.Size, stallTime)
-		if link.Close(); contents != nil {
+		contents := c.fetchFrom(ctx, link, l, p.Size, stallTime)
+		if link.Close(); contents != nil || ctx.Err() != nil {
 			return contents
 		}
 	}
-	return c.fetchFrom(session, l, p.Size, keepFor)
+	return c.fetchFrom(ctx, session, l, p.Size, keepFor)
 }
 
 // fetchFrom returns the contents that one node supplies, or nil if it stalls or they are wrong.
-func (c *Courier) fetchFrom(link wire.Link, l *load, size int, patience time.Duration) *wire.Contents {
+func (c *Courier) fetchFrom(ctx context.Context, link wire.Link, l *load, size int, patience time.Duration) *wire.Contents {
 	frame := make([]byte, 0, size)
 	for len(frame) < size {
-		part := c.ask(exchange{link, l.digest}, len(frame), patience)
+		part := c.ask(ctx, exchange{link, l.digest}, len(frame), patience)
 		if len(part) == 0 {
 			return nil
 		}
@@ -152,7 +191,7 @@ func (c *Courier) fetchFrom(link wire.Link, l *load, size int, patience time.Dur
 }
 
 // ask returns the next part, or nothing.
-func (c *Courier) ask(x exchange, offset int, patience time.Duration) (part []byte) {
+func (c *Courier) ask(ctx context.Context, x exchange, offset int, patience time.Duration) (part []byte) {
 	reply := make(chan []byte, 1)
 	c.mu.Lock()
 	c.replies[x] = reply
@@ -161,7 +200,7 @@ func (c *Courier) ask(x exchange, offset int, patience time.Duration) (part []by
 	select {
 	case part = <-reply:
 	case <-time.After(patience):
-	case <-c.ctx.Done():
+	case <-ctx.Done():
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

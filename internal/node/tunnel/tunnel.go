@@ -63,11 +63,12 @@ func New(cfg Config) *Tunnels {
 // carries reports whether links of some purpose run inside sessions.
 func carries(purpose wire.Purpose) bool { return purpose == wire.ForNames || purpose == wire.ForTable }
 
-// SetSession ends the session with a peer, and starts the next unless its link is nil.
-func (t *Tunnels) SetSession(peer wire.Addr, next wire.Link) {
+// SetSession ends the session with a peer, and starts the next unless its link is nil. It returns the former's link, or nil.
+func (t *Tunnels) SetSession(peer wire.Addr, next wire.Link) (ended wire.Link) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.sessions[peer]; s != nil {
+		ended = s.link
 		for _, l := range s.links {
 			l.end()
 		}
@@ -75,6 +76,7 @@ func (t *Tunnels) SetSession(peer wire.Addr, next wire.Link) {
 	if delete(t.sessions, peer); next != nil {
 		t.sessions[peer] = &session{link: next, peer: peer, links: map[uint64]*link{}}
 	}
+	return ended
 }
 
 // Dial opens a link inside the session with a peer. It returns nil if there is none.
