@@ -222,3 +222,12 @@ func TestASeedSendsNewcomersToLeadersThatAreAlive(t *testing.T) {
 		t.Errorf("the newcomer has no leader, and says %q", net.nodes[newcomer].Isolated())
 	}
 }
+
+func TestTheSessionsOfAGroupEndSoonAfterItVanishesWithItsLeader(t *testing.T) {
+	net := bootLarge(40)
+	member := net.nodes[39]
+	net.vanish(39, slices.IndexFunc(net.nodes, func(n *node) bool { return n.cfg.Self == member.Leader() }))
+	if net.pass(settle / 2); net.nodes[0].Roster().Member(member.cfg.Self).Link != nil {
+		t.Error("the member still has a session")
+	}
+}
