@@ -75,6 +75,20 @@ func TestPublishingGoesOnUnderACoordinatorThatCannotDial(t *testing.T) {
 	f.expect(rest[1], "team/policy", "two")
 }
 
+func TestACoordinatorThatCannotDialHasALostCopyReplaced(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	f := start(t, 4, 0, "--namespace", "team")
+	mute, rest := f.here[0], f.here[1:]
+	f.kettle(0, mute, "drain") // So it is no keeper itself.
+	ip := netip.MustParseAddrPort(mute.Listen).Addr()
+	command(t, "nft", fmt.Sprintf("add rule ip split in ip saddr %[1]s ip daddr != %[1]s tcp flags == syn drop", ip))
+	id := f.publish(rest[0], "one", "team/policy@v1")
+	rest[0].Kill()
+	f.awaitTwo(id, rest[1:])
+}
+
 func TestBothSidesOfASplitPublishOneTag(t *testing.T) {
 	if !isolate(t) {
 		return

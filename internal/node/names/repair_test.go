@@ -17,7 +17,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // crowded returns a site in which only the first two machines and the last can take a copy, and the last looks worst.
@@ -443,25 +442,4 @@ func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
 			t.Errorf("the keepers are %v", addrsOf(keepers))
 		}
 	})
-}
-
-func TestACoordinatorThatCannotDialHasALostCopyReplaced(t *testing.T) {
-	var bug error
-	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(t)
-		site := f.addSite("here", 4)
-		site[0].mute.Store(true)
-		site[0].hidden = true
-		f.boot(site...)
-		f.mustPublish(site[1], "v1")
-		f.kill(site[1])
-		f.agree(site, site[0], site[2], site[3])
-		if time.Sleep(5 * time.Minute); len(keepersOf(site)) < registry.Copies {
-			bug = errors.New("the release still has one keeper")
-			if len(site[2].warnings()) == 0 && len(site[3].warnings()) == 0 {
-				t.Error("no member warns")
-			}
-		}
-	})
-	knownissue.Expect(t, bug)
 }
