@@ -18,7 +18,7 @@ type rosterFile struct {
 	loop          *loop.Queue
 	cfg           Config
 	saver         loop.Saver[membership.Record]
-	acquaintances loop.Saver[[]wire.Addr]
+	acquaintances loop.Saver[wire.PackedAddrs]
 	// remembered is [core.Node.Remembered]. Failing is set if the last write has failed.
 	remembered func(serial uint64)
 	failing    bool
@@ -81,7 +81,7 @@ func (r *rosterFile) Remember(record membership.Record) (done bool) {
 }
 
 // readAcquaintances returns none without a roster, since the machine may have moved to another site.
-func (r *rosterFile) readAcquaintances(roster membership.Record) []wire.Addr {
+func (r *rosterFile) readAcquaintances(roster membership.Record) wire.PackedAddrs {
 	if len(roster.Members) == 0 {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (r *rosterFile) readAcquaintances(roster membership.Record) []wire.Addr {
 	return addrs
 }
 
-func (r *rosterFile) keepAcquaintances(addrs []wire.Addr) {
+func (r *rosterFile) keepAcquaintances(addrs wire.PackedAddrs) {
 	r.acquaintances.Save(r.loop, addrs, state.Acquaintances(r.cfg.Data).Save, func(err error) {
 		r.cfg.Log.Warn("cannot save the addresses of the site's machines; they are needed only if most are lost", "error", err)
 	})

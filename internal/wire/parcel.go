@@ -115,7 +115,7 @@ type Contents struct {
 	Records [][]byte `cbor:"4,keyasint,omitempty"`
 	Frame   []byte   `cbor:"5,keyasint,omitempty"`
 	// Members are those of Acquaintances.
-	Members []Addr `cbor:"6,keyasint,omitempty"`
+	Members PackedAddrs `cbor:"6,keyasint,omitempty"`
 }
 
 // ContentsOf returns those of a message, without copying them, or nil.
@@ -142,7 +142,7 @@ func (c Contents) fill(l *source.Listing) { l.Files, l.Unfit, l.Info = c.Files, 
 
 func (c Contents) valid() bool {
 	return validListing(&source.Listing{Files: c.Files, Unfit: c.Unfit, Info: c.Info}) &&
-		all(c.Records, func(record []byte) bool { return len(record) <= MaxRecord }) && all(c.Members, validAddr)
+		all(c.Records, func(record []byte) bool { return len(record) <= MaxRecord })
 }
 
 // PartRequest asks for the next part of a parcel's contents.

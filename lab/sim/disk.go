@@ -28,7 +28,7 @@ type disk struct {
 	loans    []core.Loan
 	paused   *wire.ReplicateBudget
 
-	acquaintances []wire.Addr
+	acquaintances wire.PackedAddrs
 	listings      map[wire.Question]*source.Listing
 }
 

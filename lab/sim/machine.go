@@ -167,7 +167,7 @@ func (m *machine) boot() {
 	if m.rack != nil {
 		cfg.Site.Rack = m.rack.name
 	}
-	cfg.Site.Acquaintances, cfg.Site.KeepAcquaintances = m.disk.acquaintances, func(addrs []wire.Addr) { m.disk.acquaintances = addrs }
+	cfg.Site.Acquaintances, cfg.Site.KeepAcquaintances = m.disk.acquaintances, func(addrs wire.PackedAddrs) { m.disk.acquaintances = addrs }
 	cfg.InventoryPage = w.InventoryPage
 	cfg.Paused, cfg.KeepPaused = m.disk.paused, func(record *wire.ReplicateBudget) { m.disk.paused = record }
 	for _, other := range w.sites {

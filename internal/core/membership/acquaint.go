@@ -37,17 +37,14 @@ func (r *Roster) acquaint(now time.Time) {
 		}
 	}
 	if waiting && left == maxAcquainted && now.Sub(a.listedAt) > r.interval() {
-		a.list, a.listedAt = &wire.Acquaintances{Contents: &wire.Contents{Members: r.line.addrs()}}, now
+		a.list, a.listedAt = &wire.Acquaintances{Contents: &wire.Contents{Members: wire.PackAddrs(r.line.addrs())}}, now
 	}
 }
 
 // unnamed returns where to look for the members that an abridged roster does not name.
 func (r *Roster) unnamed() []wire.Addr {
-	if !r.abridged {
-		return nil
-	}
 	if r.acquainter.sought == nil {
-		r.acquainter.sought = r.cfg.nearestFirst(r.cfg.Acquaintances)
+		r.acquainter.sought = r.cfg.nearestFirst(r.cfg.Acquaintances.Unpack())
 	}
 	return r.acquainter.sought
 }

@@ -126,7 +126,7 @@ func (r *Roster) probeAbsent(now time.Time) {
 	r.probeInTurn(now, r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())])
 	r.probeInTurn(now, r.cfg.Contacts)
 	if r.edition.Away.Unnamed {
-		r.probeInTurn(now, r.cfg.Acquaintances)
+		r.probeInTurn(now, r.unnamed())
 	}
 	if len(r.unprobed) > defaultHead { // So many are not sorted again until they have had their turns. A rival cannot wait for that.
 		r.probeInTurn(now, []wire.Addr{r.predecessor})
@@ -179,7 +179,10 @@ func (r *Roster) absent(now time.Time) []wire.Addr {
 			}
 		}
 	}
-	return slices.DeleteFunc(append(sought, r.unnamed()...), func(addr wire.Addr) bool { return !r.isSought(addr) })
+	if r.abridged {
+		sought = append(sought, r.unnamed()...)
+	}
+	return slices.DeleteFunc(sought, func(addr wire.Addr) bool { return !r.isSought(addr) })
 }
 
 // probe probes one address. The more members are absent, the less often each is probed.

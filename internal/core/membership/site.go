@@ -76,8 +76,8 @@ type Config struct {
 	// A simulation makes it small, and it is then also the size of a crowd, so that a dozen nodes act as thousands do.
 	Head int
 	// Acquaintances are the members of a large site as of some time after this node joined it. KeepAcquaintances, if set, saves them.
-	Acquaintances     []wire.Addr
-	KeepAcquaintances func([]wire.Addr)
+	Acquaintances     wire.PackedAddrs
+	KeepAcquaintances func(wire.PackedAddrs)
 	// Carry sends a long message on a session. Unset, it is sent like any other.
 	Carry func(session wire.Link, m wire.Message)
 	// Session, if set, is told of each session that begins, at either end, and with a nil link of each that ends. It must not call back.

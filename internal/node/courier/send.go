@@ -21,11 +21,10 @@ const (
 
 // identity tells contents apart by where they are in memory. They are never changed once they have been sent.
 type identity struct {
-	files       span[source.Entry]
-	unfit       span[source.Unfit]
-	records     span[[]byte]
-	members     span[wire.Addr]
-	info, frame span[byte]
+	files                span[source.Entry]
+	unfit                span[source.Unfit]
+	records              span[[]byte]
+	members, info, frame span[byte]
 }
 
 type span[T any] struct {
