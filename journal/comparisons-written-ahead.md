@@ -28,6 +28,16 @@ The two recorded seeds that had failed, and a new one, then held in one run each
 Such a download is the other read outside the leases, and had the same two faults: a minority began one, and a paused coordinator's own was begun again by its successor. The witnesses now also remember who last
 began one. Waiting for every silent member after a takeover would have needed no record, but a large site always has some. The price is a wait of up to `--dead-after` if that one member is silent, even if it had finished.
 
+I took that for the whole cure. An independent test of six machines, with a fault of 6 s in mid-download, showed that a download which *ended* during the fault was made again by those who had not heard its answer.
+A node now keeps that answer, and a coordinator asks the last downloader for it before it lets a member that has waited over a second begin. Copies, one run each:
+
+| Fault | Written ahead | And the last downloader is asked |
+|---|---|---|
+| The coordinator downloads, and is paused | 1.00 | 1.00 |
+| The same, cut off | 2.00 | 1.00 |
+| Another member downloads; the coordinator, which also pulls, is paused or cut off | 2.00 | 1.00 |
+| The downloader is paused for longer than `--dead-after` | 3.00 | 2.00 |
+
 ## Left
 
 - A lease and a comparison do not know of each other. One recorded run had both fetch a file of 26 bytes, a tenth of a second apart, just after a takeover.

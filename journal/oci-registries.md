@@ -43,5 +43,8 @@ One machine, distribution 2.8.2 on loopback, tmpfs, 8 cores of a busy host, thre
 
 \* On a daemon that had only just started, which alone made the first row 0.55 s.
 
+Twelve daemons on those cores, at a load of 200, one run each: `prefetch` of the 1 MiB took 0.4 s and 9 requests, of 300 small files 3.5 s and 304, and of 256 MiB 4.7 s, 198 and 1.00 copies.
+`path` and `run` then took 0.05 to 0.4 s. With `--interval 1s`, `watch` printed a pushed 128 MiB after 0.7 and 1.3 s, and `keep` had it on all twelve after 1.1 and 1.3 s.
+
 A machine whose site has the files makes four requests. A layer that was collected in mid-pull was first noticed only by the renewal of access after 30 s; reporting it as *changed* brought that test to 3 s.
 It still takes 43 s if the registry redirects to a store that then says 404.

@@ -65,6 +65,8 @@ type Lookup struct {
 	Begun bool `cbor:"3,keyasint,omitzero"`
 	// Download lets an agent download a URL's file, as it has asked to.
 	Download bool `cbor:"5,keyasint,omitzero"`
+	// Within, if set, asks a member only for the answer of a download that it has finished within that time.
+	Within time.Duration `cbor:"9,keyasint,omitzero"`
 	// Again is set if the coordinator has had no room for the question before.
 	Again bool `cbor:"4,keyasint,omitzero"`
 }
@@ -185,6 +187,8 @@ type LookupProgress struct {
 	Question Question `cbor:"1,keyasint"`
 	// Download is set if the lookup can get no further without downloading the file. The agent waits for leave to do so.
 	Download bool `cbor:"2,keyasint,omitzero"`
+	// Waited is set with Download. It is how long the member has had the question, under any coordinator.
+	Waited time.Duration `cbor:"9,keyasint,omitzero"`
 }
 
 // Correction tells a member what its hub has just said of a revision, so that the member can forget a false file list

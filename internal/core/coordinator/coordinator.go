@@ -193,7 +193,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.urgent = true
 	case *wire.LookupProgress:
 		if m.Download {
-			c.askToDownload(now, download{from.Addr, m.Question})
+			c.askToDownload(now, download{from.Addr, m.Question, m.Waited})
 		} else {
 			c.lookups.Progressed(now, from.Addr, m.Question)
 		}

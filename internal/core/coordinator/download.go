@@ -19,12 +19,13 @@ const maxDownloads = 1 << 12
 type download struct {
 	member   wire.Addr
 	question wire.Question
+	waited   time.Duration
 }
 
 func (c *Coordinator) askToDownload(now time.Time, d download) {
 	if len(c.downloads) == maxDownloads {
 		c.lookups.PutOffDownload(now, d.member, d.question, "too many downloads are about to begin")
-	} else if !slices.Contains(c.downloads, d) {
+	} else {
 		c.downloads = append(c.downloads, d)
 	}
 	c.answerDownloads(now)
@@ -36,20 +37,25 @@ func (c *Coordinator) answerDownloads(now time.Time) {
 			c.lookups.PutOffDownload(now, d.member, d.question, blocked)
 			return true
 		}
-		noted, taken := c.comparisons.NoteDownload(now, d.question.Target.URL, numberOf(d.member), c.mayBeAtWork, c.routeOf(now, d.member, nil))
+		rather := func(last uint64, inherited bool) bool { return c.turnToLastDownloader(now, d, last, inherited) }
+		noted, taken := c.comparisons.NoteDownload(now, d.question.Target.URL, numberOf(d.member), rather, c.routeOf(now, d.member, nil))
 		if noted {
 			c.lookups.WouldDownload(now, d.member, d.question)
-		} else if taken {
-			c.lookups.PutOffDownload(now, d.member, d.question, "a machine that does not answer may be downloading it; waiting until that is back or given up")
 		}
 		return noted || taken
 	})
 }
 
-// mayBeAtWork reports whether the member with some number is silent, and may be running.
-func (c *Coordinator) mayBeAtWork(number uint64) bool {
+// turnToLastDownloader reports whether a download has been put off, because the member that last began one may still be at it, or may
+// have finished it while either of them was out of touch.
+func (c *Coordinator) turnToLastDownloader(now time.Time, d download, last uint64, inherited bool) bool {
 	for m := range c.roster.All() {
-		if m.OutOfTouch() && numberOf(m.Addr) == number {
+		switch {
+		case numberOf(m.Addr) != last:
+		case m.Present():
+			return c.lookups.Consult(now, d.member, d.question, m.Addr, d.waited)
+		case inherited && m.OutOfTouch():
+			c.lookups.PutOffDownload(now, d.member, d.question, m.Addr.String()+" does not answer, and may be downloading it; waiting until it is back or given up")
 			return true
 		}
 	}

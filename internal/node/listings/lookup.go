@@ -72,7 +72,10 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		return
 	}
 	open := r.questions[q]
-	if open == nil {
+	if m.Within > 0 && (open == nil || !open.busy) {
+		r.reply(order{m.Stamp, time.Now()}, r.lastDownload(q, m.Within))
+		return
+	} else if open == nil {
 		return
 	}
 	if open.order = (order{m.Stamp, time.Now()}); open.busy {
@@ -107,6 +110,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			r.lookups--
 			if r.host.Downloaded(downloaded); len(downloaded) > 0 {
 				open.downloaded = answer
+				r.downloads = append(r.downloads[max(len(r.downloads)+1-maxDetached, 0):], answer)
 			}
 			if correction != nil {
 				if age(answer.Asked) < staleOnArrival { // Otherwise the branch may have moved, and been remembered so.
@@ -236,8 +240,20 @@ func (r *resolver) pursueLeave(q wire.Question, open *question, granted bool) {
 		close(open.leave)
 		open.leave = nil
 	} else if open.leave != nil {
-		r.core.Send(&wire.LookupProgress{Question: q, Download: true})
+		r.core.Send(&wire.LookupProgress{Question: q, Download: true, Waited: age(open.opened)})
 	}
+}
+
+// lastDownload returns the answer of a question's download that has ended lately, or else a problem that has another member try.
+func (r *resolver) lastDownload(q wire.Question, within time.Duration) *wire.Answer {
+	for _, answer := range slices.Backward(r.downloads) {
+		if answer.Question == q && age(answer.Asked.Add(answer.Lasted)) < within {
+			return answer
+		}
+	}
+	why := errcode.New(errcode.Unavailable, "the server gives no ETag, so one machine is downloading the file again")
+	why.Exhausted = true // It is no outage.
+	return &wire.Answer{Question: q, Problem: why, Asked: time.Now()}
 }
 
 // known returns the latest listing that this node has read of a question's repository with its token, or nil.

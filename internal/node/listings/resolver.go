@@ -47,14 +47,17 @@ type resolver struct {
 	// storeProbes are under way too. They are counted apart, so that a silent store keeps nobody from the hub.
 	storeProbes int
 	// lookups counts this node's own lookups that are under way, and read has what the latest ones read from the hub.
-	lookups     int
-	read        []readListing
+	lookups int
+	read    []readListing
+	// downloads are the latest answers for which it has read a whole file.
+	downloads   []*wire.Answer
 	corrections int // waiting their turn
 }
 
 // question is a lookup that is under way, with the local callers who wait for its answer.
 type question struct {
 	token  string
+	opened time.Time
 	askers []*asker
 	busy   bool // this node is asking the origin
 	// waiting is the last reason that the coordinator has given. It does not repeat that for a caller who joins later.
@@ -88,7 +91,7 @@ func (a *asker) give(answer *wire.Answer) {
 func (r *resolver) ask(q wire.Question, token string, a *asker) {
 	if r.questions[q] == nil {
 		ctx, cancel := context.WithCancel(r.loop.Context())
-		r.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
+		r.questions[q] = &question{token: token, opened: time.Now(), ctx: ctx, cancel: cancel}
 	}
 	a.waiting = r.questions[q].waiting
 	r.questions[q].askers = append(r.questions[q].askers, a)

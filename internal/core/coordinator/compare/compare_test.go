@@ -177,7 +177,7 @@ func TestOnlyADownloadThatAnotherCoordinatorAllowedIsWaitedFor(t *testing.T) {
 	s := newSite(t, 1)
 	begins := func(member, silent uint64) bool {
 		for {
-			noted, taken := s.table.NoteDownload(s.now, "url", member, func(m uint64) bool { return m == silent }, s.route)
+			noted, taken := s.table.NoteDownload(s.now, "url", member, func(m uint64, inherited bool) bool { return inherited && m == silent }, s.route)
 			if noted || taken {
 				return noted
 			}

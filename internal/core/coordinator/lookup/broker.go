@@ -106,6 +106,8 @@ type query struct {
 
 	// downloader is the agent that is known to be reading a URL's file.
 	downloader wire.Addr
+	// consulted is set, until the wait ends, once an earlier downloader has been asked for its answer.
+	consulted bool
 
 	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
@@ -557,7 +559,7 @@ func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
 	q.makeLate(q.agents...)
 	q.waiting = nil
 	q.agents = nil
-	q.downloader = wire.Addr{}
+	q.downloader, q.consulted = wire.Addr{}, false
 	q.hedgeAt = time.Time{}
 	q.nextRecall = time.Time{}
 	b.keep(q)

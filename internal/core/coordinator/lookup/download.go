@@ -35,6 +35,19 @@ func (b *Broker) PutOffDownload(now time.Time, from wire.Addr, question wire.Que
 	}
 }
 
+// Consult has the member that last downloaded a file answer in place of an agent that would do so again, if it has finished while
+// the agent waited. It reports whether it has asked. That is done once, and only after a wait that may have spanned a takeover.
+func (b *Broker) Consult(now time.Time, agent wire.Addr, question wire.Question, last wire.Addr, waited time.Duration) bool {
+	q := b.find(agent, question)
+	if q == nil || q.consulted || waited < sessionPatience || !slices.Equal(q.agents, []wire.Addr{agent}) {
+		return false
+	}
+	q.dismiss(agent)
+	q.agents, q.consulted = append(q.agents, last), true
+	b.sendAgent(now, q, last, &wire.Lookup{Question: question, Within: waited})
+	return true
+}
+
 // WouldDownload takes a member's request to download a question's file. It is granted to one agent at a time.
 func (b *Broker) WouldDownload(now time.Time, from wire.Addr, question wire.Question) {
 	q := b.find(from, question)

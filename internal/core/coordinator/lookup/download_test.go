@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -60,6 +61,27 @@ func TestOnlyThePresentAgentMayDownload(t *testing.T) {
 		orders := wiretest.Take[wire.Lookup](s.links[member])
 		if granted := len(orders) == 1 && orders[0].Download; granted != (member == agent) {
 			t.Errorf("%s was sent %+v", member, orders)
+		}
+	}
+}
+
+func TestAnAskerThatHasWaitedLongGetsTheLastDownloadersAnswerIfThereIsOne(t *testing.T) {
+	for _, has := range []bool{true, false} {
+		s, asker, last := newSite(), wiretest.Addr(0), wiretest.Addr(1)
+		s.ask(download, 0)
+		s.agents()
+		if s.Consult(s.now, asker, download, last, time.Millisecond) || !s.Consult(s.now, asker, download, last, time.Minute) {
+			t.Fatal("it is not the length of the wait that decides")
+		}
+		answer := &wire.Answer{Question: download, Stamp: wiretest.Take[wire.Lookup](s.links[last])[0].Stamp}
+		if answer.Problem = (&errcode.Error{Kind: errcode.Unavailable, Exhausted: true}); has {
+			answer.Listing, answer.Problem = &source.Listing{URL: download.Target.URL}, nil
+		}
+		s.Answered(s.now, last, answer)
+		listed := wiretest.Take[wire.Answer](s.links[asker])[0].Listing != nil
+		sentAgain := s.passUntil(time.Second, func() bool { return len(s.agents()) > 0 })
+		if listed != has || sentAgain == has || s.Consult(s.now, asker, download, last, time.Minute) {
+			t.Errorf("with an answer %v, the asker got a listing %v, and was sent again %v", has, listed, sentAgain)
 		}
 	}
 }
