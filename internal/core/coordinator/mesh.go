@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func needsGateway(h *availability.Holding) bool {
 		if up := g.Member.Uplink; !up.Slow && !up.Choked && g.Held().Count()+farBehind > h.Held().Count() {
 			sound++
 		}
-		if sound == gatewaysPerRack {
+		if sound == int(swarm.K("gw", gatewaysPerRack)) {
 			return false
 		}
 	}
@@ -106,6 +107,12 @@ func (w *meeting) appoint(h *availability.Holding, intro *wire.Introduce) {
 	h.Appoint()
 	w.appointed = append(w.appointed, h.Want.Release)
 	intro.Gateway = true
+	if k := int(swarm.K("direct", 0)); k > 0 && len(h.File().Tally().Sealed) <= 4 {
+		if m := w.draw(h.File().Tally().Sealed, func(o *availability.Holding) bool { return !w.inside(o) && o.Member.Neighbours < k }); m != nil {
+			m.Neighbours++
+			intro.Partners = append(intro.Partners, m.Addr)
+		}
+	}
 	intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
 	w.addPartners(h, intro)
 }

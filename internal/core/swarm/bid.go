@@ -117,7 +117,7 @@ func (s *Swarm) promised(f *file) (pieces, bids []int) {
 		}
 	}
 	for _, b := range s.bids {
-		if b.file == f && b.won {
+		if b.file == f && b.won && K("renew", 0) == 0 {
 			pieces = append(pieces, b.piece)
 		} else if b.file == f {
 			bids = append(bids, b.piece)
@@ -137,6 +137,16 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	if v.serial, v.heard = m.Serial, m.Heard; v.serial != v.answered {
 		s.promiseAgain(f, false)
 	}
+	defer func() {
+		for i := range v.promises {
+			p := &v.promises[i]
+			firm := slices.Contains(m.Pieces, p.piece)
+			if firm && !p.firm && K("renew", 0) > 0 {
+				p.since = s.now
+			}
+			p.firm = firm
+		}
+	}()
 	for _, piece := range s.renewPromises(v, slices.Concat(m.Pieces, m.Bids)) {
 		if n.slow {
 			return
@@ -162,7 +172,7 @@ func (s *Swarm) renewPromises(v *view, pieces []int) (fresh []int) {
 	})
 	for _, piece := range pieces {
 		if !slices.ContainsFunc(v.promises, func(p promise) bool { return p.piece == piece }) {
-			v.promises = append(v.promises, promise{piece, s.now})
+			v.promises = append(v.promises, promise{piece, false, s.now})
 			v.file.noteAbroad(piece)
 			fresh = append(fresh, piece)
 		}

@@ -117,7 +117,11 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	few := (len(dialled) < minDialled/sharers && len(all) < enough/sharers) ||
+	k := int(K("nb", 1))
+	if outside {
+		k = int(K("onb", 1))
+	}
+	few := (len(dialled) < k*minDialled/sharers && len(all) < k*enough/sharers) ||
 		(len(all) < plenty/sharers && s.undersupplied && outside == f.gateway())
 	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }

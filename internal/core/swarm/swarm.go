@@ -92,6 +92,7 @@ type Swarm struct {
 	// slots is how many neighbours a healthy uplink sends to at once.
 	slots       float64
 	uploadQuota quota
+	outlet      outlet
 	down        downlink
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
@@ -259,6 +260,7 @@ func (s *Swarm) Tick() {
 	s.updateDownloadQuota()
 	s.pursueSuspects()
 	s.expireOffenders()
+	s.dump()
 }
 
 // Flush sends what the inputs since the last call have made worth sending. If it

@@ -122,10 +122,15 @@ func (s *Swarm) measureUplink() {
 	var bytes int64
 	backlogged := false
 	for _, n := range s.neighbours {
-		bytes += s.noteDelivery(n)
+		delivered := s.noteDelivery(n)
+		bytes += delivered
+		s.outlet.count(n, delivered)
 		backlogged = backlogged || n.delivery.Backlogged
 	}
 	u.count(s.now, bytes)
+	if K("direct", 0) > 0 {
+		s.reviewOutlet()
+	}
 	s.reviewBacklog()
 	if !backlogged {
 		u.clear = s.now

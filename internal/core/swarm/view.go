@@ -127,6 +127,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	v.gateway, v.exports = m.Gateway, m.Exports
 	n.outside = s.Rack != "" && m.Rack != s.rack && !n.remote
 	n.partner = n.partner || v.partner()
+	n.holder = n.holder || (!n.outside && !n.remote && m.Exports)
 	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:
