@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
-	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -18,6 +17,9 @@ const (
 	gatewaysPerRack = 4
 	// maxPartners bounds the other gateways that one is introduced to.
 	maxPartners = 15
+	// Gateways are sent to the holders of a file while it has at most fewHolders, until those have holderNeighbours.
+	fewHolders       = 4
+	holderNeighbours = 40
 	// farBehind is how many more pieces than a gateway its mate must have, to show that it does not keep up.
 	farBehind = 64
 )
@@ -95,7 +97,7 @@ func needsGateway(h *availability.Holding) bool {
 		if up := g.Member.Uplink; !up.Slow && !up.Choked && g.Held().Count()+farBehind > h.Held().Count() {
 			sound++
 		}
-		if sound == int(swarm.K("gw", gatewaysPerRack)) {
+		if sound == gatewaysPerRack {
 			return false
 		}
 	}
@@ -107,14 +109,23 @@ func (w *meeting) appoint(h *availability.Holding, intro *wire.Introduce) {
 	h.Appoint()
 	w.appointed = append(w.appointed, h.Want.Release)
 	intro.Gateway = true
-	if k := int(swarm.K("direct", 0)); k > 0 && len(h.File().Tally().Sealed) <= 4 {
-		if m := w.draw(h.File().Tally().Sealed, func(o *availability.Holding) bool { return !w.inside(o) && o.Member.Neighbours < k }); m != nil {
-			m.Neighbours++
-			intro.Partners = append(intro.Partners, m.Addr)
-		}
-	}
 	intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
 	w.addPartners(h, intro)
+	w.addHolder(h, intro)
+}
+
+// addHolder has a gateway dial one of the few machines at which a release starts, unless its own rack has one. Such a holder
+// can supply other racks sooner than its mates could.
+func (w *meeting) addHolder(h *availability.Holding, intro *wire.Introduce) {
+	sealed := h.File().Tally().Sealed
+	if len(sealed) > fewHolders || slices.ContainsFunc(sealed, w.inside) {
+		return
+	}
+	hasRoom := func(holder *availability.Holding) bool { return holder.Member.Neighbours < holderNeighbours }
+	if holder := w.draw(sealed, hasRoom); holder != nil {
+		holder.Neighbours++
+		intro.Partners = append(intro.Partners, holder.Addr)
+	}
 }
 
 // addPartners has a gateway dial the others of its rack, and the mate that has most of the file. It then knows what the

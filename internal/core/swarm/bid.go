@@ -13,7 +13,7 @@ import (
 // bidsPerLink bounds the bids for the pieces of one neighbour, so that a gateway takes on only what it can soon ask for.
 const bidsPerLink = 2
 
-// bid is for a piece of another gateway's share. It lasts until the piece is asked for.
+// bid is for a piece of another gateway's share. It lasts until a request for the piece is accepted.
 type bid struct {
 	file   *file
 	piece  int
@@ -49,6 +49,13 @@ func (s *Swarm) bid(from *view, piece int) {
 		}
 	}
 	s.promiseAgain(f, true)
+}
+
+// keepBid is called when a request is turned away with Busy. If the gateway had to bid again, it would miss the Ready.
+func (s *Swarm) keepBid(n *neighbour, r *request) {
+	if share := r.file.entry.share; r.enters && !r.cancelled && share != nil && !share.Test(uint(r.piece)) {
+		s.bids = append(s.bids, &bid{file: r.file, piece: r.piece, from: n, made: s.now, won: true})
+	}
 }
 
 // reviewBids finds the bids that have been won, and withdraws those that are of no more use.
@@ -117,9 +124,7 @@ func (s *Swarm) promised(f *file) (pieces, bids []int) {
 		}
 	}
 	for _, b := range s.bids {
-		if b.file == f && b.won && K("renew", 0) == 0 {
-			pieces = append(pieces, b.piece)
-		} else if b.file == f {
+		if b.file == f {
 			bids = append(bids, b.piece)
 		}
 	}
@@ -137,17 +142,7 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	if v.serial, v.heard = m.Serial, m.Heard; v.serial != v.answered {
 		s.promiseAgain(f, false)
 	}
-	defer func() {
-		for i := range v.promises {
-			p := &v.promises[i]
-			firm := slices.Contains(m.Pieces, p.piece)
-			if firm && !p.firm && K("renew", 0) > 0 {
-				p.since = s.now
-			}
-			p.firm = firm
-		}
-	}()
-	for _, piece := range s.renewPromises(v, slices.Concat(m.Pieces, m.Bids)) {
+	for _, piece := range s.renewPromises(v, m) {
 		if n.slow {
 			return
 		}
@@ -159,8 +154,9 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	}
 }
 
-// renewPromises replaces a partner's promises, and returns those that are new.
-func (s *Swarm) renewPromises(v *view, pieces []int) (fresh []int) {
+// renewPromises replaces a partner's promises, and returns those that are new, or newly firm.
+func (s *Swarm) renewPromises(v *view, m *wire.Bringing) (fresh []int) {
+	pieces := slices.Concat(m.Pieces, m.Bids)
 	v.promises = slices.DeleteFunc(v.promises, func(p promise) bool {
 		over := !slices.Contains(pieces, p.piece)
 		if over && v.has.Test(uint(p.piece)) {
@@ -171,11 +167,17 @@ func (s *Swarm) renewPromises(v *view, pieces []int) (fresh []int) {
 		return over
 	})
 	for _, piece := range pieces {
-		if !slices.ContainsFunc(v.promises, func(p promise) bool { return p.piece == piece }) {
-			v.promises = append(v.promises, promise{piece, false, s.now})
-			v.file.noteAbroad(piece)
-			fresh = append(fresh, piece)
+		next := promise{piece: piece, firm: slices.Contains(m.Pieces, piece), since: s.now}
+		switch i := slices.IndexFunc(v.promises, func(p promise) bool { return p.piece == piece }); {
+		case i < 0:
+			v.promises = append(v.promises, next)
+		case next.firm && !v.promises[i].firm:
+			v.promises[i] = next
+		default:
+			v.promises[i].firm = next.firm
+			continue
 		}
+		fresh = append(fresh, piece)
 	}
 	return fresh
 }

@@ -126,23 +126,6 @@ func (s *Swarm) crawls(n *neighbour) bool {
 // hasRoomFor reports whether the downlink can take a neighbour as one more supplier. While it crawls, the others are
 // tried again one at a time, in case the fault was never the downlink's.
 func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
-	if d := K("imp", 0); d > 0 && candidate.outside {
-		c, g := 0.0, 1.0
-		for _, n := range s.neighbours {
-			if n.outside && n.supplying() && !s.stuck(n) && n != candidate {
-				c++
-			}
-		}
-		for _, v := range candidate.views {
-			g = max(g, float64(v.file.entry.gateways))
-			if v.exports {
-				c = 0
-			}
-		}
-		if g > 1 && c >= max(2, d*s.allSlots()/g) {
-			return false
-		}
-	}
 	if !s.crawling || !s.crawls(candidate) {
 		return true
 	}

@@ -27,9 +27,18 @@ func (s *Swarm) export(f *file, piece int) {
 		s.announce(f)
 	}
 	for _, n := range s.neighbours {
-		if n.partner || (K("hs", 0) > 0 && n.holder) {
+		if n.partner {
 			n.link.Send(&wire.Exported{Key: f.key, Index: piece})
 		}
+	}
+}
+
+func (s *Swarm) hearExported(n *neighbour, m *wire.Exported) {
+	if f := s.files[m.Key]; f != nil {
+		f.noteAbroad(m.Index)
+	}
+	if v := n.view(m.Key); v != nil && v.exports {
+		s.holderExported = s.now
 	}
 }
 
@@ -49,7 +58,7 @@ func (f *file) unexported() *bitset.BitSet {
 // one, with those pieces. It returns nil if there is none.
 func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 	for _, v := range n.views {
-		if K("nosteer", 0) > 0 || !n.outside || !v.wants || !n.steers(v.file) {
+		if !n.outside || !v.wants || v.file.entry.share == nil {
 			continue
 		}
 		if pieces := v.file.unexported(); pieces.Any() {
@@ -61,7 +70,7 @@ func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 
 // wastesExport reports whether a request would use the rack's link for a piece that can wait.
 func (n *neighbour) wastesExport(f *file, piece int) bool {
-	if !n.outside || !n.steers(f) || f.unexported().Test(uint(piece)) {
+	if !n.outside || f.entry.share == nil || f.unexported().Test(uint(piece)) {
 		return false
 	}
 	first, _ := n.exportsFor()
@@ -71,14 +80,14 @@ func (n *neighbour) wastesExport(f *file, piece int) bool {
 // lacksExportSlot reports whether a neighbour in another rack must wait for the rack's link. The gateways divide between
 // them as many slots as one node has, since every upload more makes each piece take longer to cross.
 func (s *Swarm) lacksExportSlot(n *neighbour) bool {
-	if !n.outside || K("noslot", 0) > 0 {
+	if !n.outside {
 		return false
 	}
 	v := n.view(n.asked)
 	if v == nil || v.file.entry.gateways < 2 {
 		return false
 	}
-	free := max(K("ex", witnesses), s.allSlots()/float64(v.file.entry.gateways))
+	free := max(minSlots/2, s.allSlots()/float64(v.file.entry.gateways))
 	for _, other := range s.neighbours {
 		if other.outside && other != n {
 			free -= s.slotsTaken(other)
@@ -86,21 +95,4 @@ func (s *Swarm) lacksExportSlot(n *neighbour) bool {
 	}
 	waits := func(other *neighbour) bool { return other.outside && !other.slow && !other.queued.IsZero() }
 	return free < 0.5 || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, waits))
-}
-
-func (s *Swarm) yieldsToHolder(n *neighbour) bool {
-	if K("nodup", 0) == 0 || !n.outside || (!n.queued.IsZero() && s.now.Sub(n.queued).Seconds() > K("nodup", 0)) {
-		return false
-	}
-	if f, _ := n.exportsFor(); f != nil {
-		return false
-	}
-	return slices.ContainsFunc(n.views, func(v *view) bool {
-		return v.file.wants() && v.file.held != nil && v.file.held.UnionCardinality(&v.file.entry.abroad)+uint(K("end", 0)) < v.file.held.Len() && slices.ContainsFunc(v.file.views, func(o *view) bool { return o.exports && s.now.Sub(o.neighbour.exported) < sampleTime && !o.neighbour.outside })
-	})
-}
-
-
-func (n *neighbour) steers(f *file) bool {
-	return f.entry.share != nil || (K("hs", 0) > 0 && f.state == wire.Sealed && f.entry.abroad.Any() && n.unsentFile() == nil)
 }

@@ -17,8 +17,9 @@ import (
 const (
 	// minOutsiders is how many gateways of other racks it takes to keep a holder's port busy.
 	minOutsiders = 3
-	// leastSpare is the share of its port that the holder may leave idle for their sake.
-	leastSpare = 0.15
+	// The trial fails if the mates' slot gets more than leastSpare of the port, and as much as tooManySlots would.
+	leastSpare   = 0.15
+	tooManySlots = 1.7
 )
 
 // outlet is where a holder sends the pieces that only it has.
@@ -48,6 +49,9 @@ func (o *outlet) count(to *neighbour, bytes int64) {
 
 // reviewOutlet is called at each tick.
 func (s *Swarm) reviewOutlet() {
+	if s.Rack == "" {
+		return
+	}
 	var outsiders []*neighbour
 	mates, sending := 0, 0
 	for _, n := range s.neighbours {
@@ -62,25 +66,22 @@ func (s *Swarm) reviewOutlet() {
 		}
 	}
 	o := &s.outlet
-	begin := func(p phase) {
-		if K("sides", 0) > 0 && p != o.phase {
-			println(s.Self.String(), s.now.Format("05.0"), p, o.inside, o.outside)
-		}
-		*o = outlet{phase: p, began: s.now}
-	}
+	begin := func(p phase) { *o = outlet{phase: p, began: s.now} }
 	switch {
 	case mates == 0:
 		begin(toAnyone)
 	case o.phase == toOwnRack:
 		for _, n := range outsiders {
-			s.decline(n.view(n.scarceFile().key))
+			if f := n.scarceFile(); f != nil && f.leftToGateways() {
+				s.decline(n.view(f.key))
+			}
 		}
-	case len(outsiders) < int(K("outs", minOutsiders)):
+	case len(outsiders) < minOutsiders:
 		begin(toAnyone)
 	case o.phase == toAnyone, o.phase == onTrial && sending > 1, s.now.Sub(o.began) > restTime:
 		begin(onTrial)
 	case o.phase != onTrial || s.now.Sub(o.began) < sampleTime:
-	case float64(o.inside) > max(leastSpare, K("sp", 1.7)/s.slots)*float64(o.inside+o.outside):
+	case float64(o.inside) > max(leastSpare, tooManySlots/s.slots)*float64(o.inside+o.outside):
 		begin(toOwnRack)
 	default:
 		begin(toOtherRacks)
@@ -104,21 +105,38 @@ func (n *neighbour) takesScarce() bool {
 	return f != nil && n.view(f.key).gateway
 }
 
-// yieldsToOtherRacks reports whether a mate must leave the holder's slots to the gateways of other racks.
-func (s *Swarm) yieldsToOtherRacks(n *neighbour) bool {
-	if phase := s.outlet.phase; phase == toAnyone || n.scarceFile() == nil {
-		return false
-	} else if phase == toOwnRack {
-		return n.outside
-	}
-	mateSending := slices.ContainsFunc(s.neighbours, func(o *neighbour) bool { return o != n && !o.outside && s.slotsTaken(o) > 0 })
-	matesTurn := s.outlet.phase == onTrial && !mateSending
-	return n.outside == matesTurn && slices.ContainsFunc(s.neighbours, func(o *neighbour) bool {
-		return o.outside != n.outside && !o.queued.IsZero() && !o.slow && o.scarceFile() != nil
+// leftToGateways reports whether a gateway of the node's own rack is taking the file.
+func (f *file) leftToGateways() bool {
+	return slices.ContainsFunc(f.views, func(v *view) bool {
+		n := v.neighbour
+		return v.partner() && !n.slow && (n.uploading || !n.queued.IsZero())
 	})
 }
 
-func (s *Swarm) decline(v *view) {
-	v.neighbour.link.Send(&wire.Decline{Key: v.file.key})
-	s.dropView(v)
+// yieldsToOtherSide reports whether a holder's next slot is not for the neighbour's side of the rack's link.
+func (s *Swarm) yieldsToOtherSide(n *neighbour) bool {
+	if s.outlet.phase != onTrial && s.outlet.phase != toOtherRacks {
+		return false
+	}
+	matesTurn := s.outlet.phase == onTrial && !slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
+		return other != n && !other.outside && s.slotsTaken(other) > 0
+	})
+	if n.outside != matesTurn {
+		return false
+	}
+	f := n.scarceFile()
+	return f != nil && slices.ContainsFunc(f.views, func(v *view) bool {
+		other := v.neighbour
+		return v.wants && other.outside != n.outside && !other.slow && other.inLine()
+	})
+}
+
+// yieldsToHolder reports whether a neighbour in another rack should leave the rack's link to a holder that is filling it.
+// The pieces that it could get here are outside already. It waits only briefly, in case it finds them nowhere else.
+func (s *Swarm) yieldsToHolder(n *neighbour) bool {
+	if !n.outside || s.now.Sub(s.holderExported) > sampleTime || (!n.queued.IsZero() && s.now.Sub(n.queued) > stuckAfter) {
+		return false
+	}
+	f, _ := n.exportsFor()
+	return f == nil
 }

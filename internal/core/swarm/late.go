@@ -24,9 +24,6 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 	// Nothing from another site is worth waiting for once a neighbour in this one has it.
 	hopeless := n.remote || s.stuck(n)
 	waited := s.now.Sub(n.started)
-	if !hopeless && (K("nolate", 0) == 1 || K("nolate", 0) == 2 && n.outside) {
-		return
-	}
 	if !hopeless && waited < lateAfter+4*n.roundTrip {
 		return
 	}

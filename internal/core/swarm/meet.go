@@ -117,11 +117,7 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	k := int(K("nb", 1))
-	if outside {
-		k = int(K("onb", 1))
-	}
-	few := (len(dialled) < k*minDialled/sharers && len(all) < k*enough/sharers) ||
+	few := (len(dialled) < minDialled/sharers && len(all) < enough/sharers) ||
 		(len(all) < plenty/sharers && s.undersupplied && outside == f.gateway())
 	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }

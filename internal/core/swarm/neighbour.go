@@ -25,8 +25,6 @@ type neighbour struct {
 	rescueAskedAt time.Time
 	// unanswered is when it was first sent a bid, or zero if it has sent anything since.
 	unanswered time.Time
-	holder bool
-	exported time.Time
 	// owesLayer is set while a request for a file's piece hashes is unanswered.
 	owesLayer bool
 
@@ -147,10 +145,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Bringing:
 		s.hearBringing(n, m)
 	case *wire.Exported:
-		if f := s.files[m.Key]; f != nil {
-			f.noteAbroad(m.Index)
-			n.exported = s.now
-		}
+		s.hearExported(n, m)
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:

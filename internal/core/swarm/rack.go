@@ -45,7 +45,8 @@ type partnership struct {
 // promise is a piece that another gateway is bringing.
 type promise struct {
 	piece int
-	firm bool
+	// firm is set once it has asked for the piece, and since is when it last did that, or else made its bid.
+	firm  bool
 	since time.Time
 }
 
@@ -119,7 +120,7 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 			continue
 		case v.has == nil && s.now.Sub(v.opened) < lateAfter: // It may have them all.
 			return pieces.SetAll()
-		case v.has != nil && (s.healthy(n) || K("stuck", 0) > 0 && !s.stuck(n)) && !v.exports:
+		case v.has != nil && !s.stuck(n) && !v.exports:
 			pieces.InPlaceUnion(v.has)
 		}
 		for _, p := range v.promises {
@@ -158,15 +159,7 @@ func (s *Swarm) share(f *file) *bitset.BitSet {
 }
 
 // patience returns how long a gateway may take over a piece before another steps in.
-func (s *Swarm) patience() time.Duration {
-	t := s.entryTime
-	for _, n := range s.neighbours {
-		if K("pat", 0) > 0 && len(n.requests) > 0 && n.requests[0].enters && !s.stuck(n) {
-			t = max(t, s.now.Sub(n.requests[0].sent))
-		}
-	}
-	return lateAfter + lateFactor*t
-}
+func (s *Swarm) patience() time.Duration { return lateAfter + lateFactor*s.entryTime }
 
 // timeEntry takes how long a piece took to enter the rack.
 func (s *Swarm) timeEntry(took time.Duration) {

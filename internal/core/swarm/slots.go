@@ -18,7 +18,7 @@ func (s *Swarm) updateSlots() {
 			held += float64(f.held.Count())
 		}
 	}
-	s.slots = min(max(math.Sqrt(pieces)/K("div", 2), K("min", minSlots)), K("w", witnesses)+held/K("pps", piecesPerSlot), maxSlots)
+	s.slots = min(max(math.Sqrt(pieces)/2, minSlots), witnesses+held/piecesPerSlot, maxSlots)
 }
 
 // hasUploadRoom reports whether the uplink can take one more upload.
@@ -83,7 +83,7 @@ func (s *Swarm) slotShare(n *neighbour) float64 {
 	}
 	share := 1.0
 	if n.usual > 0 && s.up.rate > 0 {
-		share = min(max(K("sh", 2)*s.slots*n.usual/s.up.rate, leastShare), 1)
+		share = min(max(2*s.slots*n.usual/s.up.rate, leastShare), 1)
 	}
 	if queued := n.link.Queued(); queued > 0 && n.last.Key.Size < smallTransfer {
 		share *= min(max(float64(queued)/smallTransfer, leastShare), 1)

@@ -5,7 +5,7 @@
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
 // picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
-// under a lease (import.go), and those from other racks only through a few gateways (rack.go).
+// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go).
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -87,12 +87,14 @@ type Swarm struct {
 	bids      []*bid
 	promising []*file
 	entryTime time.Duration
+	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
+	outlet         outlet
+	holderExported time.Time
 
 	up uplink
 	// slots is how many neighbours a healthy uplink sends to at once.
 	slots       float64
 	uploadQuota quota
-	outlet      outlet
 	down        downlink
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
 	origin timing
@@ -168,8 +170,7 @@ func (s *Swarm) Remove(key source.Key) {
 	}
 	s.abandon(f)
 	for _, v := range slices.Clone(f.views) {
-		v.neighbour.link.Send(&wire.Decline{Key: key})
-		s.dropView(v)
+		s.decline(v)
 	}
 	delete(s.files, key)
 	s.order = slices.DeleteFunc(s.order, func(other *file) bool { return other == f })
@@ -243,6 +244,7 @@ func (s *Swarm) Tick() {
 	s.measureUplink()
 	s.updateSlots()
 	s.updateUploadQuota()
+	s.reviewOutlet()
 	s.undersupplied = !s.resting() && !s.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
@@ -260,7 +262,6 @@ func (s *Swarm) Tick() {
 	s.updateDownloadQuota()
 	s.pursueSuspects()
 	s.expireOffenders()
-	s.dump()
 }
 
 // Flush sends what the inputs since the last call have made worth sending. If it

@@ -128,9 +128,6 @@ func (s *Swarm) measureUplink() {
 		backlogged = backlogged || n.delivery.Backlogged
 	}
 	u.count(s.now, bytes)
-	if K("direct", 0) > 0 {
-		s.reviewOutlet()
-	}
 	s.reviewBacklog()
 	if !backlogged {
 		u.clear = s.now

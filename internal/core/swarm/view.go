@@ -53,6 +53,12 @@ func (s *Swarm) dropView(v *view) {
 	v.file.invalidatePicks()
 }
 
+// decline ends the trade in a file with a neighbour.
+func (s *Swarm) decline(v *view) {
+	v.neighbour.link.Send(&wire.Decline{Key: v.file.key})
+	s.dropView(v)
+}
+
 // invalidatePicks makes the next pick search every neighbour's copy of the file again.
 func (f *file) invalidatePicks() {
 	for _, v := range f.views {
@@ -127,7 +133,6 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	v.gateway, v.exports = m.Gateway, m.Exports
 	n.outside = s.Rack != "" && m.Rack != s.rack && !n.remote
 	n.partner = n.partner || v.partner()
-	n.holder = n.holder || (!n.outside && !n.remote && m.Exports)
 	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:
