@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -104,5 +105,22 @@ func TestAnUndisturbedSiteSpendsNoSlack(t *testing.T) {
 				t.Errorf("%s, with seed %d: the hub sent %d bytes; error: %v", name, seed, r.OriginBytes, r.Err)
 			}
 		}
+	}
+}
+
+// A frozen fetcher is missed after 1.1 s, and the origin link has work for less than half of that.
+func TestFetchersThatFreezeNearTheEndHardlyIdleTheOrigin(t *testing.T) {
+	var over time.Duration
+	const seeds = 4
+	for seed := range uint64(seeds) {
+		frozen := sim.Fault{Kind: sim.Pause, Aim: sim.Fetcher, Count: 3, Progress: 0.98, For: seconds(10)}
+		r := sim.Run(sim.Cold(seed, 12, 512*sim.MiB, 25*sim.MiB, frozen), nil)
+		if r.Err != nil || r.WorstRatio > 1.02 {
+			t.Errorf("seed %d took %.3f copies; error: %v", seed, r.WorstRatio, r.Err)
+		}
+		over += (slices.Max(r.Waits) - seconds(512.0/25)) / seeds
+	}
+	if over > 900*time.Millisecond {
+		t.Errorf("the last machine waited %v more than the floor, on average", over)
 	}
 }

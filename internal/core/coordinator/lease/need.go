@@ -63,6 +63,7 @@ type need struct {
 	returnable *bitset.BitSet
 	// overdue are the pieces whose imports are taking longer than usual, if the sites pool their links. A connection
 	// that has lost packets can stall for a second or more, so an origin link with nothing else to do races them.
+	// It does the same for those that are straggling.
 	overdue *bitset.BitSet
 	// pool is nil unless the sites pool their origin links.
 	pool *pool
@@ -120,6 +121,7 @@ func (p *plan) assess(f *availability.File) *need {
 		n.overdue.InPlaceDifference(n.tally.Once.Union(n.budget.Paid))
 		n.overdue.InPlaceDifference(p.leased(f, (*lease).fetches))
 	}
+	n.overdue.InPlaceUnion(p.straggling(n))
 	return n
 }
 

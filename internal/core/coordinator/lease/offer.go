@@ -31,7 +31,7 @@ const (
 	heldRemotely           // it would come from another site, given time
 	comingRemotely         // another site is fetching it
 	secondCopy             // the site has it, on one slow member
-	importOverdue          // it should have come from another site by now
+	lateElsewhere          // it should have come from another site, or another fetcher, by now
 )
 
 // offer proposes the file's most urgent run of pieces that its budget allows, or returns nil.
@@ -75,7 +75,7 @@ func (p *plan) offer(n *need) *offer {
 	}
 	if pieces.None() && p.lacking == 0 {
 		pieces = n.overdue
-		o.urgency = importOverdue
+		o.urgency = lateElsewhere
 		affords = n.budget.Affords
 	}
 	if pieces.None() {

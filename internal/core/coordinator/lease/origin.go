@@ -54,7 +54,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		to := p.chooseWithinAllowance(o, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
 			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
-				!h.Held().IsSuperSet(run) &&
+				!h.Held().IsSuperSet(run) && (o.urgency != lateElsewhere || !p.quiet(h.Member)) &&
 				(o.urgency != secondCopy || !(p.fetchers.lags(p.now, h.Member) || p.fetchers.confined(p.now, h.Member)))
 		})
 		if to == nil {
