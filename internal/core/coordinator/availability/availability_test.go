@@ -3,6 +3,7 @@ package availability_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -149,4 +150,23 @@ func TestWhoHoldsAFileAlone(t *testing.T) {
 	want("once the other has pulled that", false)
 	tracker.SetPresent(b, false)
 	want("once the other is silent", true)
+}
+
+func TestAFloodOfFinishedFilesGoesToTheIndexAtOnce(t *testing.T) {
+	for files, kept := range map[int]int{100: 100, 10_000: 0} {
+		c := availability.New()
+		m := c.Member(wiretest.Addr(1))
+		c.SetPresent(m, true)
+		for i := range files {
+			small := key
+			small.Size = int64(1 + i)
+			hold(c, m, wire.Holding{Key: small, State: wire.Sealed})
+		}
+		for _, second := range []int64{1, 3} {
+			c.Review(time.Unix(second, 0), availability.Situation{})
+		}
+		if len(c.Keys()) != kept {
+			t.Errorf("of %d files that nobody wants, %d have holdings after 2 s, want %d", files, len(c.Keys()), kept)
+		}
+	}
 }

@@ -21,6 +21,8 @@ const (
 	maxRackSearch = 256
 	// idleAfter is how long a file keeps its holdings after it was last needed.
 	idleAfter = 10 * time.Second
+	// While more than manyActive files have holdings, they keep them only until the next sweep but one. Each takes 2 KB.
+	manyActive = 2 * maxWants
 	// sweepPause is the time between searches for idle files.
 	sweepPause = time.Second
 	// maxLookedUp bounds the files that Lookup keeps, since another site may ask about any number of them.
@@ -123,6 +125,10 @@ func (t *Tracker) sweep(now time.Time) {
 		return
 	}
 	t.swept = now
+	keep := idleAfter
+	if len(t.active) > manyActive {
+		keep = sweepPause
+	}
 	t.active = slices.DeleteFunc(t.active, func(f *File) bool {
 		if t.files[f.Key] != f {
 			return true // It lost its last holding, and has been forgotten already.
@@ -131,7 +137,7 @@ func (t *Tracker) sweep(now time.Time) {
 		if f.needed.IsZero() {
 			f.needed = now
 		}
-		if f.wanters > 0 || now.Sub(f.needed) <= idleAfter {
+		if f.wanters > 0 || now.Sub(f.needed) <= keep {
 			return false
 		}
 		t.deactivate(f)
