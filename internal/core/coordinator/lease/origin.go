@@ -53,7 +53,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		run := o.Run(o.lease.First, o.lease.Count)
 		to := p.chooseWithinAllowance(o, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
-			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !slices.Contains(laggards[h.Member], o.release)) &&
 				!h.Held().IsSuperSet(run) && (o.urgency != lateElsewhere || !p.quiet(h.Member)) &&
 				(o.urgency != secondCopy || !(p.fetchers.lags(p.now, h.Member) || p.fetchers.confined(p.now, h.Member)))
 		})
@@ -78,16 +78,17 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 }
 
 // originLoad returns how many of a route's slots are filled, and the laggards: the members whose leases are
-// taking too long. A laggard fills only one slot, however many leases it holds. The first member to ask for a file gets
-// all of its leases, and only a lease to somebody else can show whether that member or the origin is slow.
-func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*availability.Member]bool) {
+// taking too long, with the releases of those. A laggard fills only one slot, however many leases it holds. The first
+// member to ask for a file gets all of its leases, and only a lease to somebody else can show
+// whether that member or the origin is slow.
+func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*availability.Member][]uint64) {
 	const margin = 0.25 // so that a few milliseconds of latency do not add a lease
-	laggards = map[*availability.Member]bool{}
+	laggards = map[*availability.Member][]uint64{}
 	for _, l := range p.leases {
 		switch {
 		case l.lapsed || !l.fetches() || p.route(l) != route:
 		case route.Drags(l.Bytes(), p.now.Sub(l.granted)):
-			laggards[l.to] = true
+			laggards[l.to] = append(laggards[l.to], l.release)
 		default:
 			load += route.Load(l.Bytes())
 		}

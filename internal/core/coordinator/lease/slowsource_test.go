@@ -99,3 +99,14 @@ func TestASlowResponseThatCannotBeResumedIsNotBrokenOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberWithCrawlingLeasesMayFetchAnotherRelease(t *testing.T) {
+	crawling, fast := wiretest.Key(1, 400), wiretest.Key(2, 400)
+	s := newSources(newSite(1), map[source.Key]float64{crawling: 16 << 10, fast: 32 << 20})
+	s.want(crawling, s.members[0])
+	s.pass(3 * time.Second)
+	s.want(fast, s.members[0])
+	if s.pass(15 * time.Second); s.sent[fast] != 400 {
+		t.Errorf("the fast source has sent %d of 400 pieces", s.sent[fast])
+	}
+}
