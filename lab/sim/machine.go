@@ -164,9 +164,7 @@ func (m *machine) boot() {
 		Roster: m.disk.roster,
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
-	if m.rack != nil {
-		cfg.Site.Rack = m.rack.name
-	}
+	cfg.Site.Rack = m.rackName()
 	cfg.InventoryPage = w.InventoryPage
 	cfg.Paused, cfg.KeepPaused = m.disk.paused, func(record *wire.ReplicateBudget) { m.disk.paused = record }
 	for _, other := range w.sites {

@@ -46,6 +46,18 @@ func (s *place) buildRacks() {
 	}
 }
 
+// rackName returns the rack that a machine's node is told it is in.
+func (m *machine) rackName() string {
+	switch {
+	case m.site.WrongRacks > 0:
+		return fmt.Sprint("label", slices.Index(m.site.machines, m)%m.site.WrongRacks)
+	case m.rack != nil:
+		return m.rack.name
+	default:
+		return ""
+	}
+}
+
 // crossing adds to some pipes the racks' links that lie between two machines. A nil sender is the hub.
 func crossing(from, to *machine, pipes ...*pipe) []*pipe {
 	if from != nil && from.rack != nil && from.rack != to.rack {
@@ -136,6 +148,8 @@ func racked(seed uint64) (rows []Workload) {
 				s.Sites[0].Racks[i].Untold = true
 			}
 		})
+		add("wrong-names", Target{Ratio: 6}, 10, four, func(s *Scenario) { s.Sites[0].WrongRacks = len(four) })
+		add("mere-subnets", rackTarget, 10, four, func(s *Scenario) { s.Sites[0].Racks, s.Sites[0].WrongRacks = nil, len(four) })
 		add("thin", rackTarget, 4, four, func(s *Scenario) { s.Sites[0].Racks[0].In, s.Sites[0].Racks[0].Out = 2*Gigabit, 2*Gigabit })
 		add("thin-out", rackTarget, 4, four, func(s *Scenario) { s.Sites[0].Racks[0].Out = Gigabit })
 		add("late", rackTarget, 10, four, func(s *Scenario) { s.Stagger(20 * time.Second) })

@@ -114,3 +114,14 @@ func TestFilesFinishInOrderWithoutIdlingALoneHolder(t *testing.T) {
 		}
 	}
 }
+
+// Through the holder's mates, the first takes 1.2 times its floor. Without the trial, the second takes 1.7.
+func TestAHolderServesOtherRacksItselfIfItsRacksLinkKeepsUp(t *testing.T) {
+	for link, ratio := range map[int64]float64{21 * MiB: 1.001, 9 * MiB: 1.002} {
+		s := Cold(1, 32, 0, MiB)
+		s.Sites[0].Link, s.Releases[0] = 16*MiB, sharded(4, 40*MiB)
+		s.Sites[0].Racks = slices.Repeat([]Rack{{Nodes: 8, In: link, Out: link}}, 4)
+		s.StartAtHolder()
+		wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: ratio, RackCopies: 1.25}})
+	}
+}

@@ -77,6 +77,8 @@ type Site struct {
 	Holds map[int][]int
 	// Racks take the machines in the order of their numbers. Those that are left over are in no rack.
 	Racks []Rack
+	// WrongRacks, if set, has the machines take that many names of racks in turn, whichever they are really in.
+	WrongRacks int
 	// Latency is half of the least round trip between two machines; HubDelay is a request's round trip.
 	Latency, HubDelay time.Duration
 	// Gateways, if set, is how many machines can reach the hub: the last ones.

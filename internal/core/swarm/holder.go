@@ -17,9 +17,9 @@ import (
 const (
 	// minOutsiders is how many gateways of other racks it takes to keep a holder's port busy.
 	minOutsiders = 3
-	// The trial fails if the mates' slot gets more than leastSpare of the port, and as much as tooManySlots would.
+	// A trial fails if the mates' slot gets more than leastSpare of the port, and as much as tooManySlots would.
 	leastSpare   = 0.15
-	tooManySlots = 1.7
+	tooManySlots = 2
 )
 
 // outlet is where a holder sends the pieces that only it has.
@@ -34,10 +34,13 @@ type phase uint8
 
 const (
 	toAnyone phase = iota // only one side is asking
-	onTrial
+	firstTrial
+	secondTrial // since new connections do not share a port evenly
 	toOtherRacks
 	toOwnRack
 )
+
+func (o *outlet) onTrial() bool { return o.phase == firstTrial || o.phase == secondTrial }
 
 func (o *outlet) count(to *neighbour, bytes int64) {
 	if to.outside {
@@ -78,13 +81,17 @@ func (s *Swarm) reviewOutlet() {
 		}
 	case len(outsiders) < minOutsiders:
 		begin(toAnyone)
-	case o.phase == toAnyone, o.phase == onTrial && sending > 1, s.now.Sub(o.began) > restTime:
-		begin(onTrial)
-	case o.phase != onTrial || s.now.Sub(o.began) < sampleTime:
-	case float64(o.inside) > max(leastSpare, tooManySlots/s.slots)*float64(o.inside+o.outside):
-		begin(toOwnRack)
-	default:
+	case o.phase == toAnyone, s.now.Sub(o.began) > restTime:
+		begin(firstTrial)
+	case o.onTrial() && sending > 1:
+		begin(o.phase)
+	case !o.onTrial() || s.now.Sub(o.began) < sampleTime:
+	case float64(o.inside) <= max(leastSpare, tooManySlots/s.slots)*float64(o.inside+o.outside):
 		begin(toOtherRacks)
+	case o.phase == firstTrial:
+		begin(secondTrial)
+	default:
+		begin(toOwnRack)
 	}
 }
 
@@ -115,10 +122,10 @@ func (f *file) leftToGateways() bool {
 
 // yieldsToOtherSide reports whether a holder's next slot is not for the neighbour's side of the rack's link.
 func (s *Swarm) yieldsToOtherSide(n *neighbour) bool {
-	if s.outlet.phase != onTrial && s.outlet.phase != toOtherRacks {
+	if !s.outlet.onTrial() && s.outlet.phase != toOtherRacks {
 		return false
 	}
-	matesTurn := s.outlet.phase == onTrial && !slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
+	matesTurn := s.outlet.onTrial() && !slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
 		return other != n && !other.outside && s.slotsTaken(other) > 0
 	})
 	if n.outside != matesTurn {
