@@ -174,7 +174,7 @@ func racked(seed uint64) (rows []Workload) {
 			s.Faults = []Fault{{Kind: Destroy, Victims: numbers(12, 24), Delay: 10 * time.Second, For: Forever}}
 		})
 		for _, kind := range []Kind{Kill, Pause, Throttle} {
-			for _, count := range []int{1, 4} {
+			for _, count := range []int{1, 6} {
 				target := silentTarget
 				if kind == Kill {
 					target.Slack = rackTarget.Slack

@@ -32,6 +32,7 @@ func TestEachPieceEntersARackOnce(t *testing.T) {
 		"late askers":       func(s *Scenario) { s.Stagger(20 * time.Second) },
 		"a thin link in":    func(s *Scenario) { s.Sites[0].Racks[1].In = 6 * MiB },
 		"gateways killed":   func(s *Scenario) { s.strikeFirstAskers(Kill, numbers(8, 12)) },
+		"all six killed":    func(s *Scenario) { s.strikeFirstAskers(Kill, numbers(8, 14)) },
 		"from a holder that another rack reaches first": func(s *Scenario) {
 			s.StartAtHolder()
 			for node := range 8 {
@@ -43,7 +44,7 @@ func TestEachPieceEntersARackOnce(t *testing.T) {
 			s.InRacks(1, 1, 2, 17)
 		},
 		"the first to ask want only one file": func(s *Scenario) {
-			for node := range 4 {
+			for node := range 6 {
 				s.Pulls[node].Files = []int{0}
 			}
 		},
@@ -61,10 +62,12 @@ func TestARackGoesOnWithoutAllItsGateways(t *testing.T) {
 	for _, kind := range []Kind{Pause, Throttle} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			s := threeRacks()
-			s.strikeFirstAskers(kind, numbers(8, 12))
-			s.Faults[0].Rate = MiB / 8
-			wantTarget(t, Workload{string(kind), s, silentTarget})
+			for _, victims := range []int{4, 6} {
+				s := threeRacks()
+				s.strikeFirstAskers(kind, numbers(8, 8+victims))
+				s.Faults[0].Rate = MiB / 8
+				wantTarget(t, Workload{string(kind), s, silentTarget})
+			}
 		})
 	}
 }
@@ -115,13 +118,22 @@ func TestFilesFinishInOrderWithoutIdlingALoneHolder(t *testing.T) {
 	}
 }
 
-// Through the holder's mates, the first takes 1.2 times its floor. Without the trial, the second takes 1.7.
+// Through the holder's mates, the first takes 1.17 times its floor. Without the trial, the second takes 2.2.
 func TestAHolderServesOtherRacksItselfIfItsRacksLinkKeepsUp(t *testing.T) {
-	for link, ratio := range map[int64]float64{21 * MiB: 1.001, 9 * MiB: 1.002} {
+	for link, ratio := range map[int64]float64{21 * MiB: 1.14, 9 * MiB: 1.35} {
 		s := Cold(1, 32, 0, MiB)
 		s.Sites[0].Link, s.Releases[0] = 16*MiB, sharded(4, 40*MiB)
 		s.Sites[0].Racks = slices.Repeat([]Rack{{Nodes: 8, In: link, Out: link}}, 4)
 		s.StartAtHolder()
 		wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: ratio, RackCopies: 1.25}})
 	}
+}
+
+func TestGatewaysDoNotCrowdAVeryThinLink(t *testing.T) {
+	s := Cold(1, 24, 0, 3*MiB)
+	s.Sites[0].Link, s.Releases[0] = 4*MiB, sharded(2, 32*MiB)
+	s.InRacks(4, 8, 8, 8)
+	s.Sites[0].Racks[2].In, s.Sites[0].Racks[2].Out = MiB, MiB
+	s.Ordered = true // A coordinator behind that link would rightly step down.
+	wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.3, Slack: 3 * time.Second, RackCopies: 1.25}})
 }

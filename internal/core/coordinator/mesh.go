@@ -13,8 +13,8 @@ const (
 	// introductions is how many peers are named to a member that has too few neighbours.
 	introductions = 4
 	// gatewaysPerRack is how many members of a rack bring a file in. One has the bandwidth for that, but with a few the
-	// loss of one costs nothing.
-	gatewaysPerRack = 4
+	// loss of one costs nothing, and other racks take little of any one uplink.
+	gatewaysPerRack = 6
 	// maxPartners bounds the other gateways that one is introduced to.
 	maxPartners = 15
 	// Gateways are sent to the holders of a file while it has at most fewHolders, until those have holderNeighbours.
@@ -62,7 +62,7 @@ func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined
 			w.appoint(h, &intro)
 		}
 	}
-	if rack != nil && joined {
+	if rack != nil && (joined || (report.Lonely && h.Gateway())) { // After a pause it may have lost its links.
 		w.addPartners(h, &intro)
 	}
 	switch {

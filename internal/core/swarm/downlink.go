@@ -126,6 +126,9 @@ func (s *Swarm) crawls(n *neighbour) bool {
 // hasRoomFor reports whether the downlink can take a neighbour as one more supplier. While it crawls, the others are
 // tried again one at a time, in case the fault was never the downlink's.
 func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
+	if s.crowdsRackLink(candidate) {
+		return false
+	}
 	if !s.crawling || !s.crawls(candidate) {
 		return true
 	}

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -116,7 +117,11 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 	for _, v := range f.views {
 		n := v.neighbour
 		switch {
-		case n.outside || n.remote || !s.sound(n):
+		case n.outside || n.remote || n.slow:
+			continue
+		case v.has != nil && !v.exports && (s.crawling || s.up.slow()): // Any delay is probably this node's own.
+			pieces.InPlaceUnion(v.has)
+		case !s.sound(n):
 			continue
 		case v.has == nil && s.now.Sub(v.opened) < lateAfter: // It may have them all.
 			return pieces.SetAll()
@@ -167,4 +172,16 @@ func (s *Swarm) timeEntry(took time.Duration) {
 		s.entryTime = took
 	}
 	s.entryTime += (min(took, s.patience()) - s.entryTime) / 8
+}
+
+// crowdsRackLink reports whether a transfer from a neighbour would join others that nearly crawl into the rack. Each of
+// several gateways then has one at a time. With more, they would all be late, and be moved or repeated.
+func (s *Swarm) crowdsRackLink(n *neighbour) bool {
+	shared := func(v *view) bool { return v.file.entry.gateways > witnesses }
+	if !n.outside || s.usual.outside == 0 || s.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
+		return false
+	}
+	return slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
+		return other != n && other.outside && other.supplying() && !s.stuck(other)
+	})
 }

@@ -12,11 +12,16 @@ import (
 // number of pieces. A node that holds only a few starts with fewer, so that a release's first pieces spread quickly.
 func (s *Swarm) updateSlots() {
 	var pieces, held float64
+	cold := false
 	for _, f := range s.order {
 		if len(f.views) > 0 && f.held != nil {
 			pieces += float64(f.key.Size) / float64(f.layout.PieceLength)
 			held += float64(f.held.Count())
+			cold = cold || (f.unchained && f.wants() && !f.held.All())
 		}
+	}
+	if cold { // Ports are faster than the origin, so the swarm can catch up, and only the pieces that are left count.
+		pieces = max(pieces-held, 0)
 	}
 	s.slots = min(max(math.Sqrt(pieces)/2, minSlots), witnesses+held/piecesPerSlot, maxSlots)
 }
