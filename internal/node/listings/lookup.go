@@ -87,7 +87,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	open.busy = true
 	ctx, cancel := context.WithCancel(r.loop.Context())
 	open.detach = context.AfterFunc(open.ctx, cancel)
-	if q.Target.Origin() == source.HubOrigin && r.lookups < maxDetached {
+	if q.Target.Origin().HasRevisions() && r.lookups < maxDetached {
 		open.detach()
 	}
 	detach := open.detach
@@ -96,7 +96,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	r.loop.Work(func() {
 		answer, downloaded := r.askOrigin(ctx, q, open.token, known, func() { r.awaitLeave(ctx, q, open) })
 		var correction *wire.Correction
-		if q.Target.Origin() == source.HubOrigin && answer.Listing != nil {
+		if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
 			answer.Handed = known != nil && known == m.Confirmed && known.Commit == correction.Commit
 		}
@@ -119,7 +119,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 					r.save(q, *answer.Listing)
 				}
 			}
-			if open.ctx.Err() != nil && ctx.Err() == nil && q.Target.Origin() == source.HubOrigin {
+			if open.ctx.Err() != nil && ctx.Err() == nil && q.Target.Origin().HasRevisions() {
 				r.lookups++
 				r.loop.Work(func() {
 					r.unheard(answer, open.token)
@@ -186,7 +186,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
 	if err == nil {
 		answer.Listing = &listing
-	} else if q.Target.URL != "" && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
+	} else if q.Target.Origin() != source.HubOrigin && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
 		if store := r.origin.StoreOf(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
 			answer.Store = &store
 		}

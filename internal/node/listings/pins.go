@@ -103,7 +103,7 @@ func aliasesIn(err error) []wire.Alias {
 
 // pinnedAlias returns what a branch or a tag last meant on this node, if that commit has ever been pinned.
 func (g *gate) pinnedAlias(target source.Target) []wire.Alias {
-	if target.Origin() != source.HubOrigin || target.NamesCommit() {
+	if !target.Origin().HasRevisions() || target.NamesCommit() {
 		return nil
 	}
 	listing, known := g.catalog.Search(target, func(catalog.Item) bool { return true })
@@ -118,12 +118,8 @@ func (g *gate) aliasesOf(commit source.Target) (aliases []wire.Alias) {
 	if !commit.NamesCommit() {
 		return nil
 	}
-	for item := range g.catalog.Named(commit) {
-		for _, revision := range item.Revisions {
-			if item.Commit == commit.Revision {
-				aliases = append(aliases, g.pinnedAlias(source.Target{Repo: commit.Repo, Revision: revision})...)
-			}
-		}
+	for _, revision := range g.namesOf(commit) {
+		aliases = append(aliases, g.pinnedAlias(source.Target{Repo: commit.Repo, Revision: revision})...)
 	}
 	return wire.MergeAliases(aliases, nil)
 }
@@ -189,13 +185,14 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 	group.SetLimit(pinsAtOnce)
 	for _, pin := range pins {
 		target, err := source.ParseTarget(pin.Name)
-		if kind := target.Origin(); err != nil || pin.Private || kind != source.HubOrigin && kind != source.HTTPOrigin {
+		if err != nil || pin.Private || target.Origin() == source.NoOrigin {
 			continue
 		}
-		if target.Origin() == source.HTTPOrigin {
+		if !target.Origin().HasRevisions() {
 			group.Go(func() error { s.announcePin(ctx, target, ""); return nil })
 			continue
 		}
+		revisions := []string{target.Revision} // the default
 		target.Revision = pin.Version
 		group.Go(func() error {
 			if !s.heardOfPinLately(target) || fresh(pin) {
@@ -203,7 +200,6 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 			}
 			return nil
 		})
-		revisions := []string{source.DefaultRevision}
 		for item := range s.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
 			revisions = append(revisions, item.Revisions...)
 		}
@@ -238,7 +234,7 @@ func (s *Service) announceCommit(ctx context.Context, commit source.Target) {
 
 // noteSaved announces a revision that has turned out to name a commit that this node has pinned.
 func (s *Service) noteSaved(target source.Target) {
-	if target.Origin() != source.HubOrigin || s.gate.heardOfPin(target) {
+	if !target.Origin().HasRevisions() || s.gate.heardOfPin(target) {
 		return
 	}
 	if _, pinned := s.gate.pinned(target); !pinned {
