@@ -23,8 +23,6 @@ const (
 	borrowLife = 1500 * time.Millisecond
 	// lendAhead is how far a lender may get ahead of its borrowers, as a time at the rate between sites.
 	lendAhead = 2 * time.Second
-	// lenders is how many helpers fetch a file for other sites. Their caches together hold 3 s of a 2 Gbit/s link.
-	lenders = 2 * uplink.MinSlots
 )
 
 // loan is one site's latest request for one file.
@@ -82,6 +80,13 @@ func (p *plan) undelivered() (bytes int64) {
 	return bytes
 }
 
+// lenders returns how many helpers fetch a file for other sites: enough for their caches to hold half as much again as
+// lendAhead allows.
+func (p *plan) lenders() int {
+	needed := 1.5 * lendAhead.Seconds() * float64(p.cfg.WANRate) / lentCache
+	return min(max(int(needed)+1, uplink.MinSlots), uplink.MaxSlots)
+}
+
 // assessLoans adds the files that only other sites want to the round, and finds helpers for them.
 func (p *plan) assessLoans() {
 	p.loans = slices.DeleteFunc(p.loans, func(l *loan) bool { return p.now.Sub(l.at) > helpLinger })
@@ -130,7 +135,7 @@ func (p *plan) assessLoan(first *loan) *need {
 	n.lacking.InPlaceDifference(p.book.Lent(key))
 	n.lacking.InPlaceDifference(n.tally.Paid)
 	if n.lacking.Any() {
-		p.unstaffed[key] = !p.useHelpers(n, p.helpers.team(p.now, key), &first.Source, lenders)
+		p.unstaffed[key] = !p.useHelpers(n, p.helpers.team(p.now, key), &first.Source, p.lenders())
 	}
 	if !known {
 		return nil
