@@ -124,3 +124,17 @@ func TestFetchersThatFreezeNearTheEndHardlyIdleTheOrigin(t *testing.T) {
 		t.Errorf("the last machine waited %v more than the floor, on average", over)
 	}
 }
+
+// Alone it would take 6 s, and with nine tenths of the link 6.7.
+func TestASmallReleaseDoesNotEndOnALongLease(t *testing.T) {
+	s := sim.Cold(1, 8, 0, 24*sim.MiB)
+	s.Releases = [][]int64{slices.Repeat([]int64{80 * sim.MiB}, 5), {72 * sim.MiB, 72 * sim.MiB}}
+	for i := 4; i < 8; i++ {
+		s.Pulls[i].Release = 1
+		s.Pulls[i].At += seconds(6)
+	}
+	r := sim.Run(s, nil)
+	if slices.Sort(r.Waits); r.Err != nil || r.Waits[3] > seconds(7.5) {
+		t.Errorf("the waits are %v; error: %v", r.Waits, r.Err)
+	}
+}

@@ -43,7 +43,7 @@ func (p *plan) offer(n *need) *offer {
 	if n.unranged || (n.origin.IgnoresRange(p.now) && (n.budget.Paid.None() || p.underway(n))) {
 		return nil
 	}
-	limit := p.runLength(p.origin.routeOf(n.release), n, p.lacking, 1)
+	limit := p.runLength(p.origin.routeOf(n.release), n, p.unleased(n.release), 1)
 	if n.origin.Failing() {
 		limit = 1
 	}

@@ -80,3 +80,18 @@ func (t *turns) granted(release uint64, bytes int64) {
 func (t *turns) expire(over func(release uint64) bool) {
 	maps.DeleteFunc(t.served, func(release uint64, _ int64) bool { return over(release) })
 }
+
+// unleased returns about how much of a release no lease is bringing yet. Its leases shorten by that, even while other releases
+// keep the link full. Otherwise it would wait for a long last one that has only a slot's share of the link.
+func (p *plan) unleased(release uint64) int64 {
+	left, wanted := p.remaining[release]
+	if !wanted {
+		return p.lacking
+	}
+	for _, l := range p.leases {
+		if l.release == release && l.brings() {
+			left -= l.Bytes() / 2 // About half has come, and is not in the sum.
+		}
+	}
+	return min(max(left, 0), p.lacking)
+}
