@@ -107,6 +107,9 @@ func (r *run) open(ctx context.Context) error {
 	return nil
 }
 
+// firstBootTime outlasts the wait of a new site to be found by a running one, which is no part of a release.
+const firstBootTime = time.Second
+
 // warmUp brings the sites to where the clock starts.
 func (r *run) warmUp(ctx context.Context) error {
 	r.say("starting %d nodes", len(r.machines))
@@ -118,6 +121,7 @@ func (r *run) warmUp(ctx context.Context) error {
 		return err
 	}
 	r.say("every node sees its whole site after %.1f s", time.Since(start).Seconds())
+	sleep(ctx, firstBootTime-time.Since(start))
 	r.pause(r.Ready)
 	return r.hold(ctx)
 }
