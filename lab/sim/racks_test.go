@@ -137,3 +137,20 @@ func TestGatewaysDoNotCrowdAVeryThinLink(t *testing.T) {
 	s.Ordered = true // A coordinator behind that link would rightly step down.
 	wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.3, Slack: 3 * time.Second, RackCopies: 1.25}})
 }
+
+func TestWrongNamesOfRacksCostLittleMoreThanNone(t *testing.T) {
+	wait := func(names int) time.Duration {
+		s := Cold(1, 32, 0, MiB)
+		s.Sites[0].Link, s.Releases[0], s.Sites[0].WrongRacks = 16*MiB, sharded(2, 40*MiB), names
+		s.InRacks(7, 8, 8, 8, 8)
+		s.StartAtHolder()
+		f := Measure(s, nil)
+		if f.Err != nil {
+			t.Error(f.Err)
+		}
+		return f.Worst().Wait
+	}
+	if wrong, none := wait(4), wait(1); wrong > none*5/4 {
+		t.Errorf("the release took %v with wrong names, and %v with one name for all", wrong, none)
+	}
+}

@@ -68,12 +68,14 @@ func (s *Swarm) updateUsual() {
 		if slices.Sort(rates); len(rates) > 0 {
 			rate = rates[len(rates)/2]
 		}
-		if s.now.Sub(s.origin.measured) < recently {
-			rate = max(rate, s.origin.rate)
-		}
 		return rate
 	}
-	s.usual.inside, s.usual.outside = usual(false), usual(true)
+	var origin float64
+	if s.now.Sub(s.origin.measured) < recently {
+		origin = s.origin.rate
+	}
+	s.usual.mates = usual(false)
+	s.usual.inside, s.usual.outside = max(s.usual.mates, origin), max(usual(true), origin)
 }
 
 // usualFor returns how fast a supplier like the neighbour usually sends.

@@ -67,6 +67,12 @@ func (v *view) partner() bool {
 	return v.gateway && !n.outside && !n.remote && !n.twin
 }
 
+// distant reports whether a neighbour is beyond the rack's link. One that is much faster than the node's mates is not,
+// whatever the names of their racks say, and is asked for any piece. That makes up for names that are wrong.
+func (s *Swarm) distant(n *neighbour) bool {
+	return n.outside && (s.usual.mates == 0 || n.rate*(1-n.saved) <= lateFactor*s.usual.mates)
+}
+
 // appoint makes the node a gateway for all of a release.
 func (s *Swarm) appoint(r *release) {
 	if r.gateway {
@@ -178,7 +184,7 @@ func (s *Swarm) timeEntry(took time.Duration) {
 // several gateways then has one at a time. With more, they would all be late, and be moved or repeated.
 func (s *Swarm) crowdsRackLink(n *neighbour) bool {
 	shared := func(v *view) bool { return v.file.entry.gateways > witnesses }
-	if !n.outside || s.usual.outside == 0 || s.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
+	if !s.distant(n) || s.usual.outside == 0 || s.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
 		return false
 	}
 	return slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {

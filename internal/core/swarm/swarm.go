@@ -97,8 +97,9 @@ type Swarm struct {
 	uploadQuota quota
 	down        downlink
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
+	// Mates leaves the origin out.
 	origin timing
-	usual  struct{ inside, outside float64 }
+	usual  struct{ inside, outside, mates float64 }
 	// intake is how fast all the suppliers in the site together send to this node.
 	intake float64
 	// crawling is set from when every supplier has crawled until data comes quickly again. manyCrawl is set too if
