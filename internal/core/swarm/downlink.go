@@ -97,9 +97,9 @@ func (s *Swarm) easeDownlink() {
 		if n.supplying() && s.canJudge(n) {
 			suppliers = append(suppliers, n)
 			crawling = crawling && s.crawls(n)
-			if s.now.Sub(n.measured) < sampleTime {
-				intake += n.rate
-			}
+		}
+		if s.now.Sub(n.measured) < sampleTime { // A fast neighbour is seldom caught in mid-piece.
+			intake += n.rate
 		}
 	}
 	if intake >= 4*crawlRate {
