@@ -113,14 +113,16 @@ func TestFetchersThatFreezeNearTheEndHardlyIdleTheOrigin(t *testing.T) {
 	var over time.Duration
 	const seeds = 4
 	for seed := range uint64(seeds) {
-		frozen := sim.Fault{Kind: sim.Pause, Aim: sim.Fetcher, Count: 3, Progress: 0.98, For: seconds(10)}
-		r := sim.Run(sim.Cold(seed, 12, 512*sim.MiB, 25*sim.MiB, frozen), nil)
+		frozen := sim.Fault{Kind: sim.Pause, Victims: []int{5, 6, 7}, Progress: 0.98, For: seconds(10)}
+		s := sim.Cold(seed, 12, 512*sim.MiB, 25*sim.MiB, frozen)
+		s.Ordered = true // A frozen replica holds up every lease until it is missed.
+		r := sim.Run(s, nil)
 		if r.Err != nil || r.WorstRatio > 1.02 {
 			t.Errorf("seed %d took %.3f copies; error: %v", seed, r.WorstRatio, r.Err)
 		}
 		over += (slices.Max(r.Waits) - seconds(512.0/25)) / seeds
 	}
-	if over > 900*time.Millisecond {
+	if over > 700*time.Millisecond {
 		t.Errorf("the last machine waited %v more than the floor, on average", over)
 	}
 }
