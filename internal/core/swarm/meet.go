@@ -81,7 +81,7 @@ func (s *Swarm) Needs(key source.Key) Needs {
 		return Needs{}
 	}
 	return Needs{
-		Lonely:  s.lonely(f, false, false) || (f.gateway() && s.lonely(f, true, false)),
+		Lonely:  s.lonely(f, false, false) || (f.gateway() && (s.lonely(f, true, false) || s.now.Sub(s.mateLost) < linger)),
 		Starved: f.held != nil && !slices.ContainsFunc(f.views, s.supplies),
 		Gateway: f.gateway(),
 		First:   s.Rack != "" && !f.gateway() && f.began.Sub(f.release.began) < newFor,

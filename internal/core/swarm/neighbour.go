@@ -179,6 +179,9 @@ func (s *Swarm) Closed(link wire.Link) {
 
 func (s *Swarm) drop(n *neighbour) {
 	n.link.Close()
+	if !n.outside && !n.remote && n.heard {
+		s.mateLost = s.now
+	}
 	for len(n.requests) > 0 {
 		s.finish(n, n.requests[0], false)
 	}

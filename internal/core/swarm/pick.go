@@ -42,7 +42,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	if (f.repair.guided && n.link != f.repair.guide) || (n.remote && !f.repair.guided) {
 		return 0, 0, false
 	}
-	if s.distant(n) && !f.repair.guided {
+	if n.outside && !f.repair.guided {
 		return s.pickOutside(v)
 	}
 	return s.pickExcept(v, f.asked)

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -67,10 +68,50 @@ func (v *view) partner() bool {
 	return v.gateway && !n.outside && !n.remote && !n.twin
 }
 
-// distant reports whether a neighbour is beyond the rack's link. One that is much faster than the node's mates is not,
-// whatever the names of their racks say, and is asked for any piece. That makes up for names that are wrong.
-func (s *Swarm) distant(n *neighbour) bool {
-	return n.outside && (s.usual.mates == 0 || n.rate*(1-n.saved) <= lateFactor*s.usual.mates)
+// near reports whether a neighbour in another rack is much faster than the node's mates, and than many other outsiders. The
+// names of the racks are then probably wrong. If all outsiders are fast, the mates are merely busy.
+func (s *Swarm) near(n *neighbour) bool {
+	if s.usual.mates == 0 || !n.outpaces(s.usual.mates) {
+		return false
+	}
+	timed, outpaced := 0, 0
+	for _, other := range s.neighbours {
+		if other.outside && other.rate > 0 && !other.slow {
+			if timed++; n.outpaces(other.rate) {
+				outpaced++
+			}
+		}
+	}
+	return 3*outpaced >= timed
+}
+
+func (n *neighbour) outpaces(rate float64) bool { return n.rate*(1-n.saved) > lateFactor*rate }
+
+// pickNear is pick for a near neighbour. It takes the pieces that the node could otherwise get only from far slower mates.
+func (s *Swarm) pickNear(v *view) (piece, copies int, ok bool) {
+	f := v.file
+	slowly, quickly := bitset.New(f.held.Len()), f.asked.Clone()
+	for _, mate := range f.views {
+		n, pieces := mate.neighbour, quickly
+		if n.outside || n.remote || mate.has == nil || mate.exports || s.stuck(n) || !s.sound(n) {
+			continue
+		}
+		if v.neighbour.outpaces(cmp.Or(n.rate, s.usual.mates)) {
+			pieces = slowly
+		}
+		pieces.InPlaceUnion(mate.has)
+		for _, p := range mate.promises {
+			pieces.Set(uint(p.piece))
+		}
+	}
+	return s.pickExcept(v, slowly.Difference(quickly).Complement())
+}
+
+// inRack reports whether a mate has a piece, other than a holder that serves other racks.
+func (f *file) inRack(piece int) bool {
+	return slices.ContainsFunc(f.views, func(v *view) bool {
+		return !v.neighbour.outside && !v.exports && v.has != nil && v.has.Test(uint(piece))
+	})
 }
 
 // appoint makes the node a gateway for all of a release.
@@ -92,6 +133,11 @@ func (s *Swarm) pickOutside(v *view) (piece, copies int, ok bool) {
 	share := s.share(f) // The node exports by it too.
 	if v.has.DifferenceCardinality(f.held) == 0 {
 		return 0, 0, false
+	}
+	if s.near(v.neighbour) {
+		if piece, copies, ok = s.pickNear(v); ok {
+			return piece, copies, true
+		}
 	}
 	taken := s.covered(f)
 	covered, own := taken.Clone(), share.Clone()
@@ -184,7 +230,7 @@ func (s *Swarm) timeEntry(took time.Duration) {
 // several gateways then has one at a time. With more, they would all be late, and be moved or repeated.
 func (s *Swarm) crowdsRackLink(n *neighbour) bool {
 	shared := func(v *view) bool { return v.file.entry.gateways > witnesses }
-	if !s.distant(n) || s.usual.outside == 0 || s.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
+	if !n.outside || s.near(n) || s.usual.outside == 0 || s.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
 		return false
 	}
 	return slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {

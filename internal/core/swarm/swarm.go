@@ -87,6 +87,8 @@ type Swarm struct {
 	bids      []*bid
 	promising []*file
 	entryTime time.Duration
+	// mateLost is when a link inside the rack last ended. A gateway then asks again who has most, or it might import that.
+	mateLost time.Time
 	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
 	outlet         outlet
 	holderExported time.Time
