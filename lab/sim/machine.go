@@ -165,6 +165,7 @@ func (m *machine) boot() {
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	cfg.Site.Rack = m.rackName()
+	cfg.Site.Acquaintances, cfg.Site.KeepAcquaintances = m.disk.acquaintances, func(addrs []wire.Addr) { m.disk.acquaintances = addrs }
 	cfg.InventoryPage = w.InventoryPage
 	cfg.Paused, cfg.KeepPaused = m.disk.paused, func(record *wire.ReplicateBudget) { m.disk.paused = record }
 	for _, other := range w.sites {

@@ -17,7 +17,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.closed(now, link, wire.Garbled)
 		return
 	}
-	if !r.admits(join.Member) {
+	if !r.admits(now, join.Member) {
 		link.Send(&wire.Goodbye{Full: r.cfg.maxMembers()})
 		link.Close()
 		return
@@ -31,6 +31,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.noteReunion(r.members[join.Member], join)
 	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
+	m.acquainted = join.Acquainted && m.role != nonVoter
 	r.hangUp(m)
 	r.hungUp(now)
 	r.coverage.hearJoin(now, join)
@@ -70,6 +71,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.hearAbridged(join)
 	r.keepSteward(m, join)
 	r.sessions[link] = m
+	r.cfg.tellSession(m.Addr, link)
 }
 
 // Sender returns the member whose session the link is, or nil.
@@ -231,6 +233,7 @@ func (r *Roster) hangUp(m *Entry) {
 		m.Link.Close()
 		delete(r.sessions, m.Link)
 		m.Link = nil
+		r.cfg.tellSession(m.Addr, nil)
 	}
 	m.goodbye, m.departing = time.Time{}, false
 	r.setPresence(m, Silent)
@@ -243,6 +246,7 @@ func (r *Roster) dissolve() {
 	for m := range r.all {
 		if m.Link != nil {
 			r.sendHeartbeat(m)
+			r.cfg.tellSession(m.Addr, nil)
 		}
 		if m.Link != nil && !trunk.Carries(m.Link) {
 			m.Link.Close()
