@@ -61,7 +61,7 @@ func (s *Swarm) keepBid(n *neighbour, r *request) {
 // reviewBids finds the bids that have been won, and withdraws those that are of no more use.
 func (s *Swarm) reviewBids() {
 	s.withdrawBids(func(b *bid) bool {
-		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && s.now.Sub(b.made) > s.patience())
+		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && s.now.Sub(b.made) > s.patience()) || s.outbid(b)
 	})
 	for _, b := range s.bids {
 		awaited := func(v *view) bool { return v.partner() && v.heard < b.serial && s.sound(v.neighbour) }
@@ -70,6 +70,16 @@ func (s *Swarm) reviewBids() {
 			b.file.invalidatePicks()
 		}
 	}
+}
+
+// outbid reports whether a partner has a better right to a bid's piece: it has asked for it, or bids too and has the lower
+// address. That holds for a bid that was won too, or each of two could leave the piece to the other.
+func (s *Swarm) outbid(b *bid) bool {
+	return slices.ContainsFunc(b.file.views, func(v *view) bool {
+		return s.sound(v.neighbour) && slices.ContainsFunc(v.promises, func(p promise) bool {
+			return p.piece == b.piece && s.now.Sub(p.since) < s.patience() && (p.firm || v.neighbour.link.Peer().Compare(s.Self) < 0)
+		})
+	})
 }
 
 func (s *Swarm) withdrawBids(match func(*bid) bool) {
@@ -131,7 +141,7 @@ func (s *Swarm) promised(f *file) (pieces, bids []int) {
 	return pieces[:min(len(pieces), wire.MaxBringing)], bids[:min(len(bids), wire.MaxBringing)]
 }
 
-// hearBringing takes another gateway's promises. Of two that bid or ask for a piece at once, the one with the higher
+// hearBringing takes another gateway's promises. Of two that ask for a piece at once, the one with the higher
 // address gives way, and so does a node for which the other has stepped in.
 func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	v := n.view(m.Key)
@@ -147,7 +157,6 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 			return
 		}
 		firm := slices.Contains(m.Pieces, piece)
-		s.withdrawBids(func(b *bid) bool { return b.file == f && b.piece == piece && (firm || (yields && !b.won)) })
 		s.cancel(func(r *request) bool {
 			return r.file == f && r.piece == piece && r.enters && ((firm && yields) || s.now.Sub(r.sent) > s.patience())
 		})
