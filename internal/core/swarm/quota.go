@@ -62,17 +62,6 @@ func (s *Swarm) overQuota(n *neighbour) bool {
 	overdue := func(other *neighbour) bool {
 		return other.release == n.release && !other.queued.IsZero() && s.now.Sub(other.queued) > stuckAfter
 	}
-	if k := K("big", 0); k > 0 {
-		c := 0
-		for _, o := range s.neighbours {
-			if o.release == n.release {
-				c++
-			}
-		}
-		if c >= 5 && n.unsentFile() != nil {
-			uploads = int(float64(uploads) / k)
-		}
-	}
 	return !s.uploadQuota.allows(uploads) || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, overdue))
 }
 
