@@ -84,3 +84,16 @@ not found again, so it is now 30 s.
 A helper is handed the hub's link to a private file, and sends the bytes back to whoever named it. Checking addresses as the connection
 is made would miss a proxy and a reused connection. So the name is resolved and checked first, and HTTPS is required: if the name then
 leads elsewhere, the server there has no certificate for it, and gets no request.
+
+## What a new coordinator knew of loans (2027-01-08)
+
+Recorded runs had a lender take 1.34 to 1.43 copies. We suspected the borrower's restart. But in the last of them, the five pieces that came again for free were exactly those of four helpers,
+one of them the coordinator, which had just frozen. Its successor had a quorum without them, and a budget that was current.
+
+That budget had no account for the file, since an account closed when no member held the file, and lent pieces are dropped. They now keep it open. A simulation of that moment took 1.38 copies before.
+The two earlier runs were not traced.
+
+## A lender's memory
+
+Two idle lenders reached 364 MiB. A limit of 48 MiB on what is cached for other sites gave 151, and keeping those pieces outside Go's heap 95. The limit cost speed on a fast link: at 2 Gbit/s between sites, a simulated
+floor of 40 s took 42.1 s against 40.6. More helpers, as many as hold 3 s of that link, give 40.5.

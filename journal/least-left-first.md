@@ -24,3 +24,8 @@ would all set. Two things had to be added to it.
 
 Of the 0.165 that is left, 0.11 is the others' tenth. With real processes, `urgent` went
 from 2.1 times its floor to 8.2 and 8.8 s, which passes.
+
+## The last lease (2027-01-08)
+
+Leases shortened as the whole site's work ran out, which never happens to a small release among large ones. Its last lease was a full one with an eighth of the link, and took 1.3 s in a real run. They now shorten
+by what is left of their own release. Simulated, a floor of 6 s takes 1.21 times that against 1.35, and one of 20 s 1.15 against 1.17.

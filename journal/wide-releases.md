@@ -63,3 +63,16 @@ A throttled peer with several links counted as several witnesses that a holder's
 
 With 10,000 daemons and 8 MiB at 256 KiB/s, eight leases end together every 8 s, and the site then moves eight pieces at once. Commit 0ecb4c1 tried two leases wherever a piece took over
 4 s. Pieces then came evenly, but the worst wait was 42.7 s against 43.6, and an origin that caps each connection lost 2 to 9 s. It was removed.
+
+## Unequal demand again
+
+On real daemons, `scenarios/unequal-demand.toml` took 1.34 times the floor, once, on four busy cores. In the simulation the small releases end on their floors, and the popular one 2.3 s after the 24 s
+that equal shares and its askers' ports allow. Its floor is 21 s.
+
+| Simulated, two seeds | One holder | Two | Four |
+|---|---|---|---|
+| **Equal shares** | 1.02 | 1.28 | 1.17 |
+| Several holders may all substitute pieces | 1.02 | 1.27 | 1.17 |
+| A popular release gets 1.3 shares (e27f51dc) | 1.25 | 1.21 | 1.12 |
+
+A larger share only moves the miss to the small releases, so shares stay equal.
