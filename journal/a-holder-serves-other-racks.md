@@ -69,10 +69,13 @@ Names that cut across racks keep a node on its slowest paths. The sign is an out
 | Wrong names, before | 5.6 | 4.3 | 1.3 |
 | Such an outsider counts as a mate | 2.9 | 2.6 | 1.4 to 1.6 |
 | It gives only what far slower mates have | 2.9 | 2.4 | 1.3 |
-| **And only if other outsiders are slow too** | 3.4 | 2.5 | 1.3 |
+| And only if other outsiders are slow too | 3.4 | 2.5 | 1.3 |
 
 The last step guards a busy rack whose outsiders are idle. It was aimed at the 1.3, whose cause was another: gateways that woke had lost their links to the two mates with the
 release. They now ask again, which gives 1.07.
+
+With ports of 16 MiB/s that still took 3.2, against 2.5 with no names. **A node with such an outsider now takes from only two slow neighbours at once**: 2.4. More neighbours gave 2.9, and making
+everybody a gateway 3.1.
 
 ## Not built
 

@@ -75,6 +75,12 @@ func (s *Swarm) updateUsual() {
 		origin = s.origin.rate
 	}
 	s.usual.mates = usual(false)
+	s.usual.near = 0
+	for _, n := range s.neighbours {
+		if n.outside && s.now.Sub(n.measured) < recently && s.near(n) {
+			s.usual.near = max(s.usual.near, n.rate*(1-n.saved))
+		}
+	}
 	s.usual.inside, s.usual.outside = max(s.usual.mates, origin), max(usual(true), origin)
 }
 
@@ -128,7 +134,7 @@ func (s *Swarm) crawls(n *neighbour) bool {
 // hasRoomFor reports whether the downlink can take a neighbour as one more supplier. While it crawls, the others are
 // tried again one at a time, in case the fault was never the downlink's.
 func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
-	if s.crowdsRackLink(candidate) {
+	if s.crowdsRackLink(candidate) || s.crowdsHiddenLink(candidate) {
 		return false
 	}
 	if !s.crawling || !s.crawls(candidate) {

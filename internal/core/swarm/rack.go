@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -66,52 +65,6 @@ func (v *view) barred() bool {
 func (v *view) partner() bool {
 	n := v.neighbour
 	return v.gateway && !n.outside && !n.remote && !n.twin
-}
-
-// near reports whether a neighbour in another rack is much faster than the node's mates, and than many other outsiders. The
-// names of the racks are then probably wrong. If all outsiders are fast, the mates are merely busy.
-func (s *Swarm) near(n *neighbour) bool {
-	if s.usual.mates == 0 || !n.outpaces(s.usual.mates) {
-		return false
-	}
-	timed, outpaced := 0, 0
-	for _, other := range s.neighbours {
-		if other.outside && other.rate > 0 && !other.slow {
-			if timed++; n.outpaces(other.rate) {
-				outpaced++
-			}
-		}
-	}
-	return 3*outpaced >= timed
-}
-
-func (n *neighbour) outpaces(rate float64) bool { return n.rate*(1-n.saved) > lateFactor*rate }
-
-// pickNear is pick for a near neighbour. It takes the pieces that the node could otherwise get only from far slower mates.
-func (s *Swarm) pickNear(v *view) (piece, copies int, ok bool) {
-	f := v.file
-	slowly, quickly := bitset.New(f.held.Len()), f.asked.Clone()
-	for _, mate := range f.views {
-		n, pieces := mate.neighbour, quickly
-		if n.outside || n.remote || mate.has == nil || mate.exports || s.stuck(n) || !s.sound(n) {
-			continue
-		}
-		if v.neighbour.outpaces(cmp.Or(n.rate, s.usual.mates)) {
-			pieces = slowly
-		}
-		pieces.InPlaceUnion(mate.has)
-		for _, p := range mate.promises {
-			pieces.Set(uint(p.piece))
-		}
-	}
-	return s.pickExcept(v, slowly.Difference(quickly).Complement())
-}
-
-// inRack reports whether a mate has a piece, other than a holder that serves other racks.
-func (f *file) inRack(piece int) bool {
-	return slices.ContainsFunc(f.views, func(v *view) bool {
-		return !v.neighbour.outside && !v.exports && v.has != nil && v.has.Test(uint(piece))
-	})
 }
 
 // appoint makes the node a gateway for all of a release.

@@ -5,7 +5,7 @@
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
 // picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
-// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go).
+// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, near.go).
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -99,9 +99,9 @@ type Swarm struct {
 	uploadQuota quota
 	down        downlink
 	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
-	// Mates leaves the origin out.
+	// Mates leaves the origin out, and near is the rate of the fastest near neighbour, or zero.
 	origin timing
-	usual  struct{ inside, outside, mates float64 }
+	usual  struct{ inside, outside, mates, near float64 }
 	// intake is how fast all the suppliers in the site together send to this node.
 	intake float64
 	// crawling is set from when every supplier has crawled until data comes quickly again. manyCrawl is set too if
