@@ -210,3 +210,24 @@ func TestAFullSiteThatHasLostMostOfItsMachinesAdmitsTheirReplacements(t *testing
 	net.pass(grace + settle)
 	net.wantSite(t, "after the grace", upTo(7, 16)...)
 }
+
+func TestASeedSendsNewcomersToLeadersThatAreAlive(t *testing.T) {
+	const door, newcomer = 38, 39
+	net := bootLarge(40, newcomer)
+	net.nodes[door].SetSeeds(net.now, []wire.Addr{net.nodes[door].cfg.Self}, nil)
+	net.kill(upTo(1, smallHead)...)
+	net.pass(settle / 2)
+	net.discover(door, newcomer)
+	if net.pass(time.Second); !net.nodes[newcomer].Leader().IsValid() {
+		t.Errorf("the newcomer has no leader, and says %q", net.nodes[newcomer].Isolated())
+	}
+}
+
+func TestTheSessionsOfAGroupEndSoonAfterItVanishesWithItsLeader(t *testing.T) {
+	net := bootLarge(40)
+	member := net.nodes[39]
+	net.vanish(39, slices.IndexFunc(net.nodes, func(n *node) bool { return n.cfg.Self == member.Leader() }))
+	if net.pass(settle / 2); net.nodes[0].Roster().Member(member.cfg.Self).Link != nil {
+		t.Error("the member still has a session")
+	}
+}
