@@ -31,3 +31,15 @@ func TestATakeoverCostsACrowdNoHandshakeForEachMember(t *testing.T) {
 		t.Errorf("in health: %+v; with the takeover: %+v", settled.Turmoil, struck.Turmoil)
 	}
 }
+
+// In the first three, a side has none of the first in line. In the last, the few that its members know all have slow uplinks.
+func TestAnySideOfASiteWithAbridgedRostersGathersAndGoesOn(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{211, 341, 456, 2752} {
+		s := sim.DrawLoss(seed)
+		s.Head = 4
+		if r := sim.Run(s, nil); r.Err != nil {
+			t.Errorf("seed %d: %v", seed, r.Err)
+		}
+	}
+}

@@ -206,7 +206,7 @@ func (e *Election) Tick(now time.Time) {
 		case e.shouldMakeWay(now):
 			e.madeWay = now
 			e.loseSession(now)
-		case e.roster.reviewUplinks(now):
+		case e.roster.reviewUplinks(now) && e.steppedDown.Before(e.memory.agreedAt): // In a minority, each takeover starts its wait again.
 			e.stepDown(now)
 		}
 	case e.search != nil || e.session.silent(now) || e.outvoted(now):
