@@ -48,3 +48,13 @@ What is left: a power cut of the whole site before those rosters are saved, afte
 
 At first `add` exited 0 once its machine was dead to its site. The rest then said that nobody knew the identifier, in two of nine recorded runs. Now it exits 5 there, and keeps the files. Waiting for good would be as safe, but the
 operator would learn less. A side that has gone on by itself is a full site, and still confirms additions: otherwise nothing could be added after a mass loss.
+
+## Two sides that have both gone on
+
+Each then confirmed additions, and denied the other's. The plain cure is to deny nothing while any machine has died without a goodbye. But in a fleet whose machines come and go, that is always, and a mistyped identifier
+would never exit 3 again. Only a side that goes on can confirm an addition. So the roster now remembers the machines that were missing *together*, if they were a third of the site, most of its seeds or most of its machines.
+An unknown identifier then exits 5 at once, until they are back or given up. Machines that refuse connections count too, since a firewall does the same.
+
+The site is measured as it was when they fell silent, or their replacements would dilute them. They have their own 2,048 places in the list: at first they could crowd out machines with files of their own, as a review found.
+
+What is left: fewer machines can go on with enough newcomers, or by a `give-up` on their side, and the majority cannot see either.
