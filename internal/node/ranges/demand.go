@@ -22,6 +22,8 @@ const (
 	maxHeader = 256 << 10
 	// maxGlance is enough for a header with a whole vocabulary in it, as GGUF has.
 	maxGlance = 32 << 20
+	// minDownloadChunk is longer than the chunks in which such a header is read.
+	minDownloadChunk = 8 << 20
 )
 
 // glance returns how much of a file is always read from its holders.
@@ -37,9 +39,8 @@ func NearlyAll(length, size int64) bool { return 6*length >= 5*size }
 type demand struct {
 	mu sync.Mutex
 	// asked counts the bytes that have been sent to them, or are about to be.
-	asked int64
-	// first and second are the lengths of the last ranges that could be a download's first two chunks.
-	first, second int64
+	asked  int64
+	chunks chunks
 	// whole is set once they seem to want all of the file.
 	whole bool
 }
@@ -80,21 +81,36 @@ func (d *demand) add(size, start, end int64, fetching bool) (asked int64, admitt
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	length := end - start
-	if length <= maxHeader {
-		d.asked += length
-		return d.asked, true
-	}
-	switch start {
-	case 0:
-		d.first = length
-	case length:
-		d.second = length
-	}
-	chunked := d.first == length && d.second == length && d.asked <= size/16 // Any later, too much would be moved twice.
-	d.whole = d.whole || chunked || d.asked > size+glance(size)
-	if (d.whole || fetching) && d.asked+length > glance(size) {
+	// After a sixteenth, too much would be moved twice.
+	d.whole = d.whole || d.chunks.follow(start, length) && d.asked <= size/16 || d.asked > size+glance(size)
+	glancing := length <= maxHeader || d.asked+length <= glance(size) && (length < minDownloadChunk || !d.whole)
+	if (d.whole || fetching) && !glancing {
 		return d.asked, false
 	}
 	d.asked += length
 	return d.asked, true
+}
+
+// chunks looks for a download in equal parts. Those are asked for together, so they arrive in any order.
+type chunks struct {
+	// probed is set once the first byte alone has been asked for, which is how downloaders learn a size.
+	probed bool
+	// These are the lengths of the latest ranges that could be the first chunk, the second, and any.
+	first, second, any int64
+}
+
+// follow notes a range, and reports whether it continues such a download.
+func (c *chunks) follow(start, length int64) bool {
+	if c.probed = c.probed || start == 0 && length == 1; length <= maxHeader || start%length != 0 {
+		return false
+	}
+	switch start {
+	case 0:
+		c.first = length
+	case length:
+		c.second = length
+	}
+	repeated := c.any == length
+	c.any = length
+	return repeated && (c.probed || c.first == length && c.second == length)
 }
