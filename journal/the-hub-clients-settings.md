@@ -12,3 +12,8 @@ their own partial copy of the client's rules. There is now one, written from `co
 | Shared blobs | Keep a right link; or replace it | Replace it, and remove the shared blob with its last link. The node has the bytes anyway, and every check of a delivery stays as it is. |
 | `HF_HUB_OFFLINE` | Stop pulls; or leave it to the programs | Left to the programs. People export it so that a job reads only what Kettle has fetched, and the last release then still pulls. |
 | An empty variable | The current folder, as in the client; or unset | Unset. |
+| Proxies | Go's rules; or Python's | Python's: `ALL_PROXY` counts, and lower case wins. Nine settings were compared with httpx. It adds 0.8 MB to the binary. |
+| `REQUESTS_CA_BUNDLE` | Ignore it, as the present client does; or trust it too | Trust it. Older clients read nothing else, so sites still set it. |
+| A cache without symbolic links | Ask for the variable; or try to make one | Try, as the client does. |
+| A small home, and `HF_HOME` elsewhere | Put the store there; or fail, naming `--data` | Fail. That filesystem may lack locks or sockets, or be shared between machines, and such pulls work today. |
+| No home, and only `--to` | A store in the temporary folder; or fail, naming `--data` | Fail. That folder is often memory, or counts against a container's limit. |
