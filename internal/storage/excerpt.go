@@ -84,6 +84,11 @@ func (s *Store) addLedger(e *Excerpt, key source.Key) error {
 	return err
 }
 
+// Vouches reports whether this store has ever found that the content of a record's root has the digest of its key.
+func (e Excerpt) Vouches(r Record) bool {
+	return e.annex.vouches(r.Key, header{sum: r.SHA256, root: r.Root})
+}
+
 // Close closes what [Store.Excerpt] opened.
 func (e Excerpt) Close() {
 	for _, file := range e.opened {

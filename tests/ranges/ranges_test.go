@@ -31,7 +31,7 @@ func TestAHeaderAndAStageMoveLittleElse(t *testing.T) {
 }
 
 func TestAHolderThatHasRestartedServesRanges(t *testing.T) {
-	s := newSite(t, 1)
+	s := newSite(t, 1, hub.Repo{Name: model, Files: []hub.File{{Path: shard, Size: size, Plain: true}}}) // Its key is no SHA-256.
 	c := s.newClient()
 	s.Nodes[0].Restart()
 	s.Settle()

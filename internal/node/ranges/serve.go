@@ -50,15 +50,15 @@ func (s *Service) serveSlowly(link wire.Link, id uint32, answer func() (*wire.Ha
 }
 
 func (s *Service) layer(m *wire.LayerRequest) (*wire.Hashes, error) {
-	// After a crash the bytes are unproven, which the reader makes up for. It cannot tell a record that is of another file.
-	if record, _ := s.cfg.Store.Record(m.Key); !record.Proven && record.SHA256 != m.Key.Digest {
-		return nil, storage.ErrChanged
-	}
 	file, err := s.cfg.Store.Excerpt(m.Key)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	// After a crash the bytes are unproven, which the reader makes up for. It cannot tell hashes that are of another file.
+	if record, _ := s.cfg.Store.Record(m.Key); !record.Proven && !file.Vouches(record) {
+		return nil, storage.ErrChanged
+	}
 	_ = s.cfg.Store.Touch(s.ctx, m.Key) // At worst it is evicted early.
 	return &wire.Hashes{ID: m.ID, Hashes: file.Layer, Owned: s.cfg.Owns(m.Owner, m.Key)}, nil
 }
