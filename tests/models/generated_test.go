@@ -32,9 +32,17 @@ func TestRealClientsLoadAGeneratedModel(t *testing.T) {
 func withLlama(s *site) {
 	llama := []string{
 		filepath.Join(filepath.Dir(s.python), "llama-completion"),
-		"--prompt", "tea", "--no-display-prompt", "--predict", "24", "--ignore-eos", "--temp", "0", "--threads", "1", "-no-cnv",
+		"--prompt", "tea", "--predict", "24", "--ignore-eos", "--temp", "0", "--threads", "1", "-no-cnv",
+		"--prompt-cache", "state", "--prompt-cache-all",
 	}
-	want := s.output("without Kettle", s.user(), append(llama, "--offline", "--model", filepath.Join(s.folder, "tiny-F32.gguf"))...)
+	// The saved state has the tokens, and every layer's keys and values. The printed text sometimes lacks its end.
+	state := func(way string, u cluster.User, command ...string) string {
+		s.output(way, u, command...)
+		saved, err := os.ReadFile(filepath.Join(u.Home, "state"))
+		s.Must(err)
+		return string(saved)
+	}
+	want := state("without Kettle", s.user(), append(llama, "--offline", "--model", filepath.Join(s.folder, "tiny-F32.gguf"))...)
 	first, second := s.user().Serve("--hub", s.hub), s.user().Serve("--hub", s.hub)
 	s.Settle()
 	llama = append(llama, "-hf", s.model+":F32")
@@ -42,8 +50,8 @@ func withLlama(s *site) {
 		"through the endpoint": llama,
 		"under run":            slices.Concat([]string{"kettle", "run", "--data", second.Data, s.model, "--include", "*.gguf", "--"}, llama),
 	} {
-		if got := s.output(way, s.user("HF_ENDPOINT="+first.URL), command...); got != want || want == "" {
-			s.Errorf("%s the output is %q, and without Kettle %q", way, got, want)
+		if got := state(way, s.user("HF_ENDPOINT="+first.URL), command...); got != want || want == "" {
+			s.Errorf("%s the state differs: it has %d bytes, and without Kettle %d", way, len(got), len(want))
 		}
 	}
 	if sent, size := s.Hub.Sent(cluster.Site), s.sizeOf("*.gguf"); sent < size || sent > size*13/10 {
