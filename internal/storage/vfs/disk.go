@@ -128,3 +128,23 @@ func Problem(err error) error {
 		return errcode.New(errcode.Disk, "%w; check the path and the health of its disk", err)
 	}
 }
+
+// ReadFile returns all of a file, in a buffer of just its size.
+func ReadFile(fsys FS, name string) ([]byte, error) {
+	const maxSize = 1 << 30 // No file that Kettle reads whole is as long, unless it is damaged.
+	file, err := fsys.Open(name, Read)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, min(info.Size, maxSize))
+	n, err := file.ReadAt(content, 0)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return content[:n], err
+}

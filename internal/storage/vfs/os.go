@@ -27,7 +27,7 @@ func (OS) Open(name string, access Access) (File, error) {
 	if access != Read {
 		flag = os.O_RDWR | os.O_CREATE
 	}
-	f, err := os.OpenFile(name, flag, 0o600)
+	f, err := OpenFile(name, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -35,6 +35,16 @@ func (OS) Open(name string, access Access) (File, error) {
 		return osFile{f, guard(f), new(writeQueue), new(bypass)}, nil
 	}
 	return osFile{File: f, bypass: new(bypass)}, nil
+}
+
+// OpenFile is os.OpenFile for a regular file, in half as many system calls. Go would make it non-blocking, find that it cannot be
+// polled, and undo that. The flag means nothing else here, except that opening fails while somebody has a lease.
+func OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error) {
+	file, err := os.OpenFile(name, flag|unix.O_NONBLOCK, perm)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return os.OpenFile(name, flag, perm)
+	}
+	return file, err
 }
 
 // Stat implements FS.
@@ -85,7 +95,7 @@ func (OS) Clone(from io.ReaderAt, to string) error {
 		return err
 	}
 	if err = Reflink(dst, src); err == nil {
-		err = errors.Join(osFile{File: dst}.Freeze(), dst.Sync())
+		err = errors.Join(osFile{File: dst}.Freeze(), Sync(dst))
 	}
 	if err = errors.Join(err, dst.Close()); err != nil {
 		_ = os.Remove(to)
@@ -103,6 +113,13 @@ func (OS) Free(dir string) (int64, error) {
 		return unlimited, nil
 	}
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // its type varies by system
+}
+
+// FreeIn returns how many more bytes fit on the filesystem of an open file, or zero if that is unknown.
+func FreeIn(f *os.File) int64 {
+	var stat unix.Statfs_t
+	_ = unix.Fstatfs(int(f.Fd()), &stat)
+	return int64(stat.Bavail) * int64(stat.Bsize) //nolint:unconvert // its type varies by system
 }
 
 // FreeInodes implements FS.
@@ -186,6 +203,24 @@ func (f osFile) Close() error {
 	}
 	f.bypass.close()
 	return f.File.Close()
+}
+
+func (f osFile) Sync() error { return Sync(f.File) }
+
+// SyncAll is [File.Sync] for several files of one filesystem, which may cost less than a call for each. The first should be the largest.
+func SyncAll(files ...File) (err error) {
+	var own []*os.File
+	for _, file := range files {
+		if f, ok := file.(osFile); ok {
+			own = append(own, f.File)
+		} else {
+			err = errors.Join(err, file.Sync())
+		}
+	}
+	if len(own) == 0 {
+		return err
+	}
+	return errors.Join(err, Sync(own...))
 }
 
 func (f osFile) Stat() (Info, error) { return describe(f.File.Stat()) }

@@ -20,6 +20,21 @@ func LinkOpen(_, _ *os.File, _ string) error { return errors.ErrUnsupported }
 // CreateUnnamed is not supported on this system.
 func CreateUnnamed(*os.File, os.FileMode) (*os.File, error) { return nil, errors.ErrUnsupported }
 
+// Sync makes some open files and folders durable.
+func Sync(files ...*os.File) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Sync())
+	}
+	return err
+}
+
+// OnlyThisMachine reports false, since no filesystem here is known to be so.
+func OnlyThisMachine(*os.File) bool { return false }
+
+func openWithoutLinks(path string, flags int) (fd int, _ error) {
+	return unix.Open(path, flags|unix.O_NOFOLLOW_ANY, 0)
+}
+
 func guard(*os.File) (intruded func() bool) { return nil }
 
 func (osFile) Settle() (undisturbed bool) { return false }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -31,9 +32,28 @@ func LinkOpen(f, dir *os.File, name string) error {
 	return os.NewSyscallError("link", unix.Linkat(unix.AT_FDCWD, procPath(f), at, name, unix.AT_SYMLINK_FOLLOW))
 }
 
+var checkProc = sync.OnceValue(func() error {
+	_, err := os.Stat("/proc/self/fd")
+	return err
+})
+
+// openWithoutLinks fails if any part of the path is a symbolic link.
+func openWithoutLinks(path string, flags int) (fd int, _ error) {
+	return unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: uint64(flags), Resolve: unix.RESOLVE_NO_SYMLINKS})
+}
+
+// OnlyThisMachine reports whether an open file is on a filesystem that is known to be local.
+func OnlyThisMachine(file *os.File) bool {
+	var info unix.Statfs_t
+	local := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, zfsMagic}
+	return unix.Fstatfs(int(file.Fd()), &info) == nil && slices.Contains(local, uint32(info.Type))
+}
+
+const zfsMagic = 0x2fc12fc1
+
 // CreateUnnamed creates a file in dir that vanishes unless LinkOpen names it.
 func CreateUnnamed(dir *os.File, mode os.FileMode) (*os.File, error) {
-	if _, err := os.Stat("/proc/self/fd"); err != nil {
+	if err := checkProc(); err != nil {
 		return nil, err // LinkOpen would fail
 	}
 	var filesystem unix.Statfs_t
@@ -67,7 +87,6 @@ func Reserve(f File, size int64) {
 // TimesShowWrites reports whether an open file is on a filesystem where, once the file has been synced, every write to
 // it moves its change time. On tmpfs, for one, a write through a mapping does not.
 func TimesShowWrites(file *os.File) bool {
-	const zfsMagic = 0x2fc12fc1
 	var info unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &info) != nil {
 		return false

@@ -18,6 +18,9 @@ const maxLinks = 40
 // or lies in that user's folder, may lead only to a file of that same user. Otherwise a user could have root publish any
 // secret. Links of the caller and of root are followed anywhere.
 func OpenTrusted(path string) (*os.File, error) {
+	if fd, err := openWithoutLinks(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC); err == nil {
+		return os.NewFile(uintptr(fd), path), nil
+	}
 	file, choosers, err := openStepwise(path)
 	if err != nil {
 		return nil, errcode.New(errcode.Disk, "%v", &fs.PathError{Op: "open", Path: path, Err: err})
