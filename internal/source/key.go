@@ -130,15 +130,18 @@ func ParseKey(text string) (Key, error) {
 }
 
 // String returns KIND-DIGEST-SIZE, which is safe as a file name and in a URL.
-func (k Key) String() string {
-	switch {
-	case !k.Valid():
-		return fmt.Sprintf("invalid%d-%s-%d", k.Kind, k.Digest, k.Size)
-	case k.Kind == GitBlob:
-		return fmt.Sprintf("%s-%x-%d", kindNames[k.Kind], k.Digest[:gitDigestLength], k.Size)
-	default:
-		return fmt.Sprintf("%s-%s-%d", kindNames[k.Kind], k.Digest, k.Size)
+func (k Key) String() string { return string(k.appendText(make([]byte, 0, 96))) }
+
+func (k Key) appendText(text []byte) []byte {
+	if !k.Valid() {
+		return fmt.Appendf(text, "invalid%d-%s-%d", k.Kind, k.Digest, k.Size)
 	}
+	digest := k.Digest[:]
+	if k.Kind == GitBlob {
+		digest = digest[:gitDigestLength]
+	}
+	text = append(append(text, kindNames[k.Kind]...), '-')
+	return strconv.AppendInt(append(hex.AppendEncode(text, digest), '-'), k.Size, 10)
 }
 
 // MarshalText implements encoding.TextMarshaler. The zero Key is empty text.

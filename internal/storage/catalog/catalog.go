@@ -6,7 +6,6 @@
 package catalog
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -37,6 +36,8 @@ type Catalog struct {
 	// whole is set once every group has been read.
 	whole atomic.Bool
 	kept  atomic.Pointer[[]keptRecord] // see Keep
+
+	recent recent
 
 	// mu guards groups, and which file each record's name refers to.
 	mu sync.Mutex
@@ -158,8 +159,6 @@ func (c *Catalog) merge(at address, news record) (record, bool, error) {
 	group[at] = s
 	return merged, false, nil
 }
-
-func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }
 
 // searchStored is Search among the catalog's own records.
 func (c *Catalog) searchStored(target source.Target, accept func(Item) bool) (source.Listing, bool) {

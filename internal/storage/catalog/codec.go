@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -18,15 +19,26 @@ const format = 1
 // errNewerFormat marks a sound record that a later version wrote.
 var errNewerFormat = errors.New("the record has a newer format")
 
-// encode returns a record's file: a line with the SHA-256 of the rest, then JSON. An addition's cannot be learnt again, so
+// encode returns the parts of a record's file: a line with the SHA-256 of the rest, then JSON. An addition's cannot be learnt again, so
 // its file has all that twice.
-func encode(r record) []byte {
+func encode(r record) [][]byte {
 	text, _ := json.Marshal(r) // check has ruled out every failure
-	file := fmt.Appendf(nil, "%x\n%s", sha256.Sum256(text), text)
+	parts := [][]byte{fmt.Appendf(nil, "%x\n", sha256.Sum256(text)), text}
 	if r.Added {
-		return bytes.Repeat(file, 2)
+		return slices.Repeat(parts, 2)
 	}
-	return file
+	return parts
+}
+
+// same reports whether two records would be encoded alike, without encoding what they say of each file.
+func same(a, b record) bool {
+	rest := func(r record) []byte {
+		r.Listing.Files, r.IDs, r.Selections, r.Awaited = nil, nil, nil, nil
+		text, _ := json.Marshal(r) // check has ruled out every failure
+		return text
+	}
+	return slices.Equal(a.Listing.Files, b.Listing.Files) && maps.Equal(a.IDs, b.IDs) && slices.Equal(a.Awaited, b.Awaited) &&
+		slices.EqualFunc(a.Selections, b.Selections, slices.Equal) && bytes.Equal(rest(a), rest(b))
 }
 
 func decode(file []byte) (r record, err error) {

@@ -14,9 +14,6 @@ import (
 // is one writer at a time, so crashes leave one draft a group at most.
 const draftName = "draft"
 
-// maxRecordSize is more than the largest listing needs. A longer file is damaged.
-const maxRecordSize = 1 << 30
-
 func (c *Catalog) path(at address) string { return filepath.Join(c.dir, at.group, at.name) }
 
 // read returns a stored record, or removes it if it is damaged. c.mu is held.
@@ -27,7 +24,10 @@ func (c *Catalog) read(at address) (record, bool) {
 
 // load is read, for a caller that must not take a record which cannot be read for a missing one.
 func (c *Catalog) load(at address) (_ record, found bool, _ error) {
-	file, err := c.readFile(c.path(at))
+	if r, ok := c.recent.get(c.fs, c.path(at)); ok {
+		return r, true, nil
+	}
+	file, err := vfs.ReadFile(c.fs, c.path(at))
 	if errors.Is(err, fs.ErrNotExist) {
 		return record{}, false, nil
 	} else if err != nil {
@@ -36,6 +36,7 @@ func (c *Catalog) load(at address) (_ record, found bool, _ error) {
 	}
 	r, err := decode(file)
 	if err == nil && r.address() == at {
+		c.recent.put(c.path(at), r, file)
 		return r, true, nil
 	}
 	if !errors.Is(err, errNewerFormat) {
@@ -140,18 +141,9 @@ func (c *Catalog) makeDir(dir string) error {
 	return c.fs.SyncDir(filepath.Dir(dir))
 }
 
-func (c *Catalog) readFile(path string) ([]byte, error) {
-	f, err := c.fs.Open(path, vfs.Read)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(io.NewSectionReader(f, 0, maxRecordSize))
-}
-
 // writeDraft durably writes a new file. An old draft is removed and not reused:
 // after a power cut it may be a second name for a record.
-func (c *Catalog) writeDraft(path string, data []byte) error {
+func (c *Catalog) writeDraft(path string, parts [][]byte) error {
 	if err := c.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -159,7 +151,10 @@ func (c *Catalog) writeDraft(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
+	for w := io.NewOffsetWriter(f, 0); len(parts) > 0 && err == nil; parts = parts[1:] {
+		_, err = w.Write(parts[0])
+	}
+	if err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())

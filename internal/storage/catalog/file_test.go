@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -61,7 +62,7 @@ func TestAnAdditionsRecordOutlivesAnyFlip(t *testing.T) {
 	r, err := newRecord(source.Target{}, listing(1, 10), nil)
 	must(t, err)
 	r.Added = true
-	file := encode(r)
+	file := slices.Concat(encode(r)...)
 	for i := range file {
 		file[i] ^= 1
 		if got, err := decode(file); err != nil || !same(got, r) {
@@ -74,7 +75,7 @@ func TestAnAdditionsRecordOutlivesAnyFlip(t *testing.T) {
 func TestDamagedRecordIsRemovedAndLearntAgain(t *testing.T) {
 	other, err := newRecord(branch, listing(2, 10), nil)
 	must(t, err)
-	for _, damage := range [][]byte{nil, make([]byte, 4096), checksummed([]byte("{}")), encode(other)} {
+	for _, damage := range [][]byte{nil, make([]byte, 4096), checksummed([]byte("{}")), slices.Concat(encode(other)...)} {
 		c, path := saved(t)
 		must(t, os.WriteFile(path, damage, 0o600))
 		must(t, os.WriteFile(filepath.Join(filepath.Dir(path), draftName), damage, 0o600))
@@ -124,7 +125,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		summarise(r)
 		for _, r := range []record{r, r.merge(seed), seed.merge(r)} {
-			if again, err := decode(encode(r)); err != nil || !same(again, r) || again.address() != r.address() {
+			if again, err := decode(slices.Concat(encode(r)...)); err != nil || !same(again, r) || again.address() != r.address() {
 				t.Errorf("%+v did not survive the disk: %v", r, err)
 			}
 		}

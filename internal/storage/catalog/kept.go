@@ -12,7 +12,7 @@ import (
 
 // Copy is all that the catalog knows about one listing. Whoever cannot afford to lose the listing saves a copy as JSON,
 // and gives it to [Catalog.Keep].
-type Copy struct{ record record }
+type Copy struct{ record }
 
 // Copy returns a copy of an item that All yielded.
 func (i Item) Copy() Copy { return Copy{i.record} }
@@ -25,9 +25,6 @@ func (c Copy) Chosen() []source.Entry {
 		return !awaited && (e.Root.IsZero() || noted && c.record.IDs[e.Path].IsZero())
 	})
 }
-
-// MarshalJSON implements json.Marshaler.
-func (c Copy) MarshalJSON() ([]byte, error) { return json.Marshal(c.record) }
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (c *Copy) UnmarshalJSON(text []byte) error {

@@ -12,10 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
-	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -48,7 +47,7 @@ func Twice[T any](fsys vfs.FS, path string) File[T] {
 func (f File[T]) Load() (value T, _ error) {
 	var unreadable, damaged, absent error
 	for _, path := range f.paths {
-		line, err := f.read(path)
+		line, err := vfs.ReadFile(f.fs, path)
 		text, intact := open(line)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
@@ -75,7 +74,7 @@ func (f File[T]) mend(believed string, line []byte) {
 		if path == believed {
 			continue
 		}
-		if other, err := f.read(path); err != nil || !bytes.Equal(other, line) {
+		if other, err := vfs.ReadFile(f.fs, path); err != nil || !bytes.Equal(other, line) {
 			_ = f.replace(path, line)
 		}
 	}
@@ -84,16 +83,26 @@ func (f File[T]) mend(believed string, line []byte) {
 
 // Save makes a value durable. After an error, Load gives the old value or the new one.
 func (f File[T]) Save(value T) error {
-	text, err := json.Marshal(value)
+	var saveErr error
+	// The encoder lends its own buffer, where Marshal would copy it. A release's record can have tens of megabytes.
+	err := json.NewEncoder(writerFunc(func(text []byte) {
+		for i := 0; i < len(f.paths) && saveErr == nil; i++ {
+			saveErr = f.replace(f.paths[i], checksum(bytes.TrimSuffix(text, newline)), text)
+		}
+	})).Encode(value)
 	if err != nil {
 		return fmt.Errorf("cannot encode %s: %w", f.paths[0], err)
-	}
-	for _, path := range f.paths {
-		if err := f.replace(path, seal(text)); err != nil {
-			return vfs.Problem(err)
-		}
+	} else if saveErr != nil {
+		return vfs.Problem(saveErr)
 	}
 	return vfs.Problem(f.fs.SyncDir(filepath.Dir(f.paths[0])))
+}
+
+type writerFunc func([]byte)
+
+func (w writerFunc) Write(p []byte) (int, error) {
+	w(p)
+	return len(p), nil
 }
 
 // Remove durably deletes the record, if there is one. It needs no free space.
@@ -107,24 +116,22 @@ func (f File[T]) Remove() error {
 	return vfs.Problem(f.fs.SyncDir(filepath.Dir(f.paths[0])))
 }
 
-func (f File[T]) read(path string) ([]byte, error) {
-	file, err := f.fs.Open(path, vfs.Read)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-}
-
-// replace syncs a line under another name before it takes the place of path, so path is never seen half written.
-func (f File[T]) replace(path string, line []byte) error {
+// replace syncs the parts of a line under another name before it takes the place of path, so path is never seen half written.
+func (f File[T]) replace(path string, parts ...[]byte) error {
 	draft := path + draftSuffix
 	file, err := f.fs.Open(draft, vfs.Update)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(line, 0); err == nil {
-		err = file.Truncate(int64(len(line))) // A crash may have left a longer draft.
+	var length int64
+	for _, part := range parts {
+		if err == nil {
+			_, err = file.WriteAt(part, length)
+		}
+		length += int64(len(part))
+	}
+	if err == nil {
+		err = file.Truncate(length) // A crash may have left a longer draft.
 	}
 	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
 		err = f.fs.Rename(draft, path)
@@ -135,9 +142,15 @@ func (f File[T]) replace(path string, line []byte) error {
 	return err
 }
 
-func seal(text []byte) []byte { return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text) }
+var newline = []byte("\n")
+
+// checksum returns what comes before a text in its line.
+func checksum(text []byte) []byte { return fmt.Appendf(nil, "%08x ", crc32.ChecksumIEEE(text)) }
+
+func seal(text []byte) []byte { return slices.Concat(checksum(text), text, newline) }
 
 func open(line []byte) (text []byte, intact bool) {
-	_, text, _ = bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
-	return text, len(text) > 0 && bytes.Equal(line, seal(text))
+	line, ended := bytes.CutSuffix(line, newline)
+	_, text, _ = bytes.Cut(line, []byte(" "))
+	return text, ended && len(text) > 0 && bytes.HasPrefix(line, checksum(text))
 }
