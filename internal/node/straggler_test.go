@@ -51,15 +51,16 @@ func TestAPieceThatIsStoredAsItsFileClosesIsOffered(t *testing.T) {
 	t.Parallel()
 	const size = 20_000
 	disk := &claimStaller{arrived: make(chan struct{}), reached: make(chan struct{}), resume: make(chan struct{})}
-	site := startSite(t, repo(hub.File{Path: "small.bin", Size: size}), 1, func(cfg *node.Config) { cfg.Disk = disk })
+	content := hub.Config{Bare: []hub.BareFile{{Path: "small.bin", Size: size}}} // With a digest, it would have no ledger to stall.
+	site := startSite(t, content, 1, func(cfg *node.Config) { cfg.Disk = disk })
 	resume := sync.OnceFunc(func() { close(disk.resume) })
 	defer resume()
 	interrupted, first := site.nodes[0], site.add()
 	site.awaitMembers(2)
-	_, key := site.content("small.bin")
-	first.pull(model, 1)
+	url := site.hub.BareURL(siteName, "small.bin")
+	key := first.pull(url, 1).listing.Files[0].Key
 
-	outcome, cancel := interrupted.pullInBackground(model)
+	outcome, cancel := interrupted.pullInBackground(url)
 	<-disk.reached
 	cancel()
 	<-outcome
@@ -74,7 +75,7 @@ func TestAPieceThatIsStoredAsItsFileClosesIsOffered(t *testing.T) {
 		return received == size && !retrying
 	})
 
-	must(first.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: []string{model}}, inventory.Caller{Operator: true}))
-	first.pull(model, 1)
+	must(first.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: []string{url}}, inventory.Caller{Operator: true}))
+	first.pull(url, 1)
 	site.wantOriginBytes(size)
 }

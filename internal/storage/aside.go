@@ -33,7 +33,11 @@ func (s *Store) MayBeWhole(key source.Key) bool {
 			return true
 		}
 	}
-	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read)
+	if indexed(key) {
+		_, info, _ := s.statData(key)
+		return info.Allocated > 0
+	}
+	file, err := s.openLedger(key, vfs.Read)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}

@@ -182,8 +182,7 @@ func (f *File) syncFiles() error {
 	if f.readOnly {
 		return nil
 	}
-	f.ledger.StartSync() // so that one commit of the filesystem's journal covers both
-	if err := errors.Join(syncFile(f.data), syncFile(f.ledger)); err != nil {
+	if err := syncFile(f.data, f.ledger); err != nil {
 		return f.failSync(err)
 	}
 	return nil
@@ -203,12 +202,14 @@ func (f *File) synced(bytes int64) {
 	f.durable = bytes
 }
 
-// syncFile syncs a file. After a failure it evicts the file from the page cache, so that the next Open does not read
-// unsaved data there and take it for saved.
-func syncFile(file vfs.File) error {
-	err := file.Sync()
+// syncFile syncs a file, and others with it. After a failure it evicts them from the page cache, so that the next Open does not
+// read unsaved data there and take it for saved.
+func syncFile(files ...vfs.File) error {
+	err := vfs.SyncAll(files...)
 	if err != nil {
-		file.Evict()
+		for _, file := range files {
+			file.Evict()
+		}
 	}
 	return err
 }

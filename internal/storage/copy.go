@@ -18,7 +18,16 @@ import (
 // Copy writes the first size bytes of src to dst, and fails with io.EOF if there are fewer. The disk
 // writes meanwhile. It reads by position, because other processes may share src's offset.
 func Copy(ctx context.Context, dst *os.File, src io.ReaderAt, size int64) error {
+	var huge *vfs.HugePages
+	if !Small(size) && vfs.FreeIn(dst) >= size+minFreeForHuge {
+		huge = vfs.HugePagesIn(dst, size)
+	}
+	if huge != nil {
+		_ = dst.Truncate(size) // Otherwise it gets ordinary pages.
+	}
+	defer huge.Close()
 	return eachSpan(ctx, src, 0, size, spanLength, func(span []byte, offset int64) error {
+		huge.Prepare(offset)
 		if offset > 0 && offset%writebackBytes == 0 {
 			vfs.StartSync(dst)
 		}

@@ -28,7 +28,7 @@ const (
 )
 
 func (s *Store) path(key source.Key, suffix string) string {
-	return filepath.Join(s.content, key.String()+suffix)
+	return s.content + "/" + key.String() + suffix
 }
 
 func (s *Store) tempPath() string {
@@ -82,7 +82,7 @@ func (s *Store) makeDir(dir string, perm fs.FileMode) error {
 	return s.fs.SyncDir(parent)
 }
 
-// takeInventory reads every ledger's header, and deletes the files that a crash has left behind.
+// takeInventory reads the index and every ledger's header, and deletes the files that a crash has left behind.
 func (s *Store) takeInventory() error {
 	names, err := s.fs.List(s.content)
 	if err != nil {
@@ -111,7 +111,7 @@ func (s *Store) takeInventory() error {
 			found = append(found, Record{Key: key, Sealed: sealed})
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
 			suffix == spareSuffix && (sealed || !present[stem+partSuffix]),
-			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
+			suffix == ledgerSuffix && (indexed(key) || !sealed && !present[stem+partSuffix]):
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
 	}
@@ -123,12 +123,13 @@ func (s *Store) takeInventory() error {
 // several at once, since a disk with a cold cache spends most of the time waiting.
 func (s *Store) readRecords(found []Record) {
 	const readers, batchSize = 16, 256
+	index := s.readIndex()
 	var group errgroup.Group
 	group.SetLimit(readers)
 	for batch := range slices.Chunk(found, batchSize) {
 		group.Go(func() error {
 			for _, r := range batch {
-				s.remember(s.readRecord(r.Key, r.Sealed))
+				s.remember(s.readRecord(r.Key, r.Sealed, index[r.Key]))
 			}
 			return nil
 		})
@@ -136,9 +137,11 @@ func (s *Store) readRecords(found []Record) {
 	_ = group.Wait()
 }
 
-func (s *Store) readRecord(key source.Key, sealed bool) Record {
+func (s *Store) readRecord(key source.Key, sealed bool, entry packedRecord) Record {
 	var h header
-	if file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read); err == nil {
+	if indexed(key) {
+		h = entry.header()
+	} else if file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read); err == nil {
 		h, _ = ledger{file}.header()
 		_ = file.Close()
 	}
@@ -149,6 +152,11 @@ func (s *Store) readRecord(key source.Key, sealed bool) Record {
 	record := h.record(key)
 	info, err := s.fs.Stat(s.path(key, sealedSuffix))
 	record.Proven = err == nil && h.showsUnchanged(info, key)
+	if !record.Proven && indexed(key) {
+		if proven, ok := s.proveIndexed(key, h.used); ok {
+			return proven
+		}
+	}
 	return record
 }
 
@@ -162,6 +170,7 @@ func (s *Store) erase(key source.Key) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.records.remove(key)
+	s.noteUnrecorded(key)
 	delete(s.needsCopy, key)
 	return nil
 }
@@ -206,6 +215,9 @@ func (s *Store) unlink(path string) error {
 // publish makes the complete data at path the key's sealed data, leaving path
 // in place. The caller syncs the directory.
 func (s *Store) publish(path string, key source.Key) error {
+	if err := s.fs.Link(path, s.Path(key)); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
 	temp := s.tempPath()
 	if err := s.fs.Link(path, temp); err != nil {
 		return err

@@ -71,7 +71,7 @@ func (s *Store) Excerpt(key source.Key) (Excerpt, error) {
 
 // addLedger gives an excerpt its tags and, unless it has them, its hashes.
 func (s *Store) addLedger(e *Excerpt, key source.Key) error {
-	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read)
+	file, err := s.openLedger(key, vfs.Read)
 	if err != nil {
 		return err
 	}

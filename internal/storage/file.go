@@ -282,7 +282,8 @@ func (f *File) markClean() {
 		return
 	}
 	if record.Proven = errors.Is(f.Err(), ErrClosed) && !f.changed(); record.Proven {
-		_ = f.ledger.putHeader(header{record.SHA256, record.Root, record.Used, markOf(f.stamp)})
+		record.closed = markOf(f.stamp)
+		_ = f.ledger.putHeader(header{record.SHA256, record.Root, record.Used, record.closed})
 	}
 	f.store.remember(record)
 }

@@ -12,18 +12,21 @@ import (
 const minFreeForHuge = 1 << 30
 
 // useHugePages has a new file on tmpfs put in huge pages as it is written.
-func (f *File) useHugePages() {
-	if huge := vfs.NewHugePages(f.data, f.key.Size); huge != nil {
-		if free, _ := f.store.Free(); free >= minFreeForHuge {
-			f.huge = huge
-		}
+func (f *File) useHugePages() { f.huge = f.store.hugePages(f.data, f.key.Size) }
+
+func (s *Store) hugePages(file vfs.File, size int64) *vfs.HugePages {
+	if Small(size) {
+		return nil
+	} else if free, _ := s.Free(); free < minFreeForHuge {
+		return nil
 	}
+	return vfs.NewHugePages(file, size)
 }
 
 // hasBlank reports whether a piece without a claim ends in zeros, on tmpfs. In huge pages, nothing else shows that it was
 // never written.
 func (f *File) hasBlank(claims []Claim) bool {
-	if !vfs.InMemory(f.data) {
+	if len(claims) == 1 || !vfs.InMemory(f.data) {
 		return false
 	}
 	var end, zeros [manifest.BlockLength]byte

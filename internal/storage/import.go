@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -93,11 +95,11 @@ const (
 // twin if no room was reserved for a copy, or by a copy.
 func (s *Store) stage(ctx context.Context, src *os.File, in Import, usable func(source.Key) bool) (path string, _ staging, _ error) {
 	path = s.tempPath()
-	if s.fs.Clone(src, path) == nil {
-		return path, asClone, nil
-	}
 	if in.Copy {
 		return path, byCopy, nil
+	}
+	if s.fs.Clone(src, path) == nil {
+		return path, asClone, nil
 	}
 	key, err := ContentKey(ctx, src, in.Size)
 	if err != nil {
@@ -138,6 +140,28 @@ func ContentKey(ctx context.Context, src io.ReaderAt, size int64) (source.Key, e
 	return key, nil
 }
 
+// IsIn reports whether a file starts with the content of a SHA256 key that is sealed. It uses the store's tags if there are any.
+// Readers is as in [Excerpt].
+func (s *Store) IsIn(ctx context.Context, key source.Key, file io.ReaderAt, readers *semaphore.Weighted) (bool, error) {
+	if Small(key.Size) {
+		found, err := KeyOf(ctx, key.Kind, file, key.Size)
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		}
+		return err == nil && found == key, err
+	}
+	excerpt, err := s.Excerpt(key)
+	if err != nil {
+		return false, err
+	}
+	defer excerpt.Close()
+	excerpt.Data, excerpt.Readers = file, readers
+	if err = excerpt.Check(ctx); errors.Is(err, ErrChanged) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // checkEnd fails if a file goes on past its size. Some filesystems report too little, and a copy would be cut short.
 func checkEnd(src io.ReaderAt, size int64) error {
 	switch surplus, err := src.ReadAt(make([]byte, 1), size); {
@@ -167,7 +191,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 
 // spool copies r to a new file, and makes that read-only and durable.
 func (s *Store) spool(ctx context.Context, path string, r io.Reader) error {
-	return s.create(path, func(write spanFunc) error {
+	data, err := s.create(path, 0, func(write spanFunc) error {
 		buffer := chunk.Get(spanLength)
 		defer buffer.Release()
 		for size := int64(0); ctx.Err() == nil; {
@@ -181,35 +205,53 @@ func (s *Store) spool(ctx context.Context, path string, r io.Reader) error {
 		}
 		return ctx.Err()
 	})
+	if err != nil {
+		return err
+	}
+	return vfs.Problem(errors.Join(data.Sync(), data.Close()))
 }
 
-// create makes a file with what fill writes to it, in order, and then makes it read-only and durable.
-func (s *Store) create(path string, fill func(write spanFunc) error) error {
+// create makes a read-only file with what fill writes to it, in order. It returns that open for reading, and not yet synced.
+// Size is what it will have, or zero if that is not known.
+func (s *Store) create(path string, size int64, fill func(write spanFunc) error) (data vfs.File, _ error) {
 	dst, err := s.fs.Open(path, vfs.Update)
 	if err != nil {
-		return vfs.Problem(err)
+		return nil, vfs.Problem(err)
 	}
-	defer dst.Close()
+	huge := s.hugePages(dst, size)
+	if huge != nil {
+		_ = dst.Truncate(size) // Otherwise it gets ordinary pages.
+	}
 	err = fill(func(span []byte, offset int64) error {
+		huge.Prepare(offset)
 		_, err := dst.WriteAt(span, offset)
 		if (offset+int64(len(span)))/writebackBytes > offset/writebackBytes {
 			dst.StartSync()
 		}
 		return vfs.Problem(err)
 	})
-	if err != nil {
-		return err
+	if huge.Close(); err != nil {
+		_ = dst.Close()
+		return nil, err
 	}
-	return vfs.Problem(errors.Join(dst.Freeze(), dst.Sync()))
+	if err = dst.Freeze(); err == nil {
+		data, err = s.fs.Open(path, vfs.Read) // The kernel could forget a failed write if nobody had the file open.
+	}
+	if err = errors.Join(err, dst.Close()); err != nil && data != nil {
+		_ = data.Close()
+	}
+	return data, vfs.Problem(err)
 }
 
-// staged is complete, hashed, durable data under a temporary name.
+// staged is complete, hashed data under a temporary name.
 type staged struct {
 	path   string
 	data   vfs.File
 	table  *table
 	annex  annex
 	header header
+	// unsynced has the data, unless path is another inode with the same bytes, which is durable.
+	unsynced []vfs.File
 }
 
 func (in staged) record(key source.Key) Record {
@@ -226,16 +268,16 @@ func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionRea
 ) ([]Record, error) {
 	sv := surveyor{store: s}
 	defer sv.close()
+	var data vfs.File
+	var err error
 	if copyFrom != nil {
-		err := s.create(path, func(write spanFunc) error { return sv.survey(ctx, copyFrom, copyFrom.Size(), write) })
-		if errors.Is(err, io.EOF) {
-			return nil, errUnsteady
-		} else if err != nil {
-			return nil, err
-		}
+		data, err = s.create(path, copyFrom.Size(), func(write spanFunc) error { return sv.survey(ctx, copyFrom, copyFrom.Size(), write) })
+	} else {
+		data, err = s.fs.Open(path, vfs.Read)
 	}
-	data, err := s.fs.Open(path, vfs.Read)
-	if err != nil {
+	if errors.Is(err, io.EOF) {
+		return nil, errUnsteady
+	} else if err != nil {
 		return nil, err
 	}
 	defer data.Close()
@@ -260,7 +302,7 @@ func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionRea
 	if err := accept(keys); err != nil {
 		return nil, err
 	}
-	in := staged{path, data, t, sv.annex, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
+	in := staged{path, data, t, sv.annex, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}, nil}
 	twin, mark := path, in.header.closed
 	if usable != nil {
 		twin, mark = s.linkTwin(ctx, sum, data, info.Size, usable)
@@ -268,26 +310,13 @@ func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionRea
 	if twin != "" {
 		defer func() { _ = s.unlink(twin) }()
 		in.path, in.header.closed = twin, mark
-	} else if err := data.Sync(); err != nil {
-		return nil, err
+	} else {
+		in.unsynced = []vfs.File{data}
 	}
 	if err := s.announceImport(ctx, keys); err != nil {
 		return nil, err
 	}
-	twins := s.twins(sum, info.Size)
-	for _, key := range s.closedFirst(keys) {
-		if err := s.announceTwins(key, twins); err != nil {
-			return nil, err
-		}
-		if err := s.install(ctx, key, in); err != nil {
-			return nil, err
-		}
-	}
-	records := make([]Record, len(keys))
-	for i, key := range keys {
-		records[i] = in.record(key)
-	}
-	return records, nil
+	return s.installAll(ctx, keys, in)
 }
 
 // closedFirst orders the keys so that the open ones come last. When those are sealed, a twin then exists whose inode

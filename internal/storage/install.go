@@ -8,6 +8,42 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
+// installAll seals staged data under all its keys, of which the first is the SHA256 key.
+func (s *Store) installAll(ctx context.Context, keys []source.Key, in staged) (records []Record, _ error) {
+	twins := s.Twins(keys[0])
+	isNew := len(twins) == 0 && s.acquireNew(keys)
+	for _, key := range keys {
+		record := in.record(key)
+		record.Unshared = isNew && len(in.unsynced) > 0
+		records = append(records, record)
+	}
+	if isNew {
+		return records, s.installClosed(keys, in)
+	}
+	for _, key := range s.closedFirst(keys) {
+		if err := s.announceTwins(key, twins); err != nil {
+			return nil, err
+		}
+		if err := s.install(ctx, key, in); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// acquireNew acquires all of some keys at once, so that they can share their syncs. It does nothing if any is stored or in use.
+func (s *Store) acquireNew(keys []source.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || slices.ContainsFunc(keys, func(key source.Key) bool { return s.records.has(key) || s.open[key] != nil || s.busy[key] != nil }) {
+		return false
+	}
+	for _, key := range keys {
+		s.busy[key] = make(chan struct{})
+	}
+	return true
+}
+
 // install seals staged data under one key, in place of whatever was there.
 func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 	for {
@@ -23,19 +59,35 @@ func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 		}
 		_ = f.Close() // it has failed for good, and its owner will find that in Err
 	}
-	defer s.release(key, nil)
-	// Write the ledger first. After a crash, recovery prefers the sealed data and needs the claims to verify it.
-	if err := s.writeLedger(key, in.header, in.table.claims(), in.annex); err != nil {
+	return s.installClosed([]source.Key{key}, in)
+}
+
+// installClosed is install for some keys that the caller has acquired. It releases them.
+func (s *Store) installClosed(keys []source.Key, in staged) (err error) {
+	defer func() {
+		for _, key := range keys {
+			s.release(key, nil)
+		}
+	}()
+	// Write the ledgers first. After a crash, recovery prefers the sealed data and needs the claims to verify it.
+	if err := s.writeLedgers(keys, in.header, in.table.claims(), in.annex, in.unsynced...); err != nil {
 		return err
 	}
-	if err := s.publish(in.path, key); err != nil {
-		return err
+	for _, key := range keys {
+		if err := s.publish(in.path, key); err != nil {
+			return err
+		}
 	}
 	if err := s.syncNames(); err != nil {
 		return err
 	}
-	s.remember(in.record(key))
-	return errors.Join(s.unlink(s.path(key, partSuffix)), s.unlink(s.path(key, spareSuffix)))
+	for _, key := range keys {
+		replaces := s.Has(key)
+		if s.remember(in.record(key)); replaces {
+			err = errors.Join(err, s.unlink(s.path(key, partSuffix)), s.unlink(s.path(key, spareSuffix)))
+		}
+	}
+	return err
 }
 
 // fill completes and seals an open file from staged data.

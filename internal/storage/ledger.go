@@ -82,7 +82,7 @@ func (h header) record(key source.Key) Record {
 		return Record{Key: key, Used: h.used}
 	}
 	id := manifest.FileID(key.Size, h.sum, h.root)
-	return Record{Key: key, Sealed: true, SHA256: h.sum, Root: h.root, ID: id, Used: h.used}
+	return Record{Key: key, Sealed: true, SHA256: h.sum, Root: h.root, ID: id, Used: h.used, closed: h.closed}
 }
 
 // now returns the time as a header keeps it.
@@ -107,9 +107,12 @@ func (l ledger) putClaim(piece int, c Claim) error {
 	return l.put(piece+1, entry{first: c.Hash, second: c.Start})
 }
 
+// slotsBuffer returns the size of a buffer for reading or writing so many slots.
+func slotsBuffer(slots int) int { return min(slots, 512) * entrySize }
+
 // putClaims records the claim of every piece.
 func (l ledger) putClaims(claims []Claim) error {
-	w := bufio.NewWriter(io.NewOffsetWriter(l, entrySize))
+	w := bufio.NewWriterSize(io.NewOffsetWriter(l, entrySize), slotsBuffer(len(claims)))
 	for piece, c := range claims {
 		b := entry{first: c.Hash, second: c.Start}.encode(piece + 1)
 		_, _ = w.Write(b[:]) // Flush reports the error
@@ -156,7 +159,7 @@ func (l ledger) claims(pieces int) (claims []Claim, intact bool) {
 // readClaims is claims, for a caller that must not take a slot that could not be read for an empty one.
 func (l ledger) readClaims(pieces int) (claims []Claim, intact bool, _ error) {
 	claims, intact = make([]Claim, pieces), true
-	r := bufio.NewReader(io.NewSectionReader(l, entrySize, int64(pieces)*entrySize))
+	r := bufio.NewReaderSize(io.NewSectionReader(l, entrySize, int64(pieces)*entrySize), slotsBuffer(pieces))
 	for piece := range claims {
 		var b [entrySize]byte
 		if _, err := io.ReadFull(r, b[:]); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

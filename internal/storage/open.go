@@ -151,7 +151,7 @@ func (f *File) loadReadOnly(ctx context.Context, serving bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if f.ledger.File, err = s.fs.Open(s.path(f.key, ledgerSuffix), vfs.Read); err != nil {
+	if f.ledger.File, err = s.openLedger(f.key, vfs.Read); err != nil {
 		f.ledger.File = refused{err: err} // Whole data can do without.
 	}
 	if f.stamp, err = f.data.Stat(); err != nil {
@@ -179,7 +179,7 @@ func (f *File) reopenWritable() error {
 		return nil
 	}
 	s := f.store
-	file, err := s.fs.Open(s.path(f.key, ledgerSuffix), vfs.Update)
+	file, err := s.openLedger(f.key, vfs.Update)
 	if err != nil {
 		return err
 	}
@@ -214,7 +214,7 @@ func (refused) Close() error                         { return nil }
 
 func (f *File) openFiles() (err error) {
 	s := f.store
-	if f.ledger.File, err = s.fs.Open(s.path(f.key, ledgerSuffix), vfs.Update); err != nil {
+	if f.ledger.File, err = s.openLedger(f.key, vfs.Update); err != nil {
 		return err
 	}
 	if f.frozen {

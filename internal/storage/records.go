@@ -18,21 +18,28 @@ type records struct {
 	// files and bytes are totals, in which twins count once.
 	files int
 	bytes int64
+	// unindexed is set if the index is out of date.
+	unindexed bool
 }
 
 // packedRecord is a Record without the parts that can be worked out.
 type packedRecord struct {
 	sum, root manifest.Hash // zero unless it is sealed
 	used      int64         // in nanoseconds since 1970, or zero
+	closed    mark
 	proven    bool
 }
 
-func (p packedRecord) unpack(key source.Key) Record {
-	h := header{sum: p.sum, root: p.root}
+func (p packedRecord) header() header {
+	h := header{sum: p.sum, root: p.root, closed: p.closed}
 	if p.used != 0 {
 		h.used = time.Unix(0, p.used)
 	}
-	r := h.record(key)
+	return h
+}
+
+func (p packedRecord) unpack(key source.Key) Record {
+	r := p.header().record(key)
 	r.Proven = p.proven
 	return r
 }
@@ -58,7 +65,8 @@ func (rs *records) all() iter.Seq[Record] {
 
 func (rs *records) put(r Record) {
 	rs.remove(r.Key)
-	packed := packedRecord{proven: r.Proven}
+	rs.unindexed = rs.unindexed || indexed(r.Key)
+	packed := packedRecord{proven: r.Proven, closed: r.closed}
 	if r.Sealed {
 		packed.sum = r.SHA256
 		packed.root = r.Root
@@ -83,6 +91,7 @@ func (rs *records) remove(key source.Key) {
 		return
 	}
 	delete(rs.byKey, key)
+	rs.unindexed = rs.unindexed || indexed(key)
 	content := contentKey(packed.sum, key.Size)
 	others := slices.DeleteFunc(rs.aliases[content], func(other source.Key) bool { return other == key })
 	if len(others) > 0 {

@@ -66,7 +66,9 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 			f.data.Evict()
 		}
 		var err error
-		if f.table, err = f.salvage(ctx, watched{f, f.data}, h); err != nil {
+		if f.table, err = f.salvage(ctx, watched{f, f.data}, h); indexed(f.key) && unreadable(err) {
+			claimsErr = err // It is put aside, as if it had a ledger, so that it can be fetched again.
+		} else if err != nil {
 			return h, err
 		}
 		if f.table == nil && headerErr != nil && f.frozen && f.key.Kind == source.URL {
@@ -83,7 +85,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	}
 	t, failed, err := f.proveClaims(ctx, h, claims)
 	// The bytes of an irreplaceable file may be good although their claims are lost; see recoverClaims.
-	unproven := unclaimed && len(claims) > 1 && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
+	unproven := unclaimed && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
 		(f.frozen || f.looksWhole() && !f.hasBlank(claims) || f.mayHaveSpare())
 	for piece, claim := range claims {
 		if claim.Hash.IsZero() && (claimsErr != nil || unproven) {

@@ -207,7 +207,7 @@ func (s *Store) admit(key source.Key, bytes int64) error {
 		return err
 	}
 	s.redeem(key)
-	s.unwritten[key] = bytes
+	s.putUnwritten(key, bytes)
 	return nil
 }
 
@@ -256,7 +256,9 @@ func (s *Store) measure(keys []source.Key) (unwritten map[source.Key]int64, free
 		if unwritten[key] = key.Size; !s.Has(key) {
 			continue
 		}
-		if path, info, _ := s.statData(key); strings.HasSuffix(path, sealedSuffix) {
+		if Small(key.Size) && s.IsSealed(key) { // If it has vanished, it gets its room when it is opened.
+			unwritten[key] = 0
+		} else if path, info, _ := s.statData(key); strings.HasSuffix(path, sealedSuffix) {
 			unwritten[key] = 0
 		} else {
 			unwritten[key] = max(key.Size-info.Allocated, 0)
@@ -307,8 +309,16 @@ func (s *Store) fileCost(key source.Key, unwritten int64) evict.Room {
 }
 
 func (s *Store) diskCost(key source.Key, unwritten int64) int64 {
-	if unwritten == 0 || s.needsCopy[key] { // A repair has its ledger.
+	if s.needsCopy[key] { // A repair has its ledger.
 		return unwritten
+	}
+	return newRoom(key, unwritten)
+}
+
+// newRoom returns the disk space that so many more bytes of a new file take.
+func newRoom(key source.Key, unwritten int64) int64 {
+	if unwritten == 0 {
+		return 0
 	}
 	return unwritten + fileOverhead + ledgerBytes(key.Size, unwritten)
 }
@@ -321,9 +331,9 @@ func (s *Store) shortage(cost, free evict.Room) (short evict.Room) {
 		short.Quota = stored - s.quota - left.Quota
 	}
 	if cost.Disk > 0 {
-		short.Disk = s.margin + min(s.margin, 1)*marginSlack - left.Disk
-		for key, bytes := range s.unwritten {
-			short.Disk += s.diskCost(key, bytes)
+		short.Disk = s.margin + min(s.margin, 1)*marginSlack + s.unwrittenRoom - left.Disk
+		for key := range s.needsCopy {
+			short.Disk += s.diskCost(key, s.unwritten[key]) - newRoom(key, s.unwritten[key])
 		}
 	}
 	if cost.Inodes > 0 {

@@ -43,10 +43,8 @@ func (s *Store) Size() (files int, bytes int64) {
 func (s *Store) size() (files int, bytes int64) {
 	files = s.records.files
 	bytes = s.records.bytes
-	for key := range s.unwritten {
-		if !s.records.has(key) {
-			files, bytes = files+1, bytes+key.Size
-		}
+	for key := range s.unrecorded {
+		files, bytes = files+1, bytes+key.Size
 	}
 	return files, bytes
 }

@@ -64,8 +64,12 @@ type Record struct {
 	Proven bool
 	// Used is when the file was created, last sealed or last touched.
 	Used time.Time
-	// Version is set only in records from Seal.
+	// Version is set only in records from Seal and CheckSmall.
 	Version
+	// Unshared is set by an import or by CheckSmall, if that has seen that nothing outside the store can reach the inode.
+	Unshared bool
+
+	closed mark // as in header
 }
 
 // Store is a directory of files, owned by one process at a time.
@@ -100,7 +104,8 @@ type Store struct {
 	// have yet to write. That would otherwise count the file twice.
 	allocating sync.RWMutex
 
-	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
+	indexing sync.Mutex // serialises saveIndex; taken before mu
+	sharing  sync.Mutex // serialises the decisions on hard links; taken before mu
 
 	mu      sync.Mutex // guards the rest; never held during I/O
 	closed  bool
@@ -113,6 +118,9 @@ type Store struct {
 	busy map[source.Key]chan struct{}
 	// unwritten has the bytes that each open file has yet to write.
 	unwritten map[source.Key]int64
+	// unrecorded has those of them that have no record yet, and unwrittenRoom is the sum of their newRoom.
+	unrecorded    map[source.Key]bool
+	unwrittenRoom int64
 	// reserved is the room of all reservations. Claims has their files, with the part of that room which is for each.
 	reserved evict.Room
 	claims   map[source.Key]fileClaim
@@ -122,7 +130,7 @@ type Store struct {
 	watches map[source.Key][]*atomic.Bool
 }
 
-// Open locks the store in dir, creating it if necessary. It hashes nothing, and
+// Open locks the store in dir, creating it if necessary. It hashes only small files that the index lacks, and
 // no damage to the files in it makes it fail.
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
@@ -138,6 +146,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		open:           map[source.Key]*File{},
 		busy:           map[source.Key]chan struct{}{},
 		unwritten:      map[source.Key]int64{},
+		unrecorded:     map[source.Key]bool{},
 		claims:         map[source.Key]fileClaim{},
 	}
 	if err := s.mount(dir); err != nil {
@@ -156,11 +165,18 @@ func (s *Store) Has(key source.Key) bool {
 	return s.records.has(key)
 }
 
+// IsSealed reports whether a file's record is that of a sealed one. It does no I/O.
+func (s *Store) IsSealed(key source.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.records.byKey[key].sum.IsZero()
+}
+
 // Record returns what the store knows of a file. It does no I/O.
 func (s *Store) Record(key source.Key) (r Record, found bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	packed, found := s.records.byKey[key]
+	s.mu.Unlock()
 	if !found {
 		return Record{}, false
 	}
@@ -191,13 +207,20 @@ func (s *Store) Touch(ctx context.Context, key source.Key) error {
 		return f.Touch()
 	}
 	defer s.release(key, nil)
+	return s.touchClosed(key)
+}
+
+// touchClosed is Touch for a key that the caller has acquired.
+func (s *Store) touchClosed(key source.Key) error {
 	record, found := s.Record(key)
 	if !found {
 		return nil
 	}
 	record.Used = now()
-	s.remember(record)
-	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Update)
+	if s.remember(record); indexed(key) {
+		return nil
+	}
+	file, err := s.openLedger(key, vfs.Update)
 	if err != nil {
 		return vfs.Problem(err)
 	}
@@ -243,6 +266,7 @@ func (s *Store) Close() error {
 		open, busy := slices.Collect(maps.Values(s.open)), slices.Collect(maps.Values(s.busy))
 		s.mu.Unlock()
 		if len(open)+len(busy) == 0 {
+			s.saveIndex()
 			return errors.Join(err, vfs.Problem(s.lock.Close()))
 		}
 		for _, f := range open {
@@ -294,8 +318,10 @@ func (s *Store) release(key source.Key, f *File) {
 	delete(s.busy, key)
 	if f != nil {
 		s.open[key] = f
-	} else {
+	} else if _, writing := s.unwritten[key]; writing {
+		s.putUnwritten(key, 0)
 		delete(s.unwritten, key)
+		delete(s.unrecorded, key)
 	}
 }
 
@@ -303,7 +329,23 @@ func (s *Store) release(key source.Key, f *File) {
 func (s *Store) setUnwritten(key source.Key, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.putUnwritten(key, bytes)
+}
+
+// putUnwritten is setUnwritten for a caller that holds mu.
+func (s *Store) putUnwritten(key source.Key, bytes int64) {
+	s.unwrittenRoom += newRoom(key, bytes) - newRoom(key, s.unwritten[key])
 	s.unwritten[key] = bytes
+	s.noteUnrecorded(key)
+}
+
+// noteUnrecorded follows a change to a key's record, or to what it has yet to write. The caller holds mu.
+func (s *Store) noteUnrecorded(key source.Key) {
+	if _, writing := s.unwritten[key]; writing && !s.records.has(key) {
+		s.unrecorded[key] = true
+	} else {
+		delete(s.unrecorded, key)
+	}
 }
 
 func (s *Store) setNeedsCopy(key source.Key, needs bool) {
@@ -323,6 +365,7 @@ func (s *Store) remember(r Record) {
 		s.redeem(r.Key)
 	}
 	s.records.put(r)
+	s.noteUnrecorded(r.Key)
 }
 
 // classify turns an error of the filesystem into an errcode.Error. It leaves alone the errors that callers compare with

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -54,6 +55,14 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a ann
 
 // fanOut reads a range of src once, and passes each span to all users, in order. They run side by side.
 func fanOut(ctx context.Context, src io.ReaderAt, start, end int64, users ...spanFunc) error {
+	if end-start <= spanLength { // Goroutines would cost more than the work.
+		return eachSpan(ctx, src, start, end-start, spanLength, func(span []byte, offset int64) (err error) {
+			for _, use := range users {
+				err = cmp.Or(err, use(span, offset))
+			}
+			return err
+		})
+	}
 	const readAhead = 8 // spans
 	group, ctx := errgroup.WithContext(ctx)
 	queues := make([]chan chunk.Buffer, len(users))

@@ -239,7 +239,7 @@ func TestARequestDuringACheckNeedsOnlyTheStripesThatItMissed(t *testing.T) {
 	})
 }
 
-func TestASmallFileTakesThreeSyncsAndThenNone(t *testing.T) {
+func TestASmallFileTakesTwoSyncsAndThenNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, fake := newSample(1001), vfstest.New()
 		store := openStore(t, fake, dataDir)
@@ -253,12 +253,9 @@ func TestASmallFileTakesThreeSyncsAndThenNone(t *testing.T) {
 		for range 2 {
 			f := openFile(t, store, s.key)
 			s.finish(t, f)
-			if check(t, f.Close()); syncs.Load() != 3 {
+			if check(t, f.Close()); syncs.Load() != 2 {
 				t.Fatalf("%d syncs and unlinks", syncs.Load())
 			}
-		}
-		if length := len(contents(t, fake, store.path(s.key, ledgerSuffix))); length != 2*entrySize {
-			t.Errorf("its ledger has %d bytes", length)
 		}
 	})
 }

@@ -54,12 +54,12 @@ func (s *Store) borrow(key source.Key) bool {
 		return false
 	}
 	for _, twin := range twins {
-		from, err := s.fs.Open(s.path(twin, ledgerSuffix), vfs.Read)
+		from, err := s.openLedger(twin, vfs.Read)
 		if err != nil {
 			continue
 		}
 		claims, _ := ledger{from}.claims(key.Layout().Pieces())
-		err = s.writeLedger(key, header{used: now()}, claims, s.annexOf(from, key.Layout()))
+		err = s.writeLedgers([]source.Key{key}, header{used: now()}, claims, s.annexOf(from, key.Layout()))
 		_ = from.Close()
 		if err == nil && s.fs.Link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
 			return true
@@ -105,22 +105,25 @@ func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size i
 	return vfs.SameBytes(ctx, other, data, size)
 }
 
-// writeLedger writes and syncs the whole ledger of a key that is not open. A header with hashes must be one that the
-// caller has proven.
-func (s *Store) writeLedger(key source.Key, h header, claims []Claim, from annex) error {
-	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Update)
-	if err != nil {
-		return err
+// writeLedgers writes the whole ledgers of some twins that are not open, and syncs them together with any other files. A header
+// with hashes must be one that the caller has proven.
+func (s *Store) writeLedgers(keys []source.Key, h header, claims []Claim, from annex, unsynced ...vfs.File) error {
+	for _, key := range keys {
+		file, err := s.openLedger(key, vfs.Update)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := (ledger{file}).putClaims(claims); err != nil {
+			return err
+		}
+		if err := (ledger{file}).putHeader(h); err != nil {
+			return err
+		}
+		if from.copyTo(file); !h.sum.IsZero() {
+			s.annexOf(file, key.Layout()).vouch(key, h)
+		}
+		unsynced = append(slices.Clip(unsynced), file)
 	}
-	defer file.Close()
-	if err := (ledger{file}).putClaims(claims); err != nil {
-		return err
-	}
-	if err := (ledger{file}).putHeader(h); err != nil {
-		return err
-	}
-	if from.copyTo(file); !h.sum.IsZero() {
-		s.annexOf(file, key.Layout()).vouch(key, h)
-	}
-	return syncFile(file)
+	return syncFile(unsynced...)
 }

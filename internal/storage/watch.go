@@ -42,7 +42,7 @@ type watched struct {
 
 func (w watched) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := w.data.ReadAt(p, offset)
-	if s := w.file.store; n > 0 {
+	if s := w.file.store; n > 0 && !Small(w.file.key.Size) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, flag := range s.watches[w.file.key] {

@@ -42,6 +42,7 @@ type Ledger struct {
 	// stale has the marks that have yet to be renamed, and unsynced is set if some have been.
 	stale    map[source.Key]string
 	unsynced bool
+	lastTiny string // the mark that was last made for a tiny file
 
 	mu sync.RWMutex
 	// The slices in these maps are never changed in place.
@@ -79,10 +80,14 @@ func (l *Ledger) encode() (text []byte) {
 func (l *Ledger) MarkNew(key source.Key) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if key.Size > 0 {
-		if l.marks.create(markName(key, l.owners[key])) == nil && !key.Tiny() {
-			_ = l.marks.sync()
-		}
+	if key.Size == 0 {
+		return
+	}
+	if name := markName(key, l.owners[key]); key.Tiny() {
+		_ = l.marks.createLike(l.lastTiny, name)
+		l.lastTiny = name
+	} else if l.marks.create(name) == nil {
+		_ = l.marks.sync()
 	}
 }
 

@@ -79,14 +79,25 @@ func (m marks) list() ([]string, error) {
 }
 
 func (m marks) create(name string) error {
-	if err := os.Mkdir(m.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	open := func() (*os.File, error) {
+		return vfs.OpenFile(filepath.Join(m.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
 	}
-	f, err := os.OpenFile(filepath.Join(m.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := open()
+	if errors.Is(err, fs.ErrNotExist) && os.Mkdir(m.dir, 0o700) == nil {
+		f, err = open()
+	}
 	if err != nil {
 		return err
 	}
 	return f.Close()
+}
+
+// createLike is create, but makes the mark another name of one that exists, if it can. That costs half as much as a new inode.
+func (m marks) createLike(other, name string) error {
+	if other != "" && os.Link(filepath.Join(m.dir, other), filepath.Join(m.dir, name)) == nil {
+		return nil
+	}
+	return m.create(name)
 }
 
 func (m marks) remove(name string) error {

@@ -131,6 +131,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 	defer guard.Wait()
 	guard.Go(func() { g.guardKept(ctx) })
 	guard.Go(func() { g.tidyCatalog(ctx) })
+	guard.Go(func() { g.cfg.Store.KeepIndex(ctx) })
 	for ctx.Err() == nil {
 		pause := sweepPause
 		var err error

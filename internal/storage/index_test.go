@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+)
+
+func TestSmallFilesNeedNeitherALedgerNorTheIndex(t *testing.T) {
+	const index = "/store/index"
+	for name, spoil := range map[string]func(*vfstest.FS) error{
+		"whole":   nil,
+		"lost":    func(disk *vfstest.FS) error { return disk.Remove(index) },
+		"damaged": func(disk *vfstest.FS) error { return disk.Rot(index, 70) },
+	} {
+		disk, sample := vfstest.New(), newSample(1000)
+		s := openStore(t, disk, "/store")
+		f := openFile(t, s, sample.key)
+		sealed := sample.finish(t, f)
+		check(t, s.Close())
+		if names, _ := disk.List(s.content); len(names) != 1 {
+			t.Errorf("one small file is stored as %q", names)
+		}
+		if spoil != nil {
+			check(t, spoil(disk))
+		}
+		found, _ := openStore(t, disk, "/store").Record(sample.key)
+		if !found.Proven || found.ID != sealed.ID || found.Used.Equal(sealed.Used) != (spoil == nil) {
+			t.Errorf("with the index %s, the record is %+v, and was %+v", name, found, sealed)
+		}
+	}
+}
+
+func TestASmallFileSurvivesACrashAtEveryStep(t *testing.T) {
+	tiny, random := newSample(3000), newRandom(t)
+	download := func(l *life) {
+		l.open(tiny.key)
+		l.step(func() error { return put(l.file, 0, nil, tiny.data) })
+		l.then(func(p *promises) { p.held = []int{0} })
+		l.sync()
+		l.seal()
+	}
+	add := func(l *life) {
+		l.step(func() error { _, err := l.store.ImportStream(t.Context(), bytes.NewReader(tiny.data)); return err })
+		l.promise(tiny.key, func(p *promises) { *p = promises{held: []int{0}, durable: []int{0}, sealed: true} })
+	}
+	inspect := func(m moment, disk *vfstest.FS, p promises) {
+		s := openStore(t, disk, dataDir)
+		record, _ := s.Record(tiny.key)
+		f := openFile(t, s, tiny.key)
+		if held := tiny.held(t, f); len(held) < len(p.durable) || p.sealed && !record.Proven {
+			t.Fatalf("after a crash before %v, it holds %v, as %+v, and had promised %+v", m.op, held, record, p)
+		}
+		tiny.finish(t, f)
+	}
+	for _, story := range []func(*life){download, add} {
+		l := live(t, story, healthy)
+		check(t, l.err)
+		for _, m := range l.moments {
+			inspect(m, m.fs.Kill(), afterKill(m.made)[tiny.key])
+			for range 4 * *cutsFlag {
+				inspect(m, m.fs.Crash(random.Uint64()), m.made[tiny.key])
+			}
+		}
+	}
+}

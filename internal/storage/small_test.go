@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+)
+
+func TestASmallFileIsCheckedFromItsDiskWithoutBeingOpened(t *testing.T) {
+	sample := newSample(1000)
+	for name, spoil := range map[string]func(*vfstest.FS, *Store) error{
+		"decay behind the cache": func(disk *vfstest.FS, s *Store) error { return disk.RotBehindCache(s.Path(sample.key), 999) },
+		"a link from outside":    func(disk *vfstest.FS, s *Store) error { return disk.Link(s.Path(sample.key), "/outside") },
+		"no data":                func(disk *vfstest.FS, s *Store) error { return disk.Remove(s.Path(sample.key)) },
+		"a record that was forged to match": func(disk *vfstest.FS, s *Store) error {
+			err := disk.Rot(s.Path(sample.key), 0)
+			forged, errHash := Describe(t.Context(), bytes.NewReader(contents(t, disk, s.Path(sample.key))), sample.key.Size)
+			s.remember(Record{Key: sample.key, Sealed: true, Proven: true, SHA256: forged.SHA256, Root: forged.Root})
+			return errors.Join(err, errHash)
+		},
+	} {
+		disk := vfstest.New()
+		s := openStore(t, disk, "/store")
+		f := openFile(t, s, sample.key)
+		sealed := sample.finish(t, f)
+		check(t, f.Close())
+		if record, ok := s.CheckSmall(t.Context(), sample.key); !ok || record.ID != sealed.ID || record.Version != sealed.Version {
+			t.Fatalf("a sound file gives %+v and %v, and was sealed as %+v", record, ok, sealed)
+		}
+		check(t, spoil(disk, s))
+		if _, ok := s.CheckSmall(t.Context(), sample.key); ok {
+			t.Errorf("it passes with %s", name)
+		}
+	}
+}
+
+func TestARetainedFileIsNotRemoved(t *testing.T) {
+	sample, s := newSample(1000), openStore(t, vfstest.New(), "/store")
+	f := openFile(t, s, sample.key)
+	sample.finish(t, f)
+	check(t, f.Close())
+	release := s.Retain(sample.key)
+	wantError(t, s.Remove(sample.key), ErrOpen)
+	release()
+	check(t, s.Remove(sample.key))
+}
