@@ -148,7 +148,7 @@ func (s *Set) join(id string, uid int, release inventory.Release) (*hold, error)
 		s.count(release, 1)
 	}
 	if h.drafts++; h.drafts == 1 {
-		h.filling = &filling{}
+		h.filling = &filling{editors: map[string]int{}}
 	}
 	return h, nil
 }

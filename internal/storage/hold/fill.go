@@ -33,7 +33,8 @@ const (
 // filling is what the drafts of a hold share, for as long as it has any.
 type filling struct {
 	places sync.Map // path to *place
-	// editing is held while one of the read-only folders can be written to.
+	// editors counts those who are writing to each of the read-only folders. Editing guards that, and the folders' modes.
+	editors map[string]int
 	editing sync.Mutex
 	// allocating is held while a copy makes room, and takes it.
 	allocating sync.Mutex
@@ -73,7 +74,7 @@ func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}
-	if p.data, err = os.Open(stored); err != nil {
+	if p.data, err = vfs.OpenFile(stored, os.O_RDONLY, 0); err != nil {
 		return "", vfs.Problem(err)
 	}
 	defer func() { _ = p.data.Close() }()
@@ -93,7 +94,7 @@ func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
 		return "", err
 	}
 	next := filepath.Join(p.hold.dir, fmt.Sprintf("%s%.12x", nextPrefix, sha256.Sum256([]byte(p.entry.Path))))
-	_ = os.Remove(next) // a crash may have left one
+	removeIfAny(next) // a crash may have left one
 	var refusal error
 	if link {
 		refusal = p.set.store.Share(p.entry.Key, p.data, p.verified, p.recipient, func() error { return vfs.LinkOpen(p.data, nil, next) })
@@ -104,7 +105,7 @@ func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
 	} else {
 		copied, err = p.copy(ctx, next)
 	}
-	defer func() { _ = os.Remove(next) }()
+	defer removeIfAny(next)
 	if err != nil && refusal != nil {
 		return "", fmt.Errorf("%s needs a second copy, because %s: %w", p.entry.Path, refusal.Error(), vfs.Problem(err))
 	}
@@ -120,9 +121,16 @@ func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
 	return "", vfs.Problem(err)
 }
 
+// removeIfAny looks first, since even a removal that finds nothing waits for the folder's lock.
+func removeIfAny(path string) {
+	if _, err := os.Lstat(path); err == nil {
+		_ = os.Remove(path)
+	}
+}
+
 // mayKeep reports whether the file at a path is the store's own and may stay so, or else is worth a check.
 func (p placing) mayKeep(ctx context.Context, path string) bool {
-	file, err := os.Open(path)
+	file, err := vfs.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return false
 	}
@@ -141,7 +149,7 @@ func (p placing) mayKeep(ctx context.Context, path string) bool {
 
 // check fails unless the file at a path has the content that was verified. Root may have written to a copy.
 func (p placing) check(ctx context.Context, path string) error {
-	file, err := os.Open(path)
+	file, err := vfs.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return vfs.Problem(err)
 	}
@@ -184,7 +192,7 @@ func (p placing) errChanged() error {
 
 // copy makes a read-only reflink if it can, and otherwise reports that it had to copy the bytes.
 func (p placing) copy(ctx context.Context, to string) (copied bool, err error) {
-	file, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := vfs.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return false, err
 	}
@@ -195,7 +203,7 @@ func (p placing) copy(ctx context.Context, to string) (copied bool, err error) {
 	if errors.Is(err, io.EOF) {
 		err = p.errChanged()
 	}
-	return copied, cmp.Or(err, file.Chmod(0o444), file.Sync())
+	return copied, cmp.Or(err, file.Chmod(0o444), vfs.Sync(file))
 }
 
 func (p placing) copyBytes(ctx context.Context, file *os.File) error {
@@ -216,6 +224,8 @@ func (p placing) copyBytes(ctx context.Context, file *os.File) error {
 func (p placing) takeRoom(ctx context.Context, file *os.File, size int64) error {
 	if size == 0 {
 		return nil
+	} else if storage.Small(size) { // It is written in a moment.
+		return p.set.makeRoom(ctx, size)
 	}
 	p.filling.allocating.Lock()
 	defer p.filling.allocating.Unlock()
@@ -228,9 +238,7 @@ func (p placing) takeRoom(ctx context.Context, file *os.File, size int64) error 
 
 // rename moves a file that has just been checked into the release's folder.
 func (p placing) rename(from, to string) error {
-	p.filling.editing.Lock()
 	err := p.edit(filepath.Dir(to), func() error { return os.Rename(from, to) })
-	p.filling.editing.Unlock()
 	if moved, statErr := (vfs.OS{}).Stat(to); statErr == nil {
 		p.checked.Touched = moved.Touched
 	}
@@ -246,12 +254,26 @@ func (d *Draft) edit(dir string, change func() error) error {
 		} else {
 			err = d.edit(filepath.Dir(dir), create)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	if err := os.Chmod(dir, 0o755); err != nil {
-		return err
+	err := d.filling.countEditor(dir, 1)
+	if err == nil {
+		err = change()
 	}
-	return errors.Join(change(), os.Chmod(dir, 0o555))
+	return errors.Join(err, d.filling.countEditor(dir, -1))
+}
+
+// countEditor adds or removes one of a folder's editors. The folder can be written to for as long as it has any.
+func (f *filling) countEditor(dir string, change int) error {
+	f.editing.Lock()
+	defer f.editing.Unlock()
+	switch tally(f.editors, dir, change); f.editors[dir] {
+	case 0:
+		return os.Chmod(dir, 0o555)
+	case change:
+		return os.Chmod(dir, 0o755)
+	}
+	return nil
 }

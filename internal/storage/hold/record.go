@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,10 +95,19 @@ func (h *hold) save(r record) error {
 }
 
 func (h *hold) hasSaved(r record) bool {
+	if !h.stale && !sameTerms(h.record, r) {
+		return false
+	}
 	old, err := h.file().Load()
-	was, _ := json.Marshal(old) // A record always has a JSON form, and its times compare only in that.
-	now, _ := json.Marshal(r)
-	return err == nil && bytes.Equal(was, now)
+	return err == nil && sameTerms(old, r) && maps.Equal(old.Release.Paths, r.Release.Paths)
+}
+
+// sameTerms compares all of two records but their files.
+func sameTerms(a, b record) bool {
+	a.Release.Paths, b.Release.Paths = nil, nil
+	first, _ := json.Marshal(a) // A record always has a JSON form, and its times compare only in that.
+	second, _ := json.Marshal(b)
+	return bytes.Equal(first, second)
 }
 
 // adopt takes the terms of r. The rest of a record is read by drafts without a lock.
