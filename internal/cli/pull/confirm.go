@@ -8,9 +8,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -40,7 +40,7 @@ type confirmation struct {
 
 // confirm checks every file, and makes all that leads to it durable. The result can check them again.
 func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
-	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end(), newOpenFolders(openExisting)}
+	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end(), newOpenFolders(finding)}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
@@ -58,19 +58,21 @@ func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
 
 // look fails unless every file is as it was placed. After the first call it reads only those that have changed.
 func (c *confirmation) look(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(maxPlacing)
+	defer c.found.close()
+	var lookers sync.WaitGroup
 	failed, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	for i, e := range c.plan.Files {
-		group.Go(func() error {
-			if err := c.lookFor(failed, e, &c.seen[i]); err != nil {
-				fail(c.explain(e, err))
+	var taken atomic.Int64
+	for range min(maxPlacing, len(c.seen)) {
+		lookers.Go(func() {
+			for i := taken.Add(1) - 1; i < int64(len(c.seen)); i = taken.Add(1) - 1 {
+				if err := c.lookFor(failed, c.plan.Files[i], &c.seen[i]); err != nil {
+					fail(c.explain(c.plan.Files[i], err))
+				}
 			}
-			return nil
 		})
 	}
-	_ = group.Wait()
+	lookers.Wait()
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -120,7 +122,7 @@ func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, s
 	if *seen != nil && sameVersion(*seen, info) {
 		return nil
 	}
-	if err := checkSpelling(dir.root.FS(), name); err != nil {
+	if err := dir.spelling.check(name); err != nil {
 		return err
 	}
 	if c.untouched(e.Path, file, info) {

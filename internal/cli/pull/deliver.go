@@ -74,8 +74,9 @@ type Source struct {
 
 	// readers are the other users whom a new private inode must let in.
 	readers []int
-	// path is the file's in its release.
-	path string
+	// path is the file's in its release. OneOfMany is set if the pull has so many files that their claims would slow it.
+	path      string
+	oneOfMany bool
 	// These are shared by all the files of a pull, and may be nil.
 	folders *openFolders
 	custody *custody
@@ -139,7 +140,11 @@ func Place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 		return "", errcode.New(errcode.Invalid, "%q is not a path inside the target folder", relPath)
 	}
 	var method Method
-	err := cmp.Or(src.folders, newOpenFolders(descend)).use(dir, path.Dir(relPath), func(folder parent) (err error) {
+	if src.folders == nil {
+		src.folders = newOpenFolders(making)
+		defer src.folders.close()
+	}
+	err := src.folders.use(dir, path.Dir(relPath), func(folder parent) (err error) {
 		method, err = folder.place(ctx, src, path.Base(relPath))
 		return err
 	})
@@ -167,14 +172,20 @@ func (f parent) place(ctx context.Context, src Source, name string) (Method, err
 		return "", errcode.New(errcode.Disk,
 			"a folder is in the way; move it, use --prune if an earlier revision left it, or choose another target")
 	}
-	if existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info) {
+	switch {
+	case existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info):
 		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
 		err = f.keepLink(ctx, src, name)
-	} else {
+	case existing == nil && f.needsNoClaim(src, info):
+		method, err = f.cloneOrCopy(ctx, src, name)
+	default:
 		method, err = f.put(ctx, src, name, info)
 	}
 	if err == nil {
 		err = f.clearClaims(ctx, name)
+	}
+	if method == Copy || method == Reflink { // write has synced the folder.
+		return method, err
 	}
 	return method, cmp.Or(err, f.file.Sync())
 }
@@ -206,6 +217,9 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 		return Present, nil
 	}
 	src.readers = readers
+	if f.needsNoClaim(src, info) {
+		return f.cloneOrCopy(ctx, src, name)
+	}
 	err = f.write(ctx, src, name, func(draft *os.File) error {
 		if vfs.Reflink(draft, src.File) != nil {
 			return errNoReflink
@@ -222,11 +236,12 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 		}
 		return HardLink, err
 	}
-	// A small file on the node's own filesystem is copied in less time than a claim takes.
-	if dir, err := f.file.Stat(); err == nil && src.Size < minStamped && device(dir) == device(info) {
-		return Copy, f.copy(ctx, src, name)
-	}
 	return f.copyOnce(ctx, src, name)
+}
+
+// needsNoClaim reports whether a file, which info describes, is copied here in less time than a claim would take.
+func (f parent) needsNoClaim(src Source, info fs.FileInfo) bool {
+	return src.Size < minStamped && !src.Linkable && (f.local && src.oneOfMany || device(f.info) == device(info))
 }
 
 // otherReaders returns the other users who would lose a private file if its name were given to a new inode: the owner of the one
@@ -341,16 +356,30 @@ func (f parent) mayKeepCopy(src Source, open *os.File, info fs.FileInfo) bool {
 }
 
 func (f parent) copy(ctx context.Context, src Source, name string) error {
-	return f.write(ctx, src, name, func(draft *os.File) error {
-		err := storage.Copy(ctx, draft, src.File, src.Size)
-		if errors.Is(err, io.EOF) {
-			return ErrChanged
-		}
-		return err
-	})
+	return f.write(ctx, src, name, func(draft *os.File) error { return src.copyTo(ctx, draft) })
 }
 
-// write gives a name to a new inode, once fill has put src's content in it.
+func (f parent) cloneOrCopy(ctx context.Context, src Source, name string) (Method, error) {
+	method := Reflink
+	err := f.write(ctx, src, name, func(draft *os.File) error {
+		if vfs.Reflink(draft, src.File) == nil {
+			return nil
+		}
+		method = Copy
+		return src.copyTo(ctx, draft)
+	})
+	return method, err
+}
+
+func (s Source) copyTo(ctx context.Context, draft *os.File) error {
+	err := storage.Copy(ctx, draft, s.File, s.Size)
+	if errors.Is(err, io.EOF) {
+		return ErrChanged
+	}
+	return err
+}
+
+// write durably gives a name to a new inode, once fill has put src's content in it.
 func (f parent) write(ctx context.Context, src Source, name string, fill func(draft *os.File) error) error {
 	mode := ordinaryMode
 	if src.Private {
@@ -371,7 +400,7 @@ func (f parent) write(ctx context.Context, src Source, name string, fill func(dr
 		}
 	}
 	stampable := src.Size >= minStamped && backdate(draft) == nil
-	if err := draft.Sync(); err != nil {
+	if err := vfs.Sync(draft); err != nil {
 		return err
 	}
 	if err := src.checkCopy(ctx, draft); err != nil {
@@ -387,7 +416,10 @@ func (f parent) write(ctx context.Context, src Source, name string, fill func(dr
 	if draftName != "" {
 		err = f.root.Rename(draftName, name)
 	} else {
-		err = cmp.Or(f.link(draft, name), draft.Sync()) // for its link count
+		err = f.link(draft, name)
+	}
+	if err == nil {
+		err = vfs.Sync(draft, f.file) // The draft has a new link count.
 	}
 	if err == nil && stampable {
 		f.stampNew(src, name, written)

@@ -207,11 +207,11 @@ func (f folding) Open(name string) (fs.File, error) { return f.files.Open(string
 func TestMergedNamesAreRefused(t *testing.T) {
 	files := fstest.MapFS{"readme": {}, "é": {}}
 	for name, merged := range map[string]bool{"readme": false, "README": true, "ReadMe": true, "é": false, "É": true} {
-		if err := checkSpelling(folding{files}, name); (err != nil) != merged {
+		if err := (&spelling{dir: folding{files}}).check(name); (err != nil) != merged {
 			t.Errorf("%q: %v", name, err)
 		}
 	}
-	check(t, checkSpelling(fstest.MapFS{"readme": {}, "README": {}}, "README"))
+	check(t, (&spelling{dir: fstest.MapFS{"readme": {}, "README": {}}}).check("README"))
 }
 
 func TestCheck(t *testing.T) {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"unicode"
 
@@ -48,53 +50,65 @@ type parent struct {
 	file *os.File
 	// path is where it was found, and is used only for hints, such as stamps.
 	path string
+	info fs.FileInfo
+	// local is as in [vfs.OnlyThisMachine].
+	local    bool
+	spelling *spelling
 }
 
 func openParent(root *os.Root, err error) (parent, error) {
 	if err != nil {
 		return parent{}, err
 	}
-	file, err := root.Open(".")
-	if err != nil {
-		_ = root.Close()
+	f := parent{root: root, path: filepath.Clean(root.Name()), spelling: &spelling{dir: root.FS()}}
+	if f.file, err = root.Open("."); err == nil {
+		f.info, err = f.file.Stat()
 	}
-	return parent{root: root, file: file, path: filepath.Clean(root.Name())}, err
+	if err != nil {
+		f.close()
+		return parent{}, err
+	}
+	f.local = vfs.OnlyThisMachine(f.file)
+	return f, nil
 }
 
 func (f parent) close() { _, _ = f.file.Close(), f.root.Close() }
 
-// descend opens rel under dir, and makes every step of the way exist durably.
-func descend(dir, rel string) (parent, error) {
-	return walk(vfs.MakeFolder, dir, rel, parent.enter)
+// way is how to open a folder, and then each step down from it.
+type way struct {
+	open func(string) (*os.Root, error)
+	step func(f parent, name string) (parent, error)
 }
 
-// openExisting opens rel under dir. A symbolic link on the way counts as nothing.
-func openExisting(dir, rel string) (parent, error) {
-	return walk(vfs.OpenFolder, dir, rel, func(f parent, name string) (parent, error) {
-		if info, err := f.root.Lstat(name); err == nil && !info.IsDir() {
-			return parent{}, fs.ErrNotExist
-		}
-		return openParent(vfs.OpenSubfolder(f.root, name))
-	})
-}
+var (
+	// making makes every step exist durably.
+	making = way{vfs.MakeFolder, parent.enter}
+	// finding takes a symbolic link for nothing.
+	finding = way{vfs.OpenFolder, parent.enterExisting}
+)
+
+func descend(dir, rel string) (parent, error) { return making.walk(dir, rel) }
+
+func openExisting(dir, rel string) (parent, error) { return finding.walk(dir, rel) }
 
 // walk opens rel under dir, one step at a time.
-func walk(
-	open func(string) (*os.Root, error), dir, rel string, step func(f parent, name string) (parent, error),
-) (parent, error) {
-	f, err := openParent(open(dir))
-	if err != nil || rel == "." {
-		return f, err
+func (w way) walk(dir, rel string) (parent, error) {
+	if rel == path.Dir(rel) {
+		return openParent(w.open(dir))
 	}
-	for name := range strings.SplitSeq(rel, "/") {
-		child, err := step(f, name)
-		f.close()
-		if err != nil {
-			return parent{}, err
-		}
-		f = child
+	above, err := w.walk(dir, path.Dir(rel))
+	if err != nil {
+		return parent{}, err
 	}
-	return f, nil
+	defer above.close()
+	return w.step(above, path.Base(rel))
+}
+
+func (f parent) enterExisting(name string) (parent, error) {
+	if info, err := f.root.Lstat(name); err == nil && !info.IsDir() {
+		return parent{}, fs.ErrNotExist
+	}
+	return openParent(vfs.OpenSubfolder(f.root, name))
 }
 
 func (f parent) enter(name string) (parent, error) {
@@ -142,25 +156,39 @@ func (f parent) find(name string) (fs.FileInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	return info, checkSpelling(f.root.FS(), name)
+	return info, f.spelling.check(name)
 }
 
-// checkSpelling fails if a name that dir resolves is not one that it lists. Such
+// spelling knows how a folder lists its names. It is safe for concurrent use.
+type spelling struct {
+	dir    fs.FS
+	mu     sync.Mutex
+	listed []fs.DirEntry // as last read
+}
+
+// check fails if a name that the folder resolves is not one that it lists. Such
 // a disk ignores case or accents, and would let one file overwrite another.
-func checkSpelling(dir fs.FS, name string) error {
-	// Listing a directory for each of its files would be quadratic, and an ASCII
-	// name can only be merged by a disk that also finds it in the other case.
+func (s *spelling) check(name string) (err error) {
+	// An ASCII name can only be merged by a disk that also finds it in the other case.
 	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
 		other := strings.ToUpper(name)
 		if other == name {
 			other = strings.ToLower(name)
 		}
-		if _, err := fs.Lstat(dir, other); other == name || errors.Is(err, fs.ErrNotExist) {
+		if _, err := fs.Lstat(s.dir, other); other == name || errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 	}
-	entries, err := fs.ReadDir(dir, ".")
-	if err != nil || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == name }) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isListed := func() bool {
+		_, found := slices.BinarySearchFunc(s.listed, name, func(e fs.DirEntry, name string) int { return strings.Compare(e.Name(), name) })
+		return found
+	}
+	if !isListed() {
+		s.listed, err = fs.ReadDir(s.dir, ".")
+	}
+	if err != nil || isListed() {
 		return err
 	}
 	return errcode.New(errcode.Disk,

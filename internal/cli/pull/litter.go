@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -34,7 +36,11 @@ func (p *Pull) sweep() {
 	for _, e := range p.plan.Files {
 		note(d.contentPath(e))
 	}
-	for _, r := range top.records() {
+	var own string
+	if f, ok := d.(*folder); ok {
+		own = f.own.name
+	}
+	for _, r := range top.recordsBut(own) {
 		for _, file := range r.Files {
 			note(file.Path)
 		}
@@ -79,6 +85,9 @@ func (c *cache) sweep() {
 // checkNoClaims refuses a release that has the claim of one of its own files, as one may that was made from a folder in
 // which a pull had been killed. Delivering the one would remove the other.
 func checkNoClaims(files []source.Entry) error {
+	if !slices.ContainsFunc(files, func(e source.Entry) bool { return strings.Contains(e.Path, ".kettle-") }) {
+		return nil
+	}
 	claims := map[string]bool{}
 	for _, e := range files {
 		claims[path.Join(path.Dir(e.Path), claimName(path.Base(e.Path), 0))] = true

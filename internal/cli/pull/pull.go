@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -32,9 +34,9 @@ const (
 	// under it. Content that keeps changing can never be pulled.
 	maxRestarts = 3
 	// maxPlacing is how many large files are delivered at once, so that their waits for the disk overlap. Small ones do
-	// little but wait, and those that sync together share one commit of the journal.
+	// little but wait, and hundreds can share one sync.
 	maxPlacing      = 16
-	maxPlacingSmall = 64
+	maxPlacingSmall = 256
 	// maxRecordedSingly is the most files for which a folder's record is written again after each.
 	maxRecordedSingly = 1024
 )
@@ -104,7 +106,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer, folders: newOpenFolders(descend), hashers: storage.NewReaders()}
+	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -244,8 +246,10 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 		return p.hold(remote)
 	}
 	if f, ok := p.destination.(*folder); ok {
+		defer f.found.close()
 		defer f.remember(p.placed)
 	}
+	defer p.folders.close()
 	want, err := p.skipPlaced(ctx, remote)
 	if err != nil {
 		return err
@@ -271,14 +275,17 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 // newFiles returns those of the wanted files that will replace nothing or have lacked room, and that no other pull is copying.
 func (p *Pull) newFiles(listing source.Listing, want []int) []int {
 	seen := map[string]bool{} // In the cache, equal files have one blob.
+	empty := (&folder{path: p.destination.contentDir()}).isEmpty()
 	return slices.DeleteFunc(slices.Clone(want), func(i int) bool {
 		path := filepath.Join(p.destination.contentDir(), p.destination.contentPath(listing.Files[i]))
+		again := seen[path]
+		if seen[path] = true; again || empty {
+			return again
+		}
 		_, err := os.Lstat(path)
 		_, unclaimed := os.Lstat(filepath.Join(filepath.Dir(path), claimName(filepath.Base(path), 0)))
-		again := seen[path]
-		seen[path] = true
 		_, failed := p.unplaced.Load(listing.Files[i].Path)
-		return err == nil && !failed || unclaimed == nil || again
+		return err == nil && !failed || unclaimed == nil
 	})
 }
 
@@ -286,11 +293,13 @@ func (p *Pull) newFiles(listing source.Listing, want []int) []int {
 // of each.
 func (p *Pull) skipPlaced(ctx context.Context, remote *local.Pull) (want []int, err error) {
 	files := remote.Listing.Files
-	placed := make([]bool, len(files))
+	placed, before := make([]bool, len(files)), maps.Clone(p.placed)
 	var group errgroup.Group
 	group.SetLimit(maxPlacing)
 	for i, e := range files {
-		if p.request.Filter.Match(e.Path) {
+		if _, earlier := before[e.Path]; earlier {
+			placed[i] = true
+		} else if e.Key.Size >= minStamped && p.request.Filter.Match(e.Path) {
 			group.Go(func() (err error) {
 				placed[i], err = p.isPlaced(ctx, e, remote.Listing.Private)
 				return err
@@ -313,19 +322,14 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 	weights := local.IsWeights(e)
 	return Source{
 		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
-		Distrust: p.request.Force, path: e.Path, folders: p.folders, custody: &p.custody, hashers: p.hashers,
+		Distrust: p.request.Force, path: e.Path, oneOfMany: len(p.plan.Files) > maxPlacingSmall,
+		folders: p.folders, custody: &p.custody, hashers: p.hashers,
 	}
 }
 
-// isPlaced reports whether this pull has placed a file, or an earlier one has and the file is unchanged. The node is
+// isPlaced reports whether an earlier pull has placed a file, and it is unchanged. The node is
 // not asked for such a file, since it would hash its own copy, or fetch one.
 func (p *Pull) isPlaced(ctx context.Context, e source.Entry, private bool) (bool, error) {
-	p.mu.Lock()
-	_, placed := p.placed[e.Path]
-	p.mu.Unlock()
-	if placed {
-		return true, nil
-	}
 	d := p.destination
 	root, id, stamped := findStamped(ctx, p.source(e, private), d.contentDir(), d.contentPath(e))
 	s := local.Sealed{Entry: e, ID: id, Root: root}
@@ -431,7 +435,7 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 // fetch delivers each wanted file as soon as the node has sealed it.
 func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error {
 	placing, ctx := errgroup.WithContext(ctx)
-	placing.SetLimit(maxPlacingSmall)
+	placing.SetLimit(max(min(descriptors.PassedFiles()/4, maxPlacingSmall), maxPlacing))
 	large := semaphore.NewWeighted(maxPlacing)
 	defer context.AfterFunc(ctx, remote.Close)()
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
@@ -481,7 +485,9 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	}
 	return p.deliver(s, func() (Method, error) {
 		method, err := Place(ctx, src, p.destination.contentDir(), p.destination.contentPath(s.Entry))
-		_ = os.Remove(src.Handoff) // If it is still there, other pulls into this folder are waiting for it.
+		if src.Handoff != "" {
+			_ = os.Remove(src.Handoff) // If it is still there, other pulls into this folder are waiting for it.
+		}
 		if err != nil && local.IsWeights(s.Entry) {
 			p.copyFailed.Store(true)
 			p.unplaced.Store(s.Entry.Path, nil)

@@ -62,7 +62,6 @@ func newRecord(repo string, files []source.Entry) record {
 	for _, e := range files {
 		r.Files = append(r.Files, recordedFile{Path: e.Path, Key: e.Key})
 	}
-	r.name = shortHash(r.encode())
 	return r
 }
 
@@ -107,11 +106,10 @@ func decodeRecord(packed []byte) (r record, ok bool) {
 	return r, true
 }
 
-// saveIn records a pull into a folder.
-func (r record) saveIn(dir parent) (err error) {
-	packed := r.encode()
-	for _, store := range dir.recordStores() {
-		if err = store.put(r.name, packed); err == nil {
+// saveRecord records a pull into the folder.
+func (f parent) saveRecord(name string, packed []byte) (err error) {
+	for _, store := range f.recordStores() {
+		if err = store.put(name, packed); err == nil {
 			break
 		}
 	}
@@ -130,9 +128,15 @@ func (r record) shrink(drop func(recordedFile) bool) {
 }
 
 // records returns those of the folder's records that can be read. They can be changed for as long as it is open.
-func (f parent) records() (records []record) {
+func (f parent) records() []record { return f.recordsBut("") }
+
+// recordsBut is records, without the one of a name.
+func (f parent) recordsBut(skipped string) (records []record) {
 	for _, store := range f.recordStores() {
 		for name, packed := range store.all() {
+			if name == skipped {
+				continue
+			}
 			if r, ok := decodeRecord(packed); ok {
 				r.name = name
 				r.store = store

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -31,6 +32,9 @@ type folder struct {
 	listed map[string]source.Key // every file of the revision, by path
 	chosen map[string]bool
 	own    record
+	// packed is the encoding of own from when it had packedFiles.
+	packed      []byte
+	packedFiles []recordedFile
 	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
 	inherited bool
 	// prepare makes the folder and records the pull in it, once.
@@ -51,7 +55,7 @@ type folder struct {
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
 	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Key{}, chosen: map[string]bool{}, written: new(sync.Map)}
-	f.prepare, f.found = sync.OnceValue(f.saveRecord), newOpenFolders(openExisting)
+	f.prepare, f.found = sync.OnceValue(f.saveRecord), newOpenFolders(finding)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
 	if f.single {
@@ -60,6 +64,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	} else {
 		f.own, f.recorded = newRecord(sourceName(r.Target), files), true
 	}
+	f.own.name = shortHash(f.encodeOwn())
 	for _, e := range listing.Files {
 		f.listed[e.Path] = e.Key
 	}
@@ -245,19 +250,31 @@ func (f *folder) saveRecord() error {
 		return vfs.Problem(err)
 	}
 	defer dir.close()
-	for _, r := range dir.records() { // An earlier pull of the same files must not be forgotten.
-		if r.name == f.own.name {
+	for _, store := range dir.recordStores() { // An earlier pull of the same files must not be forgotten.
+		packed := store.all()[f.own.name]
+		if packed != nil && bytes.Equal(packed, f.encodeOwn()) {
+			return nil
+		}
+		if r, ok := decodeRecord(packed); ok {
 			if f.own.learn(r.Files); slices.Equal(f.own.Files, r.Files) {
 				return nil
 			}
 		}
 	}
-	if err := f.own.saveIn(dir); err != nil {
+	if err := dir.saveRecord(f.own.name, f.encodeOwn()); err != nil {
 		f.unsaved.Do(func() {
 			f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
 		})
 	}
 	return nil
+}
+
+// encodeOwn encodes the pull's record, unless it is as it was the last time.
+func (f *folder) encodeOwn() []byte {
+	if f.packed == nil || !slices.Equal(f.packedFiles, f.own.Files) {
+		f.packed, f.packedFiles = f.own.encode(), slices.Clone(f.own.Files)
+	}
+	return f.packed
 }
 
 // remember adds to the record what the placed files have turned out to be, where their keys do not say. It also restores the
@@ -275,6 +292,7 @@ func (f *folder) remember(placed map[string]local.Sealed) {
 
 // finish names the files that are no part of this revision, and prunes them if that was asked for.
 func (f *folder) finish(ctx context.Context) error {
+	defer f.found.close()
 	if f.single {
 		return nil
 	}
@@ -283,7 +301,7 @@ func (f *folder) finish(ctx context.Context) error {
 		return vfs.Problem(err)
 	}
 	defer dir.close()
-	records := dir.records()
+	records := dir.recordsBut(f.own.name)
 	earlier, foreign := f.leftovers(records)
 	var unknown []string
 	earlier = slices.DeleteFunc(earlier, func(l leftover) bool {
