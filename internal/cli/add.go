@@ -129,7 +129,9 @@ const keptOpen = 64
 func openAdditions(entries []scan.Entry) (files []local.Addition, end func(), err error) {
 	files = make([]local.Addition, len(entries))
 	for i, e := range entries {
-		files[i] = local.Addition{Path: e.Path, Open: func() (*os.File, error) { return vfs.OpenTrusted(e.Location) }}
+		files[i] = local.Addition{
+			Path: e.Path, Size: e.Size, Device: e.Device, Open: func() (*os.File, error) { return vfs.OpenTrusted(e.Location) },
+		}
 		if i < keptOpen && err == nil {
 			files[i].File, err = files[i].Open()
 		}

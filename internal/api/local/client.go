@@ -210,9 +210,9 @@ func (c Client) ask(ctx context.Context, question request) (reply, error) {
 
 // tell sends a request. It ignores a failure, because a node that hangs up usually sends the reason first, and next
 // will return that.
-func (c *call) tell(r request, file *os.File) {
+func (c *call) tell(r request, files ...*os.File) {
 	r.Version = version
-	if err := c.send(r, file); err != nil {
+	if err := c.send(r, files...); err != nil {
 		_ = c.CloseWrite()
 	}
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // conn carries messages: a four-byte length, then that much JSON. A message's
-// descriptor, if it has one, travels with its first byte.
+// descriptors travel with its first byte.
 type conn struct {
 	*net.UnixConn
 	limit uint32
@@ -34,15 +34,21 @@ type conn struct {
 	sending sync.Mutex // keeps messages whole
 }
 
-func (c *conn) send(message any, file *os.File) error {
+func (c *conn) send(message any, files ...*os.File) error {
 	body, err := json.Marshal(message)
 	if err != nil {
 		return errcode.New(errcode.Invalid, "encode a message: %w", err)
 	}
 	frame := append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), uint32(len(body))), body...)
 	var rights []byte
-	if file != nil {
-		rights = unix.UnixRights(int(file.Fd()))
+	var fds []int
+	for _, file := range files {
+		if file != nil {
+			fds = append(fds, int(file.Fd()))
+		}
+	}
+	if len(fds) > 0 {
+		rights = unix.UnixRights(fds...)
 	}
 	c.sending.Lock()
 	defer c.sending.Unlock()
@@ -54,24 +60,30 @@ func (c *conn) send(message any, file *os.File) error {
 }
 
 // receive reads one message, and returns the file that came with it, if any.
-func (c *conn) receive(message any) (_ *os.File, err error) {
+func (c *conn) receive(message any) (*os.File, error) {
+	files, err := c.receiveAll(message)
+	return firstOf(files), err
+}
+
+// receiveAll is receive for a message that may have several files.
+func (c *conn) receiveAll(message any) (_ []*os.File, err error) {
 	var header [4]byte
 	rights := make([]byte, maxRights)
 	n, rightsLen, flags, _, err := c.ReadMsgUnix(header[:], rights)
 	if err != nil {
 		return nil, err
 	}
-	file := firstFile(rights[:rightsLen])
+	files := filesIn(rights[:rightsLen])
 	if flags&unix.MSG_CTRUNC != 0 {
 		err = errcode.New(errcode.Disk, "too many open files to receive another; raise the limit (ulimit -n)")
 	} else {
 		err = c.receiveRest(header[:n], message)
 	}
 	if err != nil {
-		closeIfAny(file)
+		closeAll(files)
 		return nil, err
 	}
-	return file, nil
+	return files, nil
 }
 
 // receiveRest reads what follows the first bytes of a message, of which there may be none.

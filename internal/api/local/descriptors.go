@@ -48,7 +48,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	rights := make([]byte, maxRights)
 	n, rightsLen, _, _, err := c.ReadMsgUnix(p[:n], rights)
 	if err != nil || rightsLen > 0 {
-		closeIfAny(firstFile(rights[:max(rightsLen, 0)]))
+		closeAll(filesIn(rights[:max(rightsLen, 0)]))
 		return 0, cmp.Or[error](err, errStrayDescriptor)
 	}
 	return n, nil
@@ -69,24 +69,35 @@ func (c *conn) drain() {
 		if err != nil || n == 0 {
 			return
 		}
-		closeIfAny(firstFile(rights[:rightsLen]))
+		closeAll(filesIn(rights[:rightsLen]))
 	}
 }
 
-// firstFile takes the first of the received descriptors and closes the rest.
-func firstFile(rights []byte) (file *os.File) {
+// filesIn takes the descriptors that have been received.
+func filesIn(rights []byte) (files []*os.File) {
 	messages, _ := unix.ParseSocketControlMessage(rights) // the kernel wrote them
 	for _, m := range messages {
 		fds, _ := unix.ParseUnixRights(&m)
 		for _, fd := range fds {
 			// A socket can be set to hold up whoever closes it last. This fails for anything else.
 			_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{})
-			if file == nil {
-				file = os.NewFile(uintptr(fd), "received file")
-			} else {
-				_ = unix.Close(fd)
-			}
+			files = append(files, os.NewFile(uintptr(fd), "received file"))
 		}
 	}
-	return file
+	return files
+}
+
+// firstOf returns the first of some files, if any, and closes the rest.
+func firstOf(files []*os.File) *os.File {
+	if len(files) == 0 {
+		return nil
+	}
+	closeAll(files[1:])
+	return files[0]
+}
+
+func closeAll(files []*os.File) {
+	for _, file := range files {
+		closeIfAny(file)
+	}
 }

@@ -42,8 +42,6 @@ type volumesReply struct {
 	Names []string `json:"names"`
 }
 
-var errNoHolds = errcode.New(errcode.Invalid, "the daemon is too old to hold folders; upgrade it, or use `kettle pull`")
-
 // Hold has the node put the files at the given indexes of the listing, which must ascend, into a folder of its own.
 // It calls placed once for each. If that fails, the folder is not kept.
 func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), placed func(Sealed) error) (Hold, error) {
@@ -57,7 +55,7 @@ func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), plac
 			update(*r.Progress)
 		case r.Sealed != nil:
 			closeIfAny(file)
-			return Hold{}, errNoHolds
+			return Hold{}, errUnexpected
 		case r.Placed != nil:
 			if err := placed(*r.Placed); err != nil {
 				return Hold{}, err
@@ -94,7 +92,7 @@ func (c Client) EndVolume(ctx context.Context, name string) error {
 func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {
 	node, ok := x.node.(Holder)
 	if !ok {
-		return nil, errNoHolds
+		return nil, errUnexpected
 	}
 	if volume && !x.fromOperator() {
 		return nil, errcode.New(errcode.Denied, "only root and the daemon's own user may manage volumes, or use --mount")

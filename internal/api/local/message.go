@@ -84,7 +84,7 @@ type request struct {
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
 	File         *Addition          `json:"file,omitempty"` // comes with a descriptor, unless that is to be borrowed
-	Lent         bool               `json:"lent,omitempty"` // comes with a descriptor
+	Lent         bool               `json:"lent,omitempty"` // comes with the descriptors, in order
 	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
 	Order        *wire.Order        `json:"order,omitempty"`
 	Standing     *orders.Request    `json:"standing,omitempty"`
@@ -113,6 +113,7 @@ type reply struct {
 	Hub          string            `json:"hub,omitempty"`
 	Congestion   string            `json:"congestion,omitempty"`
 	Borrow       *int              `json:"borrow,omitempty"`   // the index of a file of an addition
+	Also         []int             `json:"also,omitempty"`     // comes with Borrow: more that may be lent with it
 	Endpoint     bool              `json:"endpoint,omitempty"` // comes with a descriptor
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
@@ -171,6 +172,9 @@ type Addition struct {
 	// Repo, if set, is the repository that a private addition is from, and Token may read it.
 	Repo  source.Target `json:"repo,omitzero"`
 	Token string        `json:"token,omitempty"`
+	// Size and Device describe a file that is not open throughout.
+	Size   int64  `json:"size,omitempty"`
+	Device uint64 `json:"device,omitempty"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`

@@ -122,15 +122,9 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 		case err == nil && r.Waiting != "":
 			waiting(r.Waiting)
 		case err == nil && r.Borrow != nil:
-			if *r.Borrow < 0 || *r.Borrow >= len(files) || files[*r.Borrow].Open == nil {
-				return reply{}, errUnexpected
-			}
-			file, err := files[*r.Borrow].Open()
-			if err != nil {
+			if err := call.lend(files, append([]int{*r.Borrow}, r.Also...)); err != nil {
 				return reply{}, err
 			}
-			call.tell(request{Lent: true}, file)
-			closeIfAny(file)
 		case err == nil && r.Stored && confirm != nil:
 			if err := confirm(); err != nil {
 				return reply{}, err

@@ -84,10 +84,8 @@ type exchange struct {
 	requests   chan received
 	event      event
 	// isPart is set, for the reader, if the call publishes a part of a release.
-	isPart    bool
-	borrowing sync.Mutex // guards lastBorrow
-	// lastBorrow is closed once the latest borrow has had its answer.
-	lastBorrow chan struct{}
+	isPart bool
+	loans  loans
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }
@@ -151,6 +149,9 @@ func (x *exchange) read(ctx context.Context) {
 			}
 			return
 		}
+		if r.Lent && r.File == nil && x.held.additions > 0 { // readOne has passed it on.
+			continue
+		}
 		select {
 		case x.requests <- r:
 		case <-ctx.Done():
@@ -171,12 +172,16 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 		}
 		return r, err
 	}
-	if r.file, err = x.receive(&r.request); r.Keep && x.isPart { // It is stored, and waits for parts that may need its turn.
+	files, err := x.receiveAll(&r.request)
+	if err == nil && r.Lent && r.File == nil {
+		return r, x.takeLent(ctx, files) // The node bounds how many it borrows.
+	}
+	if r.file = firstOf(files); r.Keep && x.isPart { // It is stored, and waits for parts that may need its turn.
 		x.account.additions.Release(x.held.additions)
 		x.held.additions = 0
 	}
-	if r.file == nil || r.Lent && r.File == nil {
-		return r, err // The node borrows only a few at a time.
+	if r.file == nil {
+		return r, err
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {
 		x.held.files++

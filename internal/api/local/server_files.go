@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -195,7 +196,7 @@ func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ erro
 }
 
 func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links *handoff, private bool) error {
-	file, err := os.Open(path)
+	file, err := vfs.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %w", s.Entry.Path, err)
 	}
@@ -253,9 +254,10 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 			closeIfAny(next.file)
 			return errUnexpected
 		}
+		path := next.File.Path
 		next.File.File = next.file
-		next.File.Open = func() (*os.File, error) { return x.borrow(ctx, i, next.File.Path) }
-		files, paths = append(files, *next.File), append(paths, next.File.Path)
+		next.File.Open = func() (*os.File, error) { return x.borrow(ctx, i, path) }
+		files, paths = append(files, *next.File), append(paths, path)
 		if next.File.URL != "" && !x.fromOperator() {
 			// A URL has no digest to check the file against, so the whole fleet would have to trust this caller.
 			return errcode.New(errcode.Denied, "only root and the daemon's own user may say what a URL holds; leave out --url")
@@ -270,31 +272,6 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 		return errcode.New(errcode.Invalid, "%w", err)
 	}
 	return use(files)
-}
-
-// borrow has the caller open one of the files of its addition. Calls may overlap, and the caller answers them in order.
-func (x *exchange) borrow(ctx context.Context, index int, path string) (*os.File, error) {
-	answered := make(chan struct{})
-	defer close(answered)
-	x.borrowing.Lock()
-	x.tell(reply{Borrow: &index})
-	earlier := x.lastBorrow
-	x.lastBorrow = answered
-	x.borrowing.Unlock()
-	if earlier != nil {
-		<-earlier
-	}
-	r, err := x.next(ctx)
-	if err == nil && (!r.Lent || r.file == nil) {
-		err = errUnexpected
-	} else if err == nil {
-		err = checkReadable(r.file, path)
-	}
-	if err != nil {
-		closeIfAny(r.file)
-		return nil, err
-	}
-	return r.file, nil
 }
 
 func checkReadable(file *os.File, path string) error {

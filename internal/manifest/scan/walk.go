@@ -18,6 +18,7 @@ type Entry struct {
 	// Location is where to open the file, and Path is its path in a release.
 	Location, Path string
 	Size           int64
+	Device         uint64
 	// A writer can put the modification time back, but not the change time.
 	modified, changed int64
 }
@@ -105,7 +106,10 @@ func examine(location, path string) (Entry, error) {
 	case stat.Size > manifest.MaxSize:
 		return Entry{}, refuse(location, errors.New("a file may have at most 4 TiB"))
 	}
-	return Entry{Location: location, Path: path, Size: stat.Size, modified: stat.Mtim.Nano(), changed: stat.Ctim.Nano()}, nil
+	return Entry{
+		Location: location, Path: path, Size: stat.Size, modified: stat.Mtim.Nano(), changed: stat.Ctim.Nano(),
+		Device: uint64(stat.Dev), //nolint:unconvert // its type varies by system
+	}, nil
 }
 
 // checkUnchanged walks the folder again, and names the first file that differs.
