@@ -46,6 +46,7 @@ func (n *Node) report() {
 	// So is a new node's first roster, which decides a tie at a site's first boot.
 	stamp := n.election.Stamp()
 	r.urgent = r.urgent || term != r.term || (r.stamp == 0 && stamp != 0) || (r.saving && !n.election.Saving())
+	r.urgent = n.election.TakePrompt() || r.urgent
 	now := n.clock.host(n.now)
 	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < n.election.Interval()-busyTick/2) {
 		return

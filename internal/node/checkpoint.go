@@ -12,8 +12,9 @@ import (
 
 const (
 	// checkpointWait outlasts the replacement of a coordinator, or of a replica.
-	checkpointWait  = 5 * time.Second
-	checkpointRetry = 250 * time.Millisecond
+	checkpointWait = 5 * time.Second
+	// The first request for an addition's checkpoint only has the site told, so it is soon repeated.
+	firstCheckpointRetry, checkpointRetry = 4 * time.Millisecond, 250 * time.Millisecond
 )
 
 // checkpoints maps the ID of each checkpoint that is awaited to a channel.
@@ -58,7 +59,7 @@ func (n *Node) checkpoint(ctx context.Context, request wire.Checkpoint, enough f
 	request.ID = id
 	n.checkpoints.Store(id, answers)
 	defer n.checkpoints.Delete(id)
-	for answered, done := false, false; ; {
+	for answered, done, pause := false, false, firstCheckpointRetry; ; pause = min(2*pause, checkpointRetry) {
 		if err := n.loop.CallWithin(ctx, func() {
 			if done = enough(answered); !done && !answered {
 				n.core.Checkpoint(request)
@@ -71,7 +72,7 @@ func (n *Node) checkpoint(ctx context.Context, request wire.Checkpoint, enough f
 			answered = true
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(checkpointRetry):
+		case <-time.After(pause):
 			answered = false
 		}
 	}

@@ -187,6 +187,8 @@ type Heartbeat struct {
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
 	// SlowBelow is the rate, in bytes a second, under which an uplink is slow for this site. Zero means unknown.
 	SlowBelow int64 `cbor:"26,keyasint,omitzero"`
+	// Prompt asks for a report at once, since somebody is waiting to hear that the member has this roster.
+	Prompt bool `cbor:"50,keyasint,omitzero"`
 	// Slow are the members near the head of the line of succession whose uplinks are slow. They move to its end.
 	Slow []Addr `cbor:"27,keyasint,omitempty"`
 }

@@ -60,20 +60,32 @@ func (r *Roster) missingCouldGoOn(asOf time.Time) bool {
 }
 
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
-// the present members that are first in line. A small site is told at once, and a larger one in its next heartbeats.
+// the present members that are first in line. Those that lack it are told at once, and asked to answer.
 //
 // The members need not have saved it, or a site with full disks could add nothing.
 func (r *Roster) Announce(keeper *Entry) (known bool) {
 	if !r.cfg.Self.IsValid() {
 		return true
 	}
-	r.spread(func(m *Entry) bool { return m.cursor < keeper.listed })
+	for _, m := range r.Stewards() {
+		// One that has yet to answer is not asked again, so that a thousand additions cost few more heartbeats than one.
+		if m.knows < keeper.listed && !m.prompted && !m.nextHeartbeat.IsZero() && !r.abridged {
+			m.prompted = true
+			r.sendHeartbeat(m)
+		}
+	}
 	has := func(m *Entry) bool { return m.Addr == r.cfg.Self || m.knows >= keeper.listed }
 	lacks := func(m *Entry) bool { return !has(m) }
 	if r.large() { // Any one of the stewards may be the only one that the majority has left.
 		return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Stewards(), lacks)
 	}
 	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
+}
+
+// TakePrompt reports, once, that the last heartbeat has asked for a report at once.
+func (e *Election) TakePrompt() (prompted bool) {
+	prompted, e.session.heartbeat.Prompt = e.session.heartbeat.Prompt, false
+	return prompted
 }
 
 // Siteless reports whether the node has never been in a site.

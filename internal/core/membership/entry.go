@@ -98,6 +98,7 @@ type Entry struct {
 	arrivedWith uint64
 	stamp       uint64 // of the roster that it has, as it last reported
 	saving      bool   // as in its last report
+	prompted    bool   // it has been asked to report at once, and has yet to
 	cursor      int    // how much of the changelog it has been sent
 	revision    int    // of the unconfirmed changes, as they were last sent
 	sentStamp   uint64 // of the roster at that cursor

@@ -88,7 +88,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
-	m.saving = report.Saving
+	m.saving, m.prompted = report.Saving, false
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}
@@ -150,7 +150,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: m.standing.behind, NoQuorum: m.standing.noQuorum,
 		Members: present, Interval: m.interval, Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
 		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(),
-		Doubtful: m.standing.doubtful, Absent: all - present,
+		Doubtful: m.standing.doubtful, Absent: all - present, Prompt: m.prompted,
 	}
 	if r.agreed() && r.edition.Number != 0 && m.role != nonVoter {
 		heartbeat.Seed = r.isAgreedSeed(m)
