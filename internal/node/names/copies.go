@@ -342,12 +342,12 @@ func (c *copies) reread(key uint64) {
 }
 
 // inspect has a copy fetched again if its files have changed or gone, or if the last attempt failed, and has it
-// hashed if that is due. It does nothing if the last look was less than maxAge ago.
+// hashed if that is due. It does nothing if the last look was less than maxAge ago, for each filesPerLook.
 func (c *copies) inspect(key uint64, maxAge time.Duration) {
 	b, bound := c.service.binding(key)
 	c.mu.Lock()
 	k := c.byKey[key]
-	if k == nil || k.cancel != nil && k.intact == nil || time.Since(k.checked) < maxAge {
+	if k == nil || k.cancel != nil && k.intact == nil || time.Since(k.checked) < maxAge*time.Duration(1+len(k.files)/filesPerLook) {
 		c.mu.Unlock()
 		return
 	}

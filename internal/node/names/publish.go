@@ -56,6 +56,23 @@ func (s *Service) Admit(ctx context.Context, name string, waiting func(reason st
 func (s *Service) Publish(ctx context.Context, target source.Target, id manifest.Hash, files []source.Entry,
 	waiting func(reason string),
 ) (Outcome, error) {
+	return s.PublishDraft(ctx, Draft{Target: target, ID: id, Files: files, Final: func() bool { return true }}, waiting)
+}
+
+// Draft is a release that its publisher may yet give up.
+type Draft struct {
+	Target source.Target
+	ID     manifest.Hash
+	Files  []source.Entry
+	// Final reports whether the tag may be bound by now.
+	Final func() bool
+	// HeadStart may be nil.
+	HeadStart *HeadStart
+}
+
+// PublishDraft is Publish, and makes the second copy while it waits for a draft to be final.
+func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(reason string)) (Outcome, error) {
+	target, id, files := draft.Target, draft.ID, draft.Files
 	listing := source.Listing{Files: files}
 	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: listing.Sum()}
 	if folder, err := listing.ReleaseID(); err == nil && folder != id {
@@ -66,7 +83,10 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err := s.copies.checkUndrained(); err != nil {
 		return Outcome{}, err
 	}
-	p := &publication{recruiter: s.newRecruiter(proposal, files, waiting)}
+	p := &publication{recruiter: s.newRecruiter(proposal, files, waiting), final: draft.Final}
+	if keeper, found := draft.HeadStart.chosen(); found {
+		p.enlist(keeper, false)
+	}
 	if err := p.findRole(ctx); err != nil {
 		return Outcome{}, err
 	}
@@ -160,6 +180,8 @@ func (s *Service) otherSites(sites []string) []string {
 // publication is one call of Publish. Its binding is a proposal until bind has succeeded.
 type publication struct {
 	*recruiter
+	final     func() bool // as in Draft
+	previewed bool
 	// lasting is set if this node's own copy counts. Otherwise it is only the source of two others.
 	lasting bool
 	// referred is set if the voters of another site have bound the tag.
@@ -198,17 +220,26 @@ func (p *publication) check() (err error) {
 
 // secure returns once two lasting machines say that their copies are whole.
 func (p *publication) secure(ctx context.Context) error {
-	if !p.lasting {
-		return p.recruit(ctx, registry.Copies, func() (bool, error) { return true, p.check() })
+	others := registry.Copies
+	if p.lasting {
+		others--
 	}
-	return p.recruit(ctx, registry.Copies-1, func() (bool, error) {
+	return p.recruit(ctx, others, func() (bool, error) {
 		if err := p.check(); err != nil {
 			return false, err
+		}
+		final := p.final()
+		if final && !p.previewed {
+			p.previewed = true
+			p.preview(p.binding.Name, p.files)
+		}
+		if !p.lasting {
+			return final, nil
 		}
 		request := relyOn(p.binding, p.began)
 		request.Files = p.files
 		own, err := p.copies.keep(*request)
-		return own == wire.CopyWhole, err
+		return final && own == wire.CopyWhole, err
 	})
 }
 

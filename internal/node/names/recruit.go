@@ -68,7 +68,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 // recruit returns once, in one round, ready reports true and count other nodes say that their copies are whole. An
 // error from ready ends it.
 func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, error)) error {
-	for wait := time.Millisecond; ; wait = min(2*wait, retryPause) {
+	for wait := time.Millisecond; ; wait = min(wait+wait/8, retryPause) { // So the last pause adds an eighth at most.
 		r.round = time.Now()
 		done, err := ready()
 		r.recall(ctx, count)
@@ -186,14 +186,19 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		if i < 0 {
 			return r.explain(candidates, len(placed.Unanswered) == 0)
 		}
-		r.chosen, r.asked[candidates[i].Addr] = append(r.chosen, candidates[i]), candidates[i]
-		if hasNode(placed.Keepers, candidates[i]) {
-			r.steps[candidates[i].Addr] = fmt.Sprintf("checking the copy of %s on %s", r.binding, candidates[i].Addr)
-		} else {
-			r.steps[candidates[i].Addr] = fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr)
-		}
+		r.enlist(candidates[i], hasNode(placed.Keepers, candidates[i]))
 	}
 	return nil
+}
+
+// enlist adds a node to those that are being asked.
+func (r *recruiter) enlist(node wire.Keeper, hasCopy bool) {
+	r.chosen, r.asked[node.Addr] = append(r.chosen, node), node
+	if hasCopy {
+		r.steps[node.Addr] = fmt.Sprintf("checking the copy of %s on %s", r.binding, node.Addr)
+	} else {
+		r.steps[node.Addr] = fmt.Sprintf("making a copy of %s on %s", r.binding, node.Addr)
+	}
 }
 
 // over reports whether the node should be asked again. One that has tried and failed is left alone for longest.

@@ -47,6 +47,8 @@ const (
 	trimLife = time.Hour
 	// checkPause spaces a keeper's looks at its files.
 	checkPause = 5 * time.Second
+	// filesPerLook is how many files take a few milliseconds to look at. A copy with more is looked at less often.
+	filesPerLook = 1000
 	// scrubPause spaces a keeper's hashes of each copy, which find the decay that a look does not.
 	scrubPause = 7 * 24 * time.Hour
 

@@ -1,0 +1,58 @@
+package names
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func TestADraftGetsItsSecondCopyAndNoTagUntilItIsFinal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 2)
+		f.boot(site...)
+		var final atomic.Bool
+		time.AfterFunc(2*proposalLife, func() {
+			if !site[1].Keeps(files[0].Key) || len(site[0].tagged("v1")) > 0 {
+				t.Errorf("the draft has no second copy, or has the tags %v", site[0].tagged("v1"))
+			}
+			final.Store(true)
+		})
+		draft := Draft{Target: source.Target{Repo: target.Repo, Revision: "v1"}, ID: release.ID, Files: files, Final: final.Load}
+		if _, err := site[0].PublishDraft(t.Context(), draft, func(string) {}); err != nil || !final.Load() {
+			t.Fatalf("it ended with %v, or too soon", err)
+		}
+		f.wantLatest(site[1], "v1")
+	})
+}
+
+func TestTheMachineThatHasHadAHeadStartBecomesTheKeeper(t *testing.T) {
+	onSite(t, 9, func(f *fleet, site []*machine) {
+		previewed := make(chan wire.Addr, len(site))
+		for _, m := range site {
+			m.ServeOrders(func(_ context.Context, call wire.OrderCall) (wire.OrderReply, error) {
+				if call.Preview.ForKeeper && slices.Equal(call.Preview.Files, files) {
+					previewed <- m.cfg.Self
+				}
+				return wire.OrderReply{}, nil
+			})
+		}
+		draft := Draft{Target: source.Target{Repo: target.Repo, Revision: "v2"}, ID: release.ID, Files: files, Final: func() bool { return true }}
+		draft.HeadStart = site[0].NewHeadStart(draft.Target)
+		for range 2 {
+			draft.HeadStart.Add(files[0])
+			draft.HeadStart.Send()
+		}
+		first, second := <-previewed, <-previewed
+		outcome, err := site[0].PublishDraft(f.t.Context(), draft, func(string) {})
+		if err != nil || first != second || !slices.Equal(outcome.Keepers, []wire.Addr{site[0].cfg.Self, first}) {
+			f.t.Errorf("%s and %s had a head start, and the publish ended with %v and %v", first, second, outcome.Keepers, err)
+		}
+	})
+}
