@@ -39,6 +39,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 	for _, err := range addresses.Unresolved {
 		log.Warn("leaving out a seed until its name resolves", "error", err)
 	}
+	governor := cpu.NewGovernor(s.Background)
 	return node.Config{
 		Data: s.Data, Site: s.Site, Rack: s.RackAt(addresses.Listen.Addr()), Labels: s.Labels, Hub: s.Hub, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Contacts: addresses.Contacts,
@@ -49,7 +50,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot, AccessGrace: &s.AccessGrace,
 		Quota: int64(s.Quota), KeepFree: s.KeepFree.On(s.Data), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		DownloadRate:    int64(s.DownloadRate),
-		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor(s.Background).Adjust,
+		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: governor.Adjust, Rush: governor.Rush,
 	}, nil
 }
 
@@ -124,7 +125,9 @@ func (n controlled) Publish(ctx context.Context, target source.Target, part sour
 func additions(files []local.Addition) []node.Addition {
 	additions := make([]node.Addition, len(files))
 	for i, f := range files {
-		additions[i] = node.Addition{Path: f.Path, File: f.File, Open: f.Open, URL: f.URL, Private: f.Private, Repo: f.Repo, Token: f.Token}
+		additions[i] = node.Addition{
+			Path: f.Path, File: f.File, Open: f.Open, Size: f.Size, Device: f.Device, URL: f.URL, Private: f.Private, Repo: f.Repo, Token: f.Token,
+		}
 	}
 	return additions
 }

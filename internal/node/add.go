@@ -21,6 +21,9 @@ type Addition struct {
 	// File is open throughout. If it is nil, Open opens the file for each use, so that many need few descriptors.
 	File *os.File
 	Open func() (*os.File, error)
+	// Size and Device are what the caller says of a file that is not open, for planning. They are checked when it is read.
+	Size   int64
+	Device uint64
 	// URL, if set, is the bare server that the file came from.
 	URL string
 	// Private keeps the addition from being pulled by its identifier.
@@ -52,10 +55,13 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 		}
 	}
 	addition := n.listings.BeginAddition()
-	in, err := n.importFiles(ctx, files, folder, !by.Operator, func(int64) {})
+	in, err := n.importFiles(ctx, files, folder, !by.Operator, importWatch{func(int64) {}, func(source.Entry) {}})
 	defer in.Release()
 	for _, e := range in.listing.Files {
 		addition.Stored(e)
+	}
+	if err == nil {
+		err = in.checkOriginals(ctx)
 	}
 	if err == nil && by.Confirm != nil {
 		err = by.Confirm()

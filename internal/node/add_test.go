@@ -77,8 +77,11 @@ func TestAddRefusesAFolderThatChangesMeanwhile(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1).nodes[0]
 	first, last := n.write("first", []byte("old")), n.write("last", []byte("old"))
-	// The node looks the last file's URL up when it has stored the first.
 	saver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		eventually(t, "the first file is stored", func() bool {
+			_, stored := n.Sealed(func(storage.Record) bool { return true })
+			return stored
+		})
 		os.WriteFile(first.Name(), []byte("new"), 0o600)
 		os.WriteFile(last.Name(), []byte("new"), 0o600)
 		w.Header().Set("ETag", `"1"`)

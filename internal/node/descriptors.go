@@ -6,6 +6,9 @@ import "github.com/kettle-swarm/kettle/internal/transport/descriptors"
 // long round trips, so it takes hundreds of them to fill the link.
 func pullWindow() int { return min(max(descriptors.StoredFiles()/2, 16), 384) }
 
-// importsAtOnce returns how many files are added at once: enough for the cores, and for small files to share their waits for
-// the disk. Each has a few descriptors, and 2 MiB of buffers.
+// importsAtOnce returns how many large files are added at once: enough for the cores. Each has a few descriptors, and 2 MiB of buffers.
 func importsAtOnce() int { return min(descriptors.PassedFiles()/16, 32) }
+
+// smallAtOnce returns how many small files are added, or handed over by one pull, at once. They mostly wait for a sync, which
+// costs little more for hundreds than for one.
+func smallAtOnce() int { return min(descriptors.PassedFiles()/4+1, 256) }

@@ -3,12 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,44 +25,29 @@ import (
 // twinPatience is how long an import that does not fit waits for another, which may be of the same files.
 const twinPatience = 10 * time.Minute
 
-// eachFile calls do for the numbers up to count, many at once, until one call fails. All additions share the node's
-// importers, which bounds their memory. Each also has one of its own, so that another user's disk that hangs cannot stop it.
-func (n *Node) eachFile(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {
-	group, running := errgroup.WithContext(ctx)
-	start := func(i int, taken chan struct{}) {
-		group.Go(func() error {
-			defer func() { <-taken }()
-			return do(running, i)
-		})
-	}
-	own, shared := make(chan struct{}, 1), n.openFiles.importers
-	for i := 0; i < count && running.Err() == nil; i++ {
-		select {
-		case own <- struct{}{}:
-			start(i, own)
-		case shared <- struct{}{}:
-			start(i, shared)
-		}
-	}
-	err := group.Wait()
-	return cmp.Or(ctx.Err(), err)
-}
-
 // imported is some files that have been stored. They have inodes of their own, and stay until Release is called.
 type imported struct {
 	id      manifest.Hash
 	listing source.Listing
 	ids     map[string]manifest.Hash // by path
+	plan    *importPlan
 	Release func()
 }
 
-// importFiles stores a file, or the files of a folder. It fails if one has changed meanwhile, since the identifier would
-// then name a mix of two states. ByUser counts them towards the users' half of the store. The caller must release the
+// importWatch follows a call of importFiles. Its calls may overlap.
+type importWatch struct {
+	// progress is called every second, and storedNew for each large file that the store did not have.
+	progress  func(percent int64)
+	storedNew func(source.Entry)
+}
+
+// importFiles stores a file, or the files of a folder. ByUser counts them towards the users' half of the store. The caller
+// must check the originals before it uses the identifier, and release the
 // result, which after an error has the files that were stored before it.
-func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, show func(percent int64),
+func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, watch importWatch,
 ) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
-	plan, err := n.planImports(ctx, files)
+	plan, err := n.planImports(files)
 	if err != nil {
 		return in, err
 	}
@@ -74,11 +56,13 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 		return in, err
 	}
 	in.Release = release
+	_, bytes := room.Stored()
+	n.rush(len(files), bytes)
 	defer everySecond(func() {
 		done, all := room.Stored()
-		show(100 * done / max(all, 1))
+		watch.progress(100 * done / max(all, 1))
 	})()
-	records := make([]storage.Record, len(files))
+	stored := make([]source.Entry, len(files))
 	err = plan.each(ctx, func(ctx context.Context, i int) error {
 		record, err := n.importFile(ctx, room, i, files[i])
 		if known := plan.keys[i]; err == nil && known.Valid() && known != record.Key {
@@ -86,14 +70,16 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", files[i].Path, err)
 		}
-		records[i] = record
+		stored[i] = source.Entry{Path: files[i].Path, Key: record.Key, Root: record.Root}
+		if record.Unshared && !storage.Small(record.Key.Size) {
+			watch.storedNew(stored[i])
+		}
 		return nil
 	})
-	for i, record := range records {
-		if path := files[i].Path; record.Sealed {
-			in.listing.Files = append(in.listing.Files, source.Entry{Path: path, Key: record.Key, Root: record.Root})
-			in.id, in.ids[path] = record.ID, record.ID
-		}
+	in.listing.Files = slices.DeleteFunc(stored, func(e source.Entry) bool { return !e.Key.Valid() })
+	for _, e := range in.listing.Files {
+		in.id = manifest.FileID(e.Key.Size, e.Key.Digest, e.Root)
+		in.ids[e.Path] = in.id
 	}
 	if err != nil {
 		return in, err
@@ -103,7 +89,8 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 			return in, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}
-	return in, n.checkOriginals(ctx, files, in.listing.Files)
+	in.plan = plan
+	return in, nil
 }
 
 // importPlan is what is known of some files before they are stored.
@@ -115,35 +102,63 @@ type importPlan struct {
 	keys  []source.Key
 }
 
-// planImports looks at each file's size, and asks once for each filesystem whether the store can reflink from it.
-func (n *Node) planImports(ctx context.Context, files []Addition) (*importPlan, error) {
+// planImports asks once for each filesystem whether the store can reflink from it.
+func (n *Node) planImports(files []Addition) (*importPlan, error) {
 	p := &importPlan{node: n, files: files, first: make([]storage.Import, len(files)), keys: make([]source.Key, len(files))}
-	var clones sync.Map // from a device to a function that gives the answer
-	return p, n.eachFile(ctx, len(files), func(_ context.Context, i int) error {
-		err := files[i].use(func(f Addition) error {
-			info, err := vfs.Describe(f.File)
-			if err != nil {
+	clones := map[uint64]bool{} // by device
+	for i, f := range files {
+		info := vfs.Info{Size: min(max(f.Size, 0), source.MaxSize), Device: f.Device}
+		if _, known := clones[f.Device]; !known || f.File != nil {
+			if err := f.use(func(f Addition) (err error) {
+				info, err = vfs.Describe(f.File)
+				if _, known := clones[info.Device]; err == nil && !known {
+					clones[info.Device] = n.openFiles.store.CanClone(f.File)
+				}
 				return vfs.Problem(err)
+			}); err != nil {
+				return nil, fmt.Errorf("%s: %w", f.Path, err)
 			}
-			canClone, _ := clones.LoadOrStore(info.Device, sync.OnceValue(func() bool { return n.openFiles.store.CanClone(f.File) }))
-			p.first[i] = storage.Import{Size: info.Size, Copy: !canClone.(func() bool)()}
-			return nil
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", files[i].Path, err)
 		}
-		return nil
-	})
+		p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device]}
+	}
+	return p, nil
 }
 
-// each is eachFile for the indexes of the files. The largest go first, since each file's SHA-256 can use only one core.
+// each calls do for the indexes of the files, many at once, until one call fails. The largest go first, since each file's SHA-256
+// can use only one core. All additions share the node's importers, which bounds their memory. Each also has one of its own, so
+// that another user's disk that hangs cannot stop it.
 func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, index int) error) error {
 	order := make([]int, len(p.files))
 	for i := range order {
 		order[i] = i
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(p.first[b].Size, p.first[a].Size) })
-	return p.node.eachFile(ctx, len(order), func(ctx context.Context, i int) error { return do(ctx, order[i]) })
+	// Small files stay in the order of their paths, which is likely that of their disk.
+	rank := func(i int) int64 { return max(p.first[i].Size, manifest.MinPieceLength) }
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(rank(b), rank(a)) })
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(smallAtOnce()) // The limit on descriptors may have been lowered since the start.
+	own := make(chan struct{}, 1)
+	for _, i := range order {
+		taken := p.node.openFiles.largeImporters
+		if storage.Small(p.first[i].Size) {
+			taken = p.node.openFiles.smallImporters
+		}
+		select {
+		case own <- struct{}{}:
+			taken = own
+		case taken <- struct{}{}:
+		}
+		if running.Err() != nil {
+			<-taken
+			break
+		}
+		group.Go(func() error {
+			defer func() { <-taken }()
+			return do(running, i)
+		})
+	}
+	err := group.Wait()
+	return cmp.Or(ctx.Err(), err)
 }
 
 // reserve sets room aside for the files. Those that are stored already need none, but only a hash can tell, so that is
@@ -217,38 +232,34 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 			return err
 		})
 	})
-	if err == nil {
-		err = n.loop.Call(func() { n.openFiles.imported(records) })
-	}
 	if err != nil {
 		return storage.Record{}, err
+	}
+	n.loop.Post(func() { n.openFiles.imported(records) })
+	if records[0].Unshared {
+		return records[0], nil
 	}
 	return records[0], n.collector.Unshare(ctx, records[0].Key)
 }
 
-// checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
-// through a mapping need not move a file's times.
-func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
-	readers := storage.NewReaders()
-	return n.eachFile(ctx, len(stored), func(ctx context.Context, i int) error {
-		return files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, stored[i], readers) })
+// checkOriginals fails unless the files are still what was stored of them, since the identifier could else name a mix of two
+// states. It compares the bytes, because a write through a mapping need not move a file's times.
+func (in imported) checkOriginals(ctx context.Context) error {
+	p, stored, readers := in.plan, in.listing.Files, storage.NewReaders()
+	return p.each(ctx, func(ctx context.Context, i int) error {
+		return p.files[i].use(func(f Addition) error { return p.node.checkOriginal(ctx, f.File, stored[i], readers) })
 	})
 }
 
 func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry, readers *semaphore.Weighted) error {
-	excerpt, err := n.openFiles.store.Excerpt(stored.Key)
-	if err != nil {
-		return fmt.Errorf("%s: %w", stored.Path, err)
-	}
-	defer excerpt.Close()
-	excerpt.Data, excerpt.Readers = file, readers
 	now, err := vfs.Describe(file)
 	if err == nil && now.Size == stored.Key.Size {
-		if err = excerpt.Check(ctx); err == nil {
+		var same bool
+		if same, err = n.openFiles.store.IsIn(ctx, stored.Key, file, readers); same {
 			return nil
 		}
 	}
-	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
+	if err != nil {
 		return vfs.Problem(fmt.Errorf("checking %s: %w", stored.Path, err))
 	}
 	return errChanged(stored.Path)

@@ -105,6 +105,8 @@ type Config struct {
 	// Pulse, if set, is called at each turn of the node's loop, which is often under load and seldom when idle. It must
 	// not block.
 	Pulse func(now time.Time)
+	// Rush, if set, is called on the loop when the node begins to read or copy much on its own disk.
+	Rush func(now time.Time)
 	// Fault, if set, says what is wrong with the daemon around the node. While there is something, the node is not ready, and
 	// its status warns. It must not block.
 	Fault func() error

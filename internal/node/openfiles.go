@@ -35,8 +35,8 @@ type openFiles struct {
 	turns  map[source.Key]*loop.Turns
 	loaded sync.Map // source.Key to *slot, for the links' goroutines
 
-	// importers has an element for each file that is being added; see eachFile.
-	importers chan struct{}
+	// These have an element for each file that is being added; see importPlan.each.
+	largeImporters, smallImporters chan struct{}
 
 	troubles diskTroubles
 	// lastDoubt is when a stored piece was last complained of, or could not be sent.
@@ -71,7 +71,8 @@ type slot struct {
 func newOpenFiles(l *coreLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
 	return &openFiles{
 		loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
-		troubles: diskTroubles{byKey: map[source.Key]*diskTrouble{}}, importers: make(chan struct{}, importsAtOnce()),
+		troubles:       diskTroubles{byKey: map[source.Key]*diskTrouble{}},
+		largeImporters: make(chan struct{}, importsAtOnce()), smallImporters: make(chan struct{}, smallAtOnce()),
 	}
 }
 

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -91,20 +93,51 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, false, func(percent int64) {
+	draft := names.Draft{Target: target, HeadStart: n.names.NewHeadStart(target)}
+	in, err := n.importFiles(ctx, files, folder, false, importWatch{storedNew: draft.HeadStart.Add, progress: func(percent int64) {
+		if part == (source.Part{}) { // Each part would choose another keeper.
+			draft.HeadStart.Send()
+		}
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
-	})
+	}})
 	defer in.Release()
-	if err == nil {
-		err = confirm()
-	}
 	if err != nil {
 		return names.Outcome{}, err
 	}
-	if part != (source.Part{}) {
-		return n.names.PublishPart(ctx, target, part, in.listing.Files, waiting)
+	check := func(ctx context.Context) error {
+		if err := in.checkOriginals(ctx); err != nil {
+			return err
+		}
+		return confirm()
 	}
-	return n.names.Publish(ctx, target, in.id, in.listing.Files, waiting)
+	if part == (source.Part{}) {
+		draft.ID, draft.Files = in.id, in.listing.Files
+		return n.publishWhile(ctx, draft, check, waiting)
+	}
+	if err := check(ctx); err != nil {
+		return names.Outcome{}, err
+	}
+	return n.names.PublishPart(ctx, target, part, in.listing.Files, waiting)
+}
+
+// publishWhile makes the second copy of some files during a check, and binds their tag if that passes.
+func (n *Node) publishWhile(ctx context.Context, draft names.Draft, check func(context.Context) error,
+	waiting func(reason string),
+) (outcome names.Outcome, _ error) {
+	group, ctx := errgroup.WithContext(ctx)
+	var checked atomic.Bool
+	draft.Final = checked.Load
+	group.Go(func() error {
+		err := check(ctx)
+		checked.Store(err == nil)
+		return err
+	})
+	group.Go(func() (err error) {
+		outcome, err = n.names.PublishDraft(ctx, draft, waiting)
+		return err
+	})
+	err := group.Wait()
+	return outcome, err
 }
 
 // Unpublish is [names.Service.Unpublish].
@@ -210,12 +243,16 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 				moved()
 			}
 		},
-		func(e source.Entry, _ storage.Record, path string) error {
+		func(e source.Entry, record storage.Record, path string) error {
+			defer moved()
+			if record.Unshared {
+				sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
+				return nil
+			}
 			sl := n.openFiles.loadedSlot(e.Key)
 			if sl == nil {
 				return storage.ErrClosed
 			}
-			defer moved()
 			return n.collector.WithRoomFor(ctx, e.Key.Size, func() error {
 				record, err := sl.file.Isolate(ctx)
 				if err == nil {
@@ -293,8 +330,7 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 // Has implements names.Host.
 func (n namesHost) Has(files []source.Entry) bool {
 	return !slices.ContainsFunc(files, func(e source.Entry) bool {
-		record, _ := n.openFiles.store.Record(e.Key)
-		return !record.Sealed || n.openFiles.troubles.has(e.Key)
+		return !n.openFiles.store.IsSealed(e.Key) || n.openFiles.troubles.has(e.Key)
 	})
 }
 

@@ -39,7 +39,7 @@ func TestAWriteToAStoredOriginalIsNoticedAndANewLinkIsNot(t *testing.T) {
 	succeed(err)
 	unchanged := func() error {
 		n := &Node{openFiles: &openFiles{store: store}}
-		return n.checkOriginals(t.Context(), []Addition{{File: file}}, []source.Entry{{Key: records[0].Key}})
+		return n.checkOriginal(t.Context(), file, source.Entry{Key: records[0].Key}, nil)
 	}
 	succeed(os.Link(path, path+".link"))
 	succeed(unchanged())

@@ -23,11 +23,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-const (
-	progressPause = 500 * time.Millisecond
-	// maxHanding is how many files Deliver hands over at once.
-	maxHanding = 64
-)
+const progressPause = 500 * time.Millisecond
 
 // Fetch gets some files of a listing. It calls update as they progress. It calls sealed for each file as soon as that
 // is verified, with a path that is valid during the call.
@@ -82,7 +78,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		node: n, permit: permit, target: target, token: token, listing: listing, update: update,
 		release: releaseOf(strings.ToLower(listing.Repo)+n.origin.Server(listing.Target(), ""), entries),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
-		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, maxHanding),
+		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, smallAtOnce()),
 		delivery: how.delivery, stock: how.stock, lent: how.expected > 0,
 		later: max(how.expected, effortOf(entries)), size: int64(effortOf(entries)),
 	}
@@ -110,20 +106,26 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 		return err
 	}
 	p.queue = newFileQueue(entries, fit, p.isStored)
+	asked := time.Now()
+	if err := p.gather(ctx, entries); err != nil {
+		return err
+	}
+	p.small = newSmallChecks(p.node.openFiles, cap(p.granted))
+	defer p.small.close()
 	defer func() {
 		for p.drop(p.wants); p.handing > 0; p.handing-- {
 			p.drop([]*want{(<-p.handed).want})
 		}
 	}()
-	p.want()
-	p.permit.SaveChosen(ctx, entries)
 	ctx, end := context.WithCancel(ctx)
 	defer end()
+	p.wantAsOf(ctx, asked)
+	p.permit.SaveChosen(ctx, entries)
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for len(p.wants)+p.handing > 0 {
 		granted := p.granted
-		if p.handing == maxHanding {
+		if p.handing == cap(p.handed) {
 			granted = nil
 		}
 		select {
@@ -135,7 +137,7 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 			err = p.deliver(ctx, g)
 		case h := <-p.handed:
 			p.handing--
-			err = p.finish(h)
+			err = p.finish(ctx, h)
 		}
 		if err != nil {
 			return err
@@ -178,6 +180,7 @@ type pull struct {
 	note            jobs.Note
 
 	queue     *fileQueue
+	small     *smallChecks
 	size      int64   // of all its files
 	later     uint64  // the bytes that have yet to be wanted
 	wants     []*want // that have yet to be granted
@@ -199,10 +202,7 @@ type handover struct {
 	err  error
 }
 
-func (p *pull) isStored(key source.Key) bool {
-	record, _ := p.node.openFiles.store.Record(key)
-	return record.Sealed
-}
+func (p *pull) isStored(key source.Key) bool { return p.node.openFiles.store.IsSealed(key) }
 
 // passage is [gc.Collector.Passage] for a delivery. Any other pull needs its files together.
 func (p *pull) passage(ctx context.Context, entries []source.Entry) (fit []source.Key, _ error) {
@@ -213,7 +213,10 @@ func (p *pull) passage(ctx context.Context, entries []source.Entry) (fit []sourc
 }
 
 // want starts as many queued files as the pull's window allows.
-func (p *pull) want() {
+func (p *pull) want(ctx context.Context) { p.wantAsOf(ctx, time.Now()) }
+
+// wantAsOf is want for files that must be read from the disk after a given time.
+func (p *pull) wantAsOf(ctx context.Context, asked time.Time) {
 	var added []*want
 	has := len(p.wants) + p.handing
 	for window := p.node.windows.resize(p, has, min(has+p.queue.waiting(), cap(p.granted))); has < window; has++ {
@@ -223,18 +226,25 @@ func (p *pull) want() {
 		}
 		x := &want{
 			location: p.listing.Locate(turn.entry), token: p.token, credential: credentialOf(p.permit.Question()),
-			release: p.release, private: p.listing.Secret(), granted: p.granted, turn: turn,
+			release: p.release, private: p.listing.Secret(), granted: p.granted, turn: turn, route: &route{},
 		}
 		x.pinned = p.permit.Pinned()
 		if !p.lent && !p.stock { // A borrower checks each piece as it reads it.
-			x.asked = time.Now()
+			x.asked = asked
 		}
 		p.later -= uint64(wire.Effort(x.location.Key.Size))
 		x.source = p.permit.Source()
 		x.owner = p.reader()
 		x.location.Confined = p.target.Confined
-		added, p.wants = append(added, x), append(p.wants, x)
+		if p.wants = append(p.wants, x); p.lent || !p.small.take(ctx, x) {
+			added = append(added, x)
+		}
 	}
+	p.post(added...)
+}
+
+// post has the node open and fetch some files.
+func (p *pull) post(added ...*want) {
 	if len(added) == 0 {
 		return
 	}
@@ -267,6 +277,9 @@ func (p *pull) reader() access.Owner {
 }
 
 func (p *pull) drop(wants []*want) {
+	if wants = slices.DeleteFunc(slices.Clone(wants), p.small.drop); len(wants) == 0 {
+		return
+	}
 	p.node.loop.Post(func() {
 		for _, x := range wants {
 			p.node.wants.drop(x)
@@ -320,6 +333,10 @@ func (p *pull) tell(f status.File) {
 
 func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
+	if p.small.declines(g) {
+		p.post(g.want)
+		return nil
+	}
 	if g.problem != nil {
 		return p.fail(ctx, g)
 	}
@@ -342,11 +359,11 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	p.queue.arrived(g.want.turn)
 	handOver := func() handover { return handover{g.want, p.sealed(entry, g.record, g.path)} }
 	if !p.delivery {
-		return p.finish(handOver())
+		return p.finish(ctx, handOver())
 	}
 	p.handing++
 	go func() { p.handed <- handOver() }()
-	p.want()
+	p.want(ctx)
 	return nil
 }
 
@@ -357,10 +374,10 @@ func (p *pull) forget(x *want) {
 }
 
 // finish lets go of a file that has been handed over.
-func (p *pull) finish(h handover) error {
+func (p *pull) finish(ctx context.Context, h handover) error {
 	p.drop([]*want{h.want})
 	if p.queue.left(h.want.turn); h.err == nil {
-		p.want()
+		p.want(ctx)
 	}
 	return h.err
 }
@@ -373,7 +390,7 @@ func (p *pull) fail(ctx context.Context, g grant) error {
 		p.drop([]*want{x})
 		p.queue.putBack(x.turn)
 		p.later += uint64(wire.Effort(x.location.Key.Size))
-		p.want()
+		p.want(ctx)
 		return nil
 	}
 	var own *errcode.Error

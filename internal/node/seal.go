@@ -48,7 +48,7 @@ func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExte
 			return
 		}
 		if got := sl.received; state == wire.Sealed && !before && got.Total() > 0 {
-			s.log.Info("sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote,
+			s.log.Log(ctx, s.levelFor(sl.key), "sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote,
 				"since_last_piece", took)
 		}
 		sl.doubted = state == wire.Doubted
@@ -72,6 +72,15 @@ func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExte
 			})
 		}
 	}
+}
+
+// levelFor returns the level at which to log a file's arrival. A release of thousands of small ones must not flood the log.
+func (s *openFiles) levelFor(key source.Key) slog.Level {
+	const many = 128
+	if storage.Small(key.Size) && len(s.slots) > many {
+		return slog.LevelDebug
+	}
+	return slog.LevelInfo
 }
 
 // provable is the part of a [storage.File] that prove needs.

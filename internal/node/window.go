@@ -16,22 +16,24 @@ const (
 
 // windows shares out between a node's pulls the files that may be under way. It is safe for concurrent use.
 type windows struct {
-	mu    sync.Mutex
-	taken map[*pull]int
-	total int
+	mu           sync.Mutex
+	taken        map[*pull]int
+	total, limit int
 }
 
 // resize is told how many files a pull has under way, and how many it would like to have. It returns how many it may.
 func (w *windows) resize(p *pull, has, wished int) int {
-	limit := max(pullWindow(), min(descriptors.StoredFiles()/2, maxUnderWay))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.taken == nil {
 		w.taken = map[*pull]int{}
 	}
+	if _, begun := w.taken[p]; !begun {
+		w.limit = max(pullWindow(), min(descriptors.StoredFiles()/2, maxUnderWay))
+	}
 	others := w.total - w.taken[p]
 	w.taken[p] = 0
-	share := min(limit/len(w.taken), limit-others)
+	share := min(w.limit/len(w.taken), w.limit-others)
 	w.taken[p] = max(has, min(wished, max(share, minWindow)))
 	w.total = others + w.taken[p]
 	return w.taken[p]

@@ -129,7 +129,7 @@ func TestAPinHasExactlyTheFilesThatItsVerifyAnswersFor(t *testing.T) {
 func TestAnAdditionThatIsReflinkedNeedsNoRoomAndOutlivesItsOriginal(t *testing.T) {
 	c := cluster.New(t, 0)
 	root := c.Me()
-	mountXFS(c, root)
+	mountOwn(c, root, "xfs")
 	root = root.With("KETTLE_DATA=" + root.Serve().Data)
 	root.Run(0, "sh", "-c", "head -c 160M /dev/urandom >weights") // That is over half of the disk.
 	id := root.Run(0, "kettle", "add", "weights").Stdout

@@ -11,24 +11,25 @@ import (
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
-// mountXFS gives a user's home a small XFS of its own.
-func mountXFS(c *cluster.Cluster, u cluster.User) {
+// mountOwn gives a user's home a small filesystem of its own, and returns the path of its image.
+func mountOwn(c *cluster.Cluster, u cluster.User, filesystem string) string {
 	c.User(aliceUID) // skips the test without root
 	image := filepath.Join(c.TempDir(), "image")
-	if _, err := exec.LookPath("mkfs.xfs"); err != nil {
-		cluster.Missing(c.T, "mkfs.xfs")
+	if _, err := exec.LookPath("mkfs." + filesystem); err != nil {
+		cluster.Missing(c.T, "mkfs."+filesystem)
 	}
-	u.Run(0, "sh", "-c", `truncate -s 320M "$0" && "$1" -q "$0"`, image, u.Command("mkfs.xfs").Path)
+	u.Run(0, "sh", "-c", `truncate -s 320M "$0" && "$1" -q "$0"`, image, u.Command("mkfs."+filesystem).Path)
 	if out, err := exec.CommandContext(c.Context(), "mount", "-o", "loop", image, u.Home).CombinedOutput(); err != nil {
-		c.Skipf("this kernel cannot mount an XFS on a loop device: %s", out)
+		c.Skipf("this kernel cannot mount %s on a loop device: %s", filesystem, out)
 	}
 	c.Cleanup(func() { _ = unix.Unmount(u.Home, unix.MNT_DETACH) })
+	return image
 }
 
 func TestADaemonStartsOnAFullXFS(t *testing.T) {
 	c := cluster.New(t, 0, public)
 	root := c.Me()
-	mountXFS(c, root)
+	mountOwn(c, root, "xfs")
 	m := machine{c, root.Serve()}
 	me := m.user(0)
 	me.Run(0, "kettle", "pull", public.Name, "--to", "got")

@@ -69,7 +69,17 @@ func (g *Governor) Adjust(now time.Time) {
 	if now.Sub(g.glanced.at) < glance || g.most == 1 {
 		return
 	}
-	next := g.observe(sample{now, used()}, queued)
+	g.use(g.observe(sample{now, used()}, queued))
+}
+
+// Rush takes all the cores, for work on the machine's own disk that is about to begin. Such work can fill them from its first moment,
+// and gives no occasion to call Adjust.
+func (g *Governor) Rush(now time.Time) {
+	g.needed, g.measured = now, sample{now, used()}
+	g.use(g.most)
+}
+
+func (g *Governor) use(next int) {
 	if next == g.now {
 		return
 	}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const (
+	// minRush is how much work on the disk is worth more cores: about ten milliseconds on one.
+	minRush = 32 << 20
+	// fileEffort is how many bytes take as long to check as a file takes to open.
+	fileEffort = 256 << 10
+	// A check waits gatherPause for each GiB, up to maxGather. The commands of jobs that start together come that far apart.
+	gatherPause, maxGather = 8 * time.Millisecond, 25 * time.Millisecond
+)
+
+// rush calls [Config.Rush] if so many files and bytes are worth it.
+func (n *Node) rush(files int, bytes int64) {
+	if n.cfg.Rush != nil && int64(files)*fileEffort+bytes >= minRush {
+		n.loop.Post(func() { n.cfg.Rush(time.Now()) })
+	}
+}
+
+// gather gets ready to check the files that are here already. A check starts on a gigabyte at once, which would be read
+// again for a request that came a moment later. So a delivery first waits for those.
+func (p *pull) gather(ctx context.Context, entries []source.Entry) error {
+	files, bytes := 0, int64(0)
+	for _, e := range entries {
+		if !p.stock && p.isStored(e.Key) {
+			files, bytes = files+1, bytes+e.Key.Size
+		}
+	}
+	if p.node.rush(files, bytes); p.lent || bytes < 1<<30 {
+		return nil
+	}
+	return loop.Sleep(ctx, min(time.Duration(bytes>>30)*gatherPause, maxGather))
+}
