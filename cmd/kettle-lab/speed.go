@@ -22,12 +22,14 @@ func newSpeedCommand() *cobra.Command {
 		Long: `Time works on a release of fresh bytes, and print each build's ratio to plain tools.
 
   late        a pull from holders that are not the limit   curl
+  hub         a pull from a hub that is not the limit      curl
   again       a second pull, into another folder           cp-stored
   step        a pull of a successor with 2% changed        curl
   add         kettle add                                   the slower of cp and sha256
   publish     kettle publish, in a site of two             the same
   path        kettle path of a stored release              the faster of read and read-direct
   path8       eight of those at once                       the same
+  run         kettle run of a release that is held         the same
   endpoint    a stored release over one HTTP connection    http
   endpoint8   the same over eight                          http8`,
 		Example: `  kettle-lab speed --kettle old/kettle,bin/kettle
@@ -64,7 +66,7 @@ func newSpeedCommand() *cobra.Command {
 	f.StringVar(&cfg.Dir, "dir", "/dev/shm", "`FOLDER` on the disk to write to")
 	f.StringSliceVar(&cfg.Builds, "kettle", nil, "`BINARIES` to measure in turn (default: build one)")
 	f.StringArrayVar(&cfg.Flags, "flag", nil, "a `FLAG` for the daemon that is timed; repeatable")
-	f.StringSliceVar(&cfg.References, "against", nil, "other `WAYS` to compare with: any of the above, plain, mapped or direct")
+	f.StringSliceVar(&cfg.References, "against", nil, "other `WAYS` to compare with: any of the above, plain, mapped, direct, nginx or nginx8")
 	f.StringVar(&cfg.Neighbour, "neighbour", "", "run a `JOB` beside each work: cpu or disk")
 	f.IntVar(&cfg.Repeats, "repeats", 5, "runs of each")
 	return cmd

@@ -41,6 +41,8 @@ var References = map[string]Reference{
 	"cp-stored":   {do: cp, stored: true},
 	"read":        {do: readBy(0, 256<<10), stored: true},
 	"read-direct": {do: readBy(unix.O_DIRECT, maxStripe), stored: true},
+	"nginx":       {do: nginxTo(1), stored: true},
+	"nginx8":      {do: nginxTo(crowd), stored: true},
 	"http":        {do: serveTo(1), stored: true},
 	"http8":       {do: serveTo(crowd), stored: true},
 }
@@ -70,7 +72,11 @@ func cp(ctx context.Context, r *release, dir string) error {
 			return err
 		})
 	}
-	return errors.Join(group.Wait(), r.eachFile(dir, os.O_RDONLY, 0, (*os.File).Sync))
+	if err := group.Wait(); err != nil || len(r.names) <= maxOpen {
+		return errors.Join(err, r.eachFile(dir, os.O_RDONLY, 0, (*os.File).Sync))
+	}
+	_, err := output(ctx, []string{"sync", "--file-system", dir})
+	return err
 }
 
 // hash computes the SHA-256 of all shards at once.

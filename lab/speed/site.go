@@ -120,7 +120,7 @@ func output(ctx context.Context, args []string) (string, error) {
 
 func outputOf(cmd *exec.Cmd) (string, error) {
 	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
+	cmd.Stderr, cmd.Env = &stderr, append(cmd.Environ(), "HF_ENDPOINT="+noHub) // A pull that finds no daemon asks its own hub.
 	text, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s %s: %w\n%s", filepath.Base(cmd.Path), cmd.Args[1], err, &stderr)

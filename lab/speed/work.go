@@ -1,13 +1,16 @@
 package speed
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 // Work is something that a user does with a release.
@@ -26,12 +29,14 @@ const crowd = 8
 // Works are what can be timed.
 var Works = map[string]Work{
 	"late":      {References: []string{"curl"}, do: pullLate},
+	"hub":       {References: []string{"curl"}, do: pullFromHub},
 	"again":     {References: []string{"cp-stored"}, do: pullAgain},
 	"step":      {References: []string{"curl"}, do: pullStep},
 	"add":       {References: []string{"cp", "sha256"}, NeedsAll: true, do: add},
 	"publish":   {References: []string{"cp", "sha256"}, NeedsAll: true, do: publish},
 	"path":      {References: []string{"read", "read-direct"}, do: holdFor(1)},
 	"path8":     {References: []string{"read", "read-direct"}, do: holdFor(crowd)},
+	"run":       {References: []string{"read", "read-direct"}, do: runJob},
 	"endpoint":  {References: []string{"http"}, do: downloadBy(1)},
 	"endpoint8": {References: []string{"http8"}, do: downloadBy(crowd)},
 }
@@ -39,6 +44,37 @@ var Works = map[string]Work{
 func pullLate(ctx context.Context, t *trial) error {
 	to := filepath.Join(t.dir, "pulled")
 	if _, err := t.timeCommands(ctx, t.pull(to)); err != nil {
+		return err
+	}
+	return t.release.compare(to)
+}
+
+// pullFromHub starts a site of one, and a hub with no limit that runs in this process.
+func pullFromHub(ctx context.Context, t *trial) error {
+	repo := hub.Repo{Name: "org/model"}
+	for _, name := range t.release.names {
+		data, err := os.ReadFile(filepath.Join(t.release.dir, name))
+		if err != nil {
+			return err
+		}
+		repo.Files = append(repo.Files, hub.File{Path: name, Size: t.release.shardSize, Data: bytes.NewReader(data)})
+	}
+	server, err := hub.Start(hub.Config{Sites: []hub.Site{{Name: "main", Listen: "127.0.0.1:0"}}, Repos: []hub.Repo{repo}})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	t.stopDaemons()
+	t.node = t.newNode(filepath.Join(t.dir, "alone"))
+	t.node.Hub, t.node.Join, t.node.Flags = server.URL("main"), []string{t.node.Listen.String()}, t.cfg.Flags
+	if err := t.startDaemons(ctx, 1, t.node); err != nil {
+		return err
+	}
+	if _, err := output(ctx, t.command("add", t.kettle.Binary)); err != nil { // That waits until the site has formed.
+		return err
+	}
+	to := filepath.Join(t.dir, "pulled")
+	if _, err := t.timeCommands(ctx, t.command("pull", repo.Name, "--to", to)); err != nil {
 		return err
 	}
 	return t.release.compare(to)
@@ -106,6 +142,18 @@ func holdFor(jobs int) func(context.Context, *trial) error {
 		}
 		return t.release.compare(folder)
 	}
+}
+
+// runJob starts a job that does nothing, on a release that an earlier one holds.
+func runJob(ctx context.Context, t *trial) error {
+	folder, err := output(ctx, t.command("path", t.id))
+	if err == nil {
+		_, err = t.timeCommands(ctx, t.command("run", t.id, "--", "true"))
+	}
+	if err != nil {
+		return err
+	}
+	return t.release.compare(folder)
 }
 
 // downloadBy gets a stored release from the endpoint, over some connections.
