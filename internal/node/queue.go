@@ -53,12 +53,19 @@ func newFileQueue(entries []source.Entry, fit []source.Key, stored func(source.K
 			return 2
 		}
 	}
-	var classes [3][]source.Entry
-	for _, e := range entries {
-		c := class(e)
-		classes[c] = append(classes[c], e)
+	if slices.ContainsFunc(entries, func(e source.Entry) bool { return class(e) != class(entries[0]) }) {
+		var classes [3][]int
+		for i, e := range entries {
+			c := class(e)
+			classes[c] = append(classes[c], i)
+		}
+		sorted := make([]source.Entry, 0, len(entries))
+		for _, i := range slices.Concat(classes[:]...) {
+			sorted = append(sorted, entries[i])
+		}
+		entries = sorted
 	}
-	q := &fileQueue{entries: slices.Concat(classes[:]...)}
+	q := &fileQueue{entries: entries}
 	q.keys = source.Keys(q.entries)
 	q.narrow(fit)
 	return q

@@ -184,12 +184,17 @@ func (x *exchange) tellListing(ctx context.Context, r *Resolved) {
 	}
 }
 
-// chosen reads a caller's choice from the listing.
+// chosen reads a caller's choice from the listing. The result may share the listing's files.
 func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ error) {
 	for i, index := range indexes {
 		if index < 0 || index >= len(listing.Files) || i > 0 && index <= indexes[i-1] {
 			return nil, errUnexpected
 		}
+	}
+	if len(indexes) == len(listing.Files) {
+		return slices.Clip(listing.Files), nil
+	}
+	for _, index := range indexes {
 		files = append(files, listing.Files[index])
 	}
 	return files, nil

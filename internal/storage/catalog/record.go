@@ -46,7 +46,9 @@ func revisionOf(target source.Target) string {
 // newRecord returns what one call of Save says.
 func newRecord(target source.Target, l source.Listing, ids map[string]manifest.Hash) (record, error) {
 	l.Taken = l.Taken.UTC()
-	l.Files = slices.SortedFunc(slices.Values(l.Files), byPath)
+	if !slices.IsSortedFunc(l.Files, byPath) {
+		l.Files = slices.SortedFunc(slices.Values(l.Files), byPath)
+	}
 	r := record{Format: format, Listing: l, IDs: map[string]manifest.Hash{}}
 	if target.Origin() != source.NoOrigin {
 		if target.Repo != l.Repo || target.URL != l.URL {

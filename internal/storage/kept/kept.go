@@ -7,7 +7,6 @@ package kept
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -182,7 +181,7 @@ func (t *Table) Mend() {
 	}
 	var trouble *errcode.Error
 	for name, e := range t.byName {
-		if _, err := file[json.RawMessage](t, name).Load(); err == nil {
+		if _, err := file[struct{}](t, name).Load(); err == nil {
 			continue
 		}
 		if err := errors.Join(record.MakeFolder(t.cfg.FS, t.dir), file[Entry](t, name).Save(e)); err != nil {
