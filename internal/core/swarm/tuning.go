@@ -22,7 +22,7 @@ const (
 	// is slow to answer, and is too short to tie up pieces that other nodes could send.
 	horizon = 20 * time.Millisecond
 	// maxRequests bounds the open requests on one link.
-	maxRequests, maxSmallRequests = 16, 96
+	maxRequests = 16
 	// smallTransfer is a number of bytes under which a transfer spends its time on round trips, and shows no rate.
 	smallTransfer = manifest.MinPieceLength / 2
 	// coreRate, in bytes a second, is a speed at which a connection may be limited by the
