@@ -40,8 +40,12 @@ type Election struct {
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
+	if cfg.Carry == nil {
+		cfg.Carry = wire.Link.Send
+	}
 	e := &Election{booted: now, cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
 	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
+	e.session.tell = e.cfg.tellSession
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
@@ -67,6 +71,17 @@ func (e *Election) SetSeeds(now time.Time, seeds, contacts []wire.Addr) {
 
 // Session returns the link on which to report, or nil.
 func (e *Election) Session() wire.Link { return e.session.link }
+
+// Peer returns the node at the other end of a session, even if that goes through a leader. It is unset for any other link.
+func (e *Election) Peer(session wire.Link) wire.Addr {
+	if session == e.session.link {
+		return e.session.coordinator
+	}
+	if e.roster != nil && e.roster.sessions[session] != nil {
+		return e.roster.sessions[session].Addr
+	}
+	return wire.Addr{}
+}
 
 // Sessions counts those that the node has begun. The first report of each must be a full one.
 func (e *Election) Sessions() int { return e.session.serial }
@@ -118,6 +133,10 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.endSearch()
 		if s := &e.session; m.Reset && !m.Abridged && s.carried() && !s.stranded && e.leaving == staying { // It is a steward now.
 			e.follow(now, e.dialer.Dial(s.coordinator, e.cfg.Name, wire.ForSite), e.Info())
+		}
+	case *wire.Acquaintances:
+		if e.cfg.Acquaintances = m.Contents.Members; e.cfg.KeepAcquaintances != nil {
+			e.cfg.KeepAcquaintances(e.cfg.Acquaintances)
 		}
 	case *wire.Goodbye:
 		switch {
@@ -296,6 +315,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
 		Tenure: e.memory.tenure, Abridged: e.memory.abridged, Late: !e.memory.tenure.Member && now.Sub(e.booted) > lateJoin,
+		Acquainted: len(e.cfg.Acquaintances) > 0,
 	})
 	e.endSearch()
 	e.tendGroup(now)
