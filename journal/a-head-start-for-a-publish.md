@@ -1,0 +1,30 @@
+# A head start for a publish
+
+2027-01-08
+
+`add` took up to 4.1 times as long as copying and hashing, `publish` up to 6.9 times, and eight jobs that started together 2.5 times
+as long as one. Most of that was waiting.
+
+**The announcement.** An addition waits until the stewards have the roster that names its keeper. They heard at their next heartbeat and
+answered in their next report: 0.3 to 0.55 s, whatever the size. A heartbeat can now ask for a report at once.
+
+**One core.** An idle daemon [gives up its cores](few-cores.md), and takes them back when its loop notices the load. Work on the disk does
+not wake the loop, so an import ran on one core until a timer did. Such work now asks for the cores as it starts.
+
+**Three steps in a row.** A publish hashed its files, had them copied, and bound its tag; only then did workers start. Now each stored
+file is announced to the likely second keeper and to the machines whose orders follow the name. They fetch it as cache. Nothing
+depends on a preview: the keeper is still asked to keep the release and still hashes it, and no name resolves before the bind. A publish
+that fails leaves only cache behind.
+
+Sending pieces of a file before its hash is known would overlap more, but a receiver could not check them. A release of one
+large file therefore gains less than one of shards.
+
+**Jobs that start together** shared a check only from the place that it had reached, and it starts on a gigabyte at once. A check now waits
+8 ms for each GiB, up to 25 ms, for the others.
+
+## Ratios that one disk cannot reach
+
+A benchmark with both keepers on one disk reads and writes a publish twice, and checks it, so it stays near four times its yardstick.
+
+A second pull on ext4 reads the stored file, writes the copy and reads that back: three passes, to the two of `cp`. So 1.5 is its floor,
+unless a check is dropped.
