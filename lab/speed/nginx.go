@@ -16,7 +16,11 @@ import (
 
 const nginxConfig = `daemon off; user root; worker_processes %d; pid nginx.pid; error_log stderr;
 events {}
-http { access_log off; sendfile on; keepalive_requests 1000000; server { listen %s reuseport; root %s; } }
+http {
+	client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+	access_log off; sendfile on; keepalive_requests 1000000;
+	server { listen %s reuseport; root %s; }
+}
 `
 
 // nginxTo is serveTo with nginx as the server. Its start counts too, and takes about ten milliseconds.
