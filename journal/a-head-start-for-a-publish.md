@@ -11,16 +11,28 @@ answered in their next report: 0.3 to 0.55 s, whatever the size. A heartbeat can
 **One core.** An idle daemon [gives up its cores](few-cores.md), and takes them back when its loop notices the load. Work on the disk does
 not wake the loop, so an import ran on one core until a timer did. Such work now asks for the cores as it starts.
 
-**Three steps in a row.** A publish hashed its files, had them copied, and bound its tag; only then did workers start. Now each stored
-file is announced to the likely second keeper and to the machines whose orders follow the name. They fetch it as cache. Nothing
-depends on a preview: the keeper is still asked to keep the release and still hashes it, and no name resolves before the bind. A publish
-that fails leaves only cache behind.
+**Steps in a row.** A publish hashed its files, compared them with the originals, and only then had them copied. Now the second keeper is
+chosen first, and fetches each file as cache once it is stored. Nothing depends on that: it is still asked to keep the release, and still
+hashes it. A publish that fails leaves only cache behind.
 
 Sending pieces of a file before its hash is known would overlap more, but a receiver could not check them. A release of one
 large file therefore gains less than one of shards.
 
 **Jobs that start together** shared a check only from the place that it had reached, and it starts on a gigabyte at once. A check now waits
 8 ms for each GiB, up to 25 ms, for the others.
+
+## A head start for workers lost again
+
+In 35560814 the machines that follow a name got the same head start, file by file. [An earlier try](standing-orders.md#fetching-before-the-tag-appears)
+had begun only after hashing. These are medians from `tests/loop`, with all daemons on eight threads of a busy machine: seconds until the last worker had
+the step, and in brackets until `publish` ended.
+
+| Step | Workers | Upload rate | Before, 134cab5 | Head start for all |
+|---|---|---|---|---|
+| 64 MiB, 2% changed | 20 | Any | 1.62 to 1.73 (0.55 to 0.59) | 1.65 (1.08 to 1.17) |
+| 48 MiB of random bytes | 10 | 10 MiB/s | 11.8 (5.1) | 11.4 (10.4) |
+
+The workers took the publisher's processors and uplink from the keeper, so the trainer waited twice as long and they gained little. I removed it.
 
 ## Ratios that one disk cannot reach
 

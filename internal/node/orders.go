@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -118,15 +117,6 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			observer.Progress(f)
 		})
 	})
-}
-
-// Cache implements orders.Host. The listing is marked as partial, so that it is not remembered as a release.
-func (n ordersHost) Cache(ctx context.Context, files []source.Entry, progress func(status.File)) error {
-	files = slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return n.openFiles.store.IsSealed(e.Key) })
-	if len(files) == 0 {
-		return nil
-	}
-	return n.stock(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now(), Partial: true}, files, "", progress)
 }
 
 // stock gets files into the store. If they cannot all fit, it evicts nothing.

@@ -102,24 +102,8 @@ type OrderCall struct {
 	Reach  Reach        `cbor:"1,keyasint,omitzero"`
 	Report *OrderReport `cbor:"2,keyasint,omitzero"`
 	// Look is the key of an order, about which the receiver is to ask the origin. It is repeated while the reply is pending.
-	Look    uint64   `cbor:"3,keyasint,omitzero"`
-	Tally   bool     `cbor:"4,keyasint,omitzero"`
-	Preview *Preview `cbor:"5,keyasint,omitzero"`
-}
-
-// MaxPreviewed bounds Preview.Files.
-const MaxPreviewed = 256
-
-// Preview has the largest files of a release that is about to be published under a name.
-type Preview struct {
-	Name  string         `cbor:"1,keyasint"`
-	Files []source.Entry `cbor:"2,keyasint"`
-	// ForKeeper says that the receiver will be asked to keep them all, whatever its orders.
-	ForKeeper bool `cbor:"3,keyasint,omitzero"`
-}
-
-func (p *Preview) valid() bool {
-	return p == nil || short(p.Name) && len(p.Files) <= MaxPreviewed && validListing(&source.Listing{Files: p.Files})
+	Look  uint64 `cbor:"3,keyasint,omitzero"`
+	Tally bool   `cbor:"4,keyasint,omitzero"`
 }
 
 // OrderReply answers an OrderCall.
@@ -195,8 +179,7 @@ type OrderTally struct {
 }
 
 func (c *OrderCall) valid() bool {
-	return c == nil || c.Preview.valid() &&
-		(c.Report == nil || c.Report.Machine.valid() && all(slices.Collect(maps.Values(c.Report.States)), OrderState.valid))
+	return c == nil || c.Report == nil || c.Report.Machine.valid() && all(slices.Collect(maps.Values(c.Report.States)), OrderState.valid)
 }
 
 func (r OrderReply) valid() bool {

@@ -178,15 +178,6 @@ type Wanted struct {
 	Age int
 }
 
-// Follows reports whether the order asks for each new tag of a published name.
-func (o Order) Follows(name string) bool {
-	if org, many := o.Organisation(); many {
-		return org.Has(name)
-	}
-	target := o.Single()
-	return strings.EqualFold(target.Repo, name) && source.MeansLatest(target.Revision)
-}
-
 // Wanted returns the versions that an order asks of a site's machines now, in the order in which to fetch them.
 func (t *Table) Wanted(site string, o Order) (wanted []Wanted) {
 	target := o.Single()

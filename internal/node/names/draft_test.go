@@ -1,7 +1,6 @@
 package names
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -34,25 +33,23 @@ func TestADraftGetsItsSecondCopyAndNoTagUntilItIsFinal(t *testing.T) {
 
 func TestTheMachineThatHasHadAHeadStartBecomesTheKeeper(t *testing.T) {
 	onSite(t, 9, func(f *fleet, site []*machine) {
-		previewed := make(chan wire.Addr, len(site))
-		for _, m := range site {
-			m.ServeOrders(func(_ context.Context, call wire.OrderCall) (wire.OrderReply, error) {
-				if call.Preview.ForKeeper && slices.Equal(call.Preview.Files, files) {
-					previewed <- m.cfg.Self
-				}
-				return wire.OrderReply{}, nil
-			})
-		}
 		draft := Draft{Target: source.Target{Repo: target.Repo, Revision: "v2"}, ID: release.ID, Files: files, Final: func() bool { return true }}
-		draft.HeadStart = site[0].NewHeadStart(draft.Target)
+		draft.HeadStart = site[0].NewHeadStart()
 		for range 2 {
 			draft.HeadStart.Add(files[0])
 			draft.HeadStart.Send()
 		}
-		first, second := <-previewed, <-previewed
+		time.Sleep(time.Second)
+		first := slices.IndexFunc(site, func(m *machine) bool { return m.caching.Load() == 2 })
+		if first < 0 {
+			f.t.Fatal("no machine is fetching both files")
+		}
 		outcome, err := site[0].PublishDraft(f.t.Context(), draft, func(string) {})
-		if err != nil || first != second || !slices.Equal(outcome.Keepers, []wire.Addr{site[0].cfg.Self, first}) {
-			f.t.Errorf("%s and %s had a head start, and the publish ended with %v and %v", first, second, outcome.Keepers, err)
+		if err != nil || !slices.Equal(outcome.Keepers, []wire.Addr{site[0].cfg.Self, site[first].cfg.Self}) {
+			f.t.Errorf("%s had a head start, and the publish ended with %v and %v", site[first].cfg.Self, outcome.Keepers, err)
+		}
+		if time.Sleep(headStartLife); site[first].caching.Load() > 0 {
+			f.t.Error("it still waits for files that do not come")
 		}
 	})
 }

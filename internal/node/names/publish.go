@@ -180,8 +180,7 @@ func (s *Service) otherSites(sites []string) []string {
 // publication is one call of Publish. Its binding is a proposal until bind has succeeded.
 type publication struct {
 	*recruiter
-	final     func() bool // as in Draft
-	previewed bool
+	final func() bool // as in Draft
 	// lasting is set if this node's own copy counts. Otherwise it is only the source of two others.
 	lasting bool
 	// referred is set if the voters of another site have bound the tag.
@@ -229,10 +228,6 @@ func (p *publication) secure(ctx context.Context) error {
 			return false, err
 		}
 		final := p.final()
-		if final && !p.previewed {
-			p.previewed = true
-			p.preview(p.binding.Name, p.files)
-		}
 		if !p.lasting {
 			return final, nil
 		}

@@ -7,7 +7,6 @@
 //	copies.go    getting and keeping what the orders ask of this machine
 //	stored.go    remembering that across restarts
 //	scout.go     asking the origin for new versions, once for the site
-//	preview.go   starting on a release while it is being published
 //	news.go      waiting for a new version, for `kettle watch`
 //	reports.go   telling the coordinator how far this machine is, and adding that up there
 package orders
@@ -59,8 +58,6 @@ type Host interface {
 	Repositories(ctx context.Context, org source.Organisation, token string) ([]hf.Repository, error)
 	// Get returns once the store has the files that a task chooses. If they cannot all fit, it evicts nothing.
 	Get(ctx context.Context, task Task, observer Observer) error
-	// Cache gets some files from peers, and does not keep them. Calls of progress do not overlap.
-	Cache(ctx context.Context, files []source.Entry, progress func(status.File)) error
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
 	// Roster returns the members of the site that are not dead, and those of them that answer. Only a coordinator knows them.
@@ -91,7 +88,6 @@ type Service struct {
 	board  board
 	// news has a value when there may be something to report, and moved when the coordinator has changed.
 	news, moved chan struct{}
-	previews    chan wire.OrderCall
 
 	mu   sync.Mutex // guards site
 	site site
@@ -108,7 +104,6 @@ type site struct {
 // Open reads what the disk says. From then on Kept protects what the orders cover. Run must follow.
 func Open(cfg Config, fleet Fleet, host Host) *Service {
 	s := &Service{cfg: cfg, fleet: fleet, host: host, news: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
-	s.previews = make(chan wire.OrderCall, maxPreviews)
 	s.board.reports = map[wire.Addr]wire.OrderReport{}
 	s.copies, s.scouts = openCopies(s), newScouts(s)
 	return s
@@ -120,7 +115,6 @@ func (s *Service) Run(ctx context.Context) {
 	workers.Go(func() { s.copies.run(ctx) })
 	workers.Go(func() { s.scouts.run(ctx) })
 	workers.Go(func() { s.report(ctx) })
-	workers.Go(func() { s.takePreviews(ctx) })
 	workers.Wait()
 }
 
@@ -149,11 +143,6 @@ func (s *Service) Serve(ctx context.Context, call wire.OrderCall) (reply wire.Or
 		s.hear(ctx, *call.Report)
 	case call.Look != 0:
 		reply = s.scouts.serveLook(ctx, call.Look)
-	case call.Preview != nil:
-		select {
-		case s.previews <- call:
-		default:
-		}
 	case call.Tally:
 		reply.Tallies, err = s.tally(ctx)
 	default:

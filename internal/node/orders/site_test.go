@@ -45,8 +45,6 @@ type machine struct {
 	stuck    map[string]bool
 	failures map[string]error
 	silent   bool
-	// caching are the files of the last call of Cache, unless that was given up.
-	caching []source.Entry
 	// room, if set, is how many versions fit.
 	room int
 }
@@ -213,16 +211,6 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 		<-ctx.Done()
 	}
 	return cmp.Or(err, ctx.Err())
-}
-
-func (m *machine) Cache(ctx context.Context, files []source.Entry, _ func(status.File)) error {
-	var stuck bool
-	m.locked(func() { m.caching, stuck = files, m.stuck[files[0].Path] })
-	if stuck {
-		<-ctx.Done()
-		m.locked(func() { m.caching = nil })
-	}
-	return ctx.Err()
 }
 
 func (m *machine) Has(files []source.Entry) (has bool) {
