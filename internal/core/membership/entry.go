@@ -110,6 +110,8 @@ type Entry struct {
 	standing               standing
 	// steward is set if it is in Roster.stewards.
 	steward bool
+	// stewards are those that it was last told of in its session.
+	stewards []wire.Addr
 	// abridged is set while it has an abridged roster, with this place.
 	abridged bool
 	place    place
@@ -128,6 +130,11 @@ func (m *Entry) joining() bool { return m.Link != nil && m.nextHeartbeat.IsZero(
 // Paused reports whether the member is silent although its machine has held a connection open since it last reported.
 func (m *Entry) Paused() bool {
 	return !m.Present() && !m.exited() && !m.waived && m.accepting.After(m.reported)
+}
+
+// OutOfTouch reports whether the member is silent, with nothing to show that its daemon has stopped.
+func (m *Entry) OutOfTouch() bool {
+	return !m.Present() && !m.exited() && !m.Leaving() && !m.writtenOff()
 }
 
 // writtenOff reports whether the coordinator goes on without a member that it still lists.
