@@ -19,10 +19,6 @@ const (
 	window = 80 * time.Millisecond
 	glance = 8 * time.Millisecond
 	full   = 0.75
-	// A transfer on too few cores often waits for its other end, and so does not even fill those. A process that has been idle
-	// therefore tries all of them once it is half busy. After the trial it keeps few times as many as it has used.
-	half  = 0.5
-	trial = 300 * time.Millisecond
 	// Cores are added when fewer than spare of them are idle, or when the share in use is above busy. Their number is
 	// halved when the share in use has stayed below quiet for the duration calm.
 	spare = 0.5
@@ -47,8 +43,6 @@ type Governor struct {
 	most, now         int
 	measured, glanced sample
 	needed            time.Time // when the cores were last more than quiet
-	rested            bool      // It has been idle since the last trial.
-	tried             sample    // when the trial began, while there is one
 	ballast           []byte    // never touched; see ballastLength
 }
 
@@ -98,17 +92,9 @@ func (g *Governor) observe(s sample, waiting func() int) int {
 	}
 	next := g.now
 	switch {
-	case !g.tried.at.IsZero():
-		if s.at.Sub(g.tried.at) >= trial {
-			next = min(max(int(few*shareSince(g.tried)*float64(g.now)), 1), g.most)
-			g.tried, g.measured, g.needed = sample{}, s, s.at
-		}
-	case g.rested && shareSince(g.glanced)*float64(g.now) > half && waiting() > 0:
-		next, g.tried, g.rested = g.most, s, false
 	case shareSince(g.glanced) > full && waiting() >= g.now:
 		next, g.measured = g.fit(s.at, 1, 0), s
 	case s.at.Sub(g.measured.at) >= window:
-		g.rested = g.rested || shareSince(g.measured)*float64(g.now) < idle
 		next, g.measured = g.fit(s.at, shareSince(g.measured), waiting()), s
 	}
 	g.glanced = s

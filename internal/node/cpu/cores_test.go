@@ -75,23 +75,3 @@ func TestAFastTransferGetsItsCoresAtOnceAndABurstDoesNot(t *testing.T) {
 		}
 	}
 }
-
-func TestAnIdleProcessTriesAllCoresOnceAndKeepsThoseItUses(t *testing.T) {
-	for demand, want := range map[float64]int{0.2: 1, 1: 4, 12: 32} {
-		s := sample{at: time.Unix(1, 0)}
-		g := &Governor{most: 32, now: 1, measured: s, glanced: s}
-		run := func(cores float64, d time.Duration) int {
-			for range d / glance {
-				s = sample{s.at.Add(glance), s.used + time.Duration(cores*float64(glance))}
-				g.now = g.observe(s, func() int { return 1 })
-			}
-			return g.now
-		}
-		if run(0, time.Second); run(0.6, glance) != 32 {
-			t.Errorf("a transfer began with %d cores", g.now)
-		}
-		if got := run(demand, 2*trial); got != want {
-			t.Errorf("a demand of %v cores kept %d, want %d", demand, got, want)
-		}
-	}
-}
