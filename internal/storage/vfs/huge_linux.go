@@ -99,13 +99,13 @@ func (h *HugePages) collapse(start int64) error {
 	if end <= start {
 		return nil
 	}
-	_ = collapsing.Acquire(context.Background(), end-start)
-	defer collapsing.Release(end - start)
 	for at := start; at < end; at += hugePage { // The kernel passes over what is all hole.
 		if err := unix.Fallocate(int(h.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, at, 1); err != nil {
 			return err
 		}
 	}
+	_ = collapsing.Acquire(context.Background(), end-start)
+	defer collapsing.Release(end - start)
 	run := h.mapped[start:end]
 	var err error
 	collapses.paid(cpuTime(func() { err = unix.Madvise(run, unix.MADV_COLLAPSE) }))
