@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -27,6 +28,8 @@ const maxUnhashed = 256 << 20
 //   - what the neighbour has, less what is held or asked for already;
 //   - how many other healthy neighbours have each piece: the rarest wins, and chance
 //     breaks ties, so that neighbours end up with different pieces to trade;
+//   - whether the download is very fast, and no neighbour wants the file: then the earliest pieces compete, since there is
+//     nobody to trade with, and disks and huge pages do best in order;
 //   - whether the file is unchained: then mostly the earliest pieces compete, unless the neighbour has the whole file
 //     and pieces that the others lack. Its uplink is then what all wait for, and its pieces come chained;
 //   - whether the neighbour is healthy: if not, it is asked only for what nobody else has;
@@ -72,6 +75,8 @@ func (s *Swarm) pickExcept(v *view, except *bitset.BitSet) (piece, copies int, o
 	asked := except.Words()
 	window := 0 // how many of the earliest pieces compete, or zero for all
 	switch {
+	case s.intake > fileRate && !slices.ContainsFunc(f.views, func(o *view) bool { return o.wants }):
+		window = 64
 	case !f.unchained:
 	case v.sealed && len(others) > 0 && v.hasScarce(asked, others):
 	case f.hashMayLag():
