@@ -31,3 +31,23 @@ func TestOnlyAFastDownloadTakesSeveralWholeFilesAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAFastDownloadGoesInOrderUnlessANeighbourWantsTheFile(t *testing.T) {
+	const pieces = 1000
+	for _, alone := range []bool{true, false} {
+		r := newRig(pieces, 0, 1)
+		holder := r.meet(0, r.run(0, pieces))
+		if !alone {
+			r.meet(1, r.run(0, 0))
+		}
+		r.intake, r.neighbours[0].rate = 2*fileRate, 2*fileRate
+		r.Flush()
+		requests, last := wiretest.Take[wire.Request](holder), 0
+		for _, request := range requests {
+			last = max(last, request.Index)
+		}
+		if len(requests) != maxRequests || last < 64 != alone {
+			t.Errorf("alone: %v; %d requests reach piece %d", alone, len(requests), last)
+		}
+	}
+}
