@@ -71,7 +71,7 @@ func (s *Store) Excerpt(key source.Key) (Excerpt, error) {
 
 // addLedger gives an excerpt its tags and, unless it has them, its hashes.
 func (s *Store) addLedger(e *Excerpt, key source.Key) error {
-	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read)
+	file, err := s.openLedger(key, vfs.Read)
 	if err != nil {
 		return err
 	}
@@ -82,6 +82,11 @@ func (s *Store) addLedger(e *Excerpt, key source.Key) error {
 	claims, _, err := ledger{file}.readClaims(e.Layout.Pieces())
 	e.Layer, _ = splitClaims(claims)
 	return err
+}
+
+// Vouches reports whether this store has ever found that the content of a record's root has the digest of its key.
+func (e Excerpt) Vouches(r Record) bool {
+	return e.annex.vouches(r.Key, header{sum: r.SHA256, root: r.Root})
 }
 
 // Close closes what [Store.Excerpt] opened.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -104,5 +105,38 @@ func TestAnUndisturbedSiteSpendsNoSlack(t *testing.T) {
 				t.Errorf("%s, with seed %d: the hub sent %d bytes; error: %v", name, seed, r.OriginBytes, r.Err)
 			}
 		}
+	}
+}
+
+// A frozen fetcher is missed after 1.1 s, and the origin link has work for less than half of that.
+func TestFetchersThatFreezeNearTheEndHardlyIdleTheOrigin(t *testing.T) {
+	var over time.Duration
+	const seeds = 4
+	for seed := range uint64(seeds) {
+		frozen := sim.Fault{Kind: sim.Pause, Victims: []int{5, 6, 7}, Progress: 0.98, For: seconds(10)}
+		s := sim.Cold(seed, 12, 512*sim.MiB, 25*sim.MiB, frozen)
+		s.Ordered = true // A frozen replica holds up every lease until it is missed.
+		r := sim.Run(s, nil)
+		if r.Err != nil || r.WorstRatio > 1.02 {
+			t.Errorf("seed %d took %.3f copies; error: %v", seed, r.WorstRatio, r.Err)
+		}
+		over += (slices.Max(r.Waits) - seconds(512.0/25)) / seeds
+	}
+	if over > 700*time.Millisecond {
+		t.Errorf("the last machine waited %v more than the floor, on average", over)
+	}
+}
+
+// Alone it would take 6 s, and with nine tenths of the link 6.7.
+func TestASmallReleaseDoesNotEndOnALongLease(t *testing.T) {
+	s := sim.Cold(1, 8, 0, 24*sim.MiB)
+	s.Releases = [][]int64{slices.Repeat([]int64{80 * sim.MiB}, 5), {72 * sim.MiB, 72 * sim.MiB}}
+	for i := 4; i < 8; i++ {
+		s.Pulls[i].Release = 1
+		s.Pulls[i].At += seconds(6)
+	}
+	r := sim.Run(s, nil)
+	if slices.Sort(r.Waits); r.Err != nil || r.Waits[3] > seconds(7.5) {
+		t.Errorf("the waits are %v; error: %v", r.Waits, r.Err)
 	}
 }

@@ -13,10 +13,13 @@ const (
 	// introductions is how many peers are named to a member that has too few neighbours.
 	introductions = 4
 	// gatewaysPerRack is how many members of a rack bring a file in. One has the bandwidth for that, but with a few the
-	// loss of one costs nothing.
-	gatewaysPerRack = 4
+	// loss of one costs nothing, and other racks take little of any one uplink.
+	gatewaysPerRack = 6
 	// maxPartners bounds the other gateways that one is introduced to.
 	maxPartners = 15
+	// Gateways are sent to the holders of a file while it has at most fewHolders, until those have holderNeighbours.
+	fewHolders       = 4
+	holderNeighbours = 40
 	// farBehind is how many more pieces than a gateway its mate must have, to show that it does not keep up.
 	farBehind = 64
 )
@@ -59,7 +62,7 @@ func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined
 			w.appoint(h, &intro)
 		}
 	}
-	if rack != nil && joined {
+	if rack != nil && (joined || (report.Lonely && h.Gateway())) { // After a pause it may have lost its links.
 		w.addPartners(h, &intro)
 	}
 	switch {
@@ -108,6 +111,21 @@ func (w *meeting) appoint(h *availability.Holding, intro *wire.Introduce) {
 	intro.Gateway = true
 	intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
 	w.addPartners(h, intro)
+	w.addHolder(h, intro)
+}
+
+// addHolder has a gateway dial one of the few machines at which a release starts, unless its own rack has one. Such a holder
+// can supply other racks sooner than its mates could.
+func (w *meeting) addHolder(h *availability.Holding, intro *wire.Introduce) {
+	sealed := h.File().Tally().Sealed
+	if len(sealed) > fewHolders || slices.ContainsFunc(sealed, w.inside) {
+		return
+	}
+	hasRoom := func(holder *availability.Holding) bool { return holder.Member.Neighbours < holderNeighbours }
+	if holder := w.draw(sealed, hasRoom); holder != nil {
+		holder.Neighbours++
+		intro.Partners = append(intro.Partners, holder.Addr)
+	}
 }
 
 // addPartners has a gateway dial the others of its rack, and the mate that has most of the file. It then knows what the

@@ -122,7 +122,9 @@ func (s *Swarm) measureUplink() {
 	var bytes int64
 	backlogged := false
 	for _, n := range s.neighbours {
-		bytes += s.noteDelivery(n)
+		delivered := s.noteDelivery(n)
+		bytes += delivered
+		s.outlet.count(n, delivered)
 		backlogged = backlogged || n.delivery.Backlogged
 	}
 	u.count(s.now, bytes)
