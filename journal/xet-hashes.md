@@ -33,4 +33,6 @@ One machine, a loopback origin, tmpfs, 8 cores of a host at a load of 80, three 
 
 `hf_xet` alone took 3.5 s to hash that file there. The pass comes after a file's last piece, so in a release of many shards only the last ones delay the pull.
 
+The scan is over half of the hash's time. Taking four bytes at a time (717ea760) gave 886 to 947 MB/s on one core, against 513 to 960 in five alternating runs on a busy host. The best runs were equal, so it was removed.
+
 Not tried: passing chunk boundaries along with pieces, as SHA-256's midstates are, so that the hash could be made as they arrive.

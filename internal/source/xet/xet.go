@@ -132,30 +132,11 @@ func scan(before, data []byte, ends []uint64) {
 	for _, c := range before {
 		h = h<<1 + gear[c]
 	}
-	for i := 0; i < len(data); i++ {
-		skipped, last := skip(h, data[i:])
-		if i += skipped; i < len(data) {
-			if h = last<<1 + gear[data[i]]; h < boundary {
-				ends[i/64] |= 1 << (i % 64)
-			}
+	for i, c := range data {
+		if h = h<<1 + gear[c]; h < boundary {
+			ends[i>>6] |= 1 << (i & 63)
 		}
 	}
-}
-
-// skip passes over some bytes at which no chunk ends, and returns the rolling hash after them. Four at a time are much faster.
-func skip(h uint64, data []byte) (n int, _ uint64) {
-	for ; n < len(data)-3; n += 4 {
-		four := (*[4]byte)(data[n:])
-		a := h<<1 + gear[four[0]]
-		b := a<<1 + gear[four[1]]
-		c := b<<1 + gear[four[2]]
-		d := c<<1 + gear[four[3]]
-		if a < boundary || b < boundary || c < boundary || d < boundary {
-			break
-		}
-		h = d
-	}
-	return n, h
 }
 
 func (d *digest) addChunks(chunks [][]byte) {
