@@ -100,6 +100,7 @@ func (s *Store) takeInventory() error {
 		present[name] = true
 	}
 	var found []Record
+	var superseded []string // ledgers that an earlier format had for small files
 	for _, name := range names {
 		suffix := filepath.Ext(name)
 		stem := name[:len(name)-len(suffix)]
@@ -109,13 +110,20 @@ func (s *Store) takeInventory() error {
 		case suffix != tempSuffix && err != nil: // not ours
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			found = append(found, Record{Key: key, Sealed: sealed})
+		case suffix == ledgerSuffix && indexed(key):
+			superseded = append(superseded, name)
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
 			suffix == spareSuffix && (sealed || !present[stem+partSuffix]),
-			suffix == ledgerSuffix && (indexed(key) || !sealed && !present[stem+partSuffix]):
+			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
 	}
-	s.readRecords(found)
+	if s.readRecords(found); len(superseded) > 0 {
+		s.saveIndex()
+	}
+	for _, name := range superseded {
+		_ = s.fs.Remove(filepath.Join(s.content, name))
+	}
 	return nil
 }
 
@@ -139,7 +147,7 @@ func (s *Store) readRecords(found []Record) {
 
 func (s *Store) readRecord(key source.Key, sealed bool, entry packedRecord) Record {
 	var h header
-	if indexed(key) {
+	if !entry.sum.IsZero() {
 		h = entry.header()
 	} else if file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read); err == nil {
 		h, _ = ledger{file}.header()

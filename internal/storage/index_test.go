@@ -2,8 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
@@ -28,6 +31,37 @@ func TestSmallFilesNeedNeitherALedgerNorTheIndex(t *testing.T) {
 		found, _ := openStore(t, disk, "/store").Record(sample.key)
 		if !found.Proven || found.ID != sealed.ID || found.Used.Equal(sealed.Used) != (spoil == nil) {
 			t.Errorf("with the index %s, the record is %+v, and was %+v", name, found, sealed)
+		}
+	}
+}
+
+func TestTheIndexTakesOverASmallFilesLedgerFromAnEarlierFormat(t *testing.T) {
+	for _, readable := range []bool{true, false} {
+		disk, sample := vfstest.New(), newSample(1000)
+		s := openStore(t, disk, "/store")
+		sealed := sample.finish(t, openFile(t, s, sample.key))
+		check(t, s.Close())
+		check(t, disk.Remove(s.indexPath()))
+		file, err := disk.Open(s.path(sample.key, ledgerSuffix), vfs.Update)
+		check(t, err)
+		used := now().Add(-time.Hour)
+		check(t, ledger{file}.putHeader(header{sum: sealed.SHA256, root: sealed.Root, used: used}))
+		check(t, file.Close())
+		disk.SetHook(func(op vfstest.Op) error {
+			if !readable && op.Name == s.Path(sample.key) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for start := range 2 {
+			later := openStore(t, disk, "/store")
+			found, _ := later.Record(sample.key)
+			names, _ := disk.List(s.content)
+			if found.ID != sealed.ID || !found.Used.Equal(used) || found.Proven != (readable || start > 0) || len(names) != 1 {
+				t.Errorf("at start %d, with readable %t, the record is %+v and the files are %q", start, readable, found, names)
+			}
+			check(t, later.Close())
+			disk.SetHook(nil)
 		}
 	}
 }
