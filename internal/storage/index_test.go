@@ -2,10 +2,14 @@ package storage
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"os"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
@@ -97,5 +101,23 @@ func TestASmallFileSurvivesACrashAtEveryStep(t *testing.T) {
 				inspect(m, m.fs.Crash(random.Uint64()), m.made[tiny.key])
 			}
 		}
+	}
+}
+
+// BenchmarkOpenWithoutTheIndex times a start that must hash 100,000 small files.
+func BenchmarkOpenWithoutTheIndex(b *testing.B) {
+	dir := b.TempDir()
+	s := openStore(b, vfs.OS{}, dir)
+	data := make([]byte, 8000)
+	for i := range uint64(100_000) {
+		binary.BigEndian.PutUint64(data, i)
+		check(b, os.WriteFile(s.Path(source.Key{Kind: source.SHA256, Digest: sha256.Sum256(data), Size: int64(len(data))}), data, 0o444))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		check(b, s.Close())
+		check(b, os.RemoveAll(s.indexPath()))
+		b.StartTimer()
+		s = openStore(b, vfs.OS{}, dir)
 	}
 }
