@@ -13,7 +13,7 @@ import (
 // bidsPerLink bounds the bids for the pieces of one neighbour, so that a gateway takes on only what it can soon ask for.
 const bidsPerLink = 2
 
-// bid is for a piece of another gateway's share. It lasts until the piece is asked for.
+// bid is for a piece of another gateway's share. It lasts until a request for the piece is accepted.
 type bid struct {
 	file   *file
 	piece  int
@@ -51,10 +51,17 @@ func (s *Swarm) bid(from *view, piece int) {
 	s.promiseAgain(f, true)
 }
 
+// keepBid is called when a request is turned away with Busy. If the gateway had to bid again, it would miss the Ready.
+func (s *Swarm) keepBid(n *neighbour, r *request) {
+	if share := r.file.entry.share; r.enters && !r.cancelled && share != nil && !share.Test(uint(r.piece)) {
+		s.bids = append(s.bids, &bid{file: r.file, piece: r.piece, from: n, made: s.now, won: true})
+	}
+}
+
 // reviewBids finds the bids that have been won, and withdraws those that are of no more use.
 func (s *Swarm) reviewBids() {
 	s.withdrawBids(func(b *bid) bool {
-		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && s.now.Sub(b.made) > s.patience())
+		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && s.now.Sub(b.made) > s.patience()) || s.outbid(b)
 	})
 	for _, b := range s.bids {
 		awaited := func(v *view) bool { return v.partner() && v.heard < b.serial && s.sound(v.neighbour) }
@@ -63,6 +70,16 @@ func (s *Swarm) reviewBids() {
 			b.file.invalidatePicks()
 		}
 	}
+}
+
+// outbid reports whether a partner has a better right to a bid's piece: it has asked for it, or bids too and has the lower
+// address. That holds for a bid that was won too, or each of two could leave the piece to the other.
+func (s *Swarm) outbid(b *bid) bool {
+	return slices.ContainsFunc(b.file.views, func(v *view) bool {
+		return s.sound(v.neighbour) && slices.ContainsFunc(v.promises, func(p promise) bool {
+			return p.piece == b.piece && s.now.Sub(p.since) < s.patience() && (p.firm || v.neighbour.link.Peer().Compare(s.Self) < 0)
+		})
+	})
 }
 
 func (s *Swarm) withdrawBids(match func(*bid) bool) {
@@ -117,16 +134,14 @@ func (s *Swarm) promised(f *file) (pieces, bids []int) {
 		}
 	}
 	for _, b := range s.bids {
-		if b.file == f && b.won {
-			pieces = append(pieces, b.piece)
-		} else if b.file == f {
+		if b.file == f {
 			bids = append(bids, b.piece)
 		}
 	}
 	return pieces[:min(len(pieces), wire.MaxBringing)], bids[:min(len(bids), wire.MaxBringing)]
 }
 
-// hearBringing takes another gateway's promises. Of two that bid or ask for a piece at once, the one with the higher
+// hearBringing takes another gateway's promises. Of two that ask for a piece at once, the one with the higher
 // address gives way, and so does a node for which the other has stepped in.
 func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	v := n.view(m.Key)
@@ -137,20 +152,20 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 	if v.serial, v.heard = m.Serial, m.Heard; v.serial != v.answered {
 		s.promiseAgain(f, false)
 	}
-	for _, piece := range s.renewPromises(v, slices.Concat(m.Pieces, m.Bids)) {
+	for _, piece := range s.renewPromises(v, m) {
 		if n.slow {
 			return
 		}
 		firm := slices.Contains(m.Pieces, piece)
-		s.withdrawBids(func(b *bid) bool { return b.file == f && b.piece == piece && (firm || (yields && !b.won)) })
 		s.cancel(func(r *request) bool {
 			return r.file == f && r.piece == piece && r.enters && ((firm && yields) || s.now.Sub(r.sent) > s.patience())
 		})
 	}
 }
 
-// renewPromises replaces a partner's promises, and returns those that are new.
-func (s *Swarm) renewPromises(v *view, pieces []int) (fresh []int) {
+// renewPromises replaces a partner's promises, and returns those that are new, or newly firm.
+func (s *Swarm) renewPromises(v *view, m *wire.Bringing) (fresh []int) {
+	pieces := slices.Concat(m.Pieces, m.Bids)
 	v.promises = slices.DeleteFunc(v.promises, func(p promise) bool {
 		over := !slices.Contains(pieces, p.piece)
 		if over && v.has.Test(uint(p.piece)) {
@@ -161,11 +176,17 @@ func (s *Swarm) renewPromises(v *view, pieces []int) (fresh []int) {
 		return over
 	})
 	for _, piece := range pieces {
-		if !slices.ContainsFunc(v.promises, func(p promise) bool { return p.piece == piece }) {
-			v.promises = append(v.promises, promise{piece, s.now})
-			v.file.noteAbroad(piece)
-			fresh = append(fresh, piece)
+		next := promise{piece: piece, firm: slices.Contains(m.Pieces, piece), since: s.now}
+		switch i := slices.IndexFunc(v.promises, func(p promise) bool { return p.piece == piece }); {
+		case i < 0:
+			v.promises = append(v.promises, next)
+		case next.firm && !v.promises[i].firm:
+			v.promises[i] = next
+		default:
+			v.promises[i].firm = next.firm
+			continue
 		}
+		fresh = append(fresh, piece)
 	}
 	return fresh
 }

@@ -68,12 +68,20 @@ func (s *Swarm) updateUsual() {
 		if slices.Sort(rates); len(rates) > 0 {
 			rate = rates[len(rates)/2]
 		}
-		if s.now.Sub(s.origin.measured) < recently {
-			rate = max(rate, s.origin.rate)
-		}
 		return rate
 	}
-	s.usual.inside, s.usual.outside = usual(false), usual(true)
+	var origin float64
+	if s.now.Sub(s.origin.measured) < recently {
+		origin = s.origin.rate
+	}
+	s.usual.mates = usual(false)
+	s.usual.near = 0
+	for _, n := range s.neighbours {
+		if n.outside && s.now.Sub(n.measured) < recently && s.near(n) {
+			s.usual.near = max(s.usual.near, n.rate*(1-n.saved))
+		}
+	}
+	s.usual.inside, s.usual.outside = max(s.usual.mates, origin), max(usual(true), origin)
 }
 
 // usualFor returns how fast a supplier like the neighbour usually sends.
@@ -95,9 +103,9 @@ func (s *Swarm) easeDownlink() {
 		if n.supplying() && s.canJudge(n) {
 			suppliers = append(suppliers, n)
 			crawling = crawling && s.crawls(n)
-			if s.now.Sub(n.measured) < sampleTime {
-				intake += n.rate
-			}
+		}
+		if s.now.Sub(n.measured) < sampleTime { // A fast neighbour is seldom caught in mid-piece.
+			intake += n.rate
 		}
 	}
 	if intake >= 4*crawlRate {
@@ -126,6 +134,9 @@ func (s *Swarm) crawls(n *neighbour) bool {
 // hasRoomFor reports whether the downlink can take a neighbour as one more supplier. While it crawls, the others are
 // tried again one at a time, in case the fault was never the downlink's.
 func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
+	if s.crowdsRackLink(candidate) || s.crowdsHiddenLink(candidate) {
+		return false
+	}
 	if !s.crawling || !s.crawls(candidate) {
 		return true
 	}

@@ -33,6 +33,15 @@ func (s *Swarm) export(f *file, piece int) {
 	}
 }
 
+func (s *Swarm) hearExported(n *neighbour, m *wire.Exported) {
+	if f := s.files[m.Key]; f != nil {
+		f.noteAbroad(m.Index)
+	}
+	if v := n.view(m.Key); v != nil && v.exports {
+		s.holderExported = s.now
+	}
+}
+
 // unexported returns a new set of the held pieces that may be nowhere outside its rack.
 func (f *file) unexported() *bitset.BitSet {
 	pieces := f.held.Clone()
@@ -78,7 +87,7 @@ func (s *Swarm) lacksExportSlot(n *neighbour) bool {
 	if v == nil || v.file.entry.gateways < 2 {
 		return false
 	}
-	free := max(witnesses, s.allSlots()/float64(v.file.entry.gateways))
+	free := max(minSlots/2, s.allSlots()/float64(v.file.entry.gateways))
 	for _, other := range s.neighbours {
 		if other.outside && other != n {
 			free -= s.slotsTaken(other)

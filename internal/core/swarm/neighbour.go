@@ -145,9 +145,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Bringing:
 		s.hearBringing(n, m)
 	case *wire.Exported:
-		if f := s.files[m.Key]; f != nil {
-			f.noteAbroad(m.Index)
-		}
+		s.hearExported(n, m)
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:
@@ -181,6 +179,9 @@ func (s *Swarm) Closed(link wire.Link) {
 
 func (s *Swarm) drop(n *neighbour) {
 	n.link.Close()
+	if !n.outside && !n.remote && n.heard {
+		s.mateLost = s.now
+	}
 	for len(n.requests) > 0 {
 		s.finish(n, n.requests[0], false)
 	}
