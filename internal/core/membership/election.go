@@ -45,6 +45,7 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	}
 	e := &Election{booted: now, cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), askers: askers{serials: map[wire.Link]int{}}}
 	e.leadership.channels, e.standby = map[wire.Link]uint64{}, &standby{Dialer: dialer}
+	e.leadership.unacknowledged = map[wire.Link]arrears{}
 	e.session.tell = e.cfg.tellSession
 	e.memory.load(now, saved)
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)

@@ -231,3 +231,17 @@ func TestTheSessionsOfAGroupEndSoonAfterItVanishesWithItsLeader(t *testing.T) {
 		t.Error("the member still has a session")
 	}
 }
+
+func TestALeaderEndsTheSessionOfAMachineThatAcknowledgesNothing(t *testing.T) {
+	net := bootLarge(40)
+	member := net.nodes[39]
+	for _, p := range net.pipes {
+		if p.to == member {
+			p.near.TCP.Sent = 1
+		}
+	}
+	net.vanish(39)
+	if net.pass(settle * 2 / 3); net.nodes[0].Roster().Member(member.cfg.Self).Link != nil {
+		t.Error("the member still has a session")
+	}
+}

@@ -28,6 +28,28 @@ type leadership struct {
 	// stranded is set from the end of a trunk until its members have been told to join again.
 	stranded  bool
 	nextPulse time.Time
+	// unacknowledged has the members whose machines are behind with acknowledging those pulses.
+	unacknowledged map[wire.Link]arrears
+}
+
+// arrears is how much a machine had acknowledged when it fell behind.
+type arrears struct {
+	acknowledged int64
+	since        time.Time
+}
+
+// vanished reports whether a member's machine has acknowledged nothing for too long. Call it before each pulse.
+func (l *leadership) vanished(now time.Time, member wire.Link) bool {
+	d := member.Delivery()
+	switch a, behind := l.unacknowledged[member]; {
+	case d.Acknowledged >= d.Sent:
+		delete(l.unacknowledged, member)
+	case !behind || a.acknowledged != d.Acknowledged:
+		l.unacknowledged[member] = arrears{d.Acknowledged, now.Add(-groupPulse)}
+	default:
+		return now.Sub(a.since) > vanishTime
+	}
+	return false
 }
 
 func (l *leadership) members() []wire.Link {
@@ -71,6 +93,7 @@ func (l *leadership) closed(now time.Time, link wire.Link) {
 		l.trunk.Close(channel)
 	}
 	delete(l.channels, link)
+	delete(l.unacknowledged, link)
 }
 
 // leads reports whether this node could carry sessions just now.
@@ -125,7 +148,15 @@ func (e *Election) tendGroup(now time.Time) {
 		}
 	case !now.Before(l.nextPulse):
 		l.nextPulse = now.Add(groupPulse - tickMargin)
-		tell = func(member wire.Link) { member.Send(&wire.Relay{}) }
+		seldom := e.SiteSize() > cmp.Or(e.cfg.Head, gathersAs) // The members report so seldom that the coordinator would be slow to miss one.
+		tell = func(member wire.Link) {
+			if seldom && l.vanished(now, member) {
+				member.Close()
+				l.closed(now, member)
+			} else {
+				member.Send(&wire.Relay{})
+			}
+		}
 	default:
 		return
 	}

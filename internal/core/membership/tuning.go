@@ -82,7 +82,7 @@ const (
 	fullGroup, maxGroup = 700, 1024
 	// groupPulse is how often a leader shows its members that it is alive.
 	groupPulse = time.Second
-	// vanishTime is how long a leader may be silent before its group's sessions are ended.
+	// vanishTime is how long a leader, or the machine of one of its members, may be silent before their sessions are ended.
 	vanishTime = 4 * groupPulse
 	// groupPatience is how long they wait for one that seeks a coordinator, beyond its own timeout.
 	groupPatience = 10 * time.Second
