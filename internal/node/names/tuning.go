@@ -58,7 +58,7 @@ const (
 	// maxServing bounds the requests that other nodes can have this one work on. Every member may call its coordinator at once.
 	maxServing = 2 * membership.LargestSite
 	// maxFanOut bounds the calls of one search that are under way.
-	maxFanOut = 128
+	maxFanOut = 512
 	// maxOrders bounds the copies that a coordinator has made or trimmed in one round.
 	maxOrders = 8
 	// maxRechecks is how many releases a keeper hashes at once of its own accord.
