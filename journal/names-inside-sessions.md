@@ -38,6 +38,7 @@ On eight cores, 1,200 daemons with a namespace and a standing order behave, but 
 4. With half as many daemons on each machine, do a release and a takeover meet their targets?
 5. Does the site recover when [most of it is replaced](losing-most-of-ten-thousand.md)?
 6. Does all of that hold on the final code, with and without a namespace?
+7. Do two last changes shorten the wait after a mass loss?
 
 Machines had 8 cores, and each seed 2. The network's tunnels use the same cores, and processors vary. The release is 8 MiB at 256 KiB/s, so its floor is 32 s and its target 36.6.
 Each figure is one run, with a namespace and a standing order, on a build that logged why each search began.

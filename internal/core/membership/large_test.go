@@ -245,3 +245,13 @@ func TestALeaderEndsTheSessionOfAMachineThatAcknowledgesNothing(t *testing.T) {
 		t.Error("the member still has a session")
 	}
 }
+
+func TestMachinesThatAreLostAMomentApartAreGivenUpTogether(t *testing.T) {
+	net := bootLarge(70, upTo(40, 70)...)
+	net.vanish(upTo(12, 40)...)
+	net.pass(2 * time.Second)
+	net.vanish(upTo(10, 40)...)
+	net.start(upTo(40, 70)...)
+	net.pass(grace + settle/2)
+	net.wantRoster(t, "once the rest have gone on", 0, 40)
+}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -60,6 +61,8 @@ type minorityState struct {
 	regathered time.Time
 	// reached is when the first late newcomer joined, or zero. If a cut kept it out, the missing are about to come too.
 	reached time.Time
+	// due is when the group could first have gone on, or zero.
+	due time.Time
 }
 
 func (r *Roster) group() (g group) {
@@ -133,7 +136,7 @@ func (r *Roster) outwaited(now time.Time, m *Entry, wait patience) bool {
 func (r *Roster) reviewMinority(now time.Time) {
 	s := &r.minority
 	if r.hasMajority {
-		s.since, s.reached = now, time.Time{}
+		s.since, s.reached, s.due = now, time.Time{}, time.Time{}
 		return
 	}
 	if now.Sub(s.regathered) < r.settleTime() || now.Sub(s.reached) < lateJoin || !r.hasListened(now) || !r.leaving.IsZero() {
@@ -156,8 +159,19 @@ func (r *Roster) reviewMinority(now time.Time) {
 	due := lostVotes > 0 || now.Sub(s.since) > wait.silent
 	g := r.group()
 	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
-		r.goOn(now, lost)
+		if s.due = cmp.Or(s.due, now); !r.stillLosing(now, wait) {
+			r.goOn(now, lost)
+		}
 	}
+}
+
+// stillLosing reports whether more of a large site's missing are about to be outwaited. Thousands of machines take some seconds
+// to go, and the last would otherwise begin a new wait, as the missing of a site with a majority.
+func (r *Roster) stillLosing(now time.Time, wait patience) bool {
+	soon := r.minority.due.Add(vanishTime)
+	return r.large() && r.count(func(m *Entry) bool {
+		return !m.Present() && !r.outwaited(now, m, wait) && r.outwaited(soon, m, wait)
+	}) > 0
 }
 
 // hasListened reports whether the members that are in reach have had time to answer since the coordinator's last long pause.
