@@ -12,11 +12,16 @@ Separately, 21 of 1,000 simulated schedules of mass loss failed with `--head 4`,
 | Cause | Change | What it gains |
 |---|---|---|
 | A group's waits grew with the site, to 51 s. They dated from when every member dialled the successor. And the missing held the places of their own replacements. | Waits stop growing at 2,000 members. Without a majority, only sessions count towards the limit. | Together, simulated at 10,000 with the seeds lost too: the worst wait fell from 86.6 to 42.2 s, for a floor of 32. Real daemons recovered, on twice as many machines, with the origin idle for 24.9 s. |
-| Seeds sent newcomers to the first 24 in line, dead or not. The live ones filled up, and 7,500 replacements waited for 15 to 20 s. | Heartbeats name the stewards that are present. | See [the final runs](names-inside-sessions.md#on-the-final-code). The simulation missed it, since its newcomers ask many machines. |
+| Seeds sent newcomers to the first 24 in line, dead or not. The live ones filled up, and 7,500 replacements waited for 15 to 20 s. | Heartbeats name the stewards that are present. | Three quarters then joined within 4 s, but the origin still idled for 23.9 s. The simulation missed it, since its newcomers ask many machines. |
+| The last machines to die, two seconds after the first, probably began a second wait once the rest had gone on. | A large group waits up to 4 s more for those. | The origin idled for 13.2 s, in one run. |
 | A silent member counted as present for 20 s. | A group's sessions end once its leader has been silent for 4 s. | Simulated at 6,000: the origin idled for 3.2 s, against 13.3. |
 
-**Built and removed** (d9511641): a leader that ends a member's session once its machine has acknowledged nothing for 4 s. I expected it to matter when spot machines vanish under lasting leaders. With 10,000 members and 1,536 pieces
-the worst wait was 32.8 s with it and 32.9 without. Late leases probably steer work away from silent machines soon enough.
+**Built, removed and restored:** a leader that ends a member's session once its machine has acknowledged nothing for 4 s. In the simulation it gained nothing: 32.8 s against 32.9, with 10,000 members and 1,536 pieces.
+Then three fifths of the real daemons fell silent. Those under surviving leaders kept up a seeming majority for 21 s, while replacements were turned away. With it, that ended after 8 s.
+
+**Still open: a silent loss costs a minute.** Without that change the worst wait was 70.5 s. With it, no pull ended in 75 s. The site began to lease again after about 26 s, and then some pieces
+waited for `--dead-after`, as if silent members were still in the roster. Bytes flowed again before the run was ended. I did not find the cause, and four simulations of 400 to 2,200 nodes ended in 38 s.
+Each is one run, so the change may or may not matter. Look first at which members `goOn` leaves in the roster.
 
 ## Gathering without the head of the line
 

@@ -70,4 +70,24 @@ A header now has the states that let its piece be hashed in parallel, and averag
 
 ## On the final code
 
-Still to be run.
+Commit 9995cc8b, with 10,019 daemons on 32 machines, and one run each. Figures marked * are of 8cb7c04a. Without a loss, every run took 1.000 copies. All five clusters took 126 core-hours.
+
+| Work | No namespace | A namespace and `keep --all` |
+|---|---|---|
+| Cold start, all asking at boot | One site in 11 s; worst wait 44.1 s, and 38.2 on all but two machines | One site in 12 s* |
+| 7,500 join 2,500 that pull | One site in 15 s; worst wait 32.7 s (20 machines) | 13 s; 32.9 s |
+| Members that rejoined, in the cold start; in the join | 17; 0 | 0*; 0 |
+| A release to all: median, worst | 33.0 s, **38.2 s** | 32.6 s, **38.4 s** |
+| Its coordinator | 0.33 cores, 130 MiB | 0.40 cores, 176 MiB |
+| The coordinator falls silent: origin idle | 2.8 s | 3.3 s |
+| 3,008 ask for 2 TB in 200 shards, for 22 s | First byte in 0.5 s; 0.22 cores, 55 MiB | |
+| A publish of 1 MB; until all have it | | 0.9 s; 5.8 s. The coordinator reached 363 MiB |
+| A pull by name on all: median, worst | | 0.9 s, 4.6 s |
+| `nodes`; an unknown short identifier; `prefetch --all`; `pin --all` | | 5.1; 3.2; 3.0; 32.6 s |
+| Four fifths and the coordinator are killed, and replaced | | Origin idle 13.2 s, worst wait **52.4 s**, 1.215 copies* |
+| Three fifths fall silent, and are replaced | Origin idle 27 s, worst wait **70.5 s**, 1.25 copies. In a second run*, **no pull ended in 75 s** | |
+
+The release misses 36.6 s on one machine of the 32 with a namespace, and on three without. The latest lost 68% and 31% of its time to its host, the most of any in each run.
+Over two seconds, the coordinator reached 1.1 to 1.2 cores in a mass join, and 1.4 after a mass loss.
+
+The simulation cannot bring 2 TB to 10,000: that is 1.2 billion transfers of a piece, on one core. Its start and the first 4 of 8,000 simulated seconds took 316 s and 15 GB.
