@@ -16,12 +16,15 @@ const (
 	hugePage = 2 << 20
 	// hugeRun is how much of a file gets huge pages at a time. Each time the kernel waits for all other cores.
 	hugeRun = 4 * hugePage
+	// maxCollapsing bounds the bytes that are being moved at once, since they count as the process's memory meanwhile.
+	maxCollapsing = 64 << 20
 )
 
-// collapsing bounds the bytes that are being moved at once, since they count as the process's memory meanwhile.
-var collapsing = semaphore.NewWeighted(64 << 20)
-
-var collapses thrift
+// All files of the process share these.
+var (
+	collapsing = semaphore.NewWeighted(maxCollapsing)
+	collapses  thrift
+)
 
 // HugePages puts a file on tmpfs in huge pages as it is written. With ordinary pages, writing it and reading it back cost
 // over twice as much, and one file takes only 2 GB/s; see journal/huge-pages-on-tmpfs.md.
@@ -91,7 +94,7 @@ func (h *HugePages) Prepare(offset int64) (grown bool) {
 	return grown
 }
 
-// collapse moves a run to huge pages, and fills its holes.
+// collapse moves a run to huge pages, and fills its holes. EAGAIN says nothing about other runs.
 func (h *HugePages) collapse(start int64) error {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
@@ -104,7 +107,12 @@ func (h *HugePages) collapse(start int64) error {
 			return err
 		}
 	}
-	_ = collapsing.Acquire(context.Background(), end-start)
+	ctx, cancel := context.WithTimeout(context.Background(), runSaving)
+	defer cancel()
+	if collapsing.Acquire(ctx, end-start) != nil { // On a busy machine, turns come more slowly than a fast link fills runs.
+		h.skipped.Add(1)
+		return unix.EAGAIN
+	}
 	defer collapsing.Release(end - start)
 	run := h.mapped[start:end]
 	var err error
