@@ -8,7 +8,7 @@ A review proposed one `Call` and `Reply` for all four. Reading them side by side
 | Fault | How it was found | Fix | Gain by itself |
 |---|---|---|---|
 | The issuer of a command went over all recipients after each reply. | Reading | Read the waiting replies first. | 2.83 s to 0.09 s of the issuer's time at 10,000, in `BenchmarkACommandToTenThousand` |
-| A machine that was at work on a command kept one of the issuer's 64 places for a second. | `pin --all` took 53.8 s on 10,003 real daemons. | A machine says at once that it has begun. | An action of 5 s on 3,000 machines: 51 s to under 7, on a simulated clock |
+| A machine that was at work on a command kept one of the issuer's 64 places for a second. | `pin --all` took 53.8 s on 10,003 real daemons. | A machine says at once that it has begun. | An action of 5 s on 3,000 machines: 51 s to under 7, on a simulated clock. The real `pin --all` fell only to 32.6 s, and the rest has not been traced. |
 | A prefetch learnt of its end from the next round of polls, at 500 machines a second: up to 20 s late at 10,000. | Reading | A member says when its job ends, and the last one starts a round. | Up to 6 s to under 1 at 3,000, on a simulated clock |
 
 For the last, the coordinator could have sent the statuses that it already had, and saved that round. But some would be 20 s old, and exit 0 means
