@@ -62,7 +62,18 @@ func (f *fleet) publishAround(m *machine, meanwhile func()) error {
 
 func TestAPublishThatIsDrainedAfterItsTagIsBoundDoesNotPassForRefused(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		err := f.publishAround(site[1], func() { _ = site[1].copies.setDrained(true) })
+		err := f.publishAround(site[1], func() {
+			_ = site[1].copies.setDrained(true)
+			for _, other := range []*machine{site[0], site[2]} { // If its promise came first, the publish would rightly succeed.
+				other.copies.promising.Lock()
+				other.copies.mu.Lock()
+				for _, k := range other.copies.byKey {
+					k.promised = false
+				}
+				other.copies.mu.Unlock()
+				other.copies.promising.Unlock()
+			}
+		})
 		if tag := f.lookUp(site[2], "v2"); tag != "v2" || !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("the tag is %q, and the publish ended with %v", tag, err)
 		}
