@@ -40,3 +40,11 @@ A benchmark with both keepers on one disk reads and writes a publish twice, and 
 
 A second pull on ext4 reads the stored file, writes the copy and reads that back: three passes, to the two of `cp`. So 1.5 is its floor,
 unless a check is dropped.
+
+## Where it ended
+
+At 353a9ee3, on 32 idle cores, `add` takes 3.2, 1.05 and 1.15 times its yardstick on tmpfs, ext4 and XFS, and eight jobs 1.25 to 1.7 times one.
+
+`publish` takes 8.4, 4.3 and 9.8, which is no gain, and a step of the training loop is unchanged too. The keeper's head start can
+only pay with two disks, and has not been timed on any. If it does not, it should go. The figure for XFS is unexplained: on another machine this
+build and 134cab5 both took about 5.5 s there, and not 10.
