@@ -2,8 +2,15 @@ package storage
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"os"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
@@ -28,6 +35,37 @@ func TestSmallFilesNeedNeitherALedgerNorTheIndex(t *testing.T) {
 		found, _ := openStore(t, disk, "/store").Record(sample.key)
 		if !found.Proven || found.ID != sealed.ID || found.Used.Equal(sealed.Used) != (spoil == nil) {
 			t.Errorf("with the index %s, the record is %+v, and was %+v", name, found, sealed)
+		}
+	}
+}
+
+func TestTheIndexTakesOverASmallFilesLedgerFromAnEarlierFormat(t *testing.T) {
+	for _, readable := range []bool{true, false} {
+		disk, sample := vfstest.New(), newSample(1000)
+		s := openStore(t, disk, "/store")
+		sealed := sample.finish(t, openFile(t, s, sample.key))
+		check(t, s.Close())
+		check(t, disk.Remove(s.indexPath()))
+		file, err := disk.Open(s.path(sample.key, ledgerSuffix), vfs.Update)
+		check(t, err)
+		used := now().Add(-time.Hour)
+		check(t, ledger{file}.putHeader(header{sum: sealed.SHA256, root: sealed.Root, used: used}))
+		check(t, file.Close())
+		disk.SetHook(func(op vfstest.Op) error {
+			if !readable && op.Name == s.Path(sample.key) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for start := range 2 {
+			later := openStore(t, disk, "/store")
+			found, _ := later.Record(sample.key)
+			names, _ := disk.List(s.content)
+			if found.ID != sealed.ID || !found.Used.Equal(used) || found.Proven != (readable || start > 0) || len(names) != 1 {
+				t.Errorf("at start %d, with readable %t, the record is %+v and the files are %q", start, readable, found, names)
+			}
+			check(t, later.Close())
+			disk.SetHook(nil)
 		}
 	}
 }
@@ -63,5 +101,23 @@ func TestASmallFileSurvivesACrashAtEveryStep(t *testing.T) {
 				inspect(m, m.fs.Crash(random.Uint64()), m.made[tiny.key])
 			}
 		}
+	}
+}
+
+// BenchmarkOpenWithoutTheIndex times a start that must hash 100,000 small files.
+func BenchmarkOpenWithoutTheIndex(b *testing.B) {
+	dir := b.TempDir()
+	s := openStore(b, vfs.OS{}, dir)
+	data := make([]byte, 8000)
+	for i := range uint64(100_000) {
+		binary.BigEndian.PutUint64(data, i)
+		check(b, os.WriteFile(s.Path(source.Key{Kind: source.SHA256, Digest: sha256.Sum256(data), Size: int64(len(data))}), data, 0o444))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		check(b, s.Close())
+		check(b, os.RemoveAll(s.indexPath()))
+		b.StartTimer()
+		s = openStore(b, vfs.OS{}, dir)
 	}
 }
