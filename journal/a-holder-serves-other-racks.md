@@ -81,3 +81,28 @@ everybody a gateway 3.1.
 
 Passing a piece on before it is whole would remove most of what is left. But every rate that a node measures would then be that of the slowest link upstream, a frozen machine would
 stall whole chains, and a node would offer bytes that it has not checked.
+
+## Six of eight ports fail at once
+
+That test passed only by its seed: seven of sixteen took over 1.25 copies, and up to 2.1. The two sound machines took their throttled neighbours for witnesses against their own uplinks. Each then passed the other over
+as slow, and imported everything.
+
+| Design | Seeds over 1.25 copies | Worst wait |
+|---|---|---|
+| Slow neighbours are no witnesses against an uplink that was just fast | 0 of 24 | 2.7, since the throttled acquitted each other for good |
+| Such a verdict stands, but the node takes all requests | 7 of 24 | 1.6 |
+| That, and a gateway believes a mate's rate over its verdict | 3 of 24 | 1.7 |
+| Such a verdict ends, once; a mate that crawls counts as slow | 0 of 32 | 2.4 |
+| **That, and a mate that keeps up does not** | 0 of 32 | 1.7 |
+
+The price is time in that rack: about 1.35 times the floor on average, against 1.25.
+
+## On real daemons
+
+Single runs on eight busy cores, before that last fix. The first column's first row is of 134cab5, and its others of 1e4ae05.
+
+| | Before | Now |
+|---|---|---|
+| Six racks of twelve, 96 pieces | 1.85 | 1.63, 1.64, 1.72; 1.65 on 32 cores |
+| Wrong names, from a holder; cold | 3.40; 2.36 | 3.59; 2.36. Without near neighbours, 5.14; 3.50 |
+| Subnets that are no racks, from a holder; cold | 1.24; 1.12 | 1.30; 1.15 |

@@ -40,3 +40,17 @@ A frozen fetcher is missed after 1.1 s, and near the end the link has nothing el
 of the file. In the simulation, with three of twelve frozen at 98%, that takes the time over the floor from 1.06 s to 0.46.
 
 It does not help if one of them is a replica, since no lease is sent until that one is missed. With any three of twelve fetchers as victims, one usually is, and the mean fell only from 1.08 to between 0.79 and 0.95.
+
+## Afterwards
+
+One run each, on 32 cores of a host that was itself busy. The build also has huge pages for the read-back, which gained nothing here.
+
+| Row | To the first byte | Origin idle | Seal and read-back | Whole tail | Wait over floor |
+|---|---|---|---|---|---|
+| 60 nodes | 0.11 | 0.00 | 0.41 | 0.46 | 1.027 |
+| 2 Gbit/s, by the later clock | 0.05 | 0.00 | 0.51 | 0.60 | 1.038 |
+| Frozen fetchers | 0.10 | 0.00 | 0.38 | 0.42 | 1.028 |
+| 600 of 900, in its two largest sites | 0.46 | 0.06 | 0.22 | 0.81 | 1.032 |
+| 1,000 nodes | 0.47 | 1.90 | 0.48 (median) | 2.85 | 1.163 |
+
+I do not know why the last row's link idled. The virtual machine waited 320 s for its processors during these runs.

@@ -62,8 +62,9 @@ func TestARackGoesOnWithoutAllItsGateways(t *testing.T) {
 	for _, kind := range []Kind{Pause, Throttle} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			for _, victims := range []int{4, 6} {
+			for i, victims := range []int{4, 6, 6, 6, 6} {
 				s := threeRacks()
+				s.Seed = uint64(max(i, 1))
 				s.strikeFirstAskers(kind, numbers(8, 8+victims))
 				s.Faults[0].Rate = MiB / 8
 				wantTarget(t, Workload{string(kind), s, silentTarget})

@@ -153,7 +153,7 @@ func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
 		s.promiseAgain(f, false)
 	}
 	for _, piece := range s.renewPromises(v, m) {
-		if n.slow {
+		if s.slowMate(n) {
 			return
 		}
 		firm := slices.Contains(m.Pieces, piece)

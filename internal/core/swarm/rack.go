@@ -122,7 +122,7 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 	for _, v := range f.views {
 		n := v.neighbour
 		switch {
-		case n.outside || n.remote || n.slow:
+		case n.outside || n.remote || s.slowMate(n):
 			continue
 		case v.has != nil && !v.exports && (s.crawling || s.up.slow()): // Any delay is probably this node's own.
 			pieces.InPlaceUnion(v.has)
@@ -144,7 +144,15 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 
 // sound reports whether a mate passes pieces on, and answers bids.
 func (s *Swarm) sound(n *neighbour) bool {
-	return !n.slow && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
+	return !s.slowMate(n) && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
+}
+
+// slowMate reports whether the pieces that a mate has must enter the rack again. That costs the rack's link, so what the
+// mate has just sent to this node outranks its own verdict.
+func (s *Swarm) slowMate(n *neighbour) bool {
+	crawled := n.rate > 0 && n.rate < min(lateFactor*crawlRate, s.usual.outside/(2*lateFactor)) && !s.healthy(n)
+	keptUp := n.rate > s.up.slowBelow && s.now.Sub(n.measured) < restTime
+	return crawled || (n.slow && !keptUp)
 }
 
 // share returns the node's own pieces of a file. The sound gateways take them in turn, in the order of their addresses.

@@ -26,12 +26,15 @@ type uplink struct {
 	// rate is in bytes a second, and was last confirmed at measured.
 	rate     float64
 	measured time.Time
+	// fast is when a sample was last twice the threshold.
+	fast time.Time
 	// latest is the rate in the tick that ended at counted.
 	latest  float64
 	counted time.Time
 	// limited is when a limited sample last set the rate, and acquitted is set once that verdict has ended.
 	limited   time.Time
 	acquitted bool
+	witnesses []*neighbour // of that sample
 	// slowBelow is the site's threshold. While a verdict stands it can only rise, so that a new coordinator, which
 	// knows little of the site, does not acquit the node.
 	slowBelow float64
@@ -79,6 +82,9 @@ func (u *uplink) count(now time.Time, bytes int64) {
 	rate := u.recent.rate(now)
 	if u.rate = max(u.rate, rate); 2*rate > u.rate {
 		u.measured = now
+	}
+	if u.slowBelow > 0 && rate > 2*u.slowBelow {
+		u.fast = now
 	}
 	if now.Sub(u.recent.began) >= sampleTime {
 		u.recent = sample{began: now}
@@ -128,6 +134,7 @@ func (s *Swarm) measureUplink() {
 		backlogged = backlogged || n.delivery.Backlogged
 	}
 	u.count(s.now, bytes)
+	s.reviewWitnesses()
 	s.reviewBacklog()
 	if !backlogged {
 		u.clear = s.now
@@ -146,6 +153,16 @@ func (s *Swarm) measureUplink() {
 	}
 }
 
+// reviewWitnesses ends a verdict on an uplink that was fast a moment ago, if the neighbours that showed it to be slow are
+// slow themselves. Several ports can fail together. A second verdict stands.
+func (s *Swarm) reviewWitnesses() {
+	u := &s.up
+	u.witnesses = slices.DeleteFunc(u.witnesses, func(n *neighbour) bool { return n.slow || !u.slow() })
+	if u.slow() && len(u.witnesses) < witnesses && s.now.Sub(u.fast) < restTime {
+		u.acquitted, u.fast = true, time.Time{}
+	}
+}
+
 // reviewBacklog lowers the rate once a sample has been limited for long enough. The neighbours that show this must
 // still be taking data, or they may simply be cut off.
 func (s *Swarm) reviewBacklog() {
@@ -155,19 +172,20 @@ func (s *Swarm) reviewBacklog() {
 	capped := u.noteCap(s.now, slices.ContainsFunc(s.neighbours, func(n *neighbour) bool {
 		return n.delivery.Backlogged && n.delivery.Capped
 	}))
-	waiting, taking := 0, 0
+	var taking []*neighbour
+	waiting := 0
 	for _, n := range s.neighbours {
 		if n.delivery.Backlogged && !n.twin && (capped || n.usual > 2*rate) {
 			waiting++
 			if n.delivered.Sub(u.backlog.began) > limitedTime/2 {
-				taking++
+				taking = append(taking, n)
 			}
 		}
 	}
-	if taking >= witnesses && s.now.Sub(u.backlog.began) >= limitedTime {
+	if len(taking) >= witnesses && s.now.Sub(u.backlog.began) >= limitedTime {
 		u.rate = rate
 		u.measured = s.now
-		u.limited, u.acquitted = s.now, false
+		u.limited, u.acquitted, u.witnesses = s.now, false, taking
 		u.recent = sample{began: s.now}
 	}
 	if waiting < witnesses || u.limited.Equal(s.now) {
