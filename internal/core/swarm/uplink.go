@@ -26,8 +26,8 @@ type uplink struct {
 	// rate is in bytes a second, and was last confirmed at measured.
 	rate     float64
 	measured time.Time
-	// fast is when a sample was last twice the threshold.
-	fast time.Time
+	// fast is when a sample was last twice the threshold, and suspended since when the verdict is; see reviewWitnesses.
+	fast, suspended time.Time
 	// latest is the rate in the tick that ended at counted.
 	latest  float64
 	counted time.Time
@@ -153,13 +153,15 @@ func (s *Swarm) measureUplink() {
 	}
 }
 
-// reviewWitnesses ends a verdict on an uplink that was fast a moment ago, if the neighbours that showed it to be slow are
-// slow themselves. Several ports can fail together. A second verdict stands.
+// reviewWitnesses suspends a verdict on an uplink that was fast a moment ago, if the neighbours that showed it to be slow are
+// slow themselves. Several ports can fail together. It stands again if the uplink shows no better in a trial.
 func (s *Swarm) reviewWitnesses() {
 	u := &s.up
 	u.witnesses = slices.DeleteFunc(u.witnesses, func(n *neighbour) bool { return n.slow || !u.slow() })
 	if u.slow() && len(u.witnesses) < witnesses && s.now.Sub(u.fast) < restTime {
-		u.acquitted, u.fast = true, time.Time{}
+		u.acquitted, u.suspended, u.fast = true, s.now, time.Time{}
+	} else if !u.suspended.IsZero() && s.now.Sub(u.suspended) > 2*trialTime {
+		u.acquitted, u.suspended = u.rate >= u.slowBelow, time.Time{}
 	}
 }
 
