@@ -93,9 +93,9 @@ as slow, and imported everything.
 | Such a verdict stands, but the node takes all requests | 7 of 24 | 1.6 |
 | That, and a gateway believes a mate's rate over its verdict | 3 of 24 | 1.7 |
 | Such a verdict ends, once; a mate that crawls counts as slow | 0 of 32 | 2.4 |
-| **That, and a mate that keeps up does not** | 0 of 32 | 1.7 |
-
-The price is time in that rack: about 1.35 times the floor on average, against 1.25.
+| That, and a mate that keeps up does not | 0 of 64 | 2.1 |
+| That, but the verdict returns unless two seconds disprove it | 3 of 80 | 1.6 |
+| **That, and a mate's verdict counts only once a transfer bears it out** | 1 of 80, with 1.29 | 1.5 |
 
 ## On real daemons
 

@@ -147,11 +147,11 @@ func (s *Swarm) sound(n *neighbour) bool {
 	return !s.slowMate(n) && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
 }
 
-// slowMate reports whether the pieces that a mate has must enter the rack again. That costs the rack's link, so what the
-// mate has just sent to this node outranks its own verdict.
+// slowMate reports whether the pieces that a mate has must enter the rack again. That costs the rack's link, so the mate's
+// own verdict counts only once a transfer to this node has borne it out.
 func (s *Swarm) slowMate(n *neighbour) bool {
 	crawled := n.rate > 0 && n.rate < min(lateFactor*crawlRate, s.usual.outside/(2*lateFactor)) && !s.healthy(n)
-	keptUp := n.rate > s.up.slowBelow && s.now.Sub(n.measured) < restTime
+	keptUp := n.rate == 0 || (n.rate > s.up.slowBelow && s.healthy(n))
 	return crawled || (n.slow && !keptUp)
 }
 
