@@ -95,7 +95,8 @@ as slow, and imported everything.
 | Such a verdict ends, once; a mate that crawls counts as slow | 0 of 32 | 2.4 |
 | That, and a mate that keeps up does not | 0 of 64 | 2.1 |
 | That, but the verdict returns unless two seconds disprove it | 3 of 80 | 1.6 |
-| **That, and a mate's verdict counts only once a transfer bears it out** | 1 of 80, with 1.29 | 1.5 |
+| That, and a mate's verdict counts only once a transfer is under the threshold | 1 of 80 | 1.5 |
+| **Only once a transfer is four times slower than an outsider's** | 0 of 100 | 1.8 |
 
 ## On real daemons
 

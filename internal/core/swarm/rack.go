@@ -151,7 +151,7 @@ func (s *Swarm) sound(n *neighbour) bool {
 // own verdict counts only once a transfer to this node has borne it out.
 func (s *Swarm) slowMate(n *neighbour) bool {
 	crawled := n.rate > 0 && n.rate < min(lateFactor*crawlRate, s.usual.outside/(2*lateFactor)) && !s.healthy(n)
-	keptUp := n.rate == 0 || (n.rate > s.up.slowBelow && s.healthy(n))
+	keptUp := n.rate == 0 || lateFactor*n.rate > max(s.up.slowBelow, s.usual.outside)
 	return crawled || (n.slow && !keptUp)
 }
 
