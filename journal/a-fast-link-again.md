@@ -100,4 +100,7 @@ A time limit cut the series short; every run that finished is here.
 | With `--digest` | 5.45, 5.72 | 3.5 to 3.9 | 362 |
 
 Every cold run took 1.00 copies from the origin. Two earlier single runs of the first work went the other way: 3.56 s against 2.45 on eight cores, and 2.38 against 1.71 on 16. The load was then
-75 or more, and Kettle's writers still waited for huge pages without a limit. I could not repeat that load.
+75 or more, and Kettle's writers still waited for huge pages without a limit.
+
+**On oversubscribed cores Dragonfly still wins.** With 16 spinning processes on the same eight cores, 2 GiB in eight shards took Kettle 2.77, 2.65 and 3.07 s, and Dragonfly 2.20, 2.28 and 2.28, for about the same CPU.
+I suspect the [governor](few-cores.md), since a starved daemon looks idle and so keeps few threads. That is untested.
