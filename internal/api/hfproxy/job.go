@@ -228,7 +228,7 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	if t := x.byName(p, held); t != nil {
 		if x.r.Method == http.MethodHead {
 			return true, t.pin()
-		} else if err := t.admit(); err != nil {
+		} else if err := t.admitAhead(); err != nil {
 			return true, err
 		}
 	}

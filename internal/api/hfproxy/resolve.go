@@ -65,7 +65,7 @@ func (x *exchange) serveBlob(repo, digest string) error {
 // clients ask for the branch again, which may have moved.
 func (t *transfer) pin() error {
 	if t.r.Method == http.MethodGet {
-		if err := t.admit(); err != nil {
+		if err := t.admitAhead(); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,11 +47,16 @@ type resumes struct {
 	// admit is that of the machine's ledger.
 	admit  func(context.Context, sending) bool
 	listed *ttlcache.Cache[manifest.Hash, struct{}]
+	// starting has, for each version, the sendings by name that count once its first byte has gone out.
+	starting *ttlcache.Cache[manifest.Hash, *sync.Map]
 }
 
 func newResumes(admit func(context.Context, sending) bool) resumes {
-	return resumes{admit, ttlcache.New(
-		ttlcache.WithCapacity[manifest.Hash, struct{}](maxListed), ttlcache.WithTTL[manifest.Hash, struct{}](sentMemory))}
+	return resumes{admit, byVersion[struct{}](), byVersion[*sync.Map]()}
+}
+
+func byVersion[V any]() *ttlcache.Cache[manifest.Hash, V] {
+	return ttlcache.New(ttlcache.WithCapacity[manifest.Hash, V](maxListed), ttlcache.WithTTL[manifest.Hash, V](sentMemory))
 }
 
 // versionOf names the content that a repository has at a path.
@@ -72,20 +78,55 @@ func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
 	}
 }
 
-// admit records a GET by the name of a branch, or refuses it.
-func (t *transfer) admit() error {
+// sending describes a GET by the name of a branch.
+func (t *transfer) sending() sending {
 	var secret string
 	if t.listing.Private { // Any user can ask the ledger about a name, and must not learn which private files were sent.
 		secret = cmp.Or(t.listing.Realm, t.token())
 	}
 	branch := source.ShortRevision(t.target.Revision)
-	s := sending{
+	return sending{
 		Name:    sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret)),
-		Version: versionOf(t.listing, t.entry.Path, hfcache.BlobName(t.entry)),
+		Version: t.version(),
 		Named:   t.listing.Taken,
 		// The trees of a repository that cannot be listed are relayed, so nothing shows which version its reader has seen.
 		Exempt: t.r.Header.Get("If-Range") != "" || t.listing.Partial && t.unlistable.has(t.target.Repo),
 	}
+}
+
+func (t *transfer) version() manifest.Hash {
+	return versionOf(t.listing, t.entry.Path, hfcache.BlobName(t.entry))
+}
+
+// admitAhead is admit for a response that may yet fail. A start that was never sent must not let an old part be resumed.
+func (t *transfer) admitAhead() error {
+	if t.span.start > 0 {
+		return t.admit()
+	}
+	s := t.sending()
+	s.Exempt = true
+	t.resumes.admit(t.r.Context(), s) // This records it unless an older version was sent.
+	s.Begins = true
+	starts, _ := t.resumes.starting.GetOrSet(s.Version, &sync.Map{})
+	starts.Value().Store(s.Name, s)
+	return nil
+}
+
+// noteStart completes admitAhead, as a response begins.
+func (t *transfer) noteStart() {
+	if t.r.Method != http.MethodGet || t.span.start > 0 {
+		return
+	}
+	if starts, found := t.resumes.starting.GetAndDelete(t.version()); found {
+		for _, s := range starts.Value().Range {
+			t.resumes.admit(t.r.Context(), s.(sending))
+		}
+	}
+}
+
+// admit records a GET by the name of a branch, or refuses it.
+func (t *transfer) admit() error {
+	s := t.sending()
 	s.Begins = t.span.start == 0 || t.resumes.listed.Has(s.Version)
 	if t.resumes.admit(t.r.Context(), s) {
 		return nil

@@ -53,6 +53,18 @@ func TestANewDownloadOfAChangedFileOutlastsABreak(t *testing.T) {
 	}
 }
 
+func TestADownloadThatGotNoByteFreesNoResume(t *testing.T) {
+	w := newWorld(t)
+	w.do("GET " + branchURL)
+	w.push(shardSize)
+	lift := w.inject(hub.Fault{Kind: hub.RemoveFile})
+	if r := w.do("GET " + branchURL); r.StatusCode == http.StatusOK {
+		t.Fatal("the download did not fail")
+	}
+	lift()
+	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
+}
+
 func TestARangeThatNamesItsVersionIsServedAndFreesNoOther(t *testing.T) {
 	w := newWorld(t)
 	w.do("GET " + branchURL)

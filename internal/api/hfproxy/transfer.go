@@ -205,6 +205,7 @@ func (t *transfer) Write(p []byte) (int, error) {
 
 func (t *transfer) begin() {
 	t.begun = true
+	t.noteStart()
 	t.describe()
 	t.set("ETag", etagOf(t.entry))
 	t.set("Content-Type", "application/octet-stream")
