@@ -72,3 +72,19 @@ in random order, whole downloads would lose their check against the hub's digest
 | 200 files, 8 MiB | 1.21, 1.21 | 1.11, 1.18 | 1.24, 1.19, 1.07 |
 | 2 GiB | 5.19, 5.83 | 5.40, 6.65 | 6.54, 6.18, 5.88 |
 | 2 GiB in 16 shards | 5.40, 6.28 | 5.99, 6.21 | 6.08, 6.47, 5.97 |
+
+## Against a plain file server
+
+Seconds for 2 GiB on loopback and tmpfs, with eight cores of a busy machine, one run each. The plain server is Go's, with `sendfile`.
+
+| | From a peer, before | From a peer | With no room | Stored here | Plain server |
+|---|---|---|---|---|---|
+| The first 100 kB | 1.43 | 0.009 | 0.007 | 0.002 | 0.003 |
+| A fifth, in 40 ranges | 1.78 | 0.45 | 0.37 | 0.23 | 0.21 |
+| The second half | 2.08 | 0.87 | 0.99 | 0.45 | 0.59 |
+| All of it, by curl | 2.58 | 2.60 | 1.73 | 0.76 | 0.64 |
+| aria2c | 4.81 | 5.14 | 3.26 | 2.94 | 3.49 |
+| hf_transfer | 3.94 | 3.20 | 2.44 | 2.19 | 2.17 |
+
+A fast client's whole download from a peer remains the worst gap. aria2c takes the same path as before: behind 100 MiB/s it took 5.84 to 5.96 s, against 5.95 to 6.16.
+Of 16 MiB, the header took 0.007 s against 0.048. Forty ranges of 84 kB took 0.075 against 0.058, since each now costs a round trip.
