@@ -57,11 +57,7 @@ func TestADownloadThatGotNoByteFreesNoResume(t *testing.T) {
 	w := newWorld(t)
 	w.do("GET " + branchURL)
 	w.push(shardSize)
-	lift := w.inject(hub.Fault{Kind: hub.RemoveFile})
-	if r := w.do("GET " + branchURL); r.StatusCode == http.StatusOK {
-		t.Fatal("the download did not fail")
-	}
-	lift()
+	w.mirror.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, branchURL, nil)) // It gets only the redirect.
 	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
 }
 
