@@ -47,3 +47,12 @@ func TestOfTwoBidsThatWereWonOneIsWithdrawn(t *testing.T) {
 		t.Error("the gateway with the higher address still claims the piece")
 	}
 }
+
+func TestAGatewayWithASlowUplinkLeavesImportsToItsPartners(t *testing.T) {
+	r, _, outsider, _ := turnedAway(t)
+	r.up.limited, r.up.slowBelow = r.now, crawlRate
+	r.Receive(outsider, &wire.Ready{})
+	if r.Flush(); len(wiretest.Take[wire.Request](outsider)) != 0 {
+		t.Error("it brings in a piece that it cannot pass on")
+	}
+}

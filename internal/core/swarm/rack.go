@@ -124,6 +124,8 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 		switch {
 		case n.outside || n.remote || s.slowMate(n):
 			continue
+		case s.up.slow() && v.partner() && !n.slow: // What this node brought in would have to come again.
+			return pieces.SetAll()
 		case v.has != nil && !v.exports && (s.crawling || s.up.slow()): // Any delay is probably this node's own.
 			pieces.InPlaceUnion(v.has)
 		case !s.sound(n):
