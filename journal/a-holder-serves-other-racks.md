@@ -98,9 +98,12 @@ as slow, and imported everything.
 | That, and a mate's verdict counts only once a transfer is under the threshold | 1 of 80 | 1.5 |
 | **Only once a transfer is four times slower than an outsider's** | 0 of 100 | 1.8 |
 
+That trust had a price where gateways receive well and a firewall drops most of what they send. With four of eight like that, real daemons took 37 to 42 s on a floor of 12, for 3 copies, against 27 to 37 s
+before. A gateway with a slow uplink now imports nothing: 25, 31 and 34 s, for 1.8 to 2.6 copies. The simulation, which drops no packets, gives only 1.1 copies, so the rest is unexplained.
+
 ## On real daemons
 
-Single runs on eight busy cores, before that last fix. The first column's first row is of 134cab5, and its others of 1e4ae05.
+Single runs on eight busy cores, before those last fixes. The first column's first row is of 134cab5, and its others of 1e4ae05.
 
 | | Before | Now |
 |---|---|---|
