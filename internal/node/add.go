@@ -55,7 +55,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 		}
 	}
 	addition := n.listings.BeginAddition()
-	in, err := n.importFiles(ctx, files, folder, !by.Operator, importWatch{func(int64) {}, func(source.Entry) {}})
+	in, err := n.importFiles(ctx, files, folder, !by.Operator, func(int64) {})
 	defer in.Release()
 	for _, e := range in.listing.Files {
 		addition.Stored(e)

@@ -34,17 +34,10 @@ type imported struct {
 	Release func()
 }
 
-// importWatch follows a call of importFiles. Its calls may overlap.
-type importWatch struct {
-	// progress is called every second, and storedNew for each large file that the store did not have.
-	progress  func(percent int64)
-	storedNew func(source.Entry)
-}
-
 // importFiles stores a file, or the files of a folder. ByUser counts them towards the users' half of the store. The caller
 // must check the originals before it uses the identifier, and release the
 // result, which after an error has the files that were stored before it.
-func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, watch importWatch,
+func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, show func(percent int64),
 ) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
 	plan, err := n.planImports(files)
@@ -60,7 +53,7 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 	n.rush(len(files), bytes)
 	defer everySecond(func() {
 		done, all := room.Stored()
-		watch.progress(100 * done / max(all, 1))
+		show(100 * done / max(all, 1))
 	})()
 	stored := make([]source.Entry, len(files))
 	err = plan.each(ctx, func(ctx context.Context, i int) error {
@@ -71,9 +64,6 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 			return fmt.Errorf("%s: %w", files[i].Path, err)
 		}
 		stored[i] = source.Entry{Path: files[i].Path, Key: record.Key, Root: record.Root}
-		if record.Unshared && !storage.Small(record.Key.Size) {
-			watch.storedNew(stored[i])
-		}
 		return nil
 	})
 	in.listing.Files = slices.DeleteFunc(stored, func(e source.Entry) bool { return !e.Key.Valid() })

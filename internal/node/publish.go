@@ -93,13 +93,9 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	draft := names.Draft{Target: target, HeadStart: n.names.NewHeadStart()}
-	in, err := n.importFiles(ctx, files, folder, false, importWatch{storedNew: draft.HeadStart.Add, progress: func(percent int64) {
-		if part == (source.Part{}) { // Each part would choose another keeper.
-			draft.HeadStart.Send()
-		}
+	in, err := n.importFiles(ctx, files, folder, false, func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
-	}})
+	})
 	defer in.Release()
 	if err != nil {
 		return names.Outcome{}, err
@@ -111,8 +107,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return confirm()
 	}
 	if part == (source.Part{}) {
-		draft.ID, draft.Files = in.id, in.listing.Files
-		return n.publishWhile(ctx, draft, check, waiting)
+		return n.publishWhile(ctx, names.Draft{Target: target, ID: in.id, Files: in.listing.Files}, check, waiting)
 	}
 	if err := check(ctx); err != nil {
 		return names.Outcome{}, err
@@ -219,15 +214,6 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 		}
 	}
 	return n.transport.Dial(peer, site, purpose)
-}
-
-// Cache implements names.Host. The listing is marked as partial, so that it is not remembered as a release.
-func (n namesHost) Cache(ctx context.Context, files []source.Entry, progress func(status.File)) error {
-	files = slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return n.openFiles.store.IsSealed(e.Key) })
-	if len(files) == 0 {
-		return nil
-	}
-	return ordersHost(n).stock(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now(), Partial: true}, files, "", progress)
 }
 
 // Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing, and leaves each file

@@ -79,12 +79,7 @@ type NameRequest struct {
 	Part   *PartCall  `cbor:"21,keyasint,omitzero"`
 	// Keepers asks a coordinator which lasting machines have promised a whole copy of the binding with this key.
 	Keepers uint64 `cbor:"22,keyasint,omitzero"`
-	// HeadStart has files that the receiver is about to be asked to keep, so that it can begin to fetch them.
-	HeadStart []source.Entry `cbor:"50,keyasint,omitempty"`
 }
-
-// MaxHeadStart bounds NameRequest.HeadStart.
-const MaxHeadStart = 256
 
 // Reach is how far a search goes before it is answered.
 type Reach uint8
@@ -292,7 +287,6 @@ func (r *NameRequest) valid() bool {
 		r.Bind != nil && !r.Bind.Valid(),
 		r.Refer != nil && !r.Refer.Valid(),
 		r.Keep != nil && (!r.Keep.Binding.Valid() || !validListing(&source.Listing{Files: r.Keep.Files})),
-		len(r.HeadStart) > MaxHeadStart || !validListing(&source.Listing{Files: r.HeadStart}),
 		r.Trim != nil && !all(r.Trim.Others, Keeper.valid),
 		r.Place != nil && !r.Place.Beside.valid():
 		return false

@@ -202,9 +202,6 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		}
 		_, reply.Crowded = errors.AsType[crowdedError](err)
 		return reply, err
-	case r.HeadStart != nil:
-		s.spawn(func() { s.takeHeadStart(r.HeadStart) })
-		return reply, nil
 	case r.Trim != nil:
 		return reply, s.copies.trim(ctx, *r.Trim)
 	case r.Notice != nil:

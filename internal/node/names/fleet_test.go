@@ -16,7 +16,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
@@ -44,8 +43,6 @@ type machine struct {
 	// onKeep, if set, sees each request of its to keep a copy.
 	onKeep func(wire.KeepCopy)
 	secure func(ctx context.Context, files []source.Entry, moved func()) error
-	// caching counts the files that calls of Cache are waiting for. They never come.
-	caching atomic.Int64
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
 	// searchTime is how long it takes to look for a list of files.
@@ -275,13 +272,6 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 }
 
 func (m *machine) Present(context.Context) ([]wire.Addr, error) { return addrsOf(get(m, &m.side)), nil }
-
-func (m *machine) Cache(ctx context.Context, files []source.Entry, _ func(status.File)) error {
-	m.caching.Add(int64(len(files)))
-	defer m.caching.Add(-int64(len(files)))
-	<-ctx.Done()
-	return ctx.Err()
-}
 
 func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()) (_ func() bool, err error) {
 	if secure := get(m, &m.secure); secure != nil {

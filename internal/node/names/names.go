@@ -17,7 +17,6 @@
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
 //	publish.go      publish and unpublish
-//	headstart.go    starting the second copy while a publish is still being hashed
 //	parts.go        publishing one part of a release
 //	meeting.go      where the parts wait for each other
 //	tags.go         listing tags, and retiring old ones
@@ -32,7 +31,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -90,8 +88,6 @@ type Host interface {
 	// eviction that began before the call. It calls moved whenever they get further. Intact reports whether they still
 	// seem to be as they were then.
 	Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, err error)
-	// Cache gets some files from peers, and does not keep them. Calls of progress do not overlap.
-	Cache(ctx context.Context, files []source.Entry, progress func(status.File)) error
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
 	// Held returns how many bytes of some files the store has.
@@ -115,8 +111,6 @@ type Service struct {
 	copies  *copies
 	finds   finds
 	orders  OrderHandler
-	// headStarts counts the calls of takeHeadStart.
-	headStarts atomic.Int32
 
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc

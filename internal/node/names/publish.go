@@ -66,8 +66,6 @@ type Draft struct {
 	Files  []source.Entry
 	// Final reports whether the tag may be bound by now.
 	Final func() bool
-	// HeadStart may be nil.
-	HeadStart *HeadStart
 }
 
 // PublishDraft is Publish, and makes the second copy while it waits for a draft to be final.
@@ -84,9 +82,6 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 		return Outcome{}, err
 	}
 	p := &publication{recruiter: s.newRecruiter(proposal, files, waiting), final: draft.Final}
-	if keeper, found := draft.HeadStart.chosen(); found {
-		p.enlist(keeper, false)
-	}
 	if err := p.findRole(ctx); err != nil {
 		return Outcome{}, err
 	}
