@@ -103,4 +103,6 @@ Every cold run took 1.00 copies from the origin. Two earlier single runs of the 
 75 or more, and Kettle's writers still waited for huge pages without a limit.
 
 **On oversubscribed cores Dragonfly still wins.** With 16 spinning processes on the same eight cores, 2 GiB in eight shards took Kettle 2.77, 2.65 and 3.07 s, and Dragonfly 2.20, 2.28 and 2.28, for about the same CPU.
-I suspect the [governor](few-cores.md), since a starved daemon looks idle and so keeps few threads. That is untested.
+The [governor](few-cores.md) is the cause: a starved daemon looks idle, and so keeps few threads. With 1 GiB on such cores, Kettle took 1.75, 2.29, 2.14 and 2.04 s, and Dragonfly 1.46 to 2.01.
+A build that takes all cores whenever it is not idle, as `--background` does, took 1.66, 1.48, 1.43 and 1.68. That was not kept, since it gives up what the governor saves on slow links.
+Counting the threads' wait for a core as use might have both, and has not been tried.
