@@ -19,9 +19,23 @@ Separately, 21 of 1,000 simulated schedules of mass loss failed with `--head 4`,
 **Built, removed and restored:** a leader that ends a member's session once its machine has acknowledged nothing for 4 s. In the simulation it gained nothing: 32.8 s against 32.9, with 10,000 members and 1,536 pieces.
 Then three fifths of the real daemons fell silent. Those under surviving leaders kept up a seeming majority for 21 s, while replacements were turned away. With it, that ended after 8 s.
 
-**Still open: a silent loss costs a minute.** Without that change the worst wait was 70.5 s. With it, no pull ended in 75 s. The site began to lease again after about 26 s, and then some pieces
-waited for `--dead-after`, as if silent members were still in the roster. Bytes flowed again before the run was ended. I did not find the cause, and four simulations of 400 to 2,200 nodes ended in 38 s.
-Each is one run, so the change may or may not matter. Look first at which members `goOn` leaves in the roster.
+## A silent loss that waited for `--dead-after`
+
+Without that change the worst wait was 70.5 s. With it, no pull ended in 75 s. Four simulations of 400 to 2,200 nodes all ended in 38 s.
+
+The logs show that the group did go on, about 31 s after the cut, and then fetched eight pieces. The origin began again 44 to 47 s after it went on. That is the 46 s for which a new majority of this size declares nobody dead,
+so some silent member was probably still in the roster. One is enough: a piece that was lost with its fetcher stays paid until every member that could have received it has reported, and writing off those leases had spent the slack.
+
+`goOn` keeps the members that seem paused, and a member seemed so for good once its machine had held one probe open for a second. So does a machine that hangs on its way down, or is cut off in the middle of a probe's handshake.
+The simulation's crowds vanish in one instant, and never met this. With one of 12 lost machines hanging for 3 s first, the origin idles for 58.9 s in place of 9.8.
+
+| Option | Verdict |
+|---|---|
+| Drop the paused with the rest | Breaks the origin bound for a holder that really is paused. Not built. |
+| Drop them in `goOn` if their last open probe is old | Among thousands of absent members, one that has lost its probe gets no other for minutes. And a probe outlasts its machine by 10 s. Not built. |
+| **Keep them, probe them at once, and drop those that have then been silent for as long as the rest** | One that still accepts connections 10 s after the group went on has the usual `--dead-after`. |
+
+**The question for a cluster:** the logs do not name who stayed. Is it such members that 10,000 real daemons leave in the roster, and does the release now end without that wait? One machine runs 1,200, and cuts them all off in one instant.
 
 ## Gathering without the head of the line
 

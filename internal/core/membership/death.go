@@ -82,8 +82,12 @@ func (r *Roster) noteHandshakes(now time.Time) {
 		if since, vanished := r.vanished[p.link.Peer()]; vanished && since.IsZero() && delivery.Accepted {
 			r.vanished[p.link.Peer()] = now
 		}
-		if m != nil && delivery.Accepted && now.Sub(p.began) > probeTimeout {
+		switch {
+		case m == nil || now.Sub(p.began) <= probeTimeout:
+		case delivery.Accepted:
 			m.accepting = now
+		default:
+			m.ignored = p.began
 		}
 	}
 }
@@ -187,6 +191,8 @@ func (r *Roster) isDead(now time.Time, m *Entry) bool {
 		return m.quietFor(now, r.cfg.DeadAfter)
 	case !m.hasVote() && m.role != presumedVoter && r.authority != minority && !r.hasMajority:
 		return gone || silent
+	case r.hasMajority && r.lostWithTheRest(m):
+		return true
 	default:
 		return (gone && r.hadMajorityFor(now, grace)) || (silent && r.hadMajorityFor(now, r.cfg.DeadAfter))
 	}

@@ -77,7 +77,9 @@ type Entry struct {
 	greeted time.Time
 	// reported is when it was last heard in a session, and accepting when its machine last held a probe open.
 	reported, accepting time.Time
-	refusals            refusals
+	// ignored is when the last probe began that its machine did not accept in time.
+	ignored  time.Time
+	refusals refusals
 	// goodbye is when it said goodbye, until that is answered. From then on left is set, until it joins again. Departing
 	// is set while it is expected to acknowledge the answer.
 	goodbye         time.Time

@@ -63,6 +63,9 @@ type minorityState struct {
 	reached time.Time
 	// due is when the group could first have gone on, or zero.
 	due time.Time
+	// wentOn is when it last did, or zero, and waited is how long it had waited for the silent.
+	wentOn time.Time
+	waited time.Duration
 }
 
 func (r *Roster) group() (g group) {
@@ -160,6 +163,7 @@ func (r *Roster) reviewMinority(now time.Time) {
 	g := r.group()
 	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
 		if s.due = cmp.Or(s.due, now); !r.stillLosing(now, wait) {
+			s.wentOn, s.waited = now, wait.silent
 			r.goOn(now, lost)
 		}
 	}
@@ -208,11 +212,20 @@ func (r *Roster) goOn(now time.Time, lost []*Entry) {
 		}
 	}
 	r.drop(now, dead)
+	r.unprobed = nil // The paused would wait for their turn behind thousands of the dead.
 	for _, m := range r.candidates() {
 		r.addToLine(m, voter)
 	}
 	r.line.confirm(func(voteChange) bool { return true })
 	r.review(now)
+}
+
+// lostWithTheRest reports whether a member that was kept as paused when the group went on has proved to be silent, for as long as
+// the others were. A machine that hangs on its way down accepts a probe, which then stays open for a while after it has gone.
+func (r *Roster) lostWithTheRest(m *Entry) bool {
+	s := &r.minority
+	kept := m.Paused() && m.quietFor(s.wentOn, s.waited)
+	return kept && m.accepting.Before(s.wentOn.Add(acceptedProbeTimeout)) && m.ignored.After(s.wentOn) && m.ignored.Sub(m.accepting) > s.waited
 }
 
 // secede notes how many former machines the group lacks for a majority of them. It may lack none, if they have all said goodbye and
