@@ -53,6 +53,14 @@ func TestANewDownloadOfAChangedFileOutlastsABreak(t *testing.T) {
 	}
 }
 
+func TestADownloadThatGotNoByteFreesNoResume(t *testing.T) {
+	w := newWorld(t)
+	w.do("GET " + branchURL)
+	w.push(shardSize)
+	w.mirror.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, branchURL, nil)) // It gets only the redirect.
+	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
+}
+
 func TestARangeThatNamesItsVersionIsServedAndFreesNoOther(t *testing.T) {
 	w := newWorld(t)
 	w.do("GET " + branchURL)
