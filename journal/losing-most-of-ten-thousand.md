@@ -23,19 +23,32 @@ Then three fifths of the real daemons fell silent. Those under surviving leaders
 
 Without that change the worst wait was 70.5 s. With it, no pull ended in 75 s. Four simulations of 400 to 2,200 nodes all ended in 38 s.
 
-The logs show that the group did go on, about 31 s after the cut, and then fetched eight pieces. The origin began again 44 to 47 s after it went on. That is the 46 s for which a new majority of this size declares nobody dead,
-so some silent member was probably still in the roster. One is enough: a piece that was lost with its fetcher stays paid until every member that could have received it has reported, and writing off those leases had spent the slack.
+The logs show that the group did go on, about 31 s after the cut, and then fetched eight pieces. Counting back from its last byte, the origin began again 44 to 47 s after the group went on. That is the 46 s for which a new majority of this size declares nobody dead,
+so some silent member was probably still in the roster. One is enough: a piece that was lost with its fetcher stays paid until every member that could have received it has reported, and writing off such leases spends the slack.
 
 `goOn` keeps the members that seem paused, and a member seemed so for good once its machine had held one probe open for a second. So does a machine that hangs on its way down, or is cut off in the middle of a probe's handshake.
 The simulation's crowds vanish in one instant, and never met this. With one of 12 lost machines hanging for 3 s first, the origin idles for 58.9 s in place of 9.8.
 
 | Option | Verdict |
 |---|---|
-| Drop the paused with the rest | Breaks the origin bound for a holder that really is paused. Not built. |
+| Drop the paused with the rest | Breaks the origin bound for a holder that really is paused: 1.35 copies in the simulation. |
 | Drop them in `goOn` if their last open probe is old | Among thousands of absent members, one that has lost its probe gets no other for minutes. And a probe outlasts its machine by 10 s. Not built. |
-| **Keep them, probe them at once, and drop those that have then been silent for as long as the rest** | One that still accepts connections 10 s after the group went on has the usual `--dead-after`. |
+| **Keep them, probe them at once, and drop those that have then been silent for as long as the rest** | One that still accepts connections 10 s after the group went on has the usual `--dead-after`. In that simulation the origin idles for 24.0 s. |
 
 **The question for a cluster:** the logs do not name who stayed. Is it such members that 10,000 real daemons leave in the roster, and does the release now end without that wait? One machine runs 1,200, and cuts them all off in one instant.
+
+Two runs with the fix and a trace of the roster, on 32 machines of 8 cores, some of which lost 15 to 38% to steal. In each, 6,000 of 10,003 daemons were lost and replaced, and all 10,000 remaining pulls ended with the same bytes. The floor is 32 s.
+
+| The lost | The group went on after | Kept as paused | Origin idle | Worst wait | Copies |
+|---|---|---|---|---|---|
+| Are cut off | 13 s | 0 | 16.4 s | 59.4 s | 1.129 |
+| Hang for 7 s, and are then cut off | 34 s | 14, all dropped within about 6 s | 31.4 s | 69.0 s | 1.062 |
+
+So real daemons do get kept in this way, and the fix drops them. That the run of 75 s had such a member remains an inference: a plain cut left none this time, and no run had the trace without the fix.
+The simulated site is too small for `vanished` or `stillLosing` to apply, so the bug is older than both. The first may make it likelier, since members are probed sooner.
+
+Two things are left. Survivors that find a new leader late begin the group's 10 s of settling again, which is why it can take over 30 s to go on. And from reading `wanting` and `prudent`, a file of 16 pieces that has spent three
+can afford a fourth but may not risk it, and then does not fetch its unpaid pieces either. That would explain why one file of that run lacked nine pieces. It has no test.
 
 ## Gathering without the head of the line
 
