@@ -40,8 +40,11 @@ func (s *Store) Peek(key source.Key, p []byte, offset int64) error {
 	return nil
 }
 
-// Layer returns the piece hashes of an open file, or nil unless they have the given root. It does no I/O.
+// Layer returns the piece hashes of a small or open file, or nil unless they have the given root. It does no I/O.
 func (s *Store) Layer(key source.Key, root manifest.Hash) []manifest.Hash {
+	if key.Layout().Pieces() == 1 {
+		return []manifest.Hash{root}
+	}
 	s.mu.Lock()
 	f := s.open[key]
 	s.mu.Unlock()

@@ -46,3 +46,21 @@ func TestARetainedFileIsNotRemoved(t *testing.T) {
 	release()
 	check(t, s.Remove(sample.key))
 }
+
+// A job's endpoint needs it, and a small file that is stored already is held without being opened.
+func TestASmallFileHasItsLayerWhileItIsClosed(t *testing.T) {
+	sample, s := newSample(1000), openStore(t, vfstest.New(), "/store")
+	f := openFile(t, s, sample.key)
+	sealed, want := sample.finish(t, f), f.Layer()
+	check(t, f.Close())
+	if got := s.Layer(sample.key, sealed.Root); len(got) != 1 || got[0] != want[0] {
+		t.Errorf("its layer is %v, want %v", got, want)
+	}
+	excerpt, err := s.Excerpt(sample.key)
+	check(t, err)
+	defer excerpt.Close()
+	check(t, excerpt.Check(t.Context()))
+	if sealed.Root[0]++; excerpt.Vouches(sealed) {
+		t.Error("it vouches for another root")
+	}
+}
