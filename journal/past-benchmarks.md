@@ -410,3 +410,41 @@ These show correctness and memory. Each ran once on 0bad69e, without a baseline,
     pull adds 15, of which 9 is the same program counted again. Profiling was on, and two daemons were asked for a profile.
   - Seven attempts before that failed or were stopped, and only the first left a line of data. Four were on the lab's first volume,
     on XFS, which the first 140 GB run and the first two 500 MB runs also used. [The journal](more-copies-than-room.md) has them all.
+
+## The main rows at 412ce2d and 7bc26a8
+
+The lab then started its clock as soon as a site had formed, which could add 0.6 s to a small one. The columns are those of `benchmarks/runs.csv`.
+
+```csv
+batch,row,subject,commit,seed,ok,nodes,unfinished,wait_s,over_floor,over_pooled_floor,tail_s,origin_over_size,worst_file_over_size,hub_lookups,cpu_s_per_gib,coordinator_cpu_s,median_cpu_s,idle_mib,peak_mib,with_pull_mib,control_percent,sockets
+A,cold-60,baseline,1e4ae05,176908034,1,60,0,22.85,1.116,0,2.208,1,1,26,7.415,4.307,2.838,27,38,57,0.058,21
+A,line-rate,baseline,1e4ae05,92283335,1,10,0,23.512,1.369,0,6.065,1,1,13,5.652,15.068,17.672,24,55,77,0.007,20
+A,cold-60-freeze-fetchers,baseline,1e4ae05,811055782,1,60,0,23.252,1.135,0,2.177,1.003,1.003,26,7.129,4.073,2.566,26,36,57,0.058,20
+A,one-to-one,baseline,1e4ae05,399007718,1,2,0,7.491,4.207,0,0,0,0,2,5.677,14.206,3.717,34,66,89,0.007,20
+A,cold-60,kettle,412ce2d,861893765,1,60,0,21.074,1.029,0,0.46,1,1,26,6.007,4.342,2.885,30,38,60,0.103,24
+A,line-rate,kettle,412ce2d,939632643,1,10,0,17.888,1.041,0,0.539,1,1,12,4.6,16.372,18.718,28,81,103,0.015,19
+A,cold-60-freeze-fetchers,kettle,412ce2d,837352384,1,60,0,21.665,1.058,0,0.474,1.003,1.003,26,6.278,4.51,2.808,30,39,61,0.102,20
+A,one-to-one,kettle,412ce2d,329484095,1,2,0,2.313,1.44,0,0,0,0,2,3.211,3.665,3.665,44,85,106,0.059,28
+A,cold-60,baseline,1e4ae05,823053494,1,60,0,22.736,1.11,0,2.175,1,1,26,6.972,4.348,2.642,26,36,57,0.058,25
+A,line-rate,baseline,1e4ae05,141637156,1,10,0,23.323,1.358,0,6.096,1,1,11,5.721,15.231,18.18,24,50,73,0.007,25
+A,cold-60-freeze-fetchers,baseline,1e4ae05,941179547,1,60,0,23.253,1.135,0,2.126,1.003,1.003,27,7.028,4.299,2.572,26,36,56,0.058,25
+A,one-to-one,baseline,1e4ae05,833311796,1,2,0,7.321,3.391,0,0,0,0,2,5.245,3.672,3.672,35,61,83,0.007,22
+A,cold-60,kettle,412ce2d,615914396,1,60,0,21.024,1.027,0,0.446,1,1,27,5.843,4.505,2.738,31,40,62,0.105,23
+A,line-rate,kettle,412ce2d,86800821,1,10,0,18.081,1.052,0,0.599,1,1,11,4.505,15.638,17.637,28,96,119,0.014,23
+A,cold-60-freeze-fetchers,kettle,412ce2d,178024360,1,60,0,21.76,1.062,0,0.51,1.003,1.003,27,6.866,5.641,3.015,30,40,61,0.101,22
+A,one-to-one,kettle,412ce2d,892517101,1,2,0,2.422,1.391,0,0,0,0,2,3.524,9.987,4.063,49,81,104,0.059,23
+A,cold-60,baseline,1e4ae05,904991422,1,60,0,25.135,1.227,0,4.306,1,1,26,9.416,5.632,3.894,26,37,58,0.06,34
+A,line-rate,baseline,1e4ae05,996951974,1,10,0,24.618,1.433,0,7.287,1,1,12,7.386,23.289,23.937,24,85,107,0.008,24
+A,cold-60-freeze-fetchers,baseline,1e4ae05,736420856,1,60,0,23.926,1.168,0,2.345,1.003,1.003,26,10.679,6.073,4.218,26,37,56,0.06,23
+A,one-to-one,baseline,1e4ae05,485155053,1,2,0,8.074,4.75,0,0,0,0,2,6.305,15.864,4.299,34,64,87,0.007,19
+A,cold-60,kettle,412ce2d,883511607,1,60,0,21.082,1.029,0,0.506,1,1,26,6.341,5.353,3.014,31,40,61,0.105,19
+A,line-rate,kettle,412ce2d,469196434,1,10,0,18.144,1.056,0,0.559,1,1,11,4.662,16.217,18.008,28,90,112,0.014,23
+A,cold-60-freeze-fetchers,kettle,412ce2d,913806,1,60,0,21.716,1.06,0,0.483,1.003,1.003,26,6.325,4.735,2.847,31,39,61,0.1,23
+A,one-to-one,kettle,412ce2d,627446757,1,2,0,2.315,1.356,0,0,0,0,2,3.219,3.693,3.693,53,84,107,0.059,28
+B,site-1000,baseline,1e4ae05,39453863,1,1000,0,38.278,1.196,0,4.937,1,1,34,14.071,6.284,0.503,62,84,102,0.267,20
+B,site-1000,kettle,7bc26a8,752231743,1,1000,0,34.664,1.083,0,2.204,1,1,35,12.625,6.056,0.499,61,63,84,0.449,19
+B,site-1000,baseline,1e4ae05,89996185,1,1000,0,37.675,1.177,0,5.302,1,1,33,14.206,6.013,0.505,99,103,121,0.223,19
+B,site-1000,kettle,7bc26a8,148228202,1,1000,0,35.266,1.102,0,1.957,1,1,35,12.127,5.769,0.48,50,66,87,0.422,21
+B,site-1000,baseline,1e4ae05,796441564,1,1000,0,38.082,1.19,0,5.142,1,1,33,13.672,6.129,0.481,62,104,122,0.243,19
+B,site-1000,kettle,7bc26a8,69659223,1,1000,0,34.61,1.082,0,2.053,1,1,32,12.096,5.182,0.479,55,76,98,0.449,20
+```
