@@ -102,6 +102,14 @@ func (n *Node) Has(key source.Key) bool {
 	return record.Sealed
 }
 
+// Digest returns the SHA-256 of a file that is sealed on this node, or zero.
+func (n *Node) Digest(key source.Key) manifest.Hash {
+	if record, _ := n.openFiles.store.Record(key); record.Sealed {
+		return record.SHA256
+	}
+	return manifest.Hash{}
+}
+
 // Fetching reports whether any caller on this node is waiting for all of a file.
 func (n *Node) Fetching(key source.Key) bool {
 	var wanted bool

@@ -2,6 +2,8 @@ package hfproxy
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net"
 	"net/http"
@@ -69,6 +71,21 @@ func TestARangeThatNamesItsVersionIsServedAndFreesNoOther(t *testing.T) {
 	w.expect(w.do("GET "+branchURL, "Range: bytes=1000-", `If-Range: "`+sum+`"`), 206, content[1000:])
 	w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=1000-"), 206, content[1000:])
 	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
+}
+
+// "aria2c -c" asks for the whole file, hangs up, and asks the commit for the rest. Only the digest shows it a stale part.
+func TestAResponseStatesTheDigestOfTheWholeFile(t *testing.T) {
+	w := newWorld(t)
+	for _, path := range []string{shard, "config.json"} { // The hub lists no SHA-256 for the second.
+		content, _ := w.content(path)
+		sum := sha256.Sum256([]byte(content))
+		want := "SHA-256=" + base64.StdEncoding.EncodeToString(sum[:])
+		for _, header := range []string{"Accept: */*", "Range: bytes=5-"} {
+			if got := w.do("GET /org/model/resolve/main/"+path, header).Header.Get("Digest"); got != want {
+				t.Errorf("%s with %s: the digest is %q, and not %q", path, header, got, want)
+			}
+		}
+	}
 }
 
 func TestAResumeUnderAnotherTokenIsRefusedToo(t *testing.T) {

@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -41,6 +43,8 @@ type transfer struct {
 	entry   source.Entry
 	span    span
 	sent    int64
+	// digest is the SHA-256 of the whole file, or zero while that is unknown.
+	digest manifest.Hash
 	// doubted is set once the stored copy has failed a check.
 	doubted bool
 	// names are those that have lately led to the commit, if that is what the request asks for.
@@ -49,7 +53,11 @@ type transfer struct {
 }
 
 func (x *exchange) newTransfer(target source.Target, listing source.Listing, e source.Entry) *transfer {
-	return &transfer{exchange: x, target: target, listing: listing, entry: e, span: spanOf(x.r, etagOf(e), e.Key.Size)}
+	t := &transfer{exchange: x, target: target, listing: listing, entry: e, span: spanOf(x.r, etagOf(e), e.Key.Size)}
+	if e.Key.Kind == source.SHA256 {
+		t.digest = e.Key.Digest
+	}
+	return t
 }
 
 func (t *transfer) run() error {
@@ -152,6 +160,7 @@ func (t *transfer) fromStore(deadline <-chan time.Time) error {
 		return loan.err
 	}
 	t.saveNames()
+	t.digest = t.node.Digest(t.entry.Key)
 	err := t.send(loan.value)
 	if bad, ok := errors.AsType[*storage.BadPieceError](err); ok {
 		t.node.Doubt(t.entry.Key, bad.Piece)
@@ -208,6 +217,9 @@ func (t *transfer) begin() {
 	t.noteStart()
 	t.describe()
 	t.set("ETag", etagOf(t.entry))
+	if !t.digest.IsZero() { // RFC 3230. aria2c resumes with no validator, but checks the finished file against this.
+		t.set("Digest", "SHA-256="+base64.StdEncoding.EncodeToString(t.digest[:]))
+	}
 	t.set("Content-Type", "application/octet-stream")
 	t.set("Content-Length", strconv.FormatInt(t.span.end-t.span.start, 10))
 	status := http.StatusOK
