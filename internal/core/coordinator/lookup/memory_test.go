@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // use gives each member in turn a hub. The empty address stands for a member that has yet to name its hub.
@@ -121,6 +123,32 @@ func TestOnlyTheUsersOfAHubShareItsAnswers(t *testing.T) {
 	if w := s.Warnings(s.now); len(w) != 0 {
 		t.Errorf("after the odd member has left, the warnings are %q", w)
 	}
+}
+
+// falseCommit returns an error if an answer has the commit of a hub that is not the asker's.
+func falseCommit(a *wire.Answer) error {
+	if a.Listing != nil && a.Listing.Commit == "odd" {
+		return errors.New("a member was given the commit of another hub")
+	}
+	return nil
+}
+
+func TestAMemberWhoseHubsNameLeadsElsewhereAnswersForNobodyElse(t *testing.T) {
+	s := newSite()
+	s.use("http://hub", "http://hub", "http://hub", "http://hub")
+	s.ask(branch, 2, 0)
+	s.origin(branch, commit("odd", 1), nil)
+	knownissue.Expect(t, falseCommit(s.answer(0)))
+}
+
+func TestASiteWithAnotherHubDoesNotStandInForThisOne(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "hub")
+	s.outage(t)
+	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2})
+	s.remember(branch, commit("true", 1), nil, nil, nil)
+	s.passUntil(3*time.Second, func() bool { return false })
+	knownissue.Expect(t, falseCommit(s.answer(0)))
 }
 
 func TestAFileListIsHandedOnOnlyWhileTwoMembersConfirmIt(t *testing.T) {
