@@ -30,6 +30,9 @@ func (n *Node) CrowdWithLookups() { _ = n.loop.Call(n.listings.Crowd) }
 // Lookups returns how many lookups at the origin are under way.
 func (n *Node) Lookups() int { return n.busy().Lookups }
 
+// Compares reports whether a caller needs a file to be compared with its origin.
+func (n *Node) Compares() bool { return n.busy().Comparisons > 0 }
+
 // StallCatalog holds up the catalog's work until resume is called, which returns once that work is done.
 func (n *Node) StallCatalog() (resume func()) {
 	stalled := make(chan struct{})

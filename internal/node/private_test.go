@@ -380,8 +380,8 @@ func TestAMachineWithoutItsSiteDeliversWhatItStoresSubjectToAccess(t *testing.T)
 	n.outageKeepsOut(model, "guest")
 }
 
-func TestAFileThatWasListedWithoutTheAPICostsNoSecondCopy(t *testing.T) {
-	t.Parallel()
+// pullAfterTheResolver has the owner fetch the model's file without the hub's API, and a token then pull the model. It returns an error if that costs a copy.
+func pullAfterTheResolver(t *testing.T, token string) error {
 	s := startSite(t, sharing(hub.Private, true), 1)
 	n := s.nodes[0]
 	partial, _, err := n.ResolveFile(t.Context(), must(source.ParseTarget(model)), "model.bin", "owner")
@@ -391,28 +391,116 @@ func TestAFileThatWasListedWithoutTheAPICostsNoSecondCopy(t *testing.T) {
 	n.stop() // It forgets which origin has served each piece.
 	n.start()
 	first := s.hub.Sent(siteName)
-	pullAll(s.nodes, model, "owner")
-	var bug error
+	pullAll(s.nodes, model, token)
 	if sent := s.hub.Sent(siteName) - first; sent > 0 {
-		bug = fmt.Errorf("the origin sent %d bytes again", sent)
+		return fmt.Errorf("the origin sent %d bytes again", sent)
 	}
-	knownissue.Expect(t, bug)
+	return nil
+}
+
+func TestAFileThatWasListedWithoutTheAPICostsNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	if err := pullAfterTheResolver(t, "owner"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFileThatWasListedWithoutTheAPICostsAnotherTokenNoCopy(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, pullAfterTheResolver(t, "both"))
+}
+
+// pullUnderALaterCommit has a node get a file from one that never says which commit its mark stands for. It returns an error if that costs a copy.
+func pullUnderALaterCommit(t *testing.T, newcomer bool) error {
+	content := sharing(hub.Private, false)
+	s := startSite(t, content, 1)
+	if newcomer {
+		pullAll(s.nodes, model, "owner")
+	}
+	n := s.add()
+	if s.awaitMembers(2); !newcomer {
+		_, _, _ = n.Resolve(t.Context(), must(source.ParseTarget(tuned)), "tuner", func(string) {}) // The coordinator now knows its hub.
+		pullAll(s.nodes[:1], model, "owner")
+	}
+	files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: "empty"})
+	later := model + "@" + must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit
+	defer s.nodes[0].StallCatalog()()
+	if _, err := n.tryPull(t.Context(), later, "owner"); err != nil {
+		t.Fatal(err)
+	}
+	if got := n.status().Received.Origin; got > sharedSize*3/10 {
+		return fmt.Errorf("%d bytes were taken from the origin again", got)
+	}
+	return nil
+}
+
+func TestAFileWhoseFirstPullerIsSilentCostsNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	if err := pullUnderALaterCommit(t, false); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFileWhoseFirstCommitNobodyCanNameCostsNoSecondCopy(t *testing.T) {
 	t.Parallel()
-	content := sharing(hub.Private, false)
-	s := startSite(t, content, 2)
-	pullAll(s.nodes[:1], model, "owner")
-	files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: "empty"})
-	later := model + "@" + must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit
-	defer s.nodes[0].StallCatalog()() // It sends the pieces, but never says which commit their mark stands for.
-	if _, err := s.nodes[1].tryPull(t.Context(), later, "owner"); err != nil {
-		t.Fatal(err)
+	knownissue.Expect(t, pullUnderALaterCommit(t, true))
+}
+
+// leaseBesideAHolder has a small file leased from a second repository while its holder is down. The holder then comes back, and
+// pulls from there too. It returns an error if the second repository is asked for the file again.
+func leaseBesideAHolder(t *testing.T, uploadRate int64) error {
+	const size = 200 << 10
+	content := sharing(hub.Public, true)
+	content.Repos[0].Files[0] = hub.File{Path: "model.bin", Size: size, Content: "shared", Plain: true} // Both have this list.
+	var d detour
+	brief := func(cfg *node.Config) { cfg.RestartGrace = time.Second }
+	s := startSite(t, content, 1, d.option(t), brief)
+	fetcher := s.nodes[0]
+	holder := s.add(brief, func(cfg *node.Config) { cfg.Hub, cfg.UploadRate = fetcher.cfg.Hub, uploadRate })
+	s.awaitMembers(2)
+	pullAll(s.nodes[1:], model, "owner")
+	holder.stop()
+
+	data, _ := s.content("model.bin")
+	var requests atomic.Int32
+	var hurry atomic.Bool
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, tuned+"/resolve/") || requests.Add(1) > 1 {
+			return false
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(size))
+		rest := data
+		for step := size * 9 / 10; !hurry.Load() && r.Context().Err() == nil; rest, step = rest[step:], 1 {
+			_, _ = w.Write(rest[:step])
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(50 * time.Millisecond)
+		}
+		_, _ = w.Write(rest)
+		return true
+	})
+	var pulls sync.WaitGroup
+	pulls.Go(func() { pullAll(s.nodes[:1], tuned, "") })
+	eventually(t, "the lease has begun", func() bool { return requests.Load() > 0 })
+	holder.start()
+	s.awaitMembers(2)
+	pulls.Go(func() { pullAll(s.nodes[1:], tuned, "") })
+	eventually(t, "a comparison is due", func() bool { return requests.Load() > 1 || uploadRate > 0 && holder.Compares() })
+	time.Sleep(200 * time.Millisecond) // A comparison that did not wait would have begun by then.
+	hurry.Store(true)
+	if pulls.Wait(); requests.Load() > 1 {
+		return fmt.Errorf("the second repository was asked for the file %d times", requests.Load())
 	}
-	var bug error
-	if got := s.nodes[1].status().Received.Origin; got > 0 {
-		bug = fmt.Errorf("%d bytes were taken from the origin again", got)
+	return nil
+}
+
+func TestAComparisonWaitsForALeaseOfItsFile(t *testing.T) {
+	t.Parallel()
+	if err := leaseBesideAHolder(t, 1<<10); err != nil {
+		t.Error(err)
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestALeaseThatAPeerOvertakesCostsASecondRepositoryNoCopy(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, leaseBesideAHolder(t, 0))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/compare"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -66,6 +67,11 @@ func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.Compa
 	}
 	for _, replica := range c.replicas.candidates() {
 		route.Witnesses = append(route.Witnesses, replica.Addr)
+	}
+	route.Fetching = func() bool {
+		sealing := func(h *availability.Holding) bool { return h.Member.Addr != member && h.Held().All() }
+		f := c.tracker.File(query.Key)
+		return f != nil && (c.table.Fetching(f).Any() || slices.ContainsFunc(f.Tally().Wanters, sealing))
 	}
 	route.Help = func() bool {
 		helper, found := c.lookups.HelperFor(member)

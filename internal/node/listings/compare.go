@@ -59,8 +59,8 @@ type comparison struct {
 	served *bitset.BitSet
 	// public is set if a helper can ask for the file.
 	public bool
-	// spared, if set, is asked now and then whether the comparison can be done without.
-	spared func() bool
+	// spared, if set, is asked now and then whether the comparison can be done without. It takes so many doubtful answers for a no.
+	spared func(doubts int) bool
 	// waiting is told why it waits. If it is nil, the comparison neither waits long for the site nor for a failing origin.
 	waiting func(reason string)
 }
@@ -96,6 +96,8 @@ func (s *Service) compare(ctx context.Context, c comparison) error {
 		before := r.read.Count()
 		if err = r.takeTurn(ctx); errors.Is(err, errTurnOver) {
 			continue
+		} else if errors.Is(err, errSpared) {
+			return err
 		}
 		if r.read.Count() > before && !c.loc.Unranged && !r.unranged {
 			fruitless = 0
@@ -120,6 +122,7 @@ type reader struct {
 	about    wire.Compare
 	replies  chan *wire.CompareReply
 	unranged bool
+	hadTurn  bool
 	looked   time.Time // when spared last returned
 
 	mu sync.Mutex // guards what follows during a turn
@@ -171,7 +174,7 @@ func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
 	answered := time.Now()
 	for pause := minComparePoll; ; pause = min(2*pause, maxComparePoll) {
 		if r.spared != nil && age(r.looked) > spareAgain {
-			if r.spared() {
+			if r.spared(maxDoubts) {
 				return nil, errSpared
 			}
 			r.looked = time.Now()
@@ -243,6 +246,11 @@ func (r *reader) takeTurn(ctx context.Context) (err error) {
 
 // readShare reads as much as the turn allows. It returns errTurnOver unless that has settled the comparison.
 func (r *reader) readShare(ctx context.Context) error {
+	// A lease may have brought the file from this very origin since the member last looked.
+	first := !r.hadTurn && r.spared != nil && r.read.Count() == r.served.Count()
+	if r.hadTurn = true; first && r.spared(1) {
+		return errSpared
+	}
 	if r.got != nil {
 		err := r.readPieces(ctx, 0, len(r.got))
 		if err == nil && manifest.Root(r.loc.Key.Layout(), r.got) != r.root {

@@ -43,9 +43,13 @@ func (s *Service) ResolveFile(ctx context.Context, target source.Target, path, t
 	if listing.Private {
 		// The resolver does not say which repository has the name now. So its files are this credential's alone, or the heir
 		// of a name would be given those of the repository that had it before.
-		listing.Realm = source.RealmOf(fmt.Sprintf("credential %x", q.Credential))
+		listing.Realm = resolverRealm(q.Credential)
 	}
 	return s.applyAnswer(ctx, q, token, listing, false, err)
+}
+
+func resolverRealm(credential Credential) string {
+	return source.RealmOf(fmt.Sprintf("credential %x", credential))
 }
 
 // ErrOwnName is the answer to a request that would ask the hub about one of the fleet's own namespaces.

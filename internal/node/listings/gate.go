@@ -35,6 +35,8 @@ type gate struct {
 	throttles recent
 	// announced has when each pin was last heard of.
 	announced *ttlcache.Cache[access.Owner, time.Time]
+	// commits has those that anybody in the site has lately looked up, by the owner that each is if its origin gives no identifier.
+	commits *ttlcache.Cache[access.Owner, source.Target]
 }
 
 func openGate(cfg Config) (*gate, error) {
@@ -50,6 +52,7 @@ func openGate(cfg Config) (*gate, error) {
 		ledger: ledger, catalog: cfg.Catalog, store: cfg.Store, log: cfg.Log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
 		announced: ttlcache.New(ttlcache.WithCapacity[access.Owner, time.Time](maxAnnounced)),
+		commits:   ttlcache.New(ttlcache.WithCapacity[access.Owner, source.Target](maxCommits)),
 	}
 	cfg.Store.OnTwin, cfg.Store.OnNew, cfg.Store.OnGone = g.markTwin, ledger.MarkNew, ledger.Unmark
 	return g, nil

@@ -275,6 +275,7 @@ func (r *resolver) keepRead(q wire.Question, listing *source.Listing, sum manife
 
 // correct updates or drops the remembered listings that disagree with what the hub has just said.
 func (r *resolver) correct(c *wire.Correction) {
+	r.gate.noteCommit(c.Target.Repo, c.Commit)
 	r.read = slices.DeleteFunc(r.read, func(read readListing) bool {
 		return read.listing.Repo == c.Target.Repo && (read.listing.Commit != c.Commit || read.sum != c.Sum)
 	})

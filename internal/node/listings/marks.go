@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -124,9 +126,26 @@ func (g *gate) ownership(q wire.Question) *wire.Ownership {
 		if named || len(found.Sources) == wire.MaxOwners {
 			continue
 		}
-		if commit, known := g.catalog.CommitOf(owner, q.Key); known {
+		if commit, known := g.commitOf(owner, q.Key); known {
 			found.Sources = append(found.Sources, wire.FileSource{Owner: owner, Commit: commit, Whole: g.owns(owner, q.Key)})
 		}
 	}
 	return found
+}
+
+// maxCommits bounds the commits that a node remembers without their listings.
+const maxCommits = 1 << 12
+
+// noteCommit remembers a commit that the site has looked up. A mark is only a hash, and those who pull the commit may be away when it has to be named.
+func (g *gate) noteCommit(repo, commit string) {
+	l := source.Listing{Repo: repo, Commit: commit}
+	g.commits.Set(l.PrivateOwner(), l.Target(), ttlcache.NoTTL)
+}
+
+// commitOf returns a commit by which the origin can be asked whether a caller may read an owner's file.
+func (g *gate) commitOf(owner access.Owner, key source.Key) (source.Target, bool) {
+	if noted := g.commits.Get(owner); noted != nil {
+		return noted.Value(), true
+	}
+	return g.catalog.CommitOf(owner, key)
 }

@@ -79,12 +79,12 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		return owned, err
 	}
 	// Silence is no word that the file is foreign, and taking it so would cost a whole copy.
-	spared := func() bool {
-		for doubts := 0; doubts < maxDoubts; {
+	spared := func(doubts int) bool {
+		for doubts > 0 {
 			if found = p.find(ctx, f.Location.Key); found != doubtful && found != unanswered {
 				break
 			} else if found == doubtful {
-				doubts++
+				doubts--
 			}
 			waiting("the file is private elsewhere, and not all who may know whether this caller can have it have answered")
 			if loop.Sleep(ctx, progressPause) != nil {
@@ -93,7 +93,7 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		}
 		return found == owned || found == borrowed
 	}
-	if spared() || ctx.Err() != nil {
+	if spared(maxDoubts) || ctx.Err() != nil {
 		return found, ctx.Err()
 	}
 	served := p.served(from)
@@ -201,9 +201,11 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 			options = append(options, []access.Owner{s.Owner})
 		}
 	}
+	// What the resolver has listed for this credential under this name is that credential's alone.
+	resolved := source.Listing{Repo: p.listing.Repo, Realm: resolverRealm(p.question.Credential)}.Owner()
 	unread := func(owner access.Owner) bool {
 		l := p.lenders[owner]
-		return owner != p.source && (!l.files[key] || age(l.asked) > AccessLife)
+		return owner != p.source && owner != resolved && (!l.files[key] || age(l.asked) > AccessLife)
 	}
 	other := func(owner access.Owner) bool { return !p.isOwn(owner) }
 	for _, owners := range options {

@@ -170,9 +170,15 @@ func (s *Service) Crowd() { s.resolver.lookups += maxOvertaken }
 type Work struct {
 	// Questions wait for the coordinator, Lookups for the origin, and Saves for the catalog.
 	Questions, Lookups, Saves int
+	// Comparisons have yet to be settled.
+	Comparisons int
 }
 
 // Busy returns what is under way. It runs on the loop.
 func (s *Service) Busy() Work {
-	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots)}
+	work := Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots)}
+	for range s.comparisons.Range {
+		work.Comparisons++
+	}
+	return work
 }

@@ -27,6 +27,8 @@ const (
 	turnLength = 5 * time.Second
 	// witnessPatience is how long a witness may hold up a turn. A coordinator that is cut off learns that sooner.
 	witnessPatience = 3 * time.Second
+	// fetchPatience is how long a lease of the same file may hold up the first turn.
+	fetchPatience = 5 * time.Second
 	// differenceLife is how long it is taken for settled that an origin serves other bytes.
 	differenceLife = 30 * time.Second
 	// maxEntries bounds what members can make the coordinator remember.
@@ -46,7 +48,7 @@ type subject struct {
 type entry struct {
 	subject
 	progress wire.CompareProgress
-	// heard is when the present turn began, or its reader last reported.
+	// heard is when the present turn began, or its reader last reported. Before the first, it is when that could have begun.
 	heard time.Time
 	// different is until when the origin is taken to serve other bytes.
 	different time.Time
@@ -71,6 +73,8 @@ type Route struct {
 	Blocked bool
 	// CutOff is set if the sender is thought to have no way to the hub.
 	CutOff bool
+	// Fetching reports whether another member is taking the file from an origin, or is about to seal it. That origin may be this one.
+	Fetching func() bool
 	// Help passes the message to a helper, and reports whether there is one.
 	Help func() bool
 	// Witnesses are the coordinator's own node and its replicas, and Send reaches them.
@@ -137,7 +141,12 @@ func (e *entry) ask(now time.Time, m *wire.Compare, route Route, hasTurn bool) w
 	case now.Before(e.different):
 		return wire.CompareDifferent
 	case hasTurn:
+	case route.Blocked && e.progress.Begun == 0: // Leases are held up too, so the wait for them begins afterwards.
+		e.heard = now
+		return wire.CompareWaiting
 	case route.Blocked, e.awaitsReader(now, route), !e.witnessed(now, route): // A new coordinator first hears what they know.
+		return wire.CompareWaiting
+	case e.progress.Begun == 0 && now.Sub(e.heard) < fetchPatience && route.Fetching():
 		return wire.CompareWaiting
 	default:
 		e.beginTurn(m)

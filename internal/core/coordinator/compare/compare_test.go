@@ -22,12 +22,13 @@ type site struct {
 	witnessed wire.CompareProgress
 	unheard   []*wire.Compare // by the witness
 	deaf      bool
+	fetching  bool
 	members   map[uint64]wire.CompareProgress
 }
 
 func newSite(t *testing.T, pieces int) *site {
 	s := &site{T: t, key: wiretest.Key(1, pieces), now: time.Unix(1e9, 0), members: map[uint64]wire.CompareProgress{}}
-	s.route = Route{Witnesses: []wire.Addr{{}}, DeadAfter: deadAfter}
+	s.route = Route{Witnesses: []wire.Addr{{}}, DeadAfter: deadAfter, Fetching: func() bool { return s.fetching }}
 	s.route.Send = func(_ wire.Addr, m wire.Message) { s.unheard = append(s.unheard, m.(*wire.Compare)) }
 	return s
 }
@@ -70,6 +71,18 @@ func (s *site) reads(id, pieces uint64, ends bool) {
 }
 
 func (s *site) pass(d time.Duration) { s.now = s.now.Add(d) }
+
+func TestALeaseHoldsUpTheFirstTurnForAWhile(t *testing.T) {
+	s := newSite(t, 16)
+	s.fetching, s.route.Blocked = true, true
+	s.wants(1, wire.CompareWaiting)
+	s.pass(fetchPatience)
+	s.wants(1, wire.CompareWaiting)
+	s.route.Blocked = false
+	s.wants(1, wire.CompareWaiting)
+	s.pass(fetchPatience)
+	s.wants(1, wire.CompareReading)
+}
 
 func TestOneMemberReadsForAll(t *testing.T) {
 	s := newSite(t, 16)
