@@ -51,8 +51,8 @@ type Config struct {
 	Paused     *wire.ReplicateBudget
 	// Kept, if set, is given the answer to each Surplus that was sent.
 	Kept func(*wire.Keep)
-	// Found, if set, is given the answer to each FindHolders.
-	Found func(*wire.Holders)
+	// Found, if set, is given the answer to each FindHolders and Crossing.
+	Found func(wire.Message)
 	// Checkpointed, if set, is given the ID of each call of Node.Checkpoint that the coordinator has answered.
 	Checkpointed func(id uint64)
 	// Compared, if set, is given each CompareReply, and each Compare that this node is to make for another. It must not call back.
@@ -336,7 +336,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.requestInventory(msg)
 	case *wire.Notice:
 		n.notice(msg)
-	case *wire.Holders:
+	case *wire.Holders, *wire.CrossingReply:
 		if n.cfg.Found != nil {
 			n.cfg.Found(msg)
 		}

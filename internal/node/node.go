@@ -338,7 +338,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Found,
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}

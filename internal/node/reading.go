@@ -15,14 +15,22 @@ import (
 
 func newRanges(n *Node) *ranges.Service {
 	return ranges.New(n.loop.Context(), ranges.Config{
-		Self: n.cfg.Listen, Site: n.cfg.Site, Store: n.openFiles.store, Owns: n.listings.Owns,
-		Dial: func(holder wire.Addr) wire.Link { return n.transport.Dial(holder, n.cfg.Site, wire.ForRanges) },
-		Ask:  func(m *wire.FindHolders) { n.loop.Post(func() { n.core.Send(m) }) },
+		Self: n.cfg.Listen, Store: n.openFiles.store, Owns: n.listings.Owns,
+		Dial: func(holder wire.Addr, site string) wire.Link {
+			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
+		},
+		Ask: func(m wire.Message) { n.loop.Post(func() { n.core.Send(m) }) },
 		Verify: func(ctx context.Context, key source.Key) {
 			n.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
 			_, _ = collectorHost{n}.Verify(ctx, key) // The next reader complains again.
 		},
-		Counted: func(bytes int64) { n.loop.Post(func() { n.counters.received.Site += bytes }) },
+		Counted: func(bytes int64, remote bool) {
+			count := &n.counters.received.Site
+			if remote {
+				count = &n.counters.received.Remote
+			}
+			n.loop.Post(func() { *count += bytes })
+		},
 	})
 }
 

@@ -56,6 +56,7 @@ var frames = [...]Message{
 	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{}, 83: Checkpoint{},
 
 	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: DemandReply{},
+	197: Crossing{}, 198: CrossingReply{},
 
 	170: Compare{}, 171: CompareReply{},
 

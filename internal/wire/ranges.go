@@ -1,13 +1,17 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// FindHolders asks the coordinator which members have all of a file. Holders answers it.
+// FindHolders asks a coordinator which machines have all of a file. Holders answers it.
 type FindHolders struct {
 	Key source.Key `cbor:"1,keyasint"`
+	// NoOrigin is set if only peers can supply the file.
+	NoOrigin bool `cbor:"2,keyasint,omitzero"`
 }
 
 func (FindHolders) limit() int { return SmallMessage }
@@ -20,11 +24,43 @@ type Holders struct {
 	Addrs []Addr     `cbor:"2,keyasint,omitempty"`
 	// Unsure is set if a member that is silent, or has yet to report, may have it too.
 	Unsure bool `cbor:"3,keyasint,omitzero"`
+	// Site is set if they are in another site than the receiver. Whatever is read from them then needs a Crossing.
+	Site string `cbor:"4,keyasint,omitzero"`
 }
 
 func (Holders) limit() int { return SmallMessage }
 
-func (m Holders) valid() bool { return len(m.Addrs) <= MaxHolders && all(m.Addrs, validAddr) }
+func (m Holders) valid() bool {
+	return len(m.Addrs) <= MaxHolders && all(m.Addrs, validAddr) && short(m.Site)
+}
+
+// MaxCrossing bounds Crossing.Bytes.
+const MaxCrossing = 2 << 20
+
+// Crossing asks the coordinator for leave to read some bytes of a file from another site. CrossingReply answers it.
+type Crossing struct {
+	ID    uint32     `cbor:"1,keyasint"`
+	Key   source.Key `cbor:"2,keyasint"`
+	Site  string     `cbor:"3,keyasint"`
+	Bytes int64      `cbor:"4,keyasint"`
+}
+
+func (Crossing) limit() int { return SmallMessage }
+
+func (m Crossing) valid() bool {
+	return m.Key.Valid() && short(m.Site) && m.Bytes >= 0 && m.Bytes <= MaxCrossing
+}
+
+// CrossingReply gives that leave.
+type CrossingReply struct {
+	ID uint32 `cbor:"1,keyasint"`
+	// Wait is how long it takes until the rate between the sites allows for the bytes.
+	Wait time.Duration `cbor:"2,keyasint,omitzero"`
+	// Crowded is set once the site's ranges have cost more than the file would.
+	Crowded bool `cbor:"3,keyasint,omitzero"`
+}
+
+func (CrossingReply) limit() int { return SmallMessage }
 
 // The rest travel on ForRanges links, beside Request, Piece and Complaint. A Refuse can answer any of the questions.
 

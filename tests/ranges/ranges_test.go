@@ -83,6 +83,22 @@ func TestACrowdOfReadersUsesTheSwarm(t *testing.T) {
 	s.expectOneCopyFromTheHub()
 }
 
+func TestThreeReadersOfOnePartMoveLittleElse(t *testing.T) {
+	s := newSite(t, 1)
+	s.Nodes[0].Restart("--upload-rate", "16MiB") // so that the readers overlap
+	clients := []client{s.newClient(), s.newClient(), s.newClient()}
+	var readers sync.WaitGroup
+	for _, c := range clients {
+		readers.Go(func() { c.readInSteps(5*mib, 9*mib, mib) })
+	}
+	readers.Wait()
+	for _, c := range clients {
+		if got := c.received(); got != 4*mib {
+			t.Errorf("a part of 4 MiB moved %d bytes", got)
+		}
+	}
+}
+
 func TestAHeaderDoesNotWaitForAPullOfItsFile(t *testing.T) {
 	s := newSite(t, 1)
 	c := s.newClient("--download-rate", "1MiB")

@@ -110,10 +110,12 @@ func (c client) readInSteps(start, end, step int) {
 }
 
 // received returns the bytes that have come to the client's node.
-func (c client) received() int {
+func (c client) received() int { return int(c.counts().Total()) }
+
+func (c client) counts() status.Bytes {
 	var node status.Node
 	c.Must(json.Unmarshal([]byte(c.node.Status()), &node))
-	return int(node.Received.Total())
+	return node.Received
 }
 
 // stored returns the path of a node's sealed copy, or "".

@@ -83,6 +83,7 @@ type Coordinator struct {
 	mesh        mesh
 	prover      prover
 	finder      holderFinder
+	distant     distantFiles
 	lookups     *lookup.Broker
 	comparisons compare.Table
 	downloads   []download
@@ -200,7 +201,9 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Lookup:
 		c.lookups.Ask(now, from.Addr, m)
 	case *wire.FindHolders:
-		link.Send(c.finder.answer(now, c.tracker, from.Addr, m.Key))
+		c.findHolders(from.Addr, m)
+	case *wire.Crossing:
+		c.cross(from.Addr, m)
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.Checkpoint:

@@ -31,7 +31,7 @@ type holders struct {
 
 // answer names holders in the asker's rack, or else any. A member is given the same ones for each file that they all have,
 // so that a few links serve a whole release.
-func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, asker wire.Addr, key source.Key) *wire.Holders {
+func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, rack string, rank uint64, key source.Key) *wire.Holders {
 	if now.Sub(f.since) > holdersLife {
 		f.since, f.found = now, map[source.Key]*holders{}
 	}
@@ -40,14 +40,13 @@ func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, aske
 		found = findHolders(now, tracker, key)
 		f.found[key] = found
 	}
-	member := tracker.Member(asker)
-	choice := found.byRack[member.Rack]
+	choice := found.byRack[rack]
 	if len(choice) == 0 {
 		choice = found.all
 	}
 	answer := &wire.Holders{Key: key, Unsure: found.unsure}
 	for i := range uint64(min(len(choice), holdersNamed)) {
-		answer.Addrs = append(answer.Addrs, choice[(member.Rank+i)%uint64(len(choice))])
+		answer.Addrs = append(answer.Addrs, choice[(rank+i)%uint64(len(choice))])
 	}
 	return answer
 }

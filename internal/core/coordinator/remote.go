@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -30,6 +31,10 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary,
 		*wire.MachineQuery, *wire.MachineList, *wire.Command, *wire.CommandResult:
 		c.board.Receive(now, link, m)
+	case *wire.FindHolders:
+		link.Send(c.finder.answer(now, c.tracker, "", membership.Rank(link.Peer()), m.Key))
+	case *wire.Holders:
+		c.foundElsewhere(link.Site(), m)
 	case *wire.CoordinatorInfo:
 		if polled != nil {
 			polled.Redirect(now, m)

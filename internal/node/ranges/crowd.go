@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,9 +13,12 @@ import (
 )
 
 const (
-	// crowdSize is how many machines that read the same pieces at once are a crowd. Two cost their holder at most two
+	// crowdSize is how many machines of a crowd read the same pieces at once. Two cost their holder at most two
 	// copies, and often much less than the one that the swarm would take.
 	crowdSize = 3
+	// fewReaders are a crowd only once they have together asked for more than the file. More are one at once, since the
+	// swarm begins from nothing, and waiting for that proof would double their time.
+	fewReaders = 5
 	// readingPause is how long a machine may ask for nothing, and still count as reading.
 	readingPause = 250 * time.Millisecond
 	// crowdLife is how long a holder remembers the readers of a file that nobody reads, and maxCrowds for how many files.
@@ -26,10 +30,12 @@ const (
 type crowd struct {
 	mu    sync.Mutex
 	heard map[wire.Link]time.Time
-	// readers has those that have asked for each piece. It stays as it is once they are a crowd.
+	// readers has those that have asked for each piece. It stays as it is once they are fewReaders.
 	readers map[int][]wire.Link
-	// shared counts the bytes of the pieces that have a crowd.
-	shared int64
+	// shared counts the bytes of the pieces that have a crowd, and asked those of each reader's pieces.
+	shared, asked int64
+	// many is set once more than fewReaders have been reading at the same time.
+	many bool
 }
 
 // crowds has the crowd of each file that is being read.
@@ -48,16 +54,19 @@ func (all crowds) add(reader wire.Link, m *wire.Demand) (crowded bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.heard[reader] = time.Now()
-	outdated := func(l wire.Link) bool { return l == reader || l.Queued() == 0 && time.Since(c.heard[l]) > readingPause }
+	maps.DeleteFunc(c.heard, func(l wire.Link, at time.Time) bool { return time.Since(at) > readingPause && l.Queued() == 0 })
+	gone := func(l wire.Link) bool { return c.heard[l].IsZero() }
 	for piece := m.First; piece <= m.Last; piece++ {
-		if len(c.readers[piece]) == crowdSize {
+		if len(c.readers[piece]) == fewReaders || slices.Contains(c.readers[piece], reader) {
 			continue
 		}
-		if c.readers[piece] = append(slices.DeleteFunc(c.readers[piece], outdated), reader); len(c.readers[piece]) == crowdSize {
+		c.asked += m.Key.Layout().Length(piece)
+		if c.readers[piece] = append(slices.DeleteFunc(c.readers[piece], gone), reader); len(c.readers[piece]) == crowdSize {
 			c.shared += m.Key.Layout().Length(piece)
 		}
 	}
-	return c.shared > crowdGlance(m.Key.Size)
+	c.many = c.many || len(c.heard) > fewReaders
+	return c.shared > crowdGlance(m.Key.Size) && (c.many || c.asked > m.Key.Size)
 }
 
 // hear notes that a machine is still reading a file.

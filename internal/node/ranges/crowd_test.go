@@ -1,12 +1,14 @@
 package ranges
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 type idleLink struct{ wire.Link }
@@ -19,11 +21,13 @@ func TestOnlyMachinesThatReadTheSamePiecesAtOnceAreACrowd(t *testing.T) {
 		gap     time.Duration
 		crowded bool
 	}{
-		"four stages":             {[]int{0, 100, 200, 300}, 0, false},
-		"two replicas":            {[]int{0, 100, 0, 100}, 0, false},
-		"three replicas":          {[]int{0, 100, 0, 100, 0}, 0, true},
-		"three in turn":           {[]int{0, 0, 0}, time.Second, false},
-		"three that barely touch": {[]int{0, 19, 19}, 0, false},
+		"four stages":                  {[]int{0, 100, 200, 300}, 0, false},
+		"two replicas":                 {[]int{0, 100, 0, 100}, 0, false},
+		"three of a small part":        {[]int{0, 0, 0}, 0, false},
+		"three replicas of two stages": {[]int{0, 100, 0, 100, 0, 100}, 0, true},
+		"two replicas of three stages": {[]int{0, 100, 200, 0, 100, 200}, 0, false},
+		"six in turn":                  {[]int{0, 0, 0, 0, 0, 0}, time.Second, false},
+		"six that barely touch":        {[]int{0, 19, 19, 100, 200, 300}, 0, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			all, crowded := newCrowds(), false
@@ -38,4 +42,31 @@ func TestOnlyMachinesThatReadTheSamePiecesAtOnceAreACrowd(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFewMachinesAreACrowdOnceTheyHaveAskedForMoreThanTheFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all, key, links := newCrowds(), source.Key{Size: 1 << 30}, []*idleLink{{}, {}, {}, {}}
+		pieces := key.Layout().Pieces()
+		for piece := range pieces {
+			for _, link := range links {
+				if crowded := all.add(link, &wire.Demand{Key: key, First: piece, Last: piece}); crowded != (piece >= pieces/4) {
+					t.Fatalf("at piece %d of %d, four machines are a crowd: %t", piece, pieces, crowded)
+				}
+			}
+		}
+	})
+}
+
+func TestManyReadersOfASmallPartNeedOnlyThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := newCrowds()
+		var bug error
+		for range 6 {
+			if all.add(&idleLink{}, &wire.Demand{Key: source.Key{Size: 1 << 30}, Last: 19}) {
+				bug = errors.New("they were told to fetch the whole file")
+			}
+		}
+		knownissue.Expect(t, bug)
+	})
 }

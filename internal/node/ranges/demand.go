@@ -12,8 +12,9 @@ import (
 // better fetched whole if
 //
 //   - it is on its way already;
-//   - they are downloading it in equal chunks from its start, or reading it for a second time; or
-//   - three machines are reading the same pieces from one holder (crowd.go).
+//   - they are downloading it in equal chunks from its start, or reading it for a second time;
+//   - a crowd is reading the same pieces from one holder (crowd.go); or
+//   - the site's ranges from other sites have cost more than the file.
 //
 // journal/ranges-from-holders.md has the alternatives.
 
@@ -59,9 +60,9 @@ func (f *File) Admit(ctx context.Context, start, end int64, fetching bool) bool 
 // crowded tells a holder of a range, and returns its verdict. Each reader tells only its first holder, so the more
 // holders there are, the fewer readers each counts.
 func (f *File) crowded(ctx context.Context, start, end int64) bool {
-	if holders, _ := f.usable(nil); len(holders) > 0 && !f.inCrowd.Load() {
+	if holders := f.usable(nil); len(holders.Addrs) > 0 && !f.inCrowd.Load() {
 		length := f.key.Layout().PieceLength
-		r := f.service.call(ctx, f.service.choose(holders[:1]), firstPatience, func(id uint32) wire.Message {
+		r := f.service.call(ctx, f.service.choose(holders.Addrs[:1], holders.Site), firstPatience, func(id uint32) wire.Message {
 			return &wire.Demand{ID: id, Key: f.key, First: int(start / length), Last: int((end - 1) / length)}
 		})
 		f.inCrowd.CompareAndSwap(false, r.crowded)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -26,7 +28,7 @@ const (
 
 var (
 	// ErrNoHolder means that no member can supply the file to this caller. A fetch of the whole file may still succeed.
-	ErrNoHolder = errors.New("no other machine of this site can supply the file")
+	ErrNoHolder = errors.New("no other machine can supply the file")
 	// ErrHolderAway is an ErrNoHolder that may pass.
 	ErrHolderAway = fmt.Errorf("%w now", ErrNoHolder)
 
@@ -37,9 +39,11 @@ var (
 type File struct {
 	service *Service
 	key     source.Key
+	search  wire.FindHolders
 	layer   []manifest.Hash
 	demand  demand
 	inCrowd atomic.Bool
+	leave   leave
 
 	mu      sync.Mutex // guards what follows
 	holders wire.Holders
@@ -51,14 +55,15 @@ type File struct {
 // Anyone can list a digest, so a holder must know that the listing's readers may have the file. The exception is a file with no
 // origin, which is listed with its root by whoever had all its bytes.
 func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Entry) (*File, error) {
-	f := &File{service: s, key: e.Key}
+	f := &File{service: s, key: e.Key, search: wire.FindHolders{Key: e.Key, NoOrigin: !listing.Locate(e).HasOrigin()}}
+	f.leave.turn = semaphore.NewWeighted(1)
 	if err := f.refresh(ctx); err != nil {
 		return nil, err
 	}
 	rooted, owner := !e.Root.IsZero(), listing.Owner()
-	known := rooted && !listing.Locate(e).HasOrigin() && !listing.Nested()
+	known := rooted && f.search.NoOrigin && !listing.Nested()
 	q := func(id uint32) wire.Message { return &wire.LayerRequest{ID: id, Key: e.Key, Owner: owner} }
-	r, err := f.ask(ctx, q, func(_ *peer, r reply) error {
+	r, err := f.ask(ctx, q, 0, func(_ *peer, r reply) error {
 		switch layout := e.Key.Layout(); {
 		case len(r.hashes) != layout.Pieces() || rooted && manifest.Root(layout, r.hashes) != e.Root:
 			return errWrong
@@ -75,8 +80,8 @@ func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Ent
 	return f, nil
 }
 
-// ask puts a question to one holder after another, until check accepts a reply.
-func (f *File) ask(ctx context.Context, q question, check func(*peer, reply) error) (reply, error) {
+// ask puts a question to one holder after another, until check accepts a reply. Bytes is how much of the file that carries.
+func (f *File) ask(ctx context.Context, q question, bytes int64, check func(*peer, reply) error) (reply, error) {
 	var useless []wire.Addr
 	why := errors.New("not all machines have said what they hold")
 	for round := range rounds {
@@ -85,12 +90,16 @@ func (f *File) ask(ctx context.Context, q question, check func(*peer, reply) err
 				return reply{}, ctx.Err()
 			}
 		}
-		left, unsure := f.usable(useless)
-		if len(left) == 0 && !unsure && (round > 0 || f.layer == nil) {
+		holders := f.usable(useless)
+		left := holders.Addrs
+		if len(left) == 0 && !holders.Unsure && (round > 0 || f.layer == nil) {
 			return reply{}, ErrNoHolder
 		}
 		for len(left) > 0 {
-			p := f.service.choose(left)
+			if err := f.awaitLeave(ctx, holders.Site, bytes); err != nil {
+				return reply{}, err
+			}
+			p := f.service.choose(left, holders.Site)
 			r := f.service.call(ctx, p, firstPatience<<round, q)
 			if r.err == nil {
 				r.err = check(p, r)
@@ -119,28 +128,30 @@ func without(addrs []wire.Addr, unwanted ...wire.Addr) []wire.Addr {
 	return slices.DeleteFunc(slices.Clone(addrs), func(a wire.Addr) bool { return slices.Contains(unwanted, a) })
 }
 
-// usable returns the holders that are worth asking, and whether there may be others. It has an old list renewed in the
+// usable returns the holders that are worth asking. It has an old list renewed in the
 // background, since there may be more holders by now, or nearer ones.
-func (f *File) usable(useless []wire.Addr) (_ []wire.Addr, unsure bool) {
+func (f *File) usable(useless []wire.Addr) wire.Holders {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.found) > holdersLife {
 		f.found = time.Now()
 		f.service.work(func() { _ = f.refresh(f.service.ctx) })
 	}
-	return without(f.holders.Addrs, useless...), f.holders.Unsure
+	holders := f.holders
+	holders.Addrs = without(holders.Addrs, useless...)
+	return holders
 }
 
 // refresh asks for the holders again. Those that work are kept while the coordinator knows of none.
 func (f *File) refresh(ctx context.Context) error {
-	answer, err := f.service.find(ctx, f.key)
+	answer, err := f.service.find(ctx, f.search)
 	if err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(answer.Addrs) == 0 {
-		answer.Addrs = f.holders.Addrs
+		answer.Addrs, answer.Site = f.holders.Addrs, f.holders.Site
 	}
 	f.holders, f.found = answer, time.Now()
 	return nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -22,16 +21,16 @@ type search struct {
 }
 
 // find asks the coordinator for the holders of a file. If it does not answer, the result is unsure.
-func (s *Service) find(ctx context.Context, key source.Key) (wire.Holders, error) {
+func (s *Service) find(ctx context.Context, q wire.FindHolders) (wire.Holders, error) {
 	s.mu.Lock()
-	open, shared := s.searches[key]
+	open, shared := s.searches[q.Key]
 	if !shared {
 		open = &search{done: make(chan struct{})}
-		s.searches[key] = open
+		s.searches[q.Key] = open
 	}
 	s.mu.Unlock()
-	if !shared && !s.work(func() { s.repeat(key, open) }) {
-		s.Found(&wire.Holders{Key: key, Unsure: true})
+	if !shared && !s.work(func() { s.repeat(q, open) }) {
+		s.found(&wire.Holders{Key: q.Key, Unsure: true})
 	}
 	select {
 	case <-open.done:
@@ -42,24 +41,24 @@ func (s *Service) find(ctx context.Context, key source.Key) (wire.Holders, error
 }
 
 // repeat asks until a search is done.
-func (s *Service) repeat(key source.Key, open *search) {
+func (s *Service) repeat(q wire.FindHolders, open *search) {
 	ctx, cancel := context.WithTimeout(s.ctx, searchPatience)
 	defer cancel()
 	for {
-		s.cfg.Ask(&wire.FindHolders{Key: key})
+		s.cfg.Ask(&q)
 		select {
 		case <-open.done:
 			return
 		case <-ctx.Done():
-			s.Found(&wire.Holders{Key: key, Unsure: true})
+			s.found(&wire.Holders{Key: q.Key, Unsure: true})
 			return
 		case <-time.After(searchPause):
 		}
 	}
 }
 
-// Found takes the coordinator's answer. It does not block.
-func (s *Service) Found(answer *wire.Holders) {
+// found ends a search.
+func (s *Service) found(answer *wire.Holders) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if open := s.searches[answer.Key]; open != nil {

@@ -31,6 +31,7 @@ var (
 // peer is a holder, as its readers on this node know it.
 type peer struct {
 	addr wire.Addr
+	site string // as in wire.Holders
 	// turns has an element for each of calls.
 	turns chan struct{}
 
@@ -56,7 +57,7 @@ type reply struct {
 type question func(id uint32) wire.Message
 
 // choose returns the one of some holders that should answer soonest. The caller must pass it to call.
-func (s *Service) choose(holders []wire.Addr) *peer {
+func (s *Service) choose(holders []wire.Addr, site string) *peer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	wait := func(addr wire.Addr) time.Duration {
@@ -67,7 +68,7 @@ func (s *Service) choose(holders []wire.Addr) *peer {
 	}
 	addr := slices.MinFunc(holders, func(a, b wire.Addr) int { return cmp.Compare(wait(a), wait(b)) })
 	if s.peers[addr] == nil {
-		s.peers[addr] = &peer{addr: addr, turns: make(chan struct{}, maxCalls), calls: map[uint32]chan<- reply{}, pace: usualPace}
+		s.peers[addr] = &peer{addr: addr, site: site, turns: make(chan struct{}, maxCalls), calls: map[uint32]chan<- reply{}, pace: usualPace}
 	}
 	p := s.peers[addr]
 	if p.users++; p.users == 1 {
@@ -128,7 +129,7 @@ func (s *Service) send(p *peer, q question, replies chan<- reply) (id uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p.link == nil {
-		p.link = s.cfg.Dial(p.addr)
+		p.link = s.cfg.Dial(p.addr, p.site)
 	}
 	s.lastID++
 	p.calls[s.lastID] = replies

@@ -3,7 +3,7 @@
 // A reader asks the coordinator for some holders (holders.go), and one of those for the file's piece hashes (file.go). For
 // each piece that it touches it gets the hashes of the blocks, which must add up to the piece's. It can then ask for just
 // the blocks that it needs, and check each (read.go). That happens on links of their own (peer.go), so it never waits
-// for the swarm's upload slots. serve.go is the holder's side.
+// for the swarm's upload slots. serve.go is the holder's side. Bytes from another site need the coordinator's leave (crossing.go).
 //
 // Readers pass nothing on to each other, so demand.go says when the whole file should be fetched through the swarm instead.
 package ranges
@@ -27,18 +27,17 @@ const idleLife = 30 * time.Second
 // Config connects a service to its node.
 type Config struct {
 	Self  wire.Addr
-	Site  string
 	Store *storage.Store
-	// Dial opens a link to a member.
-	Dial func(wire.Addr) wire.Link
+	// Dial opens a link to a machine. The site is empty for this one.
+	Dial func(holder wire.Addr, site string) wire.Link
 	// Ask sends a question to the coordinator, if there is one. It must not block.
-	Ask func(*wire.FindHolders)
+	Ask func(wire.Message)
 	// Owns reports whether the readers of a source may have a file that is stored here.
 	Owns func(source.Owner, source.Key) bool
 	// Verify checks a stored file that has a bad piece, and tells the site.
 	Verify func(context.Context, source.Key)
 	// Counted is told of the bytes that have been received and verified. It must not block.
-	Counted func(bytes int64)
+	Counted func(bytes int64, remote bool)
 }
 
 // Service is one node's end, as a reader and as a holder. Its methods are safe for concurrent use.
@@ -59,7 +58,9 @@ type Service struct {
 	mu       sync.Mutex // guards what follows, and the fields of each peer
 	peers    map[wire.Addr]*peer
 	searches map[source.Key]*search
-	lastID   uint32
+	// crossings has those that wait for the coordinator, by ID.
+	crossings map[uint32]chan<- *wire.CrossingReply
+	lastID    uint32
 }
 
 // New returns a service that works until ctx ends. The caller must then call Run.
@@ -67,6 +68,7 @@ func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
+		crossings: map[uint32]chan<- *wire.CrossingReply{},
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	return s
@@ -96,12 +98,18 @@ func (s *Service) work(job func()) bool {
 	return true
 }
 
+// Answered takes the coordinator's answer to a question. It does not block.
+func (s *Service) Answered(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Holders:
+		s.found(m)
+	case *wire.CrossingReply:
+		s.allowed(m)
+	}
+}
+
 // Received takes a message from a ForRanges link, on the link's goroutine.
 func (s *Service) Received(link wire.Link, m wire.Message) {
-	if link.Site() != s.cfg.Site {
-		link.Close()
-		return
-	}
 	switch m := m.(type) {
 	case *wire.Hashes:
 		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned})

@@ -94,7 +94,9 @@ func (f *File) fetch(ctx context.Context, piece int, offset, end int64) (chunk.B
 	q := func(id uint32) wire.Message {
 		return &wire.Request{ID: id, Key: f.key, Index: piece, Offset: offset, End: end % f.key.Layout().Length(piece)}
 	}
-	r, err := f.ask(ctx, q, func(p *peer, r reply) error {
+	var remote bool
+	r, err := f.ask(ctx, q, end-offset, func(p *peer, r reply) error {
+		remote = p.site != ""
 		got := manifest.AppendLeaves(make([]manifest.Hash, 0, partLength/manifest.BlockLength), r.data.Bytes)
 		leaves, err := f.leaves(piece).await(ctx)
 		if err != nil {
@@ -102,7 +104,7 @@ func (f *File) fetch(ctx context.Context, piece int, offset, end int64) (chunk.B
 		}
 		return f.judge(p, piece, slices.Equal(got, leaves[offset/manifest.BlockLength:roundUp(end, manifest.BlockLength)/manifest.BlockLength]))
 	})
-	f.service.cfg.Counted(int64(len(r.data.Bytes)))
+	f.service.cfg.Counted(int64(len(r.data.Bytes)), remote)
 	return r.data, err
 }
 
@@ -110,7 +112,7 @@ func (f *File) fetch(ctx context.Context, piece int, offset, end int64) (chunk.B
 func (f *File) leaves(piece int) *leafSet {
 	return f.service.verified.start(pieceName{f.key, piece, f.layer[piece]}, func() ([]manifest.Hash, error) {
 		q := func(id uint32) wire.Message { return &wire.LeafRequest{ID: id, Key: f.key, Index: piece} }
-		r, err := f.ask(f.service.ctx, q, func(p *peer, r reply) error {
+		r, err := f.ask(f.service.ctx, q, 0, func(p *peer, r reply) error {
 			return f.judge(p, piece, manifest.LeavesMatch(f.key.Layout(), piece, f.layer[piece], r.hashes))
 		})
 		return r.hashes, err

@@ -83,6 +83,14 @@ func (t *Table) SetRates(originRate, wanRate int64) {
 	}
 }
 
+// Pools reports whether pieces may come from other sites although the origin works.
+func (t *Table) Pools() bool { return t.cfg.WANRate > 0 }
+
+// Reserve counts bytes that are to come from a site outside any lease, and returns how long they must wait.
+func (t *Table) Reserve(now time.Time, site string, bytes int64) time.Duration {
+	return t.importLink(site).bucket.Reserve(now, bytes)
+}
+
 // route returns the way by which a lease's pieces come.
 func (t *Table) route(l *lease) *uplink.Route {
 	if !l.imports() {

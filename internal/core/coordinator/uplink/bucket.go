@@ -47,6 +47,15 @@ func (b *Bucket) Empty() bool { return b.Rate > 0 && b.tokens <= 0 }
 // Take counts the bytes of a lease.
 func (b *Bucket) Take(bytes int64) { b.add(-float64(bytes)) }
 
+// Reserve takes some bytes now, and returns how long it is until all that was taken before them has been repaid.
+func (b *Bucket) Reserve(now time.Time, bytes int64) (wait time.Duration) {
+	if b.Refill(now); b.Empty() {
+		wait = time.Duration(-b.tokens / float64(b.Rate) * float64(time.Second))
+	}
+	b.Take(bytes)
+	return wait
+}
+
 // Refund returns the bytes of a lease that were not transferred.
 func (b *Bucket) Refund(bytes int64) { b.add(float64(bytes)) }
 
