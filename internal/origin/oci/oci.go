@@ -8,6 +8,7 @@ package oci
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net/url"
 	"time"
@@ -94,7 +95,8 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	kept, _ := c.sessions.GetOrSet(holdingOf(loc.Repo, token), c.newSession(loc.Repo, token), ttlcache.WithTTL[holding, *session](reuseFor))
 	s := kept.Value()
 	resp, err := s.send(ctx, r, blob)
-	if errcode.Is(err, errcode.RevisionNotFound) {
+	// A registry may go on redirecting to a layer that has been collected from its store.
+	if errcode.Is(err, errcode.RevisionNotFound) || errors.Is(err, errNotStored) && s.lacks(ctx, loc.Commit) {
 		return nil, r.Fail(errcode.Changed, "the registry no longer has this layer; pull again, or push the artifact again")
 	} else if err != nil {
 		return nil, err

@@ -35,6 +35,8 @@ func (c *Client) newSession(repo, token string) *session {
 	}
 }
 
+var errNotStored = errors.New("the registry's store lacks it")
+
 func manifestPath(revision string) string { return "/manifests/" + source.Reference(revision) }
 
 func blobPath(file source.Entry) string { return "/blobs/sha256:" + file.Key.Digest.String() }
@@ -79,6 +81,15 @@ func (s *session) sendBy(ctx context.Context, r httpclient.Request, path string,
 	return client.Do(request)
 }
 
+// lacks reports whether the registry says that it has no such version.
+func (s *session) lacks(ctx context.Context, revision string) bool {
+	resp, err := s.send(ctx, httpclient.Request{Method: http.MethodHead}, manifestPath(revision))
+	if err == nil {
+		httpclient.Discard(resp)
+	}
+	return errcode.Is(err, errcode.RevisionNotFound)
+}
+
 // left reports whether a response is from another server, to which the registry has redirected.
 func (s *session) left(resp *http.Response) bool {
 	return strings.TrimSuffix(resp.Request.URL.Host, ":443") != s.host
@@ -109,6 +120,10 @@ func (s *session) failed(ctx context.Context, r httpclient.Request, err error) e
 func (s *session) refused(r httpclient.Request, resp *http.Response) error {
 	said, status := string(httpclient.ReadFailure(resp)), resp.StatusCode
 	switch {
+	case s.left(resp) && status == http.StatusNotFound:
+		why := r.Garbled("a fresh link to something that its store does not have")
+		why.Cause = errNotStored
+		return why
 	case s.left(resp) && httpclient.IsLinkRefused(status): // The registry has just let the caller in.
 		return r.Garbled("a fresh link that is refused with status %d", status)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:

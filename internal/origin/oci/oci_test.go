@@ -1,0 +1,42 @@
+package oci
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+func TestALayerThatItsStoreLacksIsGoneOnlyIfItsVersionIs(t *testing.T) {
+	store := httptest.NewServer(http.NotFoundHandler())
+	defer store.Close()
+	for manifestStatus, want := range map[int]errcode.Kind{
+		http.StatusNotFound:           errcode.Changed,
+		http.StatusOK:                 errcode.Unavailable,
+		http.StatusServiceUnavailable: errcode.Unavailable,
+	} {
+		registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.URL.Path, "/blobs/") {
+				http.Redirect(w, r, store.URL, http.StatusTemporaryRedirect)
+			} else {
+				w.WriteHeader(manifestStatus)
+			}
+		}))
+		t.Cleanup(registry.Close)
+		host := registry.Listener.Addr().String()
+		client := httpclient.New(httpclient.Config{Hub: &url.URL{Scheme: "http", Host: host}})
+		t.Cleanup(client.Close)
+		layer := source.Location{
+			Repo: "oci://" + host + "/lab/model", Commit: strings.Repeat("a", 64),
+			Entry: source.Entry{Path: "weights", Key: source.Key{Kind: source.SHA256, Size: 10}},
+		}
+		if _, err := New(client).Open(t.Context(), layer, "", 0, 10); !errcode.Is(err, want) {
+			t.Errorf("with status %d for the manifest, the layer gave %v", manifestStatus, err)
+		}
+	}
+}
