@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -27,6 +28,16 @@ type listingsHost struct{ *Node }
 // HoldsCommit implements listings.Host.
 func (h listingsHost) HoldsCommit(commit source.Target) bool {
 	return h.collector.Holds().HasCommit(commit.Repo, commit.Revision)
+}
+
+// Served implements listings.Host.
+func (h listingsHost) Served(by source.Owner, key source.Key) bool {
+	record, _ := h.openFiles.store.Record(key)
+	if !record.Sealed || by == (source.Owner{}) {
+		return false
+	}
+	sl, layer, err := h.sealedLayer(record)
+	return err == nil && !slices.ContainsFunc(sl.provenance.all(layer), func(from source.Owner) bool { return from != by })
 }
 
 // Compared implements listings.Host.

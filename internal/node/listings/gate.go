@@ -25,7 +25,9 @@ type gate struct {
 	store   *storage.Store
 	// pins returns the pinned releases. It is set last, since the garbage collector keeps them.
 	pins func() ([]inventory.Release, error)
-	log  *slog.Logger
+	// served is [Host.Served].
+	served func(by access.Owner, key source.Key) bool
+	log    *slog.Logger
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent

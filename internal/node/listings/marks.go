@@ -109,7 +109,7 @@ func (g *gate) ownership(q wire.Question) *wire.Ownership {
 	if slices.Contains(g.ledger.Owners(q.Key), access.Unknown) {
 		g.recoverMarks(q)
 	}
-	if g.owns(q.Owner, q.Key) {
+	if g.served(q.Owner, q.Key) || g.owns(q.Owner, q.Key) { // The ledger hears of the first only when the file is delivered.
 		found.Owned = []source.Key{q.Key}
 		listing, _ := g.catalog.Search(q.Target, func(item catalog.Item) bool { return item.Owner() == q.Owner })
 		for _, e := range listing.Files { // The pull's other files need no search of their own.

@@ -76,6 +76,8 @@ type Host interface {
 	OwnsName(ctx context.Context, repo string, waiting func(reason string)) (bool, error)
 	// HoldsCommit reports whether a user's hold on this node has a commit.
 	HoldsCommit(commit source.Target) bool
+	// Served reports whether a file is open and sealed, and a source's origin has served every piece of it.
+	Served(by access.Owner, key source.Key) bool
 	// Download stores a file whose key cannot be known until all of it has been read.
 	Download(ctx context.Context, target source.Target, token string, size int64) (_ storage.Record, asked time.Time, _ error)
 	// Downloaded takes in such files, and Compared counts other bytes from the origin. Both are called on the loop.
@@ -109,6 +111,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	gate.served = host.Served
 	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate}
 	s.resolver = &resolver{
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
