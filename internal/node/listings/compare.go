@@ -59,8 +59,8 @@ type comparison struct {
 	served *bitset.BitSet
 	// public is set if a helper can ask for the file.
 	public bool
-	// spared, if set, is asked now and then whether the comparison can be done without. It takes so many doubtful answers for a no.
-	spared func(doubts int) bool
+	// spared, if set, is asked now and then whether the comparison can be done without. Owned is the part of that which asks only the fleet.
+	spared, owned func() bool
 	// waiting is told why it waits. If it is nil, the comparison neither waits long for the site nor for a failing origin.
 	waiting func(reason string)
 }
@@ -174,7 +174,7 @@ func (r *reader) awaitTurn(ctx context.Context) (*wire.CompareReply, error) {
 	answered := time.Now()
 	for pause := minComparePoll; ; pause = min(2*pause, maxComparePoll) {
 		if r.spared != nil && age(r.looked) > spareAgain {
-			if r.spared(maxDoubts) {
+			if r.spared() {
 				return nil, errSpared
 			}
 			r.looked = time.Now()
@@ -247,8 +247,8 @@ func (r *reader) takeTurn(ctx context.Context) (err error) {
 // readShare reads as much as the turn allows. It returns errTurnOver unless that has settled the comparison.
 func (r *reader) readShare(ctx context.Context) error {
 	// A lease may have brought the file from this very origin since the member last looked.
-	first := !r.hadTurn && r.spared != nil && r.read.Count() == r.served.Count()
-	if r.hadTurn = true; first && r.spared(1) {
+	first := !r.hadTurn && r.owned != nil && r.read.Count() == r.served.Count()
+	if r.hadTurn = true; first && r.owned() {
 		return errSpared
 	}
 	if r.got != nil {

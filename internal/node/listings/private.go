@@ -79,12 +79,12 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		return owned, err
 	}
 	// Silence is no word that the file is foreign, and taking it so would cost a whole copy.
-	spared := func(doubts int) bool {
-		for doubts > 0 {
+	spared := func() bool {
+		for doubts := 0; doubts < maxDoubts; {
 			if found = p.find(ctx, f.Location.Key); found != doubtful && found != unanswered {
 				break
 			} else if found == doubtful {
-				doubts--
+				doubts++
 			}
 			waiting("the file is private elsewhere, and not all who may know whether this caller can have it have answered")
 			if loop.Sleep(ctx, progressPause) != nil {
@@ -93,7 +93,7 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		}
 		return found == owned || found == borrowed
 	}
-	if spared(maxDoubts) || ctx.Err() != nil {
+	if spared() || ctx.Err() != nil {
 		return found, ctx.Err()
 	}
 	served := p.served(from)
@@ -104,6 +104,10 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 	}
 	err = p.service.compare(ctx, comparison{
 		loc: f.Location, token: p.token, source: p.source, layer: layer, served: served, spared: spared,
+		owned: func() bool {
+			found, _ = p.askFleet(ctx, f.Location.Key)
+			return found == owned
+		},
 		public: f.Location.Origin() == source.HubOrigin && !p.listing.Private,
 		waiting: func(reason string) {
 			waiting("the file is private elsewhere, so the site has to fetch it from this source too: " + reason)
@@ -144,6 +148,21 @@ func (p *Permit) find(ctx context.Context, key source.Key) finding {
 	if found := p.borrow(ctx, key, nil); found != foreign {
 		return found
 	}
+	least, sources := p.askFleet(ctx, key)
+	if least == owned {
+		return owned
+	}
+	// One source that the file belongs to usually settles it, so the hub is not asked about all at once.
+	if i := slices.IndexFunc(sources, func(s wire.FileSource) bool { return s.Whole }); i >= 0 && len(sources) > 1 {
+		if found := p.borrow(ctx, key, sources[i:i+1]); found >= borrowed {
+			return found
+		}
+	}
+	return max(least, p.borrow(ctx, key, sources))
+}
+
+// askFleet is find without the hub. Unless the file is owned, it returns the sources that it may be borrowed from.
+func (p *Permit) askFleet(ctx context.Context, key source.Key) (finding, []wire.FileSource) {
 	q := wire.Question{Kind: wire.FindOwners, Target: p.listing.Target(), Key: key, Owner: p.source}
 	known, least := p.service.gate.ownership(q), foreign
 	if len(known.Owned) == 0 {
@@ -166,15 +185,9 @@ func (p *Permit) find(ctx context.Context, key source.Key) finding {
 		p.owned[key] = true
 	}
 	if p.owned[key] {
-		return owned
+		return owned, nil
 	}
-	// One source that the file belongs to usually settles it, so the hub is not asked about all at once.
-	if i := slices.IndexFunc(known.Sources, func(s wire.FileSource) bool { return s.Whole }); i >= 0 && len(known.Sources) > 1 {
-		if found := p.borrow(ctx, key, known.Sources[i:i+1]); found >= borrowed {
-			return found
-		}
-	}
-	return max(least, p.borrow(ctx, key, known.Sources))
+	return least, known.Sources
 }
 
 // lender is another repository's listing, as the hub has given it to the permit's caller. It is empty after a refusal.
