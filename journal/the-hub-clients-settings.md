@@ -15,5 +15,5 @@ their own partial copy of the client's rules. There is now one, written from `co
 | Proxies | Go's rules; or Python's | Python's: `ALL_PROXY` counts, and lower case wins. Nine settings were compared with httpx. It adds 0.8 MB to the binary. |
 | `REQUESTS_CA_BUNDLE` | Ignore it, as the present client does; or trust it too | Trust it. Older clients read nothing else, so sites still set it. |
 | A cache without symbolic links | Ask for the variable; or try to make one | Try, as the client does. |
-| A small home, and `HF_HOME` elsewhere | Put the store there; or fail, naming `--data` | Fail. That filesystem may lack locks or sockets, or be shared between machines, and such pulls work today. |
+| A small home, and `HF_HOME` elsewhere | Put the store there; or fail, naming `--data` | At first, fail: that filesystem may lack locks or sockets, or be shared between machines, and such pulls work today. `pull` now goes there once the home has failed, which breaks none of those. |
 | No home, and only `--to` | A store in the temporary folder; or fail, naming `--data` | Fail. That folder is often memory, or counts against a container's limit. |

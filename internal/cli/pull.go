@@ -179,7 +179,7 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 	var p *pull.Pull
 	var noted bool
 	var credential *origin.Credential
-	return withNode(ctx, settings, display.Waiting, func(node local.Client) error {
+	attempt := func(node local.Client) error {
 		if p == nil {
 			if _, inSite := settings.InSite(); !inSite && !noted {
 				noted = true
@@ -202,7 +202,19 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 			p.SetToken(token)
 			return use(p, node)
 		})
-	})
+	}
+	err = withNode(ctx, settings, display.Waiting, attempt)
+	unfit := errcode.Is(err, errcode.NoSpace) || errcode.Is(err, errcode.Disk) && p == nil
+	if !unfit || opts.request.Hold != nil { // Later commands must find a hold.
+		return err
+	}
+	spare, found := settings.SpareData(cmd.Flags())
+	if !found {
+		return err
+	}
+	display.Note(fmt.Sprintf("%v. Trying again with --data %s.", err, spare))
+	settings.Data, p, noted = spare, nil, true
+	return withNode(ctx, settings, display.Waiting, attempt)
 }
 
 // crediting is an observer that also tells a credential what it has brought.

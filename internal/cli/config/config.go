@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -264,12 +265,33 @@ func defaultData(given *pflag.FlagSet) (string, error) {
 	if _, err := os.Stat(SystemData); !errors.Is(err, fs.ErrNotExist) {
 		return SystemData, nil
 	}
-	cache, err := os.UserCacheDir()
-	usual := filepath.Join(cache, "kettle")
+	usual, err := homeData()
 	if err == nil && isUsable(usual) {
 		return usual, nil
 	}
 	// A container's home is often missing or read-only, and a volume is given for the hub's cache.
+	if beside, found := besideHubCache(given); found {
+		return beside, nil
+	}
+	return usual, err
+}
+
+func homeData() (string, error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "kettle"), err
+}
+
+// SpareData returns a data folder for a pull that finds the one in the user's home too small, or cannot lock it. There is one
+// if the user has put the hub's cache elsewhere.
+func (s Settings) SpareData(given *pflag.FlagSet) (_ string, found bool) {
+	usual, _ := homeData()
+	beside, found := besideHubCache(given, filepath.Dir(usual))
+	_, inSite := s.InSite()
+	return beside, found && s.Data == usual && !inSite
+}
+
+// besideHubCache returns a data folder in the hub's cache that is under none of the shunned folders.
+func besideHubCache(given *pflag.FlagSet, shunned ...string) (_ string, found bool) {
 	hubCache, _ := hf.CacheDir()
 	places := []string{hf.Home(), hubCache}
 	if dir, _ := given.GetString("cache-dir"); dir != "" {
@@ -277,11 +299,13 @@ func defaultData(given *pflag.FlagSet) (string, error) {
 		places = append(places, dir)
 	}
 	for _, dir := range places {
-		if beside := filepath.Join(dir, fmt.Sprint(".kettle-", os.Geteuid())); filepath.IsAbs(dir) && isUsable(beside) && !isOthers(beside) {
-			return beside, nil
+		beside := filepath.Join(dir, fmt.Sprint(".kettle-", os.Geteuid()))
+		under := func(folder string) bool { return strings.HasPrefix(beside, folder+"/") }
+		if filepath.IsAbs(dir) && isUsable(beside) && !isOthers(beside) && !slices.ContainsFunc(shunned, under) {
+			return beside, true
 		}
 	}
-	return usual, err
+	return "", false
 }
 
 // isUsable reports whether a folder can be written to, or made.
