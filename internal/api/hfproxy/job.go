@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/subtle"
 	"net"
 	"net/http"
@@ -261,6 +262,13 @@ func (t *transfer) sendHeld(held Release) (answered bool, err error) {
 	defer func() { _ = file.Close() }()
 	if excerpt.Data = file; len(excerpt.Layer) != excerpt.Layout.Pieces() {
 		return false, nil
+	}
+	if t.digest.IsZero() && !t.span.ranged && t.r.Header.Get("Want-Digest") != "" { // The hub lists no SHA-256 for this file.
+		sum := sha256.New()
+		if _, err := excerpt.Copy(sum, 0, t.span.size); err != nil {
+			return false, err
+		}
+		sum.Sum(t.digest[:0])
 	}
 	err = t.send(excerpt)
 	return t.begun, err

@@ -8,10 +8,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -85,6 +88,29 @@ func TestAResponseStatesTheDigestOfTheWholeFile(t *testing.T) {
 				t.Errorf("%s with %s: the digest is %q, and not %q", path, header, got, want)
 			}
 		}
+	}
+}
+
+func TestAJobStatesTheDigestOfAFileThatIsListedWithoutOne(t *testing.T) {
+	content, folder := []byte("{}"), t.TempDir()
+	if err := os.WriteFile(filepath.Join(folder, "config.json"), content, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	key := source.Key{Kind: source.GitBlob, Size: int64(len(content))}
+	listing := source.Listing{Repo: "org/model", Commit: strings.Repeat("a", 40), Files: []source.Entry{{Path: "config.json", Key: key}}}
+	job, err := NewJob([]Release{{
+		Listing: listing, Revisions: []string{"main"}, Folder: folder, Files: listing.Files,
+		Layers: map[source.Key][]manifest.Hash{key: {manifest.HashPiece(key.Layout(), content)}},
+	}}, "http://127.0.0.1", func(context.Context) (net.Conn, error) { return nil, net.ErrClosed }, "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer job.Close()
+	r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/config.json", nil), httptest.NewRecorder()
+	r.Header.Set("Want-Digest", "SHA-256")
+	job.ServeHTTP(got, r)
+	if sum := sha256.Sum256(content); got.Header().Get("Digest") != "SHA-256="+base64.StdEncoding.EncodeToString(sum[:]) {
+		t.Errorf("the response has status %d and the headers %v", got.Code, got.Header())
 	}
 }
 
