@@ -25,35 +25,6 @@ import (
 // byHistory began the realm that format 2 made up for a private repository to which the hub gave no identifier.
 const byHistory = "~"
 
-// markPublicFiles gives format 1 the marks that it lacked. Without one, a stored file is private. So it stays unless it has
-// been delivered under a public listing, and no private one lists it.
-func markPublicFiles(f Folder) error {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
-	if err != nil {
-		return err
-	}
-	public := map[source.Key]bool{}
-	for item := range listings.All() {
-		for _, e := range item.Files {
-			if _, known := public[e.Key]; item.Private || !known && !e.Root.IsZero() {
-				public[e.Key] = !item.Private
-			}
-		}
-	}
-	marks := filepath.Join(f.Data, "marks")
-	if err := os.MkdirAll(marks, 0o700); err != nil {
-		return err
-	}
-	for key, isPublic := range public {
-		if isPublic && f.Store.Has(key) { // An owner in the log outranks this.
-			if err := os.WriteFile(filepath.Join(marks, key.String()+".public"), nil, 0o600); err != nil {
-				return err
-			}
-		}
-	}
-	return f.FS.SyncDir(marks)
-}
-
 func convertAccess(f Folder) error {
 	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
 	if err != nil {
@@ -109,8 +80,8 @@ func convertRecord(path string, ledger *access.Ledger) error {
 	if l.Owner() == (source.Owner{}) {
 		return nil
 	}
-	delivered := slices.DeleteFunc(slices.Clone(l.Files), func(e source.Entry) bool { return e.Root.IsZero() })
-	err = ledger.Belong(source.Keys(delivered), l.Owner())
+	own := slices.DeleteFunc(slices.Clone(l.Files), func(e source.Entry) bool { return !cameFrom(l, e) })
+	err = ledger.Belong(source.Keys(own), l.Owner())
 	target := l.Target()
 	if l.Nested() {
 		target = l.Requires[0]
@@ -129,6 +100,13 @@ func convertRecord(path string, ledger *access.Ledger) error {
 		}
 	}
 	return err
+}
+
+// cameFrom reports whether a file is known to have come from a listing's source. It has if it was delivered under the listing.
+// So has an unfinished object of a store, since its key is made from its address there.
+func cameFrom(l source.Listing, e source.Entry) bool {
+	byAddress := e.Key.Kind == source.URL || e.Key.Kind == source.Checked
+	return !e.Root.IsZero() || l.Origin() == source.S3Origin && byAddress
 }
 
 // convertPinNews finds the names that are known to have been pinned. Format 2 saved each as a lasting refusal of an anonymous
