@@ -9,9 +9,10 @@ SKIP = -skip "^($$(grep ^Test tests/slow.txt | paste -sd '|'))$$"
 FUZZTIME ?= 30s
 TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
-# The newest version in the changelog. Only the commit with its tag is that release: any other gets a version of its own, which sorts before it.
-LATEST := $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
-VERSION ?= $(LATEST)$(shell git tag --points-at HEAD 2>/dev/null | grep -qxF v$(LATEST) || git log -1 --abbrev=7 --format=-dev.%ct+%h 2>/dev/null)
+# The newest version in the changelog. Give a package between releases its own, such as VERSION=0.3.0-dev.1.
+VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
+STAMP := github.com/kettle-swarm/kettle/internal/cli/build
+RELEASE_FLAGS = -s -w -X $(STAMP).release=$(VERSION) -X $(STAMP).commit=$(shell git rev-parse HEAD 2>/dev/null)
 # A release depends on the commit and the Go version alone, so that anyone can check its checksums.
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
@@ -24,9 +25,9 @@ build: ## Build static binaries into bin/
 dist: ## Build static Linux binaries for ARCHES into dist/
 	set -e; umask 022; for arch in $(ARCHES); do \
 		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-linux-$$arch \
-			-ldflags '-s -w -X github.com/kettle-swarm/kettle/internal/cli.release=$(VERSION)' ./cmd/kettle; \
+			-ldflags '$(RELEASE_FLAGS)' ./cmd/kettle; \
 		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-csi-linux-$$arch \
-			-ldflags '-s -w' ./cmd/kettle-csi; \
+			-ldflags '$(RELEASE_FLAGS)' ./cmd/kettle-csi; \
 	done
 
 release: ## Build binaries, .deb and .rpm packages and their checksums into dist/

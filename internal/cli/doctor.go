@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kettle-swarm/kettle/internal/cli/build"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/doctor"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
@@ -39,7 +40,7 @@ func runDoctor(cmd *cobra.Command, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	findings := doctor.Examine(cmd.Context(), settings.OrRecorded(), version())
+	findings := doctor.Examine(cmd.Context(), settings.OrRecorded(), build.Version())
 	if asJSON {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(findings)
 	} else {

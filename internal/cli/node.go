@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/build"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -51,7 +52,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot, AccessGrace: &s.AccessGrace,
 		Quota: int64(s.Quota), KeepFree: s.KeepFree.On(s.Data), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		DownloadRate:    int64(s.DownloadRate),
-		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: governor.Adjust, Rush: governor.Rush,
+		BootstrapExpect: s.BootstrapExpect, Version: build.Version(), Log: log, Pulse: governor.Adjust, Rush: governor.Rush,
 	}, nil
 }
 

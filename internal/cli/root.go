@@ -9,13 +9,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kettle-swarm/kettle/internal/cli/build"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -68,7 +68,7 @@ func newRootCommand() *cobra.Command {
 		Long: `Kettle gets model weights from a hub onto every machine that wants them, and
 crosses each site's link to the hub about once.`,
 		Example:       "  kettle pull openai-community/gpt2",
-		Version:       version(),
+		Version:       build.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -80,7 +80,7 @@ crosses each site's link to the hub about once.`,
 		newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
-	root.AddCommand(newGuardCommand(), newEmbeddedCommand())
+	root.AddCommand(newVersionCommand(), newGuardCommand(), newEmbeddedCommand())
 	return root
 }
 
@@ -99,25 +99,4 @@ func clientSettings(cmd *cobra.Command, given *pflag.FlagSet) (config.Settings, 
 		fmt.Fprintf(cmd.ErrOrStderr(), "kettle: warning: ignoring what the daemon would refuse: %s\n",
 			progress.Printable(mistakes.Error()))
 	})
-}
-
-// latestRelease is the newest version in the changelog.
-const latestRelease = "0.2.0"
-
-// release is set by the linker when packages are built.
-var release string
-
-// version names this build. One that is not a release also names its commit, if that is known.
-func version() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				return fmt.Sprintf("%s-dev+%.7s", latestRelease, setting.Value)
-			}
-		}
-	}
-	return latestRelease + "-dev"
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/build"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -129,7 +130,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		return err
 	}
 
-	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
+	log.Info("serving", "version", build.Version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
 	go watchdog(n, watchPeriod, cfg.Data)
 	handed := api.NewHanded()

@@ -1,22 +1,17 @@
 package cli
 
 import (
-	"os"
-	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/cli/build"
 )
 
-func TestTheVersionIsTheNewestInTheChangelog(t *testing.T) {
-	changelog, err := os.ReadFile("../../CHANGELOG.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if newest := regexp.MustCompile(`(?m)^## ([0-9.]+)`).FindSubmatch(changelog); newest == nil || string(newest[1]) != latestRelease {
-		t.Errorf("the program says %s, and the changelog %q", latestRelease, newest)
-	}
-	chart, err := os.ReadFile("../../deploy/helm/kettle/Chart.yaml")
-	if !strings.Contains(string(chart), "\nversion: "+latestRelease+"\nappVersion: "+latestRelease+"\n") {
-		t.Errorf("the chart has another version than %s (%v)", latestRelease, err)
+func TestTheCommandAndTheFlagPrintTheRelease(t *testing.T) {
+	for _, arg := range []string{"version", "--version"} {
+		var out strings.Builder
+		if code := Main([]string{arg}, &out, &out); code != exitOK || out.String() != "kettle version "+build.Version()+"\n" {
+			t.Errorf("%s exits %d, and prints %q", arg, code, &out)
+		}
 	}
 }

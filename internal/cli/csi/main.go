@@ -15,7 +15,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -24,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/build"
 )
 
 // Name is what a pod gives as its volume's driver.
@@ -90,11 +90,7 @@ type identity struct {
 }
 
 func (identity) GetPluginInfo(context.Context, *spec.GetPluginInfoRequest) (*spec.GetPluginInfoResponse, error) {
-	version := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		version = info.Main.Version
-	}
-	return &spec.GetPluginInfoResponse{Name: Name, VendorVersion: version}, nil
+	return &spec.GetPluginInfoResponse{Name: Name, VendorVersion: build.Version()}, nil
 }
 
 func (identity) GetPluginCapabilities(context.Context, *spec.GetPluginCapabilitiesRequest,
