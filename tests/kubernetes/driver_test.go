@@ -89,6 +89,21 @@ func TestEachPodNeedsItsOwnToken(t *testing.T) {
 	}
 }
 
+func TestAMountedPathTakesNoOtherVolume(t *testing.T) {
+	k, _ := newMachine(t, public, other)
+	first, second := k.request("pod", public.Name), k.request("pod", other.Name)
+	k.publish(first, codes.OK)
+	if got := k.tryPublish(t.Context(), second); got.Code() != codes.AlreadyExists {
+		t.Errorf("another model gets %v", got)
+	}
+	first.Secrets = map[string]string{"token": "renewed"}
+	k.publish(first, codes.OK)
+	k.Holds(first.TargetPath, public.Name)
+	k.unpublish(first)
+	k.publish(second, codes.OK)
+	k.Holds(second.TargetPath, other.Name)
+}
+
 func TestBadVolumesAreRefused(t *testing.T) {
 	k, _ := newMachine(t, public)
 	for want, spoil := range map[string]func(*spec.NodePublishVolumeRequest){

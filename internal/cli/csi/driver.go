@@ -41,11 +41,14 @@ type driver struct {
 	busy map[string]chan struct{}
 	// downloads has the volumes that have been asked for, and are not mounted yet.
 	downloads map[string]*download
+	// mounted has what was asked for at each path that this process has mounted.
+	mounted map[string]choice
 }
 
 func newDriver(daemon local.Client, nodeID string, log *slog.Logger) *driver {
 	return &driver{
 		daemon: daemon, nodeID: nodeID, log: log, busy: map[string]chan struct{}{}, downloads: map[string]*download{},
+		mounted: map[string]choice{},
 	}
 }
 
@@ -72,8 +75,10 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 		return nil, err
 	}
 	defer unlock()
-	if mounted, err := isMounted(path); mounted || err != nil {
-		return &spec.NodePublishVolumeResponse{}, internal(err)
+	if mounted, err := isMounted(path); err != nil {
+		return nil, internal(err)
+	} else if mounted {
+		return &spec.NodePublishVolumeResponse{}, d.checkRepeat(path, wanted.choice)
 	}
 	download := d.download(path, wanted)
 	ctx, cancel := inTimeToReply(ctx)
@@ -92,7 +97,21 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 		return nil, internal(err)
 	}
 	d.log.Info("mounted a volume", "path", path, "commit", download.result.Commit, "id", download.result.ID)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mounted[path] = wanted.choice
 	return &spec.NodePublishVolumeResponse{}, nil
+}
+
+// checkRepeat refuses a call that wants other files at a path that is mounted. A driver that has restarted cannot tell, and
+// relies on Kubernetes, which never changes a pod's volumes.
+func (d *driver) checkRepeat(path string, wanted choice) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if first, known := d.mounted[path]; known && !reflect.DeepEqual(first, wanted) {
+		return status.Errorf(codes.AlreadyExists, "%s has a volume with other attributes; unpublish that first", path)
+	}
+	return nil
 }
 
 // NodeUnpublishVolume unmounts a volume, or ends its download. It does not need the daemon, so that pods can be
@@ -182,8 +201,11 @@ func (d *driver) endDownload(path string) {
 	}
 }
 
-// endHold leaves a failure to the next sweep.
+// endHold forgets a volume that is no longer mounted. It leaves a failure to the next sweep.
 func (d *driver) endHold(ctx context.Context, path string) {
+	d.mu.Lock()
+	delete(d.mounted, path)
+	d.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, daemonPatience)
 	defer cancel()
 	if err := d.daemon.EndVolume(ctx, path); err != nil {

@@ -19,9 +19,14 @@ const kubeletPrefix = "csi.storage.k8s.io/"
 
 // volume is what a pod asks for.
 type volume struct {
+	choice
+	token string
+}
+
+// choice is the files that a volume names.
+type choice struct {
 	address source.Address
 	filter  source.Filter
-	token   string
 }
 
 // parseVolume reads a request. Its errors reach the pod's author, as events.
