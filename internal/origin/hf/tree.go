@@ -26,6 +26,8 @@ const (
 // errMasked marks an entry whose digest the hub hides from the caller.
 var errMasked = errors.New("the digest is masked")
 
+var errTooLong = fmt.Errorf("it has over %d files or %d MiB of paths", maxFiles, maxPathBytes>>20)
+
 // treeEntry is one file or folder as the hub lists it.
 type treeEntry struct {
 	Type string    `json:"type"`
@@ -60,6 +62,9 @@ func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit st
 		}
 		if err := list.add(page); errors.Is(err, errMasked) {
 			return nil, r.Gated()
+		} else if errors.Is(err, errTooLong) {
+			return nil, r.Fail(errcode.Invalid,
+				"%v, which is more than Kettle lists; download the part that you need with `hf download`, and share it with `kettle add`", err)
 		} else if err != nil {
 			return nil, hostile(r, "%v", err)
 		}
@@ -116,7 +121,7 @@ func (l *fileList) add(page []treeEntry) error {
 		l.files = append(l.files, file)
 		l.pathBytes += len(file.Path)
 		if len(l.files) > maxFiles || l.pathBytes > maxPathBytes {
-			return fmt.Errorf("it has over %d files or %d MiB of paths", maxFiles, maxPathBytes>>20)
+			return errTooLong
 		}
 	}
 	return nil
