@@ -1,0 +1,47 @@
+package names
+
+import (
+	"testing"
+	"testing/synctest"
+)
+
+func TestMissingSeedsRaiseNoDoubtIfTheyCannotBeASecondSite(t *testing.T) {
+	for name, c := range map[string]struct{ expect, lost int }{
+		"half of the seeds answer":     {expect: 2, lost: 1},
+		"too few machines are missing": {expect: 3, lost: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeededSite(t, 2, c.expect, func(f *fleet, site []*machine) {
+				left := site[c.lost:]
+				f.move(1, site[:c.lost]...)
+				f.agree(site, left...)
+				f.wantLatest(left[1], "v1")
+				if tag := f.lookUp(left[1], "v2"); tag != "none" {
+					f.t.Errorf("v2 is %q", tag)
+				}
+			})
+		})
+	}
+}
+
+func TestAMachineThatHasSaidGoodbyeHoldsUpNoFirstPublish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		left := f.addSite("here", 3)[:2]
+		f.start(left...)
+		f.observe(left, left, true)
+		f.mustPublish(left[1], "v1")
+	})
+}
+
+func TestATieGoesToTheSittingCoordinator(t *testing.T) {
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		f.move(1, site[2:]...)
+		f.agree(site, site[2:]...)
+		f.mustPublish(site[1], "v2")
+		f.wantLatest(site[1], "v2")
+		f.wantNoVoice(site[2])
+		f.agree(site[2:], site[2:]...)
+		f.wantNoVoice(site[2])
+	})
+}
