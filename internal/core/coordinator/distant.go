@@ -54,6 +54,9 @@ func (c *Coordinator) distantFile(key source.Key) *distantFile {
 func (c *Coordinator) findHolders(asker wire.Addr, m *wire.FindHolders) {
 	member := c.tracker.Member(asker)
 	here := c.finder.answer(c.now, c.tracker, member.Rack, member.Rank, m.Key)
+	if len(here.Addrs) == 0 && c.regrouping(c.now) && (here.Unsure || c.coverage.Awaited() > 0) {
+		return // A holder may be about to report, and the member asks again.
+	}
 	if len(here.Addrs) > 0 || len(c.sites) == 0 || !c.table.Pools() && !m.NoOrigin {
 		c.send(asker, here)
 		return

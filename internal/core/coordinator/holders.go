@@ -54,7 +54,7 @@ func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, rack
 func findHolders(now time.Time, tracker *availability.Tracker, key source.Key) *holders {
 	found := &holders{byRack: map[string][]wire.Addr{}}
 	file := tracker.Lookup(now, key)
-	found.unsure = file != nil && file.MayBeStored()
+	found.unsure = file != nil && (file.MayBeStored() || file.Searching())
 	for c := range tracker.Copies(key) {
 		// A member that has restarted has only unproven copies, and hashes each piece before it is read.
 		switch h := c.Member.Holding(key); {
