@@ -38,7 +38,15 @@ A node now keeps that answer, and a coordinator asks the last downloader for it 
 | Another member downloads; the coordinator, which also pulls, is paused or cut off | 2.00 | 1.00 |
 | The downloader is paused for longer than `--dead-after` | 3.00 | 2.00 |
 
+## A lease of the same file
+
+One recorded run had a lease and a comparison both fetch a file of 26 bytes, a tenth of a second apart, just after a takeover. A quiet time after every lease would have delayed each pull of a second repository
+that follows the first. So the first turn waits only while a lease is running or a member is about to seal, for five seconds at most, and its reader then asks the fleet once more.
+
+That alone still failed 10 of 40 runs of its test on a busy machine. The fetcher had been sent the first repository's mark, and recorded that the file was the second's only as it delivered it. It now answers from
+its pieces' origins. And the second look first asked the hub too, which took a pull beside a failing commit past a minute.
+
 ## Left
 
-- A lease and a comparison do not know of each other. One recorded run had both fetch a file of 26 bytes, a tenth of a second apart, just after a takeover.
+- A lease that a peer's copy overtakes is broken off, and what it had brought counts for no comparison.
 - Giving `add --url` short turns too would have cost a plain server 16 requests and their confirmations. It takes one turn for the whole file.

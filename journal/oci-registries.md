@@ -47,4 +47,4 @@ Twelve daemons on those cores, at a load of 200, one run each: `prefetch` of the
 `path` and `run` then took 0.05 to 0.4 s. With `--interval 1s`, `watch` printed a pushed 128 MiB after 0.7 and 1.3 s, and `keep` had it on all twelve after 1.1 and 1.3 s.
 
 A machine whose site has the files makes four requests. A layer that was collected in mid-pull was first noticed only by the renewal of access after 30 s; reporting it as *changed* brought that test to 3 s.
-It still takes 43 s if the registry redirects to a store that then says 404.
+It still took 43 s if the registry redirected to a store that then said 404. That may pass, so the registry is now asked for the manifest, and only its 404 ends the pull: 2.8 s.

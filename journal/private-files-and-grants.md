@@ -66,6 +66,8 @@ origin served a piece is kept only while the file is open, so a machine that res
   hash, and only a machine that listed the commit can turn it into a question for the hub. In the 1.92 run that machine was down when the search began; in
   another, the copy began 7.8 s after the seal, which is three searches with no full answer. More searches would only move the limit, and hold up every
   file that really is foreign while any machine is silent. Two cures, neither tried: pieces carry the commit beside its hash, or the asker hashes the
-  commits in the hub's history of its own repository. It is a known issue.
+  commits in the hub's history of its own repository. A third needed no message: every member is already told of each commit that the site looks up, and now remembers the last 4,096.
+  That leaves the case in which all who heard have restarted.
 - A listing from the resolver, made while the API answers 429, has no `_id`, and was first treated like one from a hub that gives none. A review showed
-  that the heir of a name then got the old repository's files. Such a listing now belongs to its credential, which costs a copy for each token.
+  that the heir of a name then got the old repository's files. Such a listing now belongs to its credential, which costs a copy for each token. The same token may borrow from it later. Making the file the repository's would
+  let an heir have it by luring that token into a pull.

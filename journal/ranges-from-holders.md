@@ -32,6 +32,9 @@ Readers pass nothing on, so a crowd would take many copies from one holder. Twel
 I expected the second to cost at most double. But by then the readers were half done, and the swarm began from nothing. Overlap shows at the first tensor. Two
 machines stay on ranges. So three replicas of a stage miss the target of 1.2 if the model is one file. In many shards, they fetch just the shards that they touch.
 
+Three machines that read one small part thus took the whole file, although their holder would have sent far less than a copy. Up to five readers now stay on ranges until they have together asked for more than
+the file, which at worst doubles their time. Three that read an eighth move just that. Six or more switch at once, as in the table.
+
 A download in chunks is the other case. hf_transfer, for 512 MiB from a holder at 100 MiB/s:
 
 | | Seconds |
@@ -53,7 +56,19 @@ There is no sound way to serve its header early.
 - Relaying the range to the caller's own repository would give what the hub gives, unchecked. A client could keep a flipped bit and resume after it. And 600 machines
   that look at 200 shards would make 120,000 requests outside any lease.
 
-Holders in other sites are not used either. Only leases are counted against `--wan-rate`.
+## Holders in other sites
+
+They were left out at first, since only leases were counted against `--wan-rate`. The recorded check then found whole files moved for a few bytes, eight times in two runs.
+
+| Design | Against |
+|---|---|
+| Each reader keeps to the rate by itself | The rate is for the whole site. |
+| The hashes from the other site, and the bytes from the origin | Nothing would cross, but every reader's bytes would count against the origin bound, on top of a later copy. |
+| Find holders by the sites' usual poll | That has the holder open the file, and perhaps hash all of it. |
+| **Pass the question on, and have the coordinator count each 2 MiB at most, in the leases' own bucket** | A round trip inside the site for each of those. Ranges go ahead of leases. |
+
+Only the last was built. Once a site's ranges have cost more than the file, readers with room fetch it. With `--remote` alone, the promise that no piece crosses while the origin works
+still holds, so only files with no origin are read across. The test that had been expected to fail gave both sites one name, and would have failed whatever was built.
 
 ## A stored file
 

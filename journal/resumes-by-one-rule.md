@@ -45,6 +45,10 @@ commits list at their starts, before there is an entry, and the older would then
 versions, as at the hub. 1e4ae05 refused it by name, and for the same reason refused a new download by aria2c after a break. A start could count only as far
 as it was really sent, but socket buffers blur that by megabytes, and it would tie a redirect to its response again, which is what the passes were.
 
+**The cure was in aria2c's request all along.** It sends `Want-Digest`, and checks the finished file against a `Digest` header (RFC 3230), whatever it has joined. Each response now has
+one. With aria2c 1.36, a resume across a push exits 32 at the daemon's endpoint and at a job's, for files with and without a listed SHA-256, and one with no push exits 0. The price is
+aria2c's own pass over the file. We had looked only for ways to refuse, although the ranges go to the commit, where no rule can.
+
 ## A full disk
 
 The ledger used to be synced before each answer. It now decides from memory, and is saved at once in the background, at most once a second.
