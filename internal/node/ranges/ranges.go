@@ -66,7 +66,7 @@ type Service struct {
 // New returns a service that works until ctx ends. The caller must then call Run.
 func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
-		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
 		crossings: map[uint32]chan<- *wire.CrossingReply{},
 	}
