@@ -77,7 +77,7 @@ a piece has failed. The price is that a slow repair stalls a response that has b
 
 ## Whole downloads
 
-A whole download from a peer is still fetched first and sent afterwards. With a holder's piece hashes it could be sent as it arrives. That was not built: a warm swarm fills
+A whole download from a peer was fetched first and sent afterwards, [until later](sending-as-it-arrives.md). With a holder's piece hashes it could be sent as it arrives. That was not built: a warm swarm fills
 in random order, whole downloads would lose their check against the hub's digest, and the hub's client is itself the limit. Seconds for
 `snapshot_download` 2.10, on tmpfs and a busy machine:
 

@@ -118,6 +118,14 @@ func (n *Node) Digest(key source.Key) manifest.Hash {
 	return manifest.Hash{}
 }
 
+// Arriving returns a file that is open on this node, or nil. It may be closed at any time.
+func (n *Node) Arriving(key source.Key) *storage.File {
+	if sl := n.openFiles.loadedSlot(key); sl != nil {
+		return sl.file
+	}
+	return nil
+}
+
 // Fetching reports whether any caller on this node is waiting for all of a file.
 func (n *Node) Fetching(key source.Key) bool {
 	var wanted bool

@@ -38,6 +38,7 @@ type world struct {
 	hub    *hub.Hub
 	data   string
 	timing timing
+	node   node.Config
 
 	url    string
 	mirror *Mirror
@@ -83,7 +84,8 @@ func newWorld(t *testing.T, adjust ...func(*hub.Config, *timing)) *world {
 }
 
 func (w *world) start() {
-	n, err := node.Open(node.Config{Data: w.data, Hub: w.front.URL})
+	w.node.Data, w.node.Hub = w.data, w.front.URL
+	n, err := node.Open(w.node)
 	w.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)

@@ -61,6 +61,7 @@ type Mirror struct {
 type timing struct {
 	heartbeat time.Duration // between signs of life to a client that waits
 	lookup    time.Duration // before a lookup is given up
+	earlyRate float64       // from which a file is sent as it arrives
 	hop       time.Duration // before a client that waits is told to ask again
 	branch    time.Duration // for which a branch is taken not to have moved
 	detail    time.Duration // that the hub gets to answer a question which the listing answers in part
@@ -70,7 +71,7 @@ type timing struct {
 
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
 var usualTiming = timing{
-	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second,
+	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second, earlyRate: earlyRate,
 	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second,
 }
 

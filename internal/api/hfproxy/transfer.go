@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,6 +46,8 @@ type transfer struct {
 	sent    int64
 	// digest is the SHA-256 of the whole file, or zero while that is unknown.
 	digest manifest.Hash
+	// early has the piece hashes by which bytes were sent before the file was sealed.
+	early []manifest.Hash
 	// doubted is set once the stored copy has failed a check.
 	doubted bool
 	// names are those that have lately led to the commit, if that is what the request asks for.
@@ -109,11 +112,7 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 // fromHolders sends the rest of the response from other machines. Unless it must, it leaves a range to fromStore if the
 // whole file is worth fetching.
 func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
-	n, target, listing, entry, token := t.node, t.target, t.listing, t.entry, t.token()
-	loan, leave := t.remotes.joinAs(api.Caller(t.r.Context()), loanName{listing.Locate(entry), token, false},
-		func(ctx context.Context, offer func(*ranges.File)) error {
-			return n.LendRemote(ctx, target, listing, entry, token, offer)
-		})
+	loan, leave := t.borrowRemote()
 	defer leave(linger)
 	if err := t.await(loan.ready, nil, deadline); err != nil {
 		return err
@@ -122,7 +121,7 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 	}
 	file, start := loan.value, t.span.start+t.sent
 	if !must {
-		if !file.Admit(t.r.Context(), start, t.span.end, n.Fetching(entry.Key)) {
+		if !file.Admit(t.r.Context(), start, t.span.end, t.node.Fetching(t.entry.Key)) {
 			return errBetterWhole
 		}
 		defer func() { file.Forgo(t.span.end - t.span.start - t.sent) }()
@@ -131,6 +130,14 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 	sent, err := file.Copy(t, start, t.span.end, t.awaitPart)
 	t.sent += sent
 	return err
+}
+
+func (t *transfer) borrowRemote() (_ *share[*ranges.File], leave func(linger time.Duration)) {
+	n, target, listing, entry, token := t.node, t.target, t.listing, t.entry, t.token()
+	return t.remotes.joinAs(api.Caller(t.r.Context()), loanName{listing.Locate(entry), token, false},
+		func(ctx context.Context, offer func(*ranges.File)) error {
+			return n.LendRemote(ctx, target, listing, entry, token, offer)
+		})
 }
 
 // awaitPart waits for the next bytes. Once the response has begun, it has the usual time to finish if the node stops.
@@ -151,13 +158,13 @@ func (t *transfer) awaitPart(ready <-chan struct{}) error {
 func (t *transfer) fromStore(deadline <-chan time.Time) error {
 	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token(), t.doubted}, t.borrow())
 	defer leave(linger)
-	// Nothing is sent before the file is sealed, not even its header. Until then a piece rests on the word of whichever
-	// repository supplied it, and anyone can list a digest.
-	if err := t.await(loan.ready, nil, deadline); err != nil {
+	if err := t.awaitFile(loan, deadline); err != nil {
 		return err
 	}
 	if loan.err != nil {
 		return loan.err
+	} else if t.begun && t.early != nil && !slices.Equal(t.early, loan.value.Layer) {
+		return errcode.New(errcode.Corrupt, "%s is not what its holder said; look for a faulty node", t.entry.Path)
 	}
 	t.saveNames()
 	t.digest = t.node.Digest(t.entry.Key)

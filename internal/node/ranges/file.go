@@ -80,6 +80,9 @@ func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Ent
 	return f, nil
 }
 
+// Layer returns the hashes of the file's pieces, which the caller must not change.
+func (f *File) Layer() []manifest.Hash { return f.layer }
+
 // ask puts a question to one holder after another, until check accepts a reply. Bytes is how much of the file that carries.
 func (f *File) ask(ctx context.Context, q question, bytes int64, check func(*peer, reply) error) (reply, error) {
 	var useless []wire.Addr

@@ -1,0 +1,98 @@
+package hfproxy
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// Until a file is sealed, a piece rests on the word of whichever repository supplied it, and anyone can list a digest. So a piece is
+// sent sooner only as a range would be: by the hashes of a machine that has sealed the file. The last byte waits for the seal here.
+//
+// A response that has begun cannot keep its client patient, or send it away for a restart. So that is done only for a file that is
+// coming fast and in order. journal/sending-as-it-arrives.md has the gain.
+
+const (
+	// earlyRate, in bytes a second, is how fast that is, over at least earlyPieces.
+	earlyRate   = 400e6
+	earlyPieces = 32
+	// earlyPause is the wait for more pieces.
+	earlyPause = 2 * time.Millisecond
+)
+
+// awaitFile returns once a loan is ready. It may send most of the response meanwhile.
+func (t *transfer) awaitFile(loan *share[storage.Excerpt], deadline <-chan time.Time) error {
+	if err := t.await(loan.ready, t.watchInflow(), deadline); err != nil || loan.isReady() {
+		return err
+	}
+	remote, leave := t.borrowRemote()
+	defer leave(linger)
+	if err := t.await(remote.ready, loan.isReady, deadline); err != nil || loan.isReady() {
+		return err
+	}
+	if file := t.node.Arriving(t.entry.Key); remote.err == nil && file != nil {
+		t.early = remote.value.Layer()
+		if err := t.sendEarly(file, loan); err != nil {
+			return err
+		}
+	}
+	if t.begun {
+		return t.awaitPart(loan.ready)
+	}
+	return t.await(loan.ready, nil, deadline)
+}
+
+// watchInflow returns a function that reports whether the file is coming fast and in order, or nil if it is too small for that.
+func (t *transfer) watchInflow() func() bool {
+	layout := t.entry.Key.Layout()
+	if t.doubted || layout.Pieces() < 4*earlyPieces {
+		return nil
+	}
+	var before uint
+	var since time.Time
+	var rate float64
+	return func() bool {
+		file := t.node.Arriving(t.entry.Key)
+		if file == nil {
+			return false
+		}
+		held := file.Held()
+		count := held.Count()
+		if since.IsZero() || count >= before+earlyPieces {
+			rate = float64(int64(count-before)*layout.PieceLength) / time.Since(since).Seconds()
+			before, since = count, time.Now()
+		}
+		gap, _ := held.NextClear(0)
+		return rate >= t.timing.earlyRate && gap >= max(earlyPieces, count/4)
+	}
+}
+
+// sendEarly sends pieces as they come, until the loan is ready, only the last byte is left, or a piece is not as expected.
+func (t *transfer) sendEarly(file *storage.File, loan *share[storage.Excerpt]) error {
+	excerpt := file.ExcerptBy(t.early)
+	for pause := earlyPause; !loan.isReady() && t.r.Context().Err() == nil && !t.cut.Load(); {
+		start, end := t.span.start+t.sent, t.span.end-1
+		if gap, found := file.Held().NextClear(uint(start / excerpt.Layout.PieceLength)); found {
+			end = min(end, excerpt.Layout.Offset(int(gap)))
+		}
+		if start >= end && (!t.begun || start == t.span.end-1) {
+			break
+		} else if start >= end {
+			time.Sleep(pause)
+			pause = min(2*pause, pollPause)
+			continue
+		}
+		n, err := copyAhead(t, excerpt, start, end)
+		t.sent, pause = t.sent+n, earlyPause
+		if _, bad := errors.AsType[*storage.BadPieceError](err); bad {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	if t.cut.Load() {
+		return errStopping
+	}
+	return nil
+}
