@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/node/cpu"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -35,9 +34,6 @@ func (s *openFiles) releaseSize(key source.Key) (bytes int64) {
 // anybody is served, since the first delivery's hard link would cost the others a whole check.
 func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExtend bool) (result func()) {
 	_, before := sl.file.Record()
-	if !before && cpu.Trial("rush") {
-		s.rush(1, sl.key.Size)
-	}
 	began := time.Now()
 	sl.file.Distrust(asked)
 	record, state, err := prove(ctx, sl.file, s.log.With("key", sl.key))

@@ -6,11 +6,9 @@
 package cpu
 
 import (
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -45,9 +43,7 @@ type Governor struct {
 	most, now         int
 	measured, glanced sample
 	needed            time.Time // when the cores were last more than quiet
-	delays            delays
-	streak            int
-	ballast           []byte // never touched; see ballastLength
+	ballast           []byte    // never touched; see ballastLength
 }
 
 // sample is how much CPU time the process had used at some moment.
@@ -65,10 +61,6 @@ type sample struct {
 func NewGovernor(background bool) *Governor {
 	loosenTimers()
 	first := sample{time.Now(), used()}
-	if Trial("none") {
-		return &Governor{most: 1, now: 1}
-	}
-	background = background || Trial("eager")
 	return &Governor{background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: first, glanced: first}
 }
 
@@ -109,20 +101,11 @@ func (g *Governor) observe(s sample, waiting func() int) int {
 		return float64(s.used-earlier.used) / float64(s.at.Sub(earlier.at)) / float64(g.now)
 	}
 	next := g.now
-	if g.streak++; !Trial("queue") || waiting() < g.now {
-		g.streak = 0
-	}
 	switch {
-	case g.streak >= 3:
-		next, g.measured, g.streak = g.fit(s.at, 1, 0), s, 0
 	case shareSince(g.glanced) > full && waiting() >= g.now:
 		next, g.measured = g.fit(s.at, 1, 0), s
 	case s.at.Sub(g.measured.at) >= window:
-		share := shareSince(g.measured)
-		if Trial("wait") && share*float64(g.now) > 0.15 {
-			share *= g.delays.stretch()
-		}
-		next, g.measured = g.fit(s.at, share, waiting()), s
+		next, g.measured = g.fit(s.at, shareSince(g.measured), waiting()), s
 	}
 	g.glanced = s
 	return next
@@ -161,6 +144,3 @@ func used() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
-
-// Trial reports whether the program's name, such as kettle+wait, selects an experiment.
-func Trial(name string) bool { return strings.Contains(os.Args[0], "+"+name) }

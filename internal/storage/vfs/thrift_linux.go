@@ -1,9 +1,7 @@
 package vfs
 
 import (
-	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +28,7 @@ type thrift struct {
 func (t *thrift) allows() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.balance < 0 && !strings.Contains(os.Args[0], "+huge") {
+	if t.balance < 0 {
 		t.balance += forgiven
 		return false
 	}
