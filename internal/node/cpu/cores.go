@@ -6,6 +6,7 @@
 package cpu
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -25,8 +26,10 @@ const (
 	busy  = 0.9
 	quiet = 0.15
 	calm  = 2 * time.Second
-	// On an overloaded machine the process gets little CPU time however much work is waiting. So cores are also added
-	// when each has more than crowd runnable goroutines.
+	// Where other work fills the machine, a thread that waits for its turn is in use too. That wait takes system calls
+	// to learn, so it counts only for a process that gets more than this part of one core.
+	working = 0.15
+	// On a machine that leaves it even less, cores are added when each has more than crowd runnable goroutines.
 	crowd = 32
 	// A node that fills more than a few cores is copying at full speed, and gets more in larger steps.
 	few = 4
@@ -42,6 +45,7 @@ type Governor struct {
 	background        bool // see NewGovernor
 	most, now         int
 	measured, glanced sample
+	delays            delays
 	needed            time.Time // when the cores were last more than quiet
 	ballast           []byte    // never touched; see ballastLength
 }
@@ -61,7 +65,10 @@ type sample struct {
 func NewGovernor(background bool) *Governor {
 	loosenTimers()
 	first := sample{time.Now(), used()}
-	return &Governor{background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: first, glanced: first}
+	return &Governor{
+		background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: first, glanced: first,
+		delays: delays{threads: os.DirFS("/proc/self/task")},
+	}
 }
 
 // Adjust fits the cores to their use. Call it often under load.
@@ -105,7 +112,11 @@ func (g *Governor) observe(s sample, waiting func() int) int {
 	case shareSince(g.glanced) > full && waiting() >= g.now:
 		next, g.measured = g.fit(s.at, 1, 0), s
 	case s.at.Sub(g.measured.at) >= window:
-		next, g.measured = g.fit(s.at, shareSince(g.measured), waiting()), s
+		share := shareSince(g.measured)
+		if share*float64(g.now) > working {
+			share *= g.delays.stretch()
+		}
+		next, g.measured = g.fit(s.at, share, waiting()), s
 	}
 	g.glanced = s
 	return next

@@ -1,7 +1,9 @@
 package cpu
 
 import (
+	"fmt"
 	"testing"
+	"testing/fstest"
 	"time"
 )
 
@@ -72,6 +74,31 @@ func TestAFastTransferGetsItsCoresAtOnceAndABurstDoesNot(t *testing.T) {
 		}
 		if g.now != want {
 			t.Errorf("with %d goroutines waiting, got %d cores, want %d", waiting, g.now, want)
+		}
+	}
+}
+
+func TestThreadsThatWaitForTheirTurnAreInUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		ran, waited time.Duration // by each thread, in a window
+		want        int
+	}{
+		"a slow link on an idle machine": {window / 3, 0, 1},
+		"a fast link on a busy machine":  {window / 3, 2 * window / 3, 32},
+		"a trickle on a busy machine":    {window / 50, window / 2, 1},
+	} {
+		s, stat := sample{at: time.Unix(0, 0)}, &fstest.MapFile{}
+		threads := fstest.MapFS{"1/schedstat": stat, "2/stat": {}}
+		g := &Governor{most: 32, now: 1, measured: s, glanced: s, delays: delays{threads: threads}}
+		var waited time.Duration
+		for range 100 {
+			s = sample{s.at.Add(window), s.used + time.Duration(g.now)*c.ran}
+			waited += time.Duration(g.now) * c.waited
+			stat.Data = fmt.Appendf(nil, "%d %d 7\n", s.used, waited)
+			g.now = g.observe(s, func() int { return 1 })
+		}
+		if g.now != c.want {
+			t.Errorf("%s got %d cores, want %d", name, g.now, c.want)
 		}
 	}
 }
