@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,4 +89,33 @@ func TestHugePagesThatWereNeverWrittenAreNotTakenForLostPieces(t *testing.T) {
 		t.Errorf("%d pieces were put aside", aside)
 	}
 	s.finish(t, f)
+}
+
+func TestACheckInPlaceFindsEveryChange(t *testing.T) {
+	s := newSample(9<<20 + 1001)
+	f := openHuge(t, s)
+	s.finish(t, f)
+	check(t, os.Chmod(f.Path(), 0o600))
+	other, err := os.OpenFile(f.Path(), os.O_RDWR, 0)
+	check(t, err)
+	defer other.Close()
+	view := vfs.NewView(f.data, s.key.Size)
+	defer view.Close()
+	failing := func(data io.ReaderAt) []int {
+		return slices.Sorted(maps.Keys(stripe{end: s.layout.Pieces()}.faults(t.Context(), f.checkInPlace(view, f.excerpt(data)))))
+	}
+	if got := failing(strings.NewReader("")); !slices.Equal(got, []int{32, 33, 34, 35, 36}) {
+		t.Errorf("pieces %v were copied, want only those after the last huge page", got)
+	}
+	for _, offset := range []int64{0, 2<<20 - 1, 8<<20 - 1, s.key.Size - 1} {
+		_, err := other.WriteAt([]byte{^s.data[offset]}, offset)
+		check(t, err)
+	}
+	if got := failing(f.data); !slices.Equal(got, []int{0, 7, 31, 36}) {
+		t.Errorf("after four bytes changed, pieces %v failed", got)
+	}
+	check(t, other.Truncate(s.layout.Offset(24))) // Reading the view beyond that is a fault.
+	if got := failing(f.data); len(got) != 2+s.layout.Pieces()-24 {
+		t.Errorf("after the file was cut at piece 24, pieces %v failed", got)
+	}
 }

@@ -47,7 +47,14 @@ func (f *File) confirm(ctx context.Context) error {
 	} else if !f.frozen || !slices.ContainsFunc(f.readBack, stale) {
 		return nil
 	}
-	failed, err := f.findFaults(ctx, stale, f.excerpt(f.toReadBack(ctx)).checkPiece)
+	e := f.excerpt(f.toReadBack(ctx))
+	test := e.checkPiece
+	if f.huge.InUse() {
+		view := vfs.NewView(f.data, f.layout.Size)
+		defer view.Close()
+		test = f.checkInPlace(view, e)
+	}
+	failed, err := f.findFaults(ctx, stale, test)
 	if err != nil {
 		return err
 	}
@@ -59,6 +66,21 @@ func (f *File) confirm(ctx context.Context) error {
 	}
 	f.stamp, f.proven = info, time.Now()
 	return nil
+}
+
+// checkInPlace is e.checkPiece, but does not copy a piece that matches its tags in the view.
+func (f *File) checkInPlace(view *vfs.View, e Excerpt) pieceTest {
+	return func(ctx context.Context, piece int) error {
+		tags, offset := e.annex.tags(piece, e.Layer[piece]), e.Layout.Offset(piece)
+		fits := func(span []byte) bool { return e.annex.secret.fits(tags, span, offset, e.Layout) }
+		for end := offset + e.Layout.Length(piece); offset < end; offset += spanLength {
+			if !view.Read(offset, spanLength, fits) {
+				return e.checkPiece(ctx, piece)
+			}
+		}
+		f.noteWork()
+		return nil
+	}
 }
 
 func always(time.Time) bool { return true }

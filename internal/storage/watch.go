@@ -42,12 +42,17 @@ type watched struct {
 
 func (w watched) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := w.data.ReadAt(p, offset)
-	if s := w.file.store; n > 0 && !Small(w.file.key.Size) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, flag := range s.watches[w.file.key] {
-			flag.Store(true)
-		}
+	if n > 0 && !Small(w.file.key.Size) {
+		w.file.noteWork()
 	}
 	return n, err
+}
+
+// noteWork tells the file's watches that some of it has been read.
+func (f *File) noteWork() {
+	f.store.mu.Lock()
+	defer f.store.mu.Unlock()
+	for _, flag := range f.store.watches[f.key] {
+		flag.Store(true)
+	}
 }

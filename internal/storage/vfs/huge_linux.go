@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -37,8 +36,8 @@ type HugePages struct {
 	skipped atomic.Int64 // runs
 
 	// The kernel moves only what is mapped. The file is mapped once, since every change of a mapping waits for every move.
-	mu           sync.RWMutex
-	room, mapped []byte // The second is the aligned part of the first. Both are nil after Close.
+	mu      sync.RWMutex
+	mapping // empty after Close
 }
 
 // NewHugePages returns nil unless a file is large and on tmpfs. It must have its full size already.
@@ -46,18 +45,12 @@ func NewHugePages(f File, size int64) *HugePages {
 	if size < hugeRun || !InMemory(f) {
 		return nil
 	}
-	room, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	file := f.(osFile).File
+	m, err := mapAligned(file, size, unix.PROT_NONE)
 	if err != nil {
 		return nil
 	}
-	h := &HugePages{file: f.(osFile).File, runs: make([]sync.Once, size/hugeRun+1), room: room}
-	h.mapped = room[-uintptr(unsafe.Pointer(&room[0]))%hugePage:][:size-size%hugePage]
-	start, length := unsafe.Pointer(&h.mapped[0]), uintptr(len(h.mapped))
-	if _, err := unix.MmapPtr(int(h.file.Fd()), 0, start, length, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_FIXED); err != nil {
-		h.Close()
-		return nil
-	}
-	return h
+	return &HugePages{file: file, runs: make([]sync.Once, size/hugeRun+1), mapping: m}
 }
 
 // Close must come before the file is closed or settled. Until then, the file counts as open for writing.
@@ -67,8 +60,7 @@ func (h *HugePages) Close() {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	_ = unix.Munmap(h.room) // It fails only if it is repeated.
-	h.room, h.mapped = nil, nil
+	h.unmap()
 }
 
 // InUse reports whether most of the file is getting huge pages.

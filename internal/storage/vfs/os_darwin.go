@@ -118,3 +118,15 @@ func (*HugePages) InUse() bool { return false }
 
 // Prepare does nothing here.
 func (*HugePages) Prepare(int64) (grown bool) { return false }
+
+// View is for Linux's tmpfs.
+type View struct{}
+
+// NewView returns an empty view here.
+func NewView(File, int64) *View { return &View{} }
+
+// Close does nothing here.
+func (*View) Close() {}
+
+// Read is false here.
+func (*View) Read(_, _ int64, _ func([]byte) bool) (ok bool) { return false }
