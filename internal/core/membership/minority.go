@@ -169,11 +169,11 @@ func (r *Roster) reviewMinority(now time.Time) {
 	}
 }
 
-// stillLosing reports whether more of a large site's missing are about to be outwaited. Thousands of machines take some seconds
-// to go, and the last would otherwise begin a new wait, as the missing of a site with a majority.
+// stillLosing reports whether more of the missing are about to be outwaited. Machines are never all last heard in one instant,
+// and the last would otherwise hold up every lease for Config.DeadAfter, as the missing of a site with a majority.
 func (r *Roster) stillLosing(now time.Time, wait patience) bool {
-	soon := r.minority.due.Add(vanishTime)
-	return r.large() && r.count(func(m *Entry) bool {
+	soon := r.minority.due.Add(max(vanishTime, min(r.cfg.RestartGrace, r.cfg.DeadAfter)))
+	return r.count(func(m *Entry) bool {
 		return !m.Present() && !r.outwaited(now, m, wait) && r.outwaited(soon, m, wait)
 	}) > 0
 }

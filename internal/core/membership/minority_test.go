@@ -297,6 +297,21 @@ func TestReplacementsThatComeBeforeTheLossIsNoticedAreNewcomers(t *testing.T) {
 	}
 }
 
+func TestTheLastMachinesToVanishBeginNoSecondWait(t *testing.T) {
+	for _, later := range []time.Duration{300 * time.Millisecond, grace / 2} {
+		net := fleet{size: 12, spares: 6, seeds: []int{0}}.settled()
+		net.vanish(upTo(5, 12)...)
+		net.pass(later)
+		net.vanish(4)
+		net.discover(0, upTo(12, 18)...)
+		net.pass(grace + 4*time.Second)
+		net.wantSite(t, "after the grace of the last", slices.Concat(upTo(0, 4), upTo(12, 18))...)
+		if _, listed := net.nodes[0].Roster().Size(); listed != 10 {
+			t.Errorf("the roster has %d, so leases still wait for the machine that went %v after the others", listed, later)
+		}
+	}
+}
+
 // The successor has never heard that the lost machines were spot machines too.
 func TestSpotMachinesKeepTheirVotesUntilTheFirstLastingOneIsAMajority(t *testing.T) {
 	net := boot(7, 0)
