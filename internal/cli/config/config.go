@@ -177,7 +177,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// journal/bugs/only-a-majority-decides.md.
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever", which is the default`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
-	f.DurationVar(&s.AccessGrace, "access-grace", source.DefaultAccessGrace,
+	s.AccessGrace = source.DefaultAccessGrace
+	f.Var((*grace)(&s.AccessGrace), "access-grace",
 		"how long a caller keeps a private release while the hub is down, from the hub's last yes; 0 for not at all")
 	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")
 	f.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT` of the log: text or json")
@@ -242,6 +243,7 @@ func merge(given *pflag.FlagSet, defaultData func(*pflag.FlagSet) (string, error
 		warn(mistakes)
 	}
 	s.Hub = cmp.Or(s.Hub, s.hubFromEnvironment(), DefaultHub)
+	s.Data, s.KeyFile = hf.ExpandHome(s.Data), hf.ExpandHome(s.KeyFile) // No shell has seen a file, or expands --data=~/kettle.
 	if s.Data == "" {
 		if s.Data, err = defaultData(given); err != nil {
 			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %w; give one with --data", err)

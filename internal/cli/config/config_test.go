@@ -81,10 +81,53 @@ func TestBadFiles(t *testing.T) {
 		`site = ["a", "b"]`: "takes one value",
 		`wan-rate = "fast"`: "bytes a second",
 		`dead-after = 60`:   "missing unit",
+		`quota = "1,5TB"`:   "1.5TB",
+		`keep-free = 0.15`:  "15%",
+		`spot = "yes"`:      "true or false",
 		`site = `:           "kettle.toml",
 	} {
 		if _, err := load(t, file); !errcode.Is(err, errcode.Invalid) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+func TestSettingsWorkAsPeopleTypeThem(t *testing.T) {
+	t.Setenv("HOME", "/home/ana")
+	t.Setenv("KETTLE_SITE", "paris\r")
+	t.Setenv("KETTLE_JOIN", "a:1, b:1")
+	t.Setenv("KETTLE_REMOTE", "east=e:1, e:2; west=w:1")
+	got, err := load(t, `
+		data = "~/kettle"
+		key-file = "~/fleet.key"
+		keep-free = "15 %"
+		quota = "1,500 GB"
+		give-up-after = "1d"`,
+		"--label", "a=b, c=d", "--access-grace", "7d")
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := Settings{
+		Data: "/home/ana/kettle", KeyFile: "/home/ana/fleet.key", Site: "paris", Labels: []string{"a=b", "c=d"},
+		Join: []string{"a:1", "b:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
+		KeepFree: Space{Percent: 15}, Quota: 1500e9, GiveUpAfter: Patience(24 * time.Hour), AccessGrace: 7 * 24 * time.Hour,
+		Hub: DefaultHub, LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache,
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestALimitWhoseUnitWasForgottenIsRefused(t *testing.T) {
+	for _, flag := range []string{"--quota", "--keep-free", "--helper-cache", "--wan-rate", "--origin-rate"} {
+		for text, valid := range map[string]bool{"500": false, "0": true, "500MB": true, "500000000": true} {
+			s, err := load(t, "", "--site", "a", "--key-file", "key", "--data", "data", flag, text)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := s.checkPlain(); (err == nil) != valid || !valid && !strings.Contains(err.Error(), flag) {
+				t.Errorf("%s %s: %v", flag, text, err)
+			}
 		}
 	}
 }

@@ -21,8 +21,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// minNodeRate catches a forgotten unit.
-const minNodeRate = 256 << 10
+// These catch a forgotten unit. A quota of 500 would evict the whole cache.
+const (
+	minNodeRate = 256 << 10
+	minLimit    = 1000
+)
 
 // maxRack keeps a rack's name well within what peers accept.
 const maxRack = 255
@@ -109,6 +112,13 @@ func (s Settings) checkPlain() error {
 	if s.DownloadRate > 0 && s.DownloadRate < minNodeRate {
 		errs = append(errs, errors.New("--download-rate is in bytes a second, and must be 256KiB or more"))
 	}
+	errs = append(errs,
+		checkUnit("--quota", int64(s.Quota), "500GiB"),
+		checkUnit("--keep-free", int64(s.KeepFree.Size), "200GiB or 15%"),
+		checkUnit("--helper-cache", int64(s.HelperCache), "512MiB"),
+		checkUnit("--wan-rate", int64(s.WANRate), "100MiB or 1Gbit"),
+		checkUnit("--origin-rate", int64(s.OriginRate), "250MB or 2Gbit"),
+	)
 	if s.BootstrapExpect < 0 {
 		errs = append(errs, errors.New("--bootstrap-expect cannot be negative"))
 	}
@@ -119,6 +129,14 @@ func (s Settings) checkPlain() error {
 		errs = append(errs, errors.New("--dead-after and --restart-grace cannot be negative"))
 	}
 	return errors.Join(errs...)
+}
+
+// checkUnit lets 1 pass, which is how to say "as little as possible" where 0 means no limit.
+func checkUnit(flag string, n int64, example string) error {
+	if n > 1 && n < minLimit {
+		return fmt.Errorf("%s is only %d bytes; give it a unit, as in %s", flag, n, example)
+	}
+	return nil
 }
 
 func checkSite(flag, name string) error {

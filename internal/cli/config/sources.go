@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -33,13 +34,27 @@ func apply(flags *pflag.FlagSet, values []value) (mistakes error) {
 			continue
 		}
 		for _, text := range v.texts {
-			if err := flags.Set(v.flag.Name, text); err != nil {
+			if err := set(flags, v.flag, text); err != nil {
 				mistakes = errors.Join(mistakes, fmt.Errorf("%s: %w", v.where, err))
 			}
 		}
 	}
 	return mistakes
 }
+
+// set takes a value with the spaces that people type around it, and after its commas.
+func set(flags *pflag.FlagSet, f *pflag.Flag, text string) error {
+	if text = strings.TrimSpace(text); isList(f) {
+		text = spacedComma.ReplaceAllString(text, ",")
+	}
+	err := flags.Set(f.Name, text)
+	if err != nil && f.Value.Type() == "bool" {
+		return fmt.Errorf("want true or false, not %q", text)
+	}
+	return err
+}
+
+var spacedComma = regexp.MustCompile(`\s*,\s*`)
 
 func isList(f *pflag.Flag) bool {
 	_, ok := f.Value.(pflag.SliceValue)
@@ -69,6 +84,7 @@ func fromEnvironment(known *pflag.FlagSet) (values []value) {
 		}
 		v := value{f, []string{text}, variable(f.Name)}
 		if isList(f) {
+			text = spacedComma.ReplaceAllString(text, ",")
 			v.texts = strings.FieldsFunc(text, func(r rune) bool { return r == ';' || unicode.IsSpace(r) })
 		}
 		values = append(values, v)

@@ -49,6 +49,33 @@ func (r *Rate) String() string { return strconv.FormatInt(int64(*r), 10) }
 // Type implements pflag.Value.
 func (*Rate) Type() string { return "RATE" }
 
+// parseDuration also takes a number of days, such as 30d.
+func parseDuration(text string) (time.Duration, error) {
+	if digits, ok := strings.CutSuffix(text, "d"); ok {
+		days, err := strconv.ParseUint(digits, 10, 16)
+		return time.Duration(days) * 24 * time.Hour, err
+	}
+	return time.ParseDuration(text)
+}
+
+// grace is a flag value like Age, which may be zero.
+type grace time.Duration
+
+// Set implements pflag.Value.
+func (g *grace) Set(text string) error {
+	d, err := parseDuration(text)
+	if err != nil {
+		return errors.New("want a duration, such as 36h or 7d")
+	}
+	*g = grace(d)
+	return nil
+}
+
+func (g *grace) String() string { return time.Duration(*g).String() }
+
+// Type implements pflag.Value.
+func (*grace) Type() string { return "duration" }
+
 // Patience is a flag value that is a duration or "forever".
 type Patience time.Duration
 
@@ -61,7 +88,7 @@ func (p *Patience) Set(text string) error {
 		*p = Forever
 		return nil
 	}
-	d, err := time.ParseDuration(text)
+	d, err := parseDuration(text)
 	if err != nil || d <= 0 {
 		return errors.New(`want a positive duration such as 10m, or "forever"`)
 	}
@@ -85,10 +112,17 @@ func (*Patience) Type() string { return "duration" }
 // Size is a flag value in bytes, such as 2TB or 500GiB.
 type Size int64
 
+// decimalComma matches a comma that does not separate thousands. The parser drops commas, and would read 1,5TB as 15TB.
+var decimalComma = regexp.MustCompile(`,\d{1,2}(\D|$)`)
+
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error {
+	if decimalComma.MatchString(text) {
+		return errors.New("want a point in a fraction, such as 1.5TB")
+	}
 	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
+	// Zero means no limit, so 0.15 must not round down to it.
+	if err != nil || n > math.MaxInt64 || n == 0 && strings.ContainsAny(text, "123456789") {
 		return errors.New("want a size, such as 500GiB")
 	}
 	*s = Size(n)
@@ -111,7 +145,7 @@ func (s *Space) Set(text string) error {
 	var parsed Space
 	var err error
 	if number, isShare := strings.CutSuffix(text, "%"); isShare {
-		parsed.Percent, err = strconv.ParseFloat(number, 64)
+		parsed.Percent, err = strconv.ParseFloat(strings.TrimSpace(number), 64)
 	} else {
 		err = parsed.Size.Set(text)
 	}
@@ -142,13 +176,7 @@ type Age time.Duration
 
 // Set implements pflag.Value.
 func (a *Age) Set(text string) error {
-	const day = 24 * time.Hour
-	d, err := time.ParseDuration(text)
-	if digits, ok := strings.CutSuffix(text, "d"); ok {
-		var days uint64
-		days, err = strconv.ParseUint(digits, 10, 16)
-		d = time.Duration(days) * day
-	}
+	d, err := parseDuration(text)
 	if err != nil || d <= 0 {
 		return errors.New("want a positive duration, such as 36h or 30d")
 	}
