@@ -11,8 +11,8 @@ TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
 # The newest version in the changelog. Give a package between releases its own, such as VERSION=0.3.0-dev.1.
 VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
-STAMP := github.com/kettle-swarm/kettle/internal/cli/build
-RELEASE_FLAGS = -s -w -X $(STAMP).release=$(VERSION) -X $(STAMP).commit=$(shell git rev-parse HEAD 2>/dev/null)
+BUILD := github.com/kettle-swarm/kettle/internal/cli/build
+STAMP = -X $(BUILD).release=$(VERSION) -X $(BUILD).commit=$(shell git rev-parse HEAD 2>/dev/null)
 # A release depends on the commit and the Go version alone, so that anyone can check its checksums.
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
@@ -20,14 +20,14 @@ RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
 .PHONY: build dist release test test-all trials lint lint-python format fuzz bench audit audit-part helm chart
 
 build: ## Build static binaries into bin/
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -trimpath -ldflags '$(STAMP)' -o bin/ ./cmd/...
 
 dist: ## Build static Linux binaries for ARCHES into dist/
 	set -e; umask 022; for arch in $(ARCHES); do \
 		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-linux-$$arch \
-			-ldflags '$(RELEASE_FLAGS)' ./cmd/kettle; \
+			-ldflags '-s -w $(STAMP)' ./cmd/kettle; \
 		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-csi-linux-$$arch \
-			-ldflags '$(RELEASE_FLAGS)' ./cmd/kettle-csi; \
+			-ldflags '-s -w $(STAMP)' ./cmd/kettle-csi; \
 	done
 
 release: ## Build binaries, .deb and .rpm packages and their checksums into dist/

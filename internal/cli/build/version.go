@@ -8,7 +8,7 @@ import (
 	"runtime/debug"
 )
 
-// The linker sets these when packages are built.
+// The Makefile has the linker set these.
 var (
 	// release is the newest version in the changelog.
 	release = "0.2.0"
