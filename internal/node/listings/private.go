@@ -104,6 +104,10 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 	}
 	err = p.service.compare(ctx, comparison{
 		loc: f.Location, token: p.token, source: p.source, layer: layer, served: served, spared: spared,
+		owned: func() bool {
+			found, _ = p.askFleet(ctx, f.Location.Key)
+			return found == owned
+		},
 		public: f.Location.Origin() == source.HubOrigin && !p.listing.Private,
 		waiting: func(reason string) {
 			waiting("the file is private elsewhere, so the site has to fetch it from this source too: " + reason)
@@ -144,6 +148,21 @@ func (p *Permit) find(ctx context.Context, key source.Key) finding {
 	if found := p.borrow(ctx, key, nil); found != foreign {
 		return found
 	}
+	least, sources := p.askFleet(ctx, key)
+	if least == owned {
+		return owned
+	}
+	// One source that the file belongs to usually settles it, so the hub is not asked about all at once.
+	if i := slices.IndexFunc(sources, func(s wire.FileSource) bool { return s.Whole }); i >= 0 && len(sources) > 1 {
+		if found := p.borrow(ctx, key, sources[i:i+1]); found >= borrowed {
+			return found
+		}
+	}
+	return max(least, p.borrow(ctx, key, sources))
+}
+
+// askFleet is find without the hub. Unless the file is owned, it returns the sources that it may be borrowed from.
+func (p *Permit) askFleet(ctx context.Context, key source.Key) (finding, []wire.FileSource) {
 	q := wire.Question{Kind: wire.FindOwners, Target: p.listing.Target(), Key: key, Owner: p.source}
 	known, least := p.service.gate.ownership(q), foreign
 	if len(known.Owned) == 0 {
@@ -166,15 +185,9 @@ func (p *Permit) find(ctx context.Context, key source.Key) finding {
 		p.owned[key] = true
 	}
 	if p.owned[key] {
-		return owned
+		return owned, nil
 	}
-	// One source that the file belongs to usually settles it, so the hub is not asked about all at once.
-	if i := slices.IndexFunc(known.Sources, func(s wire.FileSource) bool { return s.Whole }); i >= 0 && len(known.Sources) > 1 {
-		if found := p.borrow(ctx, key, known.Sources[i:i+1]); found >= borrowed {
-			return found
-		}
-	}
-	return max(least, p.borrow(ctx, key, known.Sources))
+	return least, known.Sources
 }
 
 // lender is another repository's listing, as the hub has given it to the permit's caller. It is empty after a refusal.
@@ -201,9 +214,11 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 			options = append(options, []access.Owner{s.Owner})
 		}
 	}
+	// What the resolver has listed for this credential under this name is that credential's alone.
+	resolved := source.Listing{Repo: p.listing.Repo, Realm: resolverRealm(p.question.Credential)}.Owner()
 	unread := func(owner access.Owner) bool {
 		l := p.lenders[owner]
-		return owner != p.source && (!l.files[key] || age(l.asked) > AccessLife)
+		return owner != p.source && owner != resolved && (!l.files[key] || age(l.asked) > AccessLife)
 	}
 	other := func(owner access.Owner) bool { return !p.isOwn(owner) }
 	for _, owners := range options {
