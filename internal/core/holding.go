@@ -27,6 +27,8 @@ type holding struct {
 	storing bool // its cached pieces are moving into the store
 	copying bool // it is taking the whole file from its peers, as Help.Store asks
 
+	recovering bool // see Node.SetRecovering
+
 	open    bool
 	queued  bool // it is waiting to be opened for another node
 	sealing bool
@@ -93,6 +95,8 @@ func (n *Node) Want(key source.Key, want wire.Want) {
 	n.tellSwarm(h)
 	if want.Any() && h.state == wire.Sealed && n.swarm.Held(key) != nil {
 		n.seal(h)
+	} else if want.Any() {
+		n.sealIfWhole(h) // The last seal may have failed.
 	}
 }
 
@@ -212,6 +216,18 @@ func (n *Node) sealIfWhole(h *holding) {
 func (n *Node) seal(h *holding) {
 	h.sealing = true
 	n.host.Seal(h.key)
+}
+
+// SealFailed says that Host.Seal has left a file as it was, with all its pieces.
+func (n *Node) SealFailed(key source.Key) { n.holdings[key].sealing = false }
+
+// SetRecovering says whether the disk has failed to read a file that was whole, and may soon work again. Meanwhile the file is
+// reported as Unproven, so that the site does not fetch it again.
+func (n *Node) SetRecovering(key source.Key, recovering bool) {
+	if h := n.holdings[key]; h != nil && h.recovering != recovering {
+		h.recovering = recovering
+		n.touch(h, true)
+	}
 }
 
 // Use reports whether a caller on this machine wants a file, and whether it is being opened, sealed or traded.

@@ -80,7 +80,7 @@ func (n *Node) report() {
 		report.Holdings = append(report.Holdings, n.describe(h))
 		h.listed = true
 		h.changed = false
-		if h.state == wire.Gone && !h.open {
+		if h.state == wire.Gone && !h.open && !h.recovering {
 			delete(n.holdings, h.key)
 			n.dropReceipt(h.key)
 		}
@@ -152,6 +152,9 @@ func (n *Node) describe(h *holding) wire.Holding {
 	}
 	if held := n.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)
+	}
+	if h.recovering && (h.state == wire.Gone || h.state == wire.Partial) {
+		d.State, d.Held = wire.Unproven, nil
 	}
 	d.Opening = h.storing || (h.want.Any() && n.swarm.Held(h.key) == nil)
 	d.Helping = h.helping
