@@ -94,6 +94,25 @@ func (s *openFiles) retryLater(key source.Key, err error) {
 	s.schedule(key, t, t.pause)
 }
 
+// noteFault is retryLater for a file that was in use.
+func (s *openFiles) noteFault(sl *slot, err error) {
+	whole := s.store.IsSealed(sl.key)
+	if sl.file != nil {
+		aside, _ := sl.file.Aside()
+		whole = int(sl.file.Held().Count())+aside == sl.key.Layout().Pieces()
+	}
+	if whole && err != nil {
+		s.recovery.add(sl.key)
+	}
+	s.retryLater(sl.key, err)
+}
+
+// endTrouble stops trying a file.
+func (s *openFiles) endTrouble(key source.Key) {
+	s.troubles.end(key)
+	s.recovery.remove(key)
+}
+
 func (s *openFiles) schedule(key source.Key, t *diskTrouble, pause time.Duration) {
 	t.timer = time.AfterFunc(pause, func() { s.loop.Post(func() { s.retry(key) }) })
 }
@@ -145,7 +164,7 @@ func (s *openFiles) tryOpen(sl *slot) diskFinding {
 }
 
 // tryClosed opens a file and closes it again. The site hears of it only if some of it can be read, so that nobody
-// waits for a disk that is still failing.
+// waits again for a disk that is still failing.
 func (s *openFiles) tryClosed(ctx context.Context, key source.Key) diskFinding {
 	file, err := s.store.Reopen(ctx, key)
 	if err != nil {
@@ -170,10 +189,12 @@ func (s *openFiles) tried(key source.Key, t *diskTrouble, found diskFinding, too
 		return
 	}
 	if found.well && !t.renewed {
-		s.troubles.end(key)
+		s.endTrouble(key)
 	} else {
 		t.failing = t.failing || found.err != nil
-		t.pause = min(2*t.pause, lastDiskPause)
+		if !s.recovery.keys[key] {
+			t.pause = min(2*t.pause, lastDiskPause)
+		}
 		s.schedule(key, t, min(t.pause+diskPauseFactor*took, maxDiskPause))
 	}
 	if found.tell != nil {

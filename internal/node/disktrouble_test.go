@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -58,6 +59,13 @@ func (d *sickDisk) Open(name string, access vfs.Access) (vfs.File, error) {
 		return nil, err
 	}
 	return sickFile{file, d, name}, nil
+}
+
+func (d *sickDisk) Rename(from, to string) error {
+	if d.fails("rename", to) {
+		return syscall.ENOSPC
+	}
+	return d.OS.Rename(from, to)
 }
 
 type sickFile struct {
@@ -113,6 +121,71 @@ func TestAFileIsServedAgainAfterItsDiskHasFailed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The disk fails for longer than the site takes to lease a file that nobody has, and then works again.
+func TestAFileThatComesBackFromAFailingDiskCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	for _, call := range []string{"open", "read"} {
+		for _, size := range []int64{13 << 10, mib} {
+			t.Run(fmt.Sprint(call, "/", size), func(t *testing.T) {
+				t.Parallel()
+				disk := &sickDisk{}
+				site := startSite(t, repo(hub.File{Path: "weights.bin", Size: size}), 1, func(cfg *node.Config) { cfg.Disk = disk })
+				holder := site.nodes[0]
+				holder.pull(model, 1)
+				holder.stop() // That closes the file.
+				holder.start()
+				asker := site.add()
+				site.awaitMembers(2)
+				holder.SetDiskPatience(time.Hour) // However busy the machine is.
+
+				disk.fail(call, 1<<30)
+				outcome, _ := asker.pullInBackground(model)
+				eventually(t, "the holder warns of its disk", func() bool { return holder.warns("disk fails") })
+				time.AfterFunc(time.Second, func() { disk.fail("", 0) })
+				if err := <-outcome; err != nil {
+					t.Fatal(err)
+				}
+				if sent := site.hub.Sent(siteName); sent > size*13/10 {
+					t.Errorf("the origin sent %d bytes", sent)
+				}
+			})
+		}
+	}
+}
+
+func TestADiskThatGoesOnFailingIsWaitedForOnlyAWhile(t *testing.T) {
+	t.Parallel()
+	disk := &sickDisk{}
+	holder, _, asker := soleHolder(t, disk)
+	holder.SetDiskPatience(100 * time.Millisecond)
+	disk.fail("read", 1<<30)
+	if asker.pull(model, 1); !holder.warns("disk fails") {
+		t.Error("the holder was not asked")
+	}
+}
+
+func TestAFileThatCannotBeRenamedIsStillServed(t *testing.T) {
+	t.Parallel()
+	const size = 13 << 10
+	disk := &sickDisk{}
+	site := startSite(t, repo(hub.File{Path: "weights.bin", Size: size}), 1, func(cfg *node.Config) { cfg.Disk = disk })
+	holder := site.nodes[0]
+	disk.fail("rename", 1<<30)
+	if _, err := holder.tryPull(t.Context(), model, ""); !errcode.Is(err, errcode.NoSpace) {
+		t.Fatalf("the pull on the full disk ended with %v", err)
+	}
+	_, key := site.content("weights.bin")
+	if open, retrying := holder.FileState(key); !open || retrying {
+		t.Error("the file was taken out of use")
+	}
+	asker := site.add()
+	site.awaitMembers(2)
+	asker.pull(model, 1)
+	disk.fail("", 0)
+	holder.pull(model, 1)
+	site.wantOriginBytes(size)
 }
 
 func TestASyncThatFailedWithNobodyWaitingFailsNoLaterPull(t *testing.T) {

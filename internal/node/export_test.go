@@ -80,3 +80,8 @@ func (n *Node) FileState(key source.Key) (open, retrying bool) {
 	_ = n.loop.Call(func() { open, retrying = n.openFiles.slots[key] != nil, n.openFiles.troubles.has(key) })
 	return open, retrying
 }
+
+// SetDiskPatience changes how long the site waits for this node's failing disk.
+func (n *Node) SetDiskPatience(patience time.Duration) {
+	_ = n.loop.Call(func() { n.openFiles.recovery.patience = patience })
+}

@@ -39,6 +39,7 @@ type openFiles struct {
 	largeImporters, smallImporters chan struct{}
 
 	troubles diskTroubles
+	recovery recovery
 	// lastDoubt is when a stored piece was last complained of, or could not be sent.
 	lastDoubt atomic.Pointer[time.Time]
 }
@@ -72,6 +73,7 @@ func newOpenFiles(l *coreLoop, s *storage.Store, w *wants, log *slog.Logger) *op
 	return &openFiles{
 		loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
 		troubles:       diskTroubles{byKey: map[source.Key]*diskTrouble{}},
+		recovery:       recovery{loop: l, patience: diskPatience, keys: map[source.Key]bool{}},
 		largeImporters: make(chan struct{}, importsAtOnce()), smallImporters: make(chan struct{}, smallAtOnce()),
 	}
 }
@@ -96,7 +98,7 @@ func (s *openFiles) imported(records []storage.Record) {
 		if sl := s.slots[r.Key]; sl != nil && sl.cache == nil {
 			s.Seal(r.Key)
 		}
-		s.troubles.end(r.Key)
+		s.endTrouble(r.Key)
 		s.loop.core.Stored(r.Key, wire.Sealed, r.ID)
 	}
 }
@@ -246,9 +248,9 @@ func (s *openFiles) load(sl *slot, proven bool) {
 		state = wire.Sealed
 	}
 	if aside, err := sl.file.Aside(); aside > 0 {
-		s.retryLater(sl.key, err)
+		s.noteFault(sl, err)
 	} else if sealed {
-		s.troubles.end(sl.key)
+		s.endTrouble(sl.key)
 	}
 	if sl.file.Shut() && s.wants.best(sl.key) != nil && s.wants.heldBack[sl.key] == nil {
 		s.loop.core.Want(sl.key, wire.Want{}) // No piece may be asked for until there is room to repair the file.
@@ -278,7 +280,7 @@ func (s *openFiles) lose(sl *slot, err error) {
 // discard closes a file whose state is no longer known. If that is the disk's fault, the file is tried again later.
 func (s *openFiles) discard(sl *slot, fault error) {
 	if fault != nil && s.store.Has(sl.key) {
-		s.retryLater(sl.key, fault)
+		s.noteFault(sl, fault)
 	}
 	s.loop.core.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
 }

@@ -91,7 +91,7 @@ func (h collectorHost) Remove(ctx context.Context, key source.Key, force bool) (
 			done <- storage.ErrOpen
 			return
 		}
-		s.troubles.end(key)
+		s.endTrouble(key)
 		s.loop.core.Stored(key, wire.Gone, manifest.Hash{})
 		s.inTurn(key, func() {
 			err := s.store.Remove(key)

@@ -44,7 +44,7 @@ func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExte
 	}
 	return func() {
 		if err != nil {
-			s.lose(sl, err)
+			s.sealFailed(sl, err)
 			return
 		}
 		if got := sl.received; state == wire.Sealed && !before && got.Total() > 0 {
@@ -72,6 +72,18 @@ func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExte
 			})
 		}
 	}
+}
+
+// sealFailed ends the pulls of a file that could not be sealed. If the disk has only refused a write, peers are still served,
+// or the site would fetch the file again.
+func (s *openFiles) sealFailed(sl *slot, err error) {
+	if _, intact := errors.AsType[storage.SealWriteError](err); !intact {
+		s.lose(sl, err)
+		return
+	}
+	s.log.Warn("cannot seal a file; it is still served, and its next use tries again", "key", sl.key, "error", err)
+	s.wants.abandon(sl.key, diskProblem(err))
+	s.loop.core.SealFailed(sl.key)
 }
 
 // levelFor returns the level at which to log a file's arrival. A release of thousands of small ones must not flood the log.

@@ -56,7 +56,10 @@ func (f *File) replaceInode(ctx context.Context, needed func() bool) error {
 		}
 		f.syncing.Lock()
 		defer f.syncing.Unlock()
-		err := errors.Join(f.becomeTwin(temp), s.syncNames())
+		if err := s.fs.Rename(temp, f.Path()); err != nil {
+			return f.fail(err)
+		}
+		err := errors.Join(f.becomeTwin(), s.syncNames())
 		if err == nil {
 			f.stamp, err = f.data.Stat()
 		}

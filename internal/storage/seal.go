@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,6 +36,12 @@ func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	return record, err
 }
 
+// SealWriteError is a write that failed as a complete file was being sealed, and changed nothing. The pieces are still held, and
+// Seal may be tried again.
+type SealWriteError struct{ error }
+
+func (e SealWriteError) Unwrap() error { return e.error }
+
 // change runs do with changing held, and a context that also ends with the file.
 func (f *File) change(ctx context.Context, do func(context.Context) error) error {
 	f.changing.Lock()
@@ -67,7 +74,7 @@ func (f *File) seal(ctx context.Context) error {
 	var twin string
 	if !f.frozen {
 		if err := f.leaveReadOnly(); err != nil {
-			return err
+			return SealWriteError{err}
 		}
 		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, f.mayTakeInodeOf); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
@@ -78,7 +85,7 @@ func (f *File) seal(ctx context.Context) error {
 	old, _ := f.ledger.header()
 	recorded := old.sum == h.sum && old.root == h.root
 	if err := f.ledger.putHeader(h); err != nil && !f.readOnly && !recorded {
-		return err // but a full disk need not stop a file that was sealed before
+		return SealWriteError{err} // but a full disk need not stop a file that was sealed before
 	}
 	if !vouched {
 		f.annex().vouch(f.key, h)
@@ -88,7 +95,7 @@ func (f *File) seal(ctx context.Context) error {
 	}
 	if !f.frozen {
 		if err := f.freeze(twin); err != nil {
-			return f.fail(err)
+			return err
 		}
 	} else if !recorded || !f.named || f.Durable() < f.key.Size {
 		if err := f.syncAll(); err != nil {
@@ -131,14 +138,24 @@ func (f *File) freeze(twin string) error {
 		return err
 	}
 	clear(f.readBack)
-	s, part := f.store, f.store.path(f.key, partSuffix)
-	if twin == "" {
-		if err := s.fs.Rename(part, f.Path()); err != nil {
+	part := f.store.path(f.key, partSuffix)
+	if err := f.store.fs.Rename(cmp.Or(twin, part), f.Path()); err != nil {
+		return SealWriteError{err}
+	}
+	f.setFrozen(true)
+	if err := f.finishFreeze(part, twin); err != nil {
+		return f.fail(err)
+	}
+	return nil
+}
+
+// finishFreeze is the part of freeze that follows the rename.
+func (f *File) finishFreeze(part, twin string) error {
+	s := f.store
+	if twin != "" {
+		if err := f.becomeTwin(); err != nil {
 			return err
 		}
-		f.setFrozen(true)
-	} else if err := f.becomeTwin(twin); err != nil {
-		return err
 	}
 	if err := s.syncNames(); err != nil {
 		return err
@@ -173,11 +190,8 @@ func (f *File) settle() (err error) {
 	return err
 }
 
-func (f *File) becomeTwin(twin string) error {
-	if err := f.store.fs.Rename(twin, f.Path()); err != nil {
-		return err
-	}
-	f.setFrozen(true)
+// becomeTwin replaces the data by the inode that has taken its name.
+func (f *File) becomeTwin() error {
 	data, err := f.store.fs.Open(f.Path(), vfs.Read)
 	if err != nil {
 		return err

@@ -18,5 +18,4 @@ does not hold it yet, and is still not waited for.
 **What is left.** The recorded check still saw a few such files fetched twice. In the one run in four that showed it again, the failing disk was tried three times in
 1.6 s, and at the third it passed the file on, 2 ms after the origin had been asked. When that lease was granted, nobody could supply the file. Keeping it paid
 while the disk is tried would cure that, but a small file has no slack, so every pull of it would wait for a disk that may never recover, and a bounded wait only moves the
-race to its end. Neither was built.
-`TestAFileThatComesBackFromAFailingDiskCostsNoCopy` shows it.
+race to its end. The bounded wait [was built later](../waiting-for-a-failing-disk.md).

@@ -1,13 +1,11 @@
 package lease_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // The fetcher passes a file on, and its disk then fails to sync it. So the coordinator hears of the lease's end and of the
@@ -36,26 +34,4 @@ func TestAFileThatItsFetcherLosesAtOnceMayHaveBeenPassedOn(t *testing.T) {
 			t.Errorf("passed on: %v; the origin was asked %d times", passedOn, s.asked)
 		}
 	}
-}
-
-// The failing disk is tried again, and for a moment it works, just as the lease that replaces it is under way.
-func TestAFileThatComesBackFromAFailingDiskCostsNoCopy(t *testing.T) {
-	s := newSite(2)
-	key := source.Key{Kind: source.SHA256, Digest: [32]byte{1}, Size: 13 << 10}
-	sick, peer := s.members[0], s.members[1]
-	s.hold(sick, key, 0, 1)
-	peer.cutOff, peer.hung = true, true
-	s.want(key, peer)
-	s.plan()
-	s.Tracker.Update(sick.Member, wire.Holding{Key: key, State: wire.Gone})
-	for range time.Second / tick {
-		peer.Reported = s.now
-		s.pass(tick)
-	}
-	s.hold(sick, key, 0, 1)
-	var bug error
-	if s.plan(); s.asked > 0 {
-		bug = errors.New("the origin is asked for a file that a member holds")
-	}
-	knownissue.Expect(t, bug)
 }
