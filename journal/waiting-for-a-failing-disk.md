@@ -20,6 +20,9 @@ A disk that fails for longer counts as having lost the file, as a silent machine
 A failed rename was the second cause. It changes nothing, yet it closed the file, and each retry met the same full disk. The file now stays
 open and is served, and its next use tries the seal again.
 
+A third cause was worse. A disk that took writes but failed reads had each small file fetched, put aside and fetched again, for as long as its
+pull lasted: 11 copies in 5 s. A pull now fails if it cannot read back what was fetched for it.
+
 ## What the old records showed
 
 - **Two runs with 17 and 7 small files fetched twice.** In the three files that I traced, the origin was asked while the holder's disk was failing, or

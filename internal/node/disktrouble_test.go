@@ -166,6 +166,23 @@ func TestADiskThatGoesOnFailingIsWaitedForOnlyAWhile(t *testing.T) {
 	}
 }
 
+func TestAFileThatCannotBeReadBackIsNotFetchedOverAndOver(t *testing.T) {
+	t.Parallel()
+	const size = 13 << 10
+	disk := &sickDisk{}
+	site := startSite(t, repo(hub.File{Path: "weights.bin", Size: size}), 1, func(cfg *node.Config) { cfg.Disk = disk })
+	n := site.nodes[0]
+	n.SetDiskPatience(0)
+	disk.fail("read", 1<<30)
+	if _, err := n.tryPull(t.Context(), model, ""); !errcode.Is(err, errcode.Disk) {
+		t.Fatalf("the pull on the failing disk ended with %v", err)
+	}
+	disk.fail("", 0)
+	eventually(t, "the warning ends", func() bool { return !n.warns("disk fails") })
+	n.pull(model, 1)
+	site.wantOriginBytes(size)
+}
+
 func TestAFileThatCannotBeRenamedIsStillServed(t *testing.T) {
 	t.Parallel()
 	const size = 13 << 10

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -249,6 +251,9 @@ func (s *openFiles) load(sl *slot, proven bool) {
 	}
 	if aside, err := sl.file.Aside(); aside > 0 {
 		s.noteFault(sl, err)
+		if err != nil && s.fetchedForWant(sl) { // Another fetch would most likely be unreadable too, and so on without end.
+			s.wants.abandon(sl.key, diskProblem(vfs.Problem(err)))
+		}
 	} else if sealed {
 		s.endTrouble(sl.key)
 	}
@@ -257,6 +262,11 @@ func (s *openFiles) load(sl *slot, proven bool) {
 		s.seekRoom(sl.key)
 	}
 	s.loop.core.Loaded(sl.key, state, held, record.ID, proven)
+}
+
+// fetchedForWant reports whether any of a file has been fetched for a caller who still wants it.
+func (s *openFiles) fetchedForWant(sl *slot) bool {
+	return slices.ContainsFunc(s.wants.byKey[sl.key], func(x *want) bool { return !x.done && sl.received.Since(x.before).Total() > 0 })
 }
 
 // broke fails the pulls of a file that cannot be written. Its pieces are still served, unless the failure has left them
