@@ -100,6 +100,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	if err != nil {
 		return names.Outcome{}, err
 	}
+	n.offerLarge(in.listing.Files)
 	check := func(ctx context.Context) error {
 		if err := in.checkOriginals(ctx); err != nil {
 			return err
@@ -113,6 +114,23 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return names.Outcome{}, err
 	}
 	return n.names.PublishPart(ctx, target, part, in.listing.Files, waiting)
+}
+
+// offerLarge opens the first large files of a release for peers, which check each piece themselves. If this machine's own check
+// opened them, the second copy could begin only once they had been read back from the disk.
+func (n *Node) offerLarge(files []source.Entry) {
+	const most = 64 // More would be closed again at once.
+	var keys []source.Key
+	for _, e := range files {
+		if !e.Key.Tiny() && len(keys) < most {
+			keys = append(keys, e.Key)
+		}
+	}
+	n.loop.Post(func() {
+		for _, key := range keys {
+			n.core.EnsureOpen(key)
+		}
+	})
 }
 
 // publishWhile makes the second copy of some files during a check, and binds their tag if that passes.
