@@ -56,7 +56,12 @@ func appendReleaseInfo(b []byte, sorted []ReleaseEntry) []byte {
 }
 
 func appendInfo(b []byte, name string, pieceLength int64, sorted []ReleaseEntry) []byte {
-	b = appendTree(append(b, "d9:file tree"...), sorted, 0)
+	const perInfo, perFile = 160, 80 // bytes at most, as a rule, beside the paths
+	length := perInfo
+	for _, e := range sorted {
+		length += perFile + len(e.Path)
+	}
+	b = appendTree(append(slices.Grow(b, length), "d9:file tree"...), sorted, 0)
 	b = append(b, "12:meta versioni2e"...)
 	b = appendString(append(b, "4:name"...), name)
 	b = appendInt(append(b, "12:piece length"...), pieceLength)

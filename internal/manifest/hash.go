@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 )
@@ -9,13 +10,9 @@ import (
 type Hash [32]byte
 
 // ParseHash reads 64 lowercase hexadecimal digits.
-func ParseHash(s string) (Hash, error) {
-	var h Hash
-	b, err := hex.DecodeString(s)
-	if err != nil || len(b) != len(h) || hex.EncodeToString(b) != s {
-		return h, fmt.Errorf("%q is not 64 lowercase hexadecimal digits", s)
-	}
-	return Hash(b), nil
+func ParseHash(s string) (h Hash, _ error) {
+	err := h.UnmarshalText([]byte(s))
+	return h, err
 }
 
 // String returns the hash in lowercase hexadecimal.
@@ -25,10 +22,14 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 func (h Hash) IsZero() bool { return h == Hash{} }
 
 // MarshalText implements encoding.TextMarshaler.
-func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hash) UnmarshalText(text []byte) (err error) {
-	*h, err = ParseHash(string(text))
-	return err
+func (h *Hash) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(make([]byte, 0, len(h)), text)
+	if err != nil || len(b) != len(h) || bytes.ContainsAny(text, "ABCDEF") {
+		return fmt.Errorf("%q is not 64 lowercase hexadecimal digits", string(text))
+	}
+	*h = Hash(b)
+	return nil
 }

@@ -72,7 +72,7 @@ func CheckPaths(paths []string) error {
 		return ErrNoFiles
 	}
 	// In tree order a path is followed at once by its twin or by its children.
-	sorted := slices.SortedFunc(slices.Values(paths), ComparePaths)
+	sorted := InOrder(paths, ComparePaths)
 	for i, path := range sorted {
 		if err := CheckPath(path); err != nil {
 			return err
@@ -86,6 +86,15 @@ func CheckPaths(paths []string) error {
 		}
 	}
 	return nil
+}
+
+// InOrder returns a list itself if it is sorted, and otherwise a sorted copy. Lists of files are long, and mostly sorted already.
+func InOrder[E any](list []E, compare func(a, b E) int) []E {
+	if !slices.IsSortedFunc(list, compare) {
+		list = slices.Clone(list)
+		slices.SortFunc(list, compare)
+	}
+	return list
 }
 
 // ComparePaths orders paths as the file tree does: by bytes, one component at

@@ -70,8 +70,7 @@ func ReleaseID(entries []ReleaseEntry) (Hash, error) {
 	if err := checkEntries(entries); err != nil {
 		return Hash{}, err
 	}
-	sorted := slices.Clone(entries)
-	slices.SortFunc(sorted, func(a, b ReleaseEntry) int { return ComparePaths(a.Path, b.Path) })
+	sorted := InOrder(entries, func(a, b ReleaseEntry) int { return ComparePaths(a.Path, b.Path) })
 	return sha256.Sum256(appendReleaseInfo(nil, sorted)), nil
 }
 

@@ -2,8 +2,6 @@ package source
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -122,8 +120,11 @@ func (l Listing) FilesBytes() (size int64) {
 func (l Listing) Sum() manifest.Hash {
 	sum := sha256.New()
 	byPath := func(a, b Entry) int { return strings.Compare(a.Path, b.Path) }
-	for _, e := range slices.SortedFunc(slices.Values(l.Files), byPath) {
-		_, _ = fmt.Fprintf(sum, "%s\x00%s\n", e.Path, e.Key)
+	var line []byte
+	for _, e := range manifest.InOrder(l.Files, byPath) {
+		line = append(append(line[:0], e.Path...), 0)
+		line = append(e.Key.appendText(line), '\n')
+		_, _ = sum.Write(line)
 	}
 	return manifest.Hash(sum.Sum(nil))
 }
