@@ -3,6 +3,7 @@ package jobs
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -106,11 +107,18 @@ func (l *Logbook) Fill(now time.Time, node *wire.NodeStatus, m *wire.JobPoll) {
 	}
 }
 
+// largest returns the files that an outline has, largest first. Sorting them all would take a second for a long listing.
+func largest(all []source.Entry) (files []source.Entry) {
+	for _, e := range all {
+		if i := sort.Search(len(files), func(i int) bool { return files[i].Key.Size < e.Key.Size }); i < wire.MaxOutlined {
+			files = slices.Insert(files[:min(len(files), wire.MaxOutlined-1)], i, e)
+		}
+	}
+	return files
+}
+
 func outline(id uint64, listing source.Listing) wire.Outline {
-	files := slices.SortedStableFunc(slices.Values(listing.Files), func(a, b source.Entry) int {
-		return cmp.Compare(b.Key.Size, a.Key.Size)
-	})
-	files = files[:min(len(files), wire.MaxOutlined)]
+	files := largest(listing.Files)
 	o := wire.Outline{ID: id}
 	if !listing.Secret() && len(files) > 0 {
 		// A release that is not from a repository is named after its largest file.
