@@ -102,7 +102,7 @@ func (s *Store) Reserve(need Need) (*Reservation, error) {
 	if err := s.check(s.costOf(need, unwritten), free); err != nil {
 		return nil, err
 	}
-	r := &Reservation{store: s, imports: need.Imports, room: s.costOf(need, nil)}
+	r := &Reservation{store: s, imports: need.Imports, room: s.costOf(need, nil), files: make([]source.Key, 0, len(unwritten))}
 	s.reserved = s.reserved.Plus(r.room)
 	for key, bytes := range unwritten {
 		cost, claim := s.unclaimedCost(key, bytes), s.claims[key]
@@ -134,6 +134,9 @@ func (r *Reservation) Release() {
 	}
 	for _, key := range r.imported {
 		s.changeClaim(key, 0, -1)
+	}
+	if len(s.claims) == 0 { // A map never gives its memory back.
+		s.claims = map[source.Key]fileClaim{}
 	}
 	s.reserved = s.reserved.Minus(r.room)
 	r.room, r.files, r.imported = evict.Room{}, nil, nil

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -35,11 +36,13 @@ type conn struct {
 }
 
 func (c *conn) send(message any, files ...*os.File) error {
-	body, err := json.Marshal(message)
-	if err != nil {
+	const headerLength = 4
+	buffer := bytes.NewBuffer(make([]byte, headerLength))
+	if err := json.NewEncoder(buffer).Encode(message); err != nil { // Marshal would copy a long listing once more.
 		return errcode.New(errcode.Invalid, "encode a message: %w", err)
 	}
-	frame := append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), uint32(len(body))), body...)
+	frame := buffer.Bytes()
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerLength))
 	var rights []byte
 	var fds []int
 	for _, file := range files {

@@ -160,7 +160,7 @@ func (x *exchange) noteEnd(err error) {
 
 func (x *exchange) logDelivery() {
 	e := &x.event
-	var delivered source.Listing
+	delivered := make([]manifest.ReleaseEntry, 0, len(e.chosen))
 	for _, index := range e.chosen { // They have been checked by now.
 		file := e.listing.Files[index]
 		if file.Root = cmp.Or(e.roots[file.Path], file.Root); file.Root.IsZero() {
@@ -168,13 +168,13 @@ func (x *exchange) logDelivery() {
 				file.Root = recorder.Root(file.Key)
 			}
 		}
-		delivered.Files = append(delivered.Files, file)
+		delivered = append(delivered, manifest.ReleaseEntry{Path: file.Path, Size: file.Key.Size, Root: file.Root})
 	}
-	details := []any{"version", e.listing.Commit, "files", len(delivered.Files)}
-	unknown := func(file source.Entry) bool { return file.Root.IsZero() && file.Key.Size > 0 }
+	details := []any{"version", e.listing.Commit, "files", len(delivered)}
+	unknown := func(file manifest.ReleaseEntry) bool { return file.Root.IsZero() && file.Size > 0 }
 	if !e.last.IsZero() && (e.last == e.target.ID || e.target.URL != "" && e.listing.Commit == "") {
 		details = append(details, "id", e.last)
-	} else if id, err := delivered.ReleaseID(); err == nil && !slices.ContainsFunc(delivered.Files, unknown) {
+	} else if id, err := manifest.ReleaseID(delivered); err == nil && !slices.ContainsFunc(delivered, unknown) {
 		details = append(details, "id", id)
 	}
 	if e.listing.Published != nil {

@@ -159,7 +159,7 @@ func roomOfUsers(entries []kept.Entry, underWay map[*storage.Need]bool) (room ev
 // to put their listing in the catalog. Without it they are private.
 func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, by inventory.Caller, offer func() error) error {
 	// The title is to be that of the catalog's listing, which is in order.
-	l.Files = slices.SortedFunc(slices.Values(l.Files), func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
+	l.Files = manifest.InOrder(l.Files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	id, err := l.ReleaseID()
 	if err != nil {
 		return errcode.New(errcode.Invalid, "%v", err)
