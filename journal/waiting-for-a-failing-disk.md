@@ -12,7 +12,7 @@ a copy, and a small file has no slack.
 | Wait until `--give-up-after`, as for a paused holder | Not built. A dead disk would stop every pull of its files for ten minutes. |
 | A short wait for each file | Not built. A pull has 384 files under way, so 100,000 would wait 260 times. |
 | A short wait for any file that the disk fails | Not built. One bad disk in a cold release would stop the site's leases, for pieces that the slack covers. |
-| **One wait of 4 s for the disk, for files that were whole** | Chosen. After a wait in vain there is none for a minute. |
+| **One wait of 8 s for the disk, for files that were whole** | Chosen. After a wait in vain there is none for a minute. |
 
 It needed no new message. The node reports the file as unproven, for which the coordinator already waits, and tries it twice a second.
 A disk that fails for longer counts as having lost the file, as a silent machine counts as dead in the end.
@@ -26,7 +26,7 @@ pull lasted: 11 copies in 5 s. A pull now fails if it cannot read back what was 
 ## What the old records showed
 
 - **Two runs with 17 and 7 small files fetched twice.** In the three files that I traced, the origin was asked while the holder's disk was failing, or
-  within 0.6 s of its end. One disk had failed for 2.8 s, which the wait covers. The other had failed for 5.6 s, which it does not.
+  within 0.6 s of its end. The disks had failed for 2.8 and 5.6 s. My first wait, of 4 s, missed the second; 8 s still fits the 12 s that a silent loss may cost.
 - **A standing order that lacked a version.** The test had overwritten blocks of a fifth of the sealed files, behind a clean stop, and put their
   times back. The machine still had all three of that version's files by name, and its log does not mention them after the restart. So nothing had read them. That
   is decay, which the next delivery or `kettle verify` finds.

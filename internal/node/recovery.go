@@ -8,7 +8,7 @@ import (
 
 const (
 	// diskPatience is how long the site waits for a failing disk, before it fetches that disk's files again.
-	diskPatience = 4 * time.Second
+	diskPatience = 8 * time.Second
 	// After a wait in vain, it does not wait for that disk again for diskDistrust. A release of many files would otherwise
 	// wait for each in turn.
 	diskDistrust = time.Minute
