@@ -23,6 +23,9 @@ open and is served, and its next use tries the seal again.
 A third cause was worse. A disk that took writes but failed reads had each small file fetched, put aside and fetched again, for as long as its
 pull lasted: 11 copies in 5 s. A pull now fails if it cannot read back what was fetched for it.
 
+With all that, two askers still cost 1.65 copies. I first blamed the length of the wait, and was wrong. A small file has no ledger, so closing it lost its claim. The retry
+then took "no claim" for "wrong bytes", and deleted the file. It is now checked against its key, and the same run costs 1.00.
+
 ## What the old records showed
 
 - **Two runs with 17 and 7 small files fetched twice.** In the three files that I traced, the origin was asked while the holder's disk was failing, or

@@ -118,7 +118,7 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 // They do as soon as the bad ones among them have been fetched again. The caller holds changing.
 func (f *File) recoverClaims(ctx context.Context, pieces []int, claims []Claim) error {
 	pieces = slices.DeleteFunc(slices.Clone(pieces), func(piece int) bool { return !claims[piece].Hash.IsZero() })
-	if len(pieces) == 0 || !f.store.irreplaceable(f.key) {
+	if len(pieces) == 0 || !indexed(f.key) && !f.store.irreplaceable(f.key) { // An indexed file's claim is never on the disk.
 		return nil
 	}
 	whole := patchwork{f.layout, f.Held(), f.data, f.data}

@@ -64,3 +64,27 @@ func TestASmallFileHasItsLayerWhileItIsClosed(t *testing.T) {
 		t.Error("it vouches for another root")
 	}
 }
+
+// Its claim is only in memory, and so is lost when it is closed.
+func TestASmallFileOutlivesReadErrorsAcrossAClose(t *testing.T) {
+	sample, disk := newSample(1000), vfstest.New()
+	s := openStore(t, disk, "/store")
+	f := openFile(t, s, sample.key)
+	sample.write(t, f, 0)
+	check(t, f.Close())
+	try := func() uint {
+		f, err := s.Reopen(t.Context(), sample.key)
+		check(t, err)
+		_, err = f.Reread(t.Context())
+		check(t, errors.Join(err, f.Close()))
+		return f.Held().Count()
+	}
+	failReads(disk, partSuffix)
+	if try() != 0 {
+		t.Error("it is held although it cannot be read")
+	}
+	failReads(disk)
+	if try() != 1 {
+		t.Error("it is not held once it can be read")
+	}
+}
