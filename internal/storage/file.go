@@ -51,6 +51,7 @@ type File struct {
 	// These change with data. Allocated is the disk space that it had before this process wrote to it.
 	allocated int64
 	huge      *vfs.HugePages
+	created   bool                      // it began empty when the file was opened, so there is no spare
 	direct    bool                      // it may be written past the page cache
 	lastRead  atomic.Pointer[time.Time] // by ReadAt
 

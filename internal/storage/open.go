@@ -92,8 +92,12 @@ func (s *Store) newFile(key source.Key) *File {
 // load finds the key's data, or makes it, and builds the table.
 func (f *File) load(ctx context.Context, serving bool) error {
 	s := f.store
-	_, noSealed := s.fs.Stat(f.Path())
-	_, noPart := s.fs.Stat(s.path(f.key, partSuffix))
+	noSealed, noPart := fs.ErrNotExist, fs.ErrNotExist
+	// A look for a missing name waits for the directory's lock, which is what limits a release of small files.
+	if !indexed(f.key) || s.Has(f.key) {
+		_, noSealed = s.fs.Stat(f.Path())
+		_, noPart = s.fs.Stat(s.path(f.key, partSuffix))
+	}
 	switch {
 	case noSealed == nil:
 		f.frozen = true
@@ -247,7 +251,7 @@ func (f *File) create() error {
 	if err := f.store.admit(f.key, f.key.Size); err != nil {
 		return err
 	}
-	f.table, f.unread = newTable(f.layout), true
+	f.table, f.unread, f.created = newTable(f.layout), true, true
 	var err error
 	if f.store.Has(f.key) { // Its data was deleted by hand.
 		err = f.store.erase(f.key)

@@ -106,7 +106,7 @@ func (f *File) seal(ctx context.Context) error {
 		return err
 	}
 	f.setRecord(h.record(f.key))
-	if !f.readOnly && f.mayHaveSpare() {
+	if !f.readOnly && !f.created && f.mayHaveSpare() {
 		_ = f.store.unlink(f.store.path(f.key, spareSuffix)) // or the next start will
 	}
 	return nil
@@ -208,5 +208,5 @@ func (f *File) swap(data vfs.File) {
 	defer f.swapping.Unlock()
 	f.huge.Close()
 	_ = f.data.Close() // what matters in it is also in the new data
-	f.data, f.allocated, f.huge, f.direct = data, 0, nil, false
+	f.data, f.allocated, f.huge, f.direct, f.created = data, 0, nil, false, false
 }

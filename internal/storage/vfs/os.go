@@ -66,8 +66,16 @@ func (OS) Mkdir(dir string, perm fs.FileMode) error { return os.Mkdir(dir, perm)
 // Link implements FS.
 func (OS) Link(from, to string) error { return os.Link(from, to) }
 
-// Rename implements FS.
-func (OS) Rename(from, to string) error { return os.Rename(from, to) }
+// Rename implements FS. os.Rename would first look for the new name, and so wait twice for the directory's lock.
+func (OS) Rename(from, to string) error {
+	for {
+		if err := unix.Rename(from, to); err == nil {
+			return nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
+		}
+	}
+}
 
 // Remove implements FS.
 func (OS) Remove(name string) error { return os.Remove(name) }
