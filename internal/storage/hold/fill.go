@@ -93,6 +93,11 @@ func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
 	if _, err := p.describeStored(); err != nil {
 		return "", err
 	}
+	if !link && storage.Small(p.entry.Key.Size) {
+		if err := p.putNew(ctx, final); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, fs.ErrExist) {
+			return "", vfs.Problem(err)
+		}
+	}
 	next := filepath.Join(p.hold.dir, fmt.Sprintf("%s%.12x", nextPrefix, sha256.Sum256([]byte(p.entry.Path))))
 	removeIfAny(next) // a crash may have left one
 	var refusal error
@@ -113,12 +118,36 @@ func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
 		err = p.check(ctx, next)
 	}
 	if err == nil {
-		err = p.rename(next, final)
+		err = p.name(final, func() error { return os.Rename(next, final) })
 	}
 	if copied && refusal != nil {
 		return refusal.Error(), vfs.Problem(err)
 	}
 	return "", vfs.Problem(err)
+}
+
+// putNew makes a copy without a name, checks it, and gives it a name that is free. That needs no rename between folders, of
+// which a filesystem makes only one at a time.
+func (p placing) putNew(ctx context.Context, final string) error {
+	dir, err := vfs.OpenFile(p.hold.dir, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	file, err := vfs.CreateUnnamed(dir, 0o600)
+	if _ = dir.Close(); err != nil {
+		return errors.ErrUnsupported
+	}
+	defer func() { _ = file.Close() }()
+	if _, err := p.fill(ctx, file); err != nil {
+		return err
+	}
+	if err := p.checkOpen(ctx, file); err != nil {
+		return err
+	}
+	if err := p.name(final, func() error { return vfs.LinkOpen(file, nil, final) }); err != nil {
+		return err
+	}
+	return vfs.Sync(file) // for its link count
 }
 
 // removeIfAny looks first, since even a removal that finds nothing waits for the folder's lock.
@@ -154,6 +183,10 @@ func (p placing) check(ctx context.Context, path string) error {
 		return vfs.Problem(err)
 	}
 	defer func() { _ = file.Close() }()
+	return p.checkOpen(ctx, file)
+}
+
+func (p placing) checkOpen(ctx context.Context, file *os.File) error {
 	stored, err := p.describeStored()
 	if err != nil {
 		return err
@@ -197,6 +230,11 @@ func (p placing) copy(ctx context.Context, to string) (copied bool, err error) {
 		return false, err
 	}
 	defer func() { _ = file.Close() }()
+	return p.fill(ctx, file)
+}
+
+// fill is copy, for a new file that is open.
+func (p placing) fill(ctx context.Context, file *os.File) (copied bool, err error) {
 	if copied = vfs.Reflink(file, p.data) != nil; copied {
 		err = p.copyBytes(ctx, file)
 	}
@@ -236,9 +274,9 @@ func (p placing) takeRoom(ctx context.Context, file *os.File, size int64) error 
 	return err
 }
 
-// rename moves a file that has just been checked into the release's folder.
-func (p placing) rename(from, to string) error {
-	err := p.edit(filepath.Dir(to), func() error { return os.Rename(from, to) })
+// name calls give, which puts a file that has just been checked at a path in the release's folder.
+func (p placing) name(to string, give func() error) error {
+	err := p.edit(filepath.Dir(to), give)
 	if moved, statErr := (vfs.OS{}).Stat(to); statErr == nil {
 		p.checked.Touched = moved.Touched
 	}
