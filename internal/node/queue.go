@@ -59,8 +59,13 @@ func newFileQueue(entries []source.Entry, fit []source.Key, stored func(source.K
 			c := class(e)
 			classes[c] = append(classes[c], i)
 		}
+		had, tiny, large := classes[0], classes[1], classes[2]
+		early := 0
+		if len(tiny) > manyTiny && len(fit) == 0 {
+			early = fillers(entries, large)
+		}
 		sorted := make([]source.Entry, 0, len(entries))
-		for _, i := range slices.Concat(classes[:]...) {
+		for _, i := range slices.Concat(had, large[:early], tiny, large[early:]) {
 			sorted = append(sorted, entries[i])
 		}
 		entries = sorted
@@ -69,6 +74,20 @@ func newFileQueue(entries []source.Entry, fit []source.Key, stored func(source.K
 	q.keys = source.Keys(q.entries)
 	q.narrow(fit)
 	return q
+}
+
+// More than manyTiny tiny files take several rounds, in which they mostly wait and leave the link half idle. So up to maxFillers
+// large files come beside them. The coordinator gives those only what the tiny ones cannot use.
+const manyTiny, maxFillers = 256, 8
+
+// fillers returns how many of some large files can be under way without closing the window.
+func fillers(entries []source.Entry, large []int) (count int) {
+	for bytes := int64(0); count < min(len(large), maxFillers); count++ {
+		if bytes += entries[large[count]].Key.Size; bytes >= windowBytes && count+1 >= windowFiles {
+			break
+		}
+	}
+	return count
 }
 
 func footprint(key source.Key) int64 { return storage.Footprint(key.Size).Disk }

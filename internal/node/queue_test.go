@@ -71,3 +71,23 @@ func TestASmallStoreGivesWhatItHasFirstAndTakesAShardOnlyOnceAnotherHasLeft(t *t
 	q.left(first[1])
 	expect(entries[1])
 }
+
+func TestAFewShardsComeBesideManyTinyFilesButNeverHoldThemUp(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		tiny, early int
+		size        int64
+	}{
+		{tiny: 10, size: 1 << 30, early: 0},
+		{tiny: 1000, size: 1 << 30, early: maxFillers},
+		{tiny: 1000, size: 10 << 30, early: 3},
+		{tiny: 1000, size: 50 << 30, early: windowFiles - 1},
+	} {
+		q := newFileQueue(slices.Concat(shardsOf(20, c.size), shardsOf(c.tiny, 1000)), nil, noneStored)
+		taken := takeAll(q, noneStored)
+		early := slices.IndexFunc(taken, func(t turn) bool { return t.entry.Key.Tiny() })
+		if early != c.early || len(taken) < early+c.tiny {
+			t.Errorf("%+v: %d shards came first, and %d files in all", c, early, len(taken))
+		}
+	}
+}
