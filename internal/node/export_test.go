@@ -30,6 +30,9 @@ func (n *Node) CrowdWithLookups() { _ = n.loop.Call(n.listings.Crowd) }
 // Lookups returns how many lookups at the origin are under way.
 func (n *Node) Lookups() int { return n.busy().Lookups }
 
+// Compares reports whether a caller needs a file to be compared with its origin.
+func (n *Node) Compares() bool { return n.busy().Comparisons > 0 }
+
 // StallCatalog holds up the catalog's work until resume is called, which returns once that work is done.
 func (n *Node) StallCatalog() (resume func()) {
 	stalled := make(chan struct{})
@@ -79,4 +82,9 @@ func (n *Node) PinAnswers(target source.Target) bool {
 func (n *Node) FileState(key source.Key) (open, retrying bool) {
 	_ = n.loop.Call(func() { open, retrying = n.openFiles.slots[key] != nil, n.openFiles.troubles.has(key) })
 	return open, retrying
+}
+
+// SetDiskPatience changes how long the site waits for this node's failing disk.
+func (n *Node) SetDiskPatience(patience time.Duration) {
+	_ = n.loop.Call(func() { n.openFiles.recovery.patience = patience })
 }
