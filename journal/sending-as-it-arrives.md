@@ -15,7 +15,10 @@ took up to twice a plain server's time.
 Only the last was built. Each byte has the check that a range has, and the whole still has the hub's digest before the response ends.
 
 It begins only for a file that is coming in order at 400 MB/s or more, which is what a lone machine on a fast link sees. In a crowd the pieces come at random, so a response that began with the first would stall
-until the last. A waiting client gets heartbeats and can be sent away for a restart, but one that has its headers times out after ten seconds. A crowd would also all ask the one holder for its hashes.
+until the last. A client that has its headers can no longer be told why a fetch failed, or be sent away for a restart. A crowd would also all ask the one holder for its hashes.
+
+An independent test killed the only holder in mid-response. The body was right, but silent for 10.4 s, and Python's client waits for 10. So 2 KiB of what has come are kept back, and
+one of those bytes goes out every three seconds while nothing else does.
 
 Seconds on loopback and tmpfs, in alternating runs on eight cores of a machine with a load of over 100. The plain server is Python's, with `sendfile`. Every result was compared with its source.
 

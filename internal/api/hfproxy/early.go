@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -10,14 +11,16 @@ import (
 // Until a file is sealed, a piece rests on the word of whichever repository supplied it, and anyone can list a digest. So a piece is
 // sent sooner only as a range would be: by the hashes of a machine that has sealed the file. The last byte waits for the seal here.
 //
-// A response that has begun cannot keep its client patient, or send it away for a restart. So that is done only for a file that is
+// A response that has begun cannot explain a failure, or send its client away for a restart. So that is done only for a file that is
 // coming fast and in order. journal/sending-as-it-arrives.md has the gain.
 
 const (
 	// earlyRate, in bytes a second, is how fast that is, over at least earlyPieces.
 	earlyRate   = 400e6
 	earlyPieces = 32
-	// earlyPause is the wait for more pieces.
+	// earlyReserve is how many bytes are kept back. While no piece comes, each heartbeat sends one of them, so that the client does not time out.
+	earlyReserve = 2048
+	// earlyPause is the least wait for more pieces.
 	earlyPause = 2 * time.Millisecond
 )
 
@@ -68,31 +71,35 @@ func (t *transfer) watchInflow() func() bool {
 	}
 }
 
-// sendEarly sends pieces as they come, until the loan is ready, only the last byte is left, or a piece is not as expected.
+// sendEarly sends pieces as they come, until the loan is ready or a piece is not as expected.
 func (t *transfer) sendEarly(file *storage.File, loan *share[storage.Excerpt]) error {
 	excerpt := file.ExcerptBy(t.early)
-	for pause := earlyPause; !loan.isReady() && t.r.Context().Err() == nil && !t.cut.Load(); {
+	for moved := time.Now(); !loan.isReady() && t.r.Context().Err() == nil; {
 		start, end := t.span.start+t.sent, t.span.end-1
 		if gap, found := file.Held().NextClear(uint(start / excerpt.Layout.PieceLength)); found {
 			end = min(end, excerpt.Layout.Offset(int(gap)))
 		}
-		if start >= end && (!t.begun || start == t.span.end-1) {
-			break
-		} else if start >= end {
-			time.Sleep(pause)
-			pause = min(2*pause, pollPause)
+		switch idle := time.Since(moved); {
+		case t.cut.Load():
+			return errStopping
+		case start < end-earlyReserve:
+			end -= earlyReserve
+		case !t.begun:
+			return nil
+		case start < end && idle > t.timing.heartbeat:
+			end = start + 1
+		default:
+			time.Sleep(min(earlyPause+idle/2, pollPause))
 			continue
 		}
 		n, err := copyAhead(t, excerpt, start, end)
-		t.sent, pause = t.sent+n, earlyPause
+		t.sent, moved = t.sent+n, time.Now()
 		if _, bad := errors.AsType[*storage.BadPieceError](err); bad {
-			break
+			return nil
 		} else if err != nil {
 			return err
 		}
-	}
-	if t.cut.Load() {
-		return errStopping
+		_ = http.NewResponseController(t.w).Flush() // The next write fails too.
 	}
 	return nil
 }

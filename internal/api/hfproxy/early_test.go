@@ -24,7 +24,7 @@ const largeSize = 33 << 20
 
 func large(cfg *hub.Config, t *timing) {
 	cfg.Repos[0].Files = []hub.File{{Path: shard, Size: largeSize, Plain: true}}
-	t.earlyRate = 0
+	t.earlyRate, t.heartbeat = 0, time.Millisecond
 }
 
 // withholdEnd has the hub keep back the file's last byte until release is called. It closes reached when it first does.
@@ -71,7 +71,8 @@ func TestAFileThatAnotherMachineHasSealedIsSentAsItArrivesButForItsLastByte(t *t
 	w.expect(w.do("GET "+branchURL, "Range: bytes=0-99"), 206, content[:100])
 	_, release := w.withholdEnd()
 
-	const length, most = largeSize * 9 / 10, largeSize * 8 / 10
+	const length = largeSize * 7 / 8
+	const most = length - earlyReserve + 3 // The last few of those are heartbeats.
 	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, w.url+branchURL, nil)
 	w.must(err)
 	r.Header.Set("Range", fmt.Sprint("bytes=0-", length-1))
