@@ -55,6 +55,8 @@ type Edition struct {
 	Away      Away      `cbor:"3,keyasint,omitzero"`
 	Size      SiteSize  `cbor:"4,keyasint,omitzero"`
 	Secession Secession `cbor:"5,keyasint,omitzero"`
+	// PeakVoters is the most that Size.Voters has been since the operator last gave machines up.
+	PeakVoters int `cbor:"6,keyasint,omitzero"`
 }
 
 // Secession says that a site has gone on without most of its former machines, which may be going on too. It is zero again once enough
