@@ -45,6 +45,7 @@ func (n *Node) tellTable(node *core.Node) {
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
 		away := n.roster.edition.Away
 		site.Whole = site.Majority && node.Absent() == 0 && len(away.Keepers()) == 0 && !away.Unnamed
+		site.Departed = max(n.roster.edition.PeakVoters-len(node.Lasting()), 0)
 	}
 	n.table.Observe(site)
 }

@@ -39,6 +39,20 @@ type Incarnation struct {
 	Disk uint64 `cbor:"3,keyasint" json:"disk"`
 }
 
+// Provenance says where a data folder has come from, as far as its daemon can tell.
+type Provenance uint8
+
+// The provenances, from the most trusted to the least.
+const (
+	// Original is a folder that a daemon has used before, and Unmarked one that seems to be new.
+	Original Provenance = iota
+	Unmarked
+	// Copied is a copy of a folder whose daemon had stopped. It may be a backup.
+	Copied
+	// Cloned is a copy of a folder that was in use, and may still be.
+	Cloned
+)
+
 // Position is a committed entry of an epoch's log, and the voters as of that entry. It is zero before the first epoch.
 type Position struct {
 	Epoch  Epoch         `cbor:"1,keyasint,omitzero" json:"epoch"`
@@ -75,6 +89,10 @@ type Standing struct {
 	// Leader and Term are set by a voter that has a leader.
 	Leader Addr   `cbor:"12,keyasint,omitzero"`
 	Term   uint64 `cbor:"13,keyasint,omitzero"`
+	// Provenance is that of its data folder, until it has caught up as a voter.
+	Provenance Provenance `cbor:"14,keyasint,omitzero"`
+	// Led is set if its daemon has known a leader since it started.
+	Led bool `cbor:"15,keyasint,omitzero"`
 }
 
 // TablePing gives the sender's standing.

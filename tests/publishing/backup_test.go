@@ -3,6 +3,7 @@ package publishing
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
@@ -40,4 +41,38 @@ func TestAMachineThatIsRestoredFromAColdBackupDeniesNoLaterTag(t *testing.T) {
 	}
 	f.Settle()
 	f.expect(last, "team/policy@v2", "two")
+}
+
+// The third machine keeps nothing when it leaves, so the backups do not name it.
+func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *testing.T) {
+	f := start(t, 3, 0, "--bootstrap-expect", "2")
+	back, third := f.here[:2], f.here[2]
+	third.Stop()
+	f.publish(back[0], "one", "team/policy@v1")
+	for _, n := range back {
+		f.Await("the third has left", func() bool { return len(state.ReadRoster(n.Data, cluster.Site).Listed()) == 2 })
+	}
+	for _, n := range back {
+		n.Stop()
+		n.Run(0, "cp", "-a", n.Data, filepath.Join(n.Home, "backup"))
+	}
+
+	for _, n := range f.here {
+		n.Boot()
+	}
+	f.Settle()
+	f.publish(third, "two", "team/policy@v2")
+	for _, n := range f.here {
+		n.Kill()
+	}
+	for _, n := range back {
+		n.Run(0, "cp", "-af", filepath.Join(n.Home, "backup")+"/.", n.Data)
+		n.Boot()
+	}
+	f.Await("they say why they wait", func() bool { return strings.Contains(back[0].Status(), "been restored") })
+	f.kettle(unavailable, back[0], "pull", "team/policy@v3", "--to", f.Me().Home, "--timeout", "8s")
+
+	third.Boot()
+	f.Settle()
+	f.expect(back[0], "team/policy@v2", "two")
 }

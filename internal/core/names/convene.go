@@ -14,7 +14,7 @@ import (
 //
 //	When                             It needs
 //	Most voters' daemons have ended  every voter
-//	Most voters' disks are gone too  every voter, and every other machine
+//	Most voters' disks are gone too  every voter, and every other machine; see doubtRebuild
 //	No machine knows of an epoch     most of the site, and most of its seeds; see doubtFirstEpoch
 //	The operator gives up            nobody
 //
@@ -273,10 +273,23 @@ func (n census) running(voters []wire.Incarnation) bool {
 	return count >= majority(len(voters)) || len(voters) == 0 && n.latest.Index > 0
 }
 
+func (n census) count(match func(wire.Standing) bool) (count int) {
+	for _, s := range n.heard {
+		if match(s) {
+			count++
+		}
+	}
+	return count
+}
+
+func isOriginal(s wire.Standing) bool { return s.Provenance == wire.Original }
+func isCopy(s wire.Standing) bool     { return s.Provenance >= wire.Copied }
+func wasLed(s wire.Standing) bool     { return s.Led }
+
 // findVoters returns the machines that answer for the latest voters, and why they are not enough to start an epoch.
 func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
-	var missing []wire.Incarnation
-	wiped := false
+	var missing, cloned []wire.Incarnation
+	mostGone := false
 	for _, voters := range [][]wire.Incarnation{n.latest.Voters, n.latest.Outgoing} {
 		gone := 0
 		for _, v := range voters {
@@ -285,29 +298,46 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 				missing = append(missing, v)
 				continue
 			}
-			if s.Self.Disk != v.Disk || s.Self.Addr != v.Addr { // A disk that seems to have moved may be a copy.
+			if s.Self.Disk != v.Disk || isCopy(s) || s.Self.Addr != v.Addr { // A disk that seems to have moved may be a snapshot.
 				gone++
+			}
+			if s.Provenance == wire.Cloned && s.Self.Addr != v.Addr {
+				cloned = append(cloned, v)
 			}
 			found = append(found, s)
 		}
-		wiped = wiped || gone >= majority(len(voters))
+		mostGone = mostGone || gone >= majority(len(voters))
 	}
-	switch unheard := distinct(append(r.missingSeeds(), n.unheard...)); {
+	if mostGone {
+		missing, trouble = append(missing, cloned...), r.doubtRebuild(n)
+	}
+	switch {
 	case len(missing) > 0:
 		return found, fmt.Sprintf("published names wait for their voters; bring back %s, or run `kettle give-up` if that is lost for good",
 			list(addrs(missing)))
-	case wiped && len(unheard) > 0:
-		return found, fmt.Sprintf("most voters on published names have lost their disks or moved, and %s may know more; "+
-			"bring it back, or run `kettle give-up`", list(unheard))
-	case wiped && !r.site.Whole:
-		return found, "most voters on published names have lost their disks or moved, and a machine that is away may know more; " +
-			"bring back those that `kettle nodes` lacks, or run `kettle give-up`"
-	case len(n.latest.Voters) < majority(maxVoters) && len(n.heard) < r.cfg.BootstrapExpect:
+	case trouble == "" && len(n.latest.Voters) < majority(maxVoters) && len(n.heard) < r.cfg.BootstrapExpect:
 		// The last machines of a shutdown vote alone. A minority that is restored from that time looks the same.
 		return found, fmt.Sprintf("published names wait for %d machines (--bootstrap-expect), since these few may have old disks; "+
 			"start more, or run `kettle give-up`", r.cfg.BootstrapExpect)
 	}
-	return found, ""
+	return found, trouble
+}
+
+const bringBackDeparted = "start the machines that have left the site, or run `kettle give-up` if they are gone for good"
+
+// doubtRebuild says who may know more than these machines, when most voters' disks are gone.
+func (r *Replica) doubtRebuild(n census) (trouble string) {
+	const doubt = "most voters on published names have lost their disks, been restored or moved, and "
+	switch unheard := distinct(append(r.missingSeeds(), n.unheard...)); {
+	case len(unheard) > 0:
+		return doubt + list(unheard) + " may know more; bring it back, or run `kettle give-up`"
+	case !r.site.Whole:
+		return doubt + "a machine that is away may know more; bring back those that `kettle nodes` lacks, or run `kettle give-up`"
+	case r.site.Departed > 0 && n.count(wasLed) == 0:
+		// None of these was running, so a machine that left with nothing may have been back, and have kept a release.
+		return doubt + "others may know more; " + bringBackDeparted
+	}
+	return ""
 }
 
 // machineOf returns the member that answers for a voter: the one with its disk, which may have moved, or else the one at its address.
@@ -334,6 +364,9 @@ func (r *Replica) doubtFirstEpoch(n census) (trouble string) {
 		return doubt + "bring back most of its machines, or run `kettle give-up` if they are lost for good"
 	case len(n.unheard) > 0:
 		return doubt + "mend the link from " + list(n.unheard) + orGiveUp
+	case r.site.Departed > 0 && n.count(isCopy) > 0 && n.count(isCopy) >= n.count(isOriginal):
+		// They may be backups from before the first epoch.
+		return doubt + "its data folders are copies, so " + bringBackDeparted
 	case !r.sites.asked:
 		return doubt + "it is asking the other sites"
 	case r.sites.answered: // They would remember an epoch.

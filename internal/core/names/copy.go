@@ -25,7 +25,8 @@ type Stored struct {
 	Records [][]byte
 	Note    Note
 	// Lines counts the records and all notes, the outdated ones included.
-	Lines int
+	Lines      int
+	Provenance wire.Provenance
 }
 
 // Write adds records to a disk, and replaces its note. After a power cut the disk must not have the note without them.
@@ -34,6 +35,8 @@ type Write struct {
 	Note    Note
 	// All, unless it is nil, has every record that the disk needs. It may take the place of those that the disk has.
 	All [][]byte
+	// CaughtUp is set if the note has this run as a voter. A copy of a disk then counts as an original.
+	CaughtUp bool
 }
 
 // tableCopy is this machine's table. Invariant: it has every record of the log up to position.
@@ -48,6 +51,7 @@ type tableCopy struct {
 
 	owner       wire.Addr
 	disk, floor uint64
+	provenance  wire.Provenance
 	unsaved     [][]byte
 	// recordsSaved counts the records that have left unsaved.
 	recordsSaved uint64
@@ -67,7 +71,10 @@ func (r *Replica) load(table Table, stored Stored) {
 	r.tableCopy = tableCopy{
 		table: table, position: stored.Note.Position, journalID: r.draw(), marks: map[uint64]int{},
 		owner: cmp.Or(stored.Note.Owner, r.cfg.Self), disk: cmp.Or(stored.Note.Disk, r.draw()), floor: stored.Note.Floor,
-		onDisk: stored.Note, lines: stored.Lines,
+		onDisk: stored.Note, lines: stored.Lines, provenance: stored.Provenance,
+	}
+	if stored.Provenance == wire.Unmarked && stored.Note.Disk != 0 { // The table has been copied by itself.
+		r.provenance = wire.Cloned
 	}
 	for _, record := range stored.Records {
 		r.enter(record)
@@ -132,7 +139,7 @@ func (r *Replica) save() {
 	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
 		return
 	}
-	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note}
+	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: listed(note.Position, r.self.Run)}
 	compacting := r.lines > 2*r.compacted+spareLines
 	if compacting {
 		r.compact()
@@ -169,6 +176,9 @@ func (r *Replica) Saved(err error) {
 		r.unsaved = r.unsaved[len(written.Records):]
 		r.recordsSaved += uint64(len(written.Records))
 		r.lines += len(written.Records) + 1
+		if written.CaughtUp {
+			r.provenance = wire.Original
+		}
 	}
 	if leader := r.leader(); leader.IsValid() {
 		r.ping(leader, wire.TablePing{})

@@ -347,6 +347,23 @@ func TestTheTableIsRebuiltFromEveryCopyWhenTheVotersDisksAreGone(t *testing.T) {
 	s.mustResolve(voters[0], "v1", "v2")
 }
 
+func TestARebuildWaitsForMachinesThatHaveLeftOnlyIfTheWholeSiteHasStopped(t *testing.T) {
+	s := running(t, 6, 1)
+	s.departed = 1
+	voters, _ := s.voters(s.machines[0])
+	each(voters, (*machine).kill)
+	each(voters, wipe)
+	each(voters, (*machine).start)
+	s.mustResolve(voters[0], "v1")
+
+	s.settle(s.machines...)
+	voters, _ = s.voters(s.machines[0])
+	each(s.machines, (*machine).kill)
+	each(voters, wipe)
+	each(s.machines, (*machine).start)
+	s.mustWait(voters[0], "have left the site", "kettle give-up")
+}
+
 // The seed had left in good order, so the membership does not wait for it. It may have come back since, and voted.
 func TestARebuildWaitsForEverySeed(t *testing.T) {
 	s := running(t, 3, 1)

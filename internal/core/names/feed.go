@@ -183,7 +183,7 @@ func (r *Replica) refreshNews() {
 	if now.leader, now.trouble = r.outlook(); now == r.told {
 		return
 	}
-	r.told = now
+	r.told, r.knewLeader = now, r.knewLeader || now.leader.IsValid()
 	r.version++
 	for _, p := range r.parked {
 		p.isListed = false

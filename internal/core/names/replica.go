@@ -53,6 +53,8 @@ type Site struct {
 	Majority bool
 	// Whole is set if every other machine has said goodbye, or has been given up by the operator.
 	Whole bool
+	// Departed is how many more lasting machines the site has had than it has now, apart from those that were given up.
+	Departed int
 }
 
 // Host does a replica's I/O. No method may block, or call the replica.
@@ -85,6 +87,8 @@ type Replica struct {
 	// active is set once names are known to be in use. Until then the replica sends nothing.
 	active   bool
 	retiring bool
+	// knewLeader is [wire.Standing.Led].
+	knewLeader bool
 	// retiredAt is when retiring was set, and courtedAt when a leader last asked for this machine's standing.
 	retiredAt, courtedAt ticks
 	// candidates are the machines that a coordinator put forward as voters, at nominatedAt.
@@ -261,6 +265,7 @@ func (r *Replica) standing() wire.Standing {
 	s := wire.Standing{
 		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failure != nil,
 		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
+		Provenance: r.provenance, Led: r.knewLeader,
 	}
 	s.Withheld = s.Position.After(r.position)
 	if r.owner != r.cfg.Self {

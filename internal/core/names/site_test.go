@@ -32,6 +32,8 @@ type site struct {
 	brisk bool
 	// unheardSites keeps the machines from hearing that there are no other sites.
 	unheardSites bool
+	// departed is [names.Site.Departed].
+	departed int
 }
 
 type machine struct {
@@ -177,7 +179,7 @@ func (s *site) elect() {
 		if !m.awake() {
 			continue
 		}
-		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines)}, coordinators[m.side]
+		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines), Departed: s.departed}, coordinators[m.side]
 		if !m.reaches(chosen) {
 			chosen = m
 		}

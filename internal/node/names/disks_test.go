@@ -3,9 +3,9 @@ package names
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -34,13 +34,10 @@ func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp(t *testing.T) {
 
 // restoreOne has the first of three machines miss v2, and the second forget it, because its disk is put back.
 func (f *fleet) restoreOne(site []*machine) {
-	backup := f.t.TempDir()
-	if err := os.CopyFS(backup, os.DirFS(site[1].config.Data)); err != nil {
-		f.t.Fatal(err)
-	}
+	restore := f.snapshot(site[1])
 	f.missOne(site)
 	f.kill(site[1])
-	site[1].config.Data = backup
+	restore()
 	f.move(1, site[1])
 	f.start(site[1])
 }
@@ -94,7 +91,6 @@ func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
 
 // Copies of two running voters' disks come back at new addresses with the third voter, which has missed v2.
 func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		clones := f.addSite("here", 2)
 		for i, m := range clones {
@@ -103,11 +99,31 @@ func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
 		f.missOne(site)
 		f.kill(site...)
 		f.move(0, site[0])
-		if f.startWithout(append(clones, site[0]), 3); f.lookUp(site[0], "v2") == "none" {
-			bug = errors.New("v2 is denied")
+		for range 2 {
+			f.startWithout(append(clones, site[0]), 3)
+			f.wantNoVoice(site[0])
+			f.stop(append(clones, site[0])...)
 		}
 	})
-	knownissue.Expect(t, bug)
+}
+
+func TestASiteThatIsStoppedMayBeCopiedToNewMachines(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.stop(site...)
+		moved := f.addSite("here", len(site))
+		for i, m := range moved {
+			m.config.Data = f.copyDisk(site[i])
+		}
+		f.boot(moved...)
+		f.mustPublish(moved[1], "v2")
+
+		rest := moved[:2] // Their disks count as originals by now.
+		f.stop(moved[2])
+		f.agree(rest, rest...)
+		f.kill(rest...)
+		f.boot(rest...)
+		f.wantLatest(rest[0], "v2")
+	})
 }
 
 // startWithout starts some machines of a site that expects so many. They know that another has said goodbye.
@@ -123,33 +139,34 @@ func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
 		for _, m := range site {
 			f.stop(m)
 		}
-		backup := f.copyDisk(site[2])
+		restore := f.snapshot(site[2])
 		f.boot(site...)
 		f.mustPublish(site[0], "v2")
 		f.kill(site...)
-		site[2].config.Data = backup
+		restore()
 		f.startWithout(site[2:], 2)
 		f.wantNoVoice(site[2])
 	})
 }
 
 // restoreFromAnAbsence has two machines of three come back without v2, since their disks are from a time when the third had left.
-func (f *fleet) restoreFromAnAbsence(site []*machine, expect int) {
+func (f *fleet) restoreFromAnAbsence(site []*machine, expect int, save func(*machine) (restore func())) {
 	back := site[:2]
 	f.stop(site[2])
 	f.agree(back, back...)
-	backups := []string{f.copyDisk(back[0]), f.copyDisk(back[1])}
+	restoreFirst, restoreSecond := save(back[0]), save(back[1])
 	f.start(site[2])
 	f.agree(site, site...)
 	f.mustPublish(site[2], "v2")
 	f.kill(site...)
-	back[0].config.Data, back[1].config.Data = backups[0], backups[1]
+	restoreFirst()
+	restoreSecond()
 	f.startWithout(back, expect)
 }
 
 func TestBackupsThatAreFewerThanExpectedHideNoLaterTag(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.restoreFromAnAbsence(site, 3)
+		f.restoreFromAnAbsence(site, 3, f.snapshot)
 		f.wantNoVoice(site[1])
 		f.start(site[2])
 		f.agree(site, site...)
@@ -158,13 +175,57 @@ func TestBackupsThatAreFewerThanExpectedHideNoLaterTag(t *testing.T) {
 }
 
 func TestBackupsOfEveryVoterHideNoLaterTag(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.restoreFromAnAbsence(site, 2, f.backUp)
+		f.wantNoVoice(site[1])
+		f.start(site[2])
+		f.agree(site, site...)
+		f.wantLatest(site[1], "v2")
+	})
+}
+
+// Their disks are those of a site that has shrunk and then lost power, which must recover by itself.
+func TestSnapshotsOfEveryVotersFilesystemHideNoLaterTag(t *testing.T) {
 	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		if f.restoreFromAnAbsence(site, 2); f.lookUp(site[1], "v2") == "none" {
+		if f.restoreFromAnAbsence(site, 2, f.snapshot); f.lookUp(site[1], "v2") == "none" {
 			bug = errors.New("v2 is denied")
 		}
 	})
 	knownissue.Expect(t, bug)
+}
+
+// Two machines of three come back without v2. One is wiped, and the disk of the other is from before there were names, when the
+// third was off for a moment.
+func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
+	for _, expect := range []int{2, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 3)
+			back, namespaces := site[:2], site[0].config.Namespaces
+			for _, m := range site {
+				m.config.Namespaces = nil
+			}
+			f.boot(site...)
+			f.stop(site[2])
+			f.agree(back, back...)
+			restore := f.backUp(back[1])
+			site[2].config.Namespaces = namespaces
+			f.start(site[2])
+			f.agree(site, site...)
+			f.mustPublish(site[2], "v2")
+
+			f.kill(site...)
+			f.wipe(back[0])
+			restore()
+			back[0].config.Namespaces = namespaces
+			f.startWithout(back, expect)
+			f.wantNoVoice(site[1])
+			f.start(site[2])
+			f.agree(site, site...)
+			f.wantLatest(site[1], "v2")
+		})
+	}
 }
 
 func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {
@@ -182,27 +243,34 @@ func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {
 	})
 }
 
-func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatIsAway(t *testing.T) {
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		last, early, earliest := site[0], site[1], site[2]
-		f.stop(earliest)
-		f.agree(site[:2], site[:2]...)
-		f.stop(early)
-		f.stop(last)
-		f.boot(last, earliest)
-		f.mustPublish(earliest, "v2")
-		f.stop(earliest)
-		f.wipe(last)
-		for range 2 {
-			f.kill(site[:2]...)
-			f.start(site[:2]...)
-			f.observe(site[:2], site[:2], true)
-			f.wantNoVoice(early)
-		}
-		f.start(earliest)
-		f.agree(site, site...)
-		f.wantLatest(early, "v2")
-	})
+// The earliest to stop may have kept nothing then, so that the roster does not have it as away.
+func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
+	for _, c := range []struct{ restored, away bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		onSite(t, 3, func(f *fleet, site []*machine) {
+			last, early, earliest := site[0], site[1], site[2]
+			f.stop(earliest)
+			f.agree(site[:2], site[:2]...)
+			f.stop(early)
+			f.stop(last)
+			restore := f.backUp(last)
+			f.boot(last, earliest)
+			f.mustPublish(earliest, "v2")
+			f.stop(earliest)
+			if f.wipe(last); c.restored {
+				restore()
+			}
+			last.config.BootstrapExpect, early.config.BootstrapExpect = 2, 2
+			for range 2 {
+				f.kill(site[:2]...)
+				f.start(site[:2]...)
+				f.observe(site[:2], site[:2], c.away)
+				f.wantNoVoice(early)
+			}
+			f.start(earliest)
+			f.agree(site, site...)
+			f.wantLatest(early, "v2")
+		})
+	}
 }
 
 func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo(t *testing.T) {

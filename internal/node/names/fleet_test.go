@@ -61,6 +61,8 @@ type machine struct {
 	skew time.Duration
 	// met are the members of every roster that its present run has had.
 	met []*machine
+	// peak is the size of its largest roster. It outlasts a restart.
+	peak int
 	// beforeSend, if set, is called before it sends anything.
 	beforeSend func()
 	// forwarded has where its connections to some addresses really lead.
@@ -172,18 +174,25 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 
 // observe plays the membership. Away says that a machine which is not in the roster has yet to be given up.
 func (f *fleet) observe(roster, side []*machine, away bool) {
+	peak := len(roster)
 	for _, m := range side {
+		peak = max(peak, m.peak)
+	}
+	for _, m := range side {
+		m.peak = peak
 		f.mu.Lock()
 		m.roster, m.side = slices.Clone(roster), slices.Clone(side)
 		f.mu.Unlock()
 		coordinator := side[0].config.Self
 		m.Observe(Site{Coordinator: coordinator, Majority: true, Members: addrsOf(roster), Away: away})
-		m.voter.Observe(corenames.Site{Coordinator: coordinator, Members: addrsOf(side), Majority: true, Whole: !away && len(side) == len(roster)})
+		m.voter.Observe(corenames.Site{
+			Coordinator: coordinator, Members: addrsOf(side), Majority: true, Whole: !away && len(side) == len(roster), Departed: peak - len(side),
+		})
 	}
 }
 
 // forget has a machine forget those that have left its roster.
-func (f *fleet) forget(m *machine) { m.met = nil }
+func (f *fleet) forget(m *machine) { m.met, m.peak = nil, 0 }
 
 func (m *machine) giveUp() { m.voter.GiveUp(m.fleet.t.Context()) }
 
@@ -215,7 +224,7 @@ func (f *fleet) stop(machines ...*machine) {
 func (f *fleet) wipe(machines ...*machine) {
 	f.kill(machines...)
 	for _, m := range machines {
-		m.config.Data = f.t.TempDir()
+		m.config.Data, m.peak = f.t.TempDir(), 0
 	}
 }
 

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -94,11 +95,28 @@ func (m *machine) tagged(tag string) (bindings []wire.Binding) {
 }
 
 func (f *fleet) copyDisk(m *machine) string {
+	synctest.Wait() // A write that is under way renames a file.
 	image := f.t.TempDir()
 	if err := os.CopyFS(image, os.DirFS(m.config.Data)); err != nil {
 		f.t.Fatal(err)
 	}
 	return image
+}
+
+// backUp copies a machine's data folder.
+func (f *fleet) backUp(m *machine) (restore func()) {
+	backup, peak := f.copyDisk(m), m.peak
+	return func() { m.config.Data, m.peak = backup, peak }
+}
+
+// snapshot is backUp for the whole filesystem, whose files keep their inodes.
+func (f *fleet) snapshot(m *machine) (restore func()) {
+	image := f.copyDisk(m)
+	return func() {
+		if err := errors.Join(os.RemoveAll(m.config.Data+"/names"), os.Rename(image+"/names", m.config.Data+"/names")); err != nil {
+			f.t.Fatal(err)
+		}
+	}
 }
 
 func addrsOf(machines []*machine) (addrs []wire.Addr) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/birthmark"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -48,6 +49,7 @@ type Status = names.Status
 type Service struct {
 	cfg     Config
 	log     *tablelog.Log
+	mark    *birthmark.Mark  // nil for a node without peers
 	writes  chan names.Write // has room for the one that may be under way
 	wake    chan struct{}    // ends the ticker's rest
 	stopped chan struct{}
@@ -85,6 +87,9 @@ func Open(cfg Config, table names.Table, dialer wire.Dialer) (*Service, error) {
 		cfg: cfg, log: log, writes: make(chan names.Write, 1), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		answers: map[uint64]chan []byte{},
 	}
+	if cfg.Self.IsValid() {
+		s.mark, stored.Provenance = birthmark.Open(cfg.Data)
+	}
 	s.replica = names.New(
 		names.Config{Self: cfg.Self, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, BootstrapExpect: cfg.BootstrapExpect},
 		table, stored, host{dialer, s}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
@@ -116,6 +121,7 @@ func (s *Service) do(f func(*names.Replica)) {
 // Run serves until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer close(s.stopped)
+	defer s.closeMark()
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() { s.write(ctx) })
@@ -139,6 +145,15 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+func (s *Service) closeMark() {
+	s.mu.Lock()
+	left := s.leaving
+	s.mu.Unlock()
+	if left && s.mark != nil {
+		s.mark.Close()
+	}
+}
+
 // write saves until ctx has ended and nothing is left that can be saved.
 func (s *Service) write(ctx context.Context) {
 	for failing := false; ; {
@@ -152,6 +167,9 @@ func (s *Service) write(ctx context.Context) {
 			w = <-s.writes
 		}
 		err := s.log.Save(w)
+		if s.mark.Renew(); err == nil && w.CaughtUp {
+			s.mark.Adopt()
+		}
 		if err != nil && !failing && !errcode.Is(err, errcode.NoSpace) { // A full disk is said often enough elsewhere.
 			s.cfg.Log.Warn("cannot save published names; they are kept in memory until the disk takes them", "error", err)
 		}
