@@ -76,3 +76,17 @@ func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *test
 	f.Settle()
 	f.expect(back[0], "team/policy@v2", "two")
 }
+
+func TestASiteThatLacksItsSeedsDeniesNoNameUntilTheyAreGivenUp(t *testing.T) {
+	f := start(t, 5, 0, "--bootstrap-expect", "2")
+	asker := f.here[4]
+	for _, seed := range f.here[:2] {
+		seed.Stop()
+	}
+	f.Await("the site is in doubt", func() bool {
+		r := asker.Start("kettle", "tags", "--data", asker.Data, "team/policy")()
+		return r.Code == unavailable && strings.Contains(r.Stderr, "most seeds")
+	})
+	f.kettle(0, asker, "give-up")
+	f.Await("the site denies an unknown name", func() bool { return answersForNames(asker) })
+}

@@ -72,16 +72,19 @@ type Status struct {
 	Voters []wire.Addr
 	// Trouble says why there is no leader, and what to do. It is empty while that is only an election.
 	Trouble string
+	// Seedless is set on a coordinator that lacks most seeds, and enough machines to pass for a new site if their disks are empty.
+	Seedless bool
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
 type Replica struct {
-	cfg    Config
-	host   Host
-	random *rand.Rand
-	self   wire.Incarnation
-	site   Site
-	now    ticks
+	cfg      Config
+	host     Host
+	random   *rand.Rand
+	self     wire.Incarnation
+	site     Site
+	seedless bool
+	now      ticks
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
@@ -165,7 +168,19 @@ func (r *Replica) Observe(site Site) {
 		r.hangUp(r.lastCoordinator)
 		r.lastCoordinator = site.Coordinator
 	}
-	r.site = site
+	r.site, r.seedless = site, site.Departed >= max(r.cfg.BootstrapExpect, fewestToPublish) && site.lacksMostSeeds()
+}
+
+func (s Site) lacksMostSeeds() bool {
+	missing := map[wire.Addr]bool{}
+	for _, seed := range s.Seeds {
+		missing[seed] = true
+	}
+	seeds := len(missing)
+	for _, member := range s.Members {
+		delete(missing, member)
+	}
+	return len(missing) >= majority(seeds)
 }
 
 // Tick lets TickTime pass.
@@ -238,7 +253,7 @@ func (r *Replica) Flush() {
 // Status describes the site's voters.
 func (r *Replica) Status() Status {
 	leader, trouble := r.outlook()
-	status := Status{Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters)}
+	status := Status{Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters), Seedless: r.seedless}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status
 }

@@ -39,6 +39,8 @@ const (
 const (
 	// maxVoters is the most voters that a site has, except during a change.
 	maxVoters = 5
+	// fewestToPublish is how many lasting machines it takes, since a release has two keepers.
+	fewestToPublish = 2
 	// spareCandidates is how many more machines the leader keeps in touch with, so that it can replace a voter at once.
 	spareCandidates = 2
 	// maxCalls is how many members a coordinator calls in one tick.

@@ -25,11 +25,11 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	if err := s.copies.setDrained(true); err != nil {
 		return outcome, err
 	}
-	unanswered, err := s.catchUp(ctx, waiting) // It passes on any binding that only this node has heard of.
+	d, err := s.catchUp(ctx, waiting) // It passes on any binding that only this node has heard of.
 	if err != nil {
 		return outcome, err
 	}
-	outcome.Unanswered = unanswered
+	outcome.Unanswered = d.unanswered
 	for _, b := range s.startingWith("") {
 		needed, err := s.mayNeed(ctx, b, waiting)
 		if needed {

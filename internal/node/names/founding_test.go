@@ -133,6 +133,40 @@ func TestWipedSeedsThatHavePublishedDenyNoNameThatTheyHaveLost(t *testing.T) {
 	})
 }
 
+func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T) {
+	for _, expect := range []int{0, 2} {
+		onSeededSite(t, 2, expect, func(f *fleet, site []*machine) {
+			there := f.addSite("there", 1)
+			f.boot(there...)
+			f.isolateTwoWiped(site, 2)
+			f.mustPublish(site[0], "v3")
+			for _, roster := range [][]*machine{site, site[2:]} {
+				f.agree(roster, site[2:]...)
+				time.Sleep(time.Minute) // The other site finds a machine that answers.
+				for _, m := range []*machine{site[2], site[3], there[0]} {
+					_, d, _ := m.lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: source.LatestTag})
+					if tag := f.lookUp(m, "v3"); tag != "" || !strings.Contains(d.caveat, "most seeds of site here") {
+						f.t.Errorf("on %s, v3 is %q, and the doubt about the latest is %+v", m.config.Self, tag, d)
+					}
+				}
+			}
+			f.mustPublish(site[3], "v4")
+		})
+	}
+}
+
+func TestEmptyDisksThatAreFewerThanExpectedWaitForAMachineThatIsAway(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		back := site[:2]
+		f.wipe(back...)
+		f.kill(site[2])
+		back[0].config.BootstrapExpect, back[1].config.BootstrapExpect = 3, 3
+		f.start(back...)
+		f.observe(back, back, true)
+		f.wantNoVoice(site[1])
+	})
+}
+
 func TestWipedMachinesWithFewOfTheSeedsFoundNoTable(t *testing.T) {
 	onSeededSite(t, 3, 3, func(f *fleet, site []*machine) {
 		f.kill(site...) // To the wiped machines, a firewall that rejects looks the same.

@@ -24,7 +24,8 @@ func (s *Service) Learn(records ...[]byte) { s.replica.Learn(records...) }
 
 // CatchUp brings the table up to date with the fleet, and returns the sites that did not answer.
 func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, _ error) {
-	return s.catchUp(ctx, waiting)
+	d, err := s.catchUp(ctx, waiting)
+	return d.unanswered, err
 }
 
 // ChangeOrders has the voters commit the records that choose returns from an up-to-date table. It returns the other sites
@@ -49,10 +50,11 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 			return nil, err
 		}
 	}
-	if unanswered, err = s.catchUp(ctx, waiting); err != nil {
+	d, err := s.catchUp(ctx, waiting)
+	if err != nil {
 		return nil, err
 	}
-	return s.otherSites(unanswered), retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
+	return s.otherSites(d.unanswered), retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
 }
 
 // CallOrders calls a member of this site, or starts from this node if the call has a reach.

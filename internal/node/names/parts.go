@@ -202,11 +202,11 @@ func (p *participant) confirm(ctx context.Context) (Outcome, error) {
 			outcome.Keepers = append(outcome.Keepers, keeper.Addr)
 		}
 	}
-	unanswered, err := p.withMajority(ctx, p.say)
+	d, err := p.withMajority(ctx, p.say)
 	if err == nil {
 		_, err = p.bound()
 	}
-	outcome.Unanswered, outcome.Caveat = unanswered, p.doubtAfter(unanswered).caveat
+	outcome.Unanswered, outcome.Caveat = d.unanswered, d.caveat
 	return outcome, err
 }
 

@@ -93,30 +93,30 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 	if err := p.bind(ctx); err != nil {
 		return Outcome{}, err
 	}
-	unanswered, err := p.confirm(ctx)
+	d, err := p.confirm(ctx)
 	if errcode.Is(err, errcode.Invalid) { // That code would say that nothing has happened.
 		err = errcode.New(errcode.Unavailable, "%s is bound, but may lack a copy, so publish it again or unpublish it: %v", p.binding, err)
 	}
 	if err != nil {
 		return Outcome{}, err
 	}
-	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: unanswered, Caveat: s.doubtAfter(unanswered).caveat}, nil
+	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: s.otherSites(d.unanswered), Caveat: d.caveat}, nil
 }
 
 // Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once the voters of this site have
 // committed that, and every other site that answers has heard.
 func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Outcome, error) {
 	var tagged []wire.Binding
-	unheard, err := s.withMajority(ctx, waiting)
+	d, err := s.withMajority(ctx, waiting)
 	if err != nil {
 		return Outcome{}, err
 	}
 	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
 	if len(tagged) == 0 {
-		return Outcome{}, s.doubtAfter(unheard).notFound(errcode.New(errcode.RevisionNotFound,
+		return Outcome{}, d.notFound(errcode.New(errcode.RevisionNotFound,
 			"%s was never published; check the name and the tag", target))
 	}
-	return s.end(ctx, tagged, unheard, waiting)
+	return s.end(ctx, tagged, d.unanswered, waiting)
 }
 
 // end unpublishes the tags of some bindings of one name. Unheard are the sites that did not answer when those were chosen.
@@ -131,18 +131,18 @@ func (s *Service) end(ctx context.Context, tagged []wire.Binding, unheard []stri
 		if err := s.commit(ctx, waiting, ended...); err != nil {
 			return Outcome{}, err
 		}
-		unanswered, err := s.catchUp(ctx, waiting)
+		d, err := s.catchUp(ctx, waiting)
 		if err != nil {
 			return Outcome{}, err
 		}
-		unanswered = s.otherSites(unanswered)
+		unanswered := s.otherSites(d.unanswered)
 		still := slices.DeleteFunc(slices.Clone(unheard), func(site string) bool { return !slices.Contains(unanswered, site) })
 		if len(still) == len(unheard) {
 			s.copies.review(ctx) // The room is free when the command ends.
 			if len(unanswered) >= len(s.cfg.Remotes()) {
 				err = retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
 			}
-			return Outcome{Bindings: tagged, Unanswered: unanswered, Caveat: s.doubtAfter(unanswered).caveat}, err
+			return Outcome{Bindings: tagged, Unanswered: unanswered, Caveat: d.caveat}, err
 		}
 		unheard = still
 	}
@@ -242,19 +242,19 @@ func (p *publication) release() {
 }
 
 // confirm has the keepers save the binding, and tells every site that answers.
-func (p *publication) confirm(ctx context.Context) (unanswered []string, err error) {
+func (p *publication) confirm(ctx context.Context) (d doubt, err error) {
 	if err := p.secure(ctx); err != nil {
-		return nil, err
+		return d, err
 	}
 	if p.referred {
 		if err := p.commit(ctx, p.waiting, p.binding); err != nil {
-			return nil, err
+			return d, err
 		}
 	}
-	if unanswered, err = p.catchUp(ctx, p.waiting); err != nil {
-		return nil, err
+	if d, err = p.catchUp(ctx, p.waiting); err != nil {
+		return d, err
 	}
-	return p.otherSites(unanswered), p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
+	return d, p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
 }
 
 // bind has the tag bound. While it waits it renews the copies, so the tag is not bound to files that have been given up.
@@ -297,9 +297,9 @@ func (p *publication) renewProposal() {
 // fleet thus meet in one log, which lets only one of them have a tag. It needs this site's voters either way.
 // The result is a [registry.Verdict]'s Bound.
 func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.Binding, referred bool, _ error) {
-	unanswered, err := s.refresh(ctx)
+	d, err := s.refresh(ctx)
 	switch {
-	case slices.Contains(unanswered, s.cfg.Site):
+	case slices.Contains(d.unanswered, s.cfg.Site):
 		return bound, false, s.errNoMajority()
 	case err != nil:
 		return bound, false, err

@@ -58,17 +58,16 @@ func (s *Service) Listing(ctx context.Context, b wire.Binding, waiting func(reas
 
 // lookUp returns the binding that a target means, and why that may be behind. It waits for nobody for long: without the
 // voters or the coordinator, it answers from this node's table, and names the sites that it could not ask.
-func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Binding, d doubt, _ error) {
+func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Binding, d doubt, err error) {
 	if !s.cfg.Self.IsValid() {
 		return b, d, errNoDaemon
 	}
 	for deadline := time.Now().Add(siteTimeout); ; {
-		unanswered, err := s.refresh(ctx)
+		d, err = s.refresh(ctx)
 		if ctx.Err() != nil {
 			return b, d, ctx.Err()
 		}
-		settling := (err != nil || slices.Contains(unanswered, s.cfg.Site)) && s.noteTrouble()
-		d = s.doubtAfter(unanswered)
+		settling := (err != nil || slices.Contains(d.unanswered, s.cfg.Site)) && s.noteTrouble()
 		var known bool
 		s.read(func(t *registry.Table) {
 			b, err = t.Resolve(target)
@@ -76,12 +75,12 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 				return b.Tag == target.Revision || b.Commit() == target.Revision
 			})
 		})
-		if known && len(unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
+		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
 			return b, doubt{}, err
 		}
 		// Even a tag that was unpublished may have been published again.
 		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
-		if len(unanswered) > 0 && (absent || settling) && time.Now().Before(deadline) && pause(ctx, retryPause, nil) {
+		if len(d.unanswered) > 0 && (absent || settling) && time.Now().Before(deadline) && pause(ctx, retryPause, nil) {
 			continue
 		}
 		if absent {
@@ -168,17 +167,19 @@ type doubt struct {
 	caveat string
 }
 
-func (s *Service) doubtAfter(unanswered []string) doubt {
+// caveat is that of a refresh in which every site has answered.
+func (s *Service) caveat(seedless []string) string {
 	expected := s.cfg.BootstrapExpect
 	switch {
-	case len(unanswered) > 0:
+	case len(seedless) > 0:
+		return "most seeds of site " + seedless[0] + " are missing, and may know more; bring them back, or run `kettle give-up` in that site"
 	case len(s.cfg.Remotes()) > 0: // Another site would remember the rest of this one.
 	case expected >= max(len(s.cfg.Seeds()), 1): // Seeds with empty disks are too few to pass for the site.
 	case expected > 0 && s.knowsNames():
 	default:
-		return doubt{caveat: "until you set --bootstrap-expect, this site cannot rule out that it is a part of a larger one that knows more"}
+		return "until you set --bootstrap-expect, this site cannot rule out that it is a part of a larger one that knows more"
 	}
-	return doubt{unanswered: unanswered}
+	return ""
 }
 
 // notFound turns the error for something absent into a temporary one, if a machine that did not answer may have it.

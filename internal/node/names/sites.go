@@ -25,8 +25,8 @@ type poller struct {
 	introduced, reached bool
 	recalled            wire.Position
 	// These describe the last poll. It is answered only if the site's voters did.
-	tried, answered bool
-	keepers         []wire.Keeper
+	tried, answered, seedless bool
+	keepers                   []wire.Keeper
 }
 
 // enlist starts a poller for each other site that has none, and returns them all, in order of name.
@@ -111,11 +111,12 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
+	p.seedless = len(reply.Seedless) > 0
 }
 
-// pollSites has every other site polled, now or later, and returns those that do not answer. Requests that come together
-// share one poll.
-func (c *coordinator) pollSites(ctx context.Context) (unanswered []string) {
+// pollSites has every other site polled, now or later, and returns those that do not answer, and those that lack
+// their seeds. Requests that come together share one poll.
+func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []string) {
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -145,10 +146,12 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered []string) {
 		}
 		if !p.answered {
 			unanswered = append(unanswered, p.site)
+		} else if p.seedless {
+			seedless = append(seedless, p.site)
 		}
 		c.guard.Unlock()
 	}
-	return unanswered
+	return unanswered, seedless
 }
 
 // silentSites returns those that did not answer their last poll.

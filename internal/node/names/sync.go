@@ -13,40 +13,43 @@ import (
 var errNoDaemon = errcode.New(errcode.Unavailable,
 	"no daemon answers, and published names need one that belongs to the fleet; start it with `kettle serve`")
 
-// refresh brings the table up to date with the voters of every site, and gives the other sites its news. It returns the sites that did not
-// answer, which may include this one. It also fails if there is no coordinator, since only that calls the other sites.
-func (s *Service) refresh(ctx context.Context) (unanswered []string, _ error) {
+// refresh brings the table up to date with the voters of every site, and gives the other sites its news. The sites that did not
+// answer may include this one. It also fails if there is no coordinator, since only that calls the other sites.
+func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 	if s.agree(ctx) != nil {
-		unanswered = []string{s.cfg.Site}
+		d.unanswered = []string{s.cfg.Site}
 	}
 	heard, err := s.consult(ctx, wire.NameSync{Sites: true}, 0)
 	if err != nil {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
-	return slices.Sorted(slices.Values(append(unanswered, heard.Unanswered...))), err
+	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
+		d.caveat = s.caveat(heard.Seedless)
+	}
+	return d, err
 }
 
 // catchUp is refresh for a command. It waits for as long as the node has no coordinator.
-func (s *Service) catchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, err error) {
+func (s *Service) catchUp(ctx context.Context, waiting func(reason string)) (d doubt, err error) {
 	if !s.cfg.Self.IsValid() {
-		return nil, errNoDaemon
+		return d, errNoDaemon
 	}
 	err = retry(ctx, waiting, func() (err error) {
-		unanswered, err = s.refresh(ctx)
+		d, err = s.refresh(ctx)
 		return err
 	})
-	return unanswered, err
+	return d, err
 }
 
 // withMajority is catchUp for a change. It waits until this node's own site is among those that answer.
-func (s *Service) withMajority(ctx context.Context, waiting func(reason string)) (unanswered []string, err error) {
+func (s *Service) withMajority(ctx context.Context, waiting func(reason string)) (d doubt, err error) {
 	err = retry(ctx, waiting, func() (err error) {
-		if unanswered, err = s.refresh(ctx); slices.Contains(unanswered, s.cfg.Site) {
+		if d, err = s.refresh(ctx); slices.Contains(d.unanswered, s.cfg.Site) {
 			return s.errNoMajority()
 		}
 		return err
 	})
-	return unanswered, err
+	return d, err
 }
 
 // consult makes this node's table and its coordinator's equal, and has that do what ask says.
@@ -54,7 +57,10 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wir
 	return s.viaCoordinator(ctx, hops,
 		func(c *coordinator) (reply wire.NameReply, _ error) {
 			if ask.Sites {
-				reply.Unanswered = c.pollSites(ctx)
+				reply.Unanswered, reply.Seedless = c.pollSites(ctx)
+			}
+			if s.replica.Status().Seedless {
+				reply.Seedless = append(reply.Seedless, s.cfg.Site)
 			}
 			if ask.Keepers {
 				reply.Keepers = c.keepersForOtherSites()
