@@ -1,7 +1,6 @@
 package names
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -173,10 +172,15 @@ func (p *participant) join(ctx context.Context, whole source.Listing) (Outcome, 
 }
 
 // confirm returns the outcome if the tag is bound to a whole that has this part, and two keepers have promised to keep that.
+// If none has, the parts publish it again.
 func (p *participant) confirm(ctx context.Context) (Outcome, error) {
 	b, err := p.bound()
 	if err != nil {
 		return Outcome{}, err
+	}
+	reply, _ := p.askCoordinator(ctx, wire.NameRequest{Keepers: registry.Key(b)}) // Without an answer there are none.
+	if len(reply.Keepers) == 0 {                                                  // The parts may be all that is left of the release.
+		return p.meet(ctx)
 	}
 	whole, err := p.filesOf(ctx, b, p.say)
 	if err != nil {
@@ -190,17 +194,12 @@ func (p *participant) confirm(ctx context.Context) (Outcome, error) {
 		return Outcome{}, errcode.New(errcode.Invalid, "%s is bound to %s for good, which does not have this %q; "+
 			"publish every part under a new tag", b, b.ID, p.files[i].Path)
 	}
+	if len(reply.Keepers) < registry.Copies {
+		return Outcome{}, errcode.New(errcode.Unavailable, "%s is bound, and two machines have yet to say that they keep it", b)
+	}
 	outcome := Outcome{Bindings: []wire.Binding{b}}
-	for wait := time.Duration(0); len(outcome.Keepers) < registry.Copies; wait = p.pause() {
-		if _, err := p.bound(); err != nil || !pause(ctx, wait, nil) {
-			return Outcome{}, cmp.Or(err, ctx.Err())
-		}
-		p.say(fmt.Sprintf("%s is bound, and two machines have yet to say that they keep it", b))
-		reply, _ := p.askCoordinator(ctx, wire.NameRequest{Keepers: registry.Key(b)}) // Without an answer there are none.
-		outcome.Keepers = nil
-		for _, keeper := range reply.Keepers {
-			outcome.Keepers = append(outcome.Keepers, keeper.Addr)
-		}
+	for _, keeper := range reply.Keepers {
+		outcome.Keepers = append(outcome.Keepers, keeper.Addr)
 	}
 	d, err := p.withMajority(ctx, p.say)
 	if err == nil {

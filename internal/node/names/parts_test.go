@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -140,5 +141,28 @@ func TestPartsOutliveTheirCoordinator(t *testing.T) {
 		for _, r := range ranks {
 			r.wantWhole(a, b)
 		}
+	})
+}
+
+func TestPartsThatArePublishedAgainRestoreAReleaseThatHasLostBothKeepers(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		a, b := shard("a", 'a'), shard("b", 'b')
+		f.startPart(site[3], 2, 2, b)
+		first := f.startPart(site[4], 1, 2, a)
+		first.wantWhole(a, b)
+		for _, m := range site {
+			if slices.Contains(first.outcome.Keepers, m.config.Self) {
+				f.wipe(m)
+				f.start(m)
+			}
+		}
+		f.agree(site, site...)
+
+		wrong := f.startPart(site[3], 2, 2, shard("b", 'x'))
+		f.startPart(site[4], 1, 2, a).wantError(errcode.Invalid, "for good")
+		wrong.wantError(errcode.Invalid, "for good")
+		second := f.startPart(site[3], 2, 2, b)
+		f.startPart(site[4], 1, 2, a).wantWhole(a, b)
+		second.wantWhole(a, b)
 	})
 }
