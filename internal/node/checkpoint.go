@@ -42,10 +42,17 @@ func (n *Node) awaitCheckpoint(ctx context.Context) {
 func (n *Node) announceAddition(ctx context.Context) error {
 	n.tellKept()
 	var unheard bool
-	err := n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, func(answered bool) bool {
+	enough := func(answered bool) bool {
 		unheard = !answered && !n.core.Siteless()
 		return !unheard || n.core.Forgotten()
-	})
+	}
+	// The others' disks are waited for only so long, or a site whose disks are full could add nothing.
+	brief, cancel := context.WithTimeout(ctx, checkpointWait)
+	defer cancel()
+	err := n.checkpoint(brief, wire.Checkpoint{Keeps: true, Saved: true}, enough)
+	if err != nil {
+		err = n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, enough)
+	}
 	if err == nil && unheard {
 		return errcode.New(errcode.Unavailable, "the files are kept on this machine, but it cannot reach most of its site, "+
 			"which would deny their identifier; add them again once `kettle status` shows that it can")

@@ -22,4 +22,6 @@ type Checkpoint struct {
 	ID uint64 `cbor:"1,keyasint"`
 	// Keeps asks for no answer unless a majority has the member's Report.Keeps in its roster.
 	Keeps bool `cbor:"2,keyasint,omitempty"`
+	// Saved asks for none unless that roster is on their disks too.
+	Saved bool `cbor:"3,keyasint,omitempty"`
 }

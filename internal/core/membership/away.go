@@ -61,8 +61,6 @@ func (r *Roster) missingCouldGoOn(asOf time.Time) bool {
 
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
 // the present members that are first in line. Those that lack it are told at once, and asked to answer.
-//
-// The members need not have saved it, or a site with full disks could add nothing.
 func (r *Roster) Announce(keeper *Entry) (known bool) {
 	if !r.cfg.Self.IsValid() {
 		return true
@@ -80,6 +78,15 @@ func (r *Roster) Announce(keeper *Entry) (known bool) {
 		return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Stewards(), lacks)
 	}
 	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
+}
+
+// Saved reports whether what has been announced of a member would also outlast a power cut of the whole site.
+func (r *Roster) Saved(keeper *Entry) bool {
+	has := func(m *Entry) bool { return m.saves >= keeper.listed }
+	if r.large() {
+		return !slices.ContainsFunc(r.Stewards(), func(m *Entry) bool { return !has(m) })
+	}
+	return !r.cfg.Self.IsValid() || len(r.members) == 1 || r.hasQuorum(has)
 }
 
 // TakePrompt reports, once, that the last heartbeat has asked for a report at once.

@@ -157,6 +157,33 @@ func TestAnAdditionIsRememberedThoughItsCoordinatorIsLostAtOnce(t *testing.T) {
 	}
 }
 
+func TestAnAdditionIsRememberedThoughItsSiteLosesPowerAtOnce(t *testing.T) {
+	for _, size := range []int{3, 5, 12} {
+		for _, adder := range []int{0, size - 1} {
+			net := settled(size, 0)
+			var all []int
+			for i, n := range net.nodes {
+				n.keeps, all = 0, append(all, i)
+			}
+			net.pass(time.Second)
+			for i, n := range net.nodes { // Those that are first in line save last.
+				n.lag = time.Second + time.Duration(size-i)*200*time.Millisecond
+			}
+			net.announce(t, adder)
+			r := net.nodes[0].Roster()
+			for began := net.now; !r.Saved(r.Member(net.nodes[adder].cfg.Self)); net.pass(tick) {
+				if net.now.Sub(began) > 5*time.Second {
+					t.Fatal("the addition is not saved")
+				}
+			}
+			net.kill(all...)
+			net.start(slices.Delete(all, adder, adder+1)...)
+			net.pass(2 * splitWait)
+			net.wantAway(t, fmt.Sprint("in a site of ", size), adder)
+		}
+	}
+}
+
 func TestAnAdditionEndsThoughNoDiskSavesTheRoster(t *testing.T) {
 	for _, size := range []int{1, 2, 3, 12} {
 		net := settled(size, 0)

@@ -105,6 +105,7 @@ type Entry struct {
 	revision    int    // of the unconfirmed changes, as they were last sent
 	sentStamp   uint64 // of the roster at that cursor
 	knows       int    // how much of the changelog it has reported that it has
+	saves       int    // and how much of that on its disk
 	listed      int    // how much of the changelog it takes to have this entry as it is
 
 	// interval and standing are as in its last heartbeat. ReportsEvery is the longest interval that it has had since its last report.

@@ -65,7 +65,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
-	m.knows, m.sentStamp, m.savedEdition = noCursor, 0, 0
+	m.knows, m.saves, m.sentStamp, m.savedEdition = noCursor, noCursor, 0, 0
 	if join.Digest == r.line.digest && !join.Abridged {
 		m.cursor = r.log.end()
 	}
@@ -96,7 +96,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		m.knows = m.cursor
 	}
 	if m.stamp == m.sentStamp && !m.saving && !first {
-		m.savedEdition = m.edition.Number
+		m.saves, m.savedEdition = m.cursor, m.edition.Number
 	}
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
