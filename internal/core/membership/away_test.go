@@ -1,12 +1,14 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // away returns the nodes that the site has as away with files of their own. All that run must have the same on their disks.
@@ -192,4 +194,48 @@ func TestAnAdditionEndsThoughNoDiskSavesTheRoster(t *testing.T) {
 		}
 		net.announce(t, size-1)
 	}
+}
+
+// The rest see only that two machines which kept nothing have died, and must forget those.
+func TestASiteDeniesNoAdditionOfAFewMachinesThatHaveGoneOnWithNewcomers(t *testing.T) {
+	net := fleet{size: 9, spares: 3, seeds: []int{0}}.settled()
+	for _, n := range net.nodes {
+		n.keeps = 0
+	}
+	net.pass(settle)
+	net.split(upTo(7, 12)...)
+	net.pass(time.Second)
+	net.discover(7, upTo(9, 12)...)
+	net.pass(giveUpAfter + settle)
+	if sites := len(net.leaders()); sites != 2 {
+		t.Fatalf("there are %d sites", sites)
+	}
+	var bug error
+	if !net.nodes[0].Roster().MayKnowMore(net.now) {
+		bug = errors.New("the larger side would deny what is added in the other")
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAnAdditionThatNoDiskHasSavedIsRememberedAfterAPowerCut(t *testing.T) {
+	net := settled(5, 0)
+	for _, n := range net.nodes {
+		n.keeps = 0
+	}
+	net.pass(time.Second)
+	for _, n := range net.nodes {
+		n.lag = time.Hour
+	}
+	net.announce(t, 4)
+	net.kill(0, 1, 2, 3, 4)
+	for _, n := range net.nodes {
+		n.lag = 0
+	}
+	net.start(0, 1, 2, 3)
+	net.pass(2 * splitWait)
+	var bug error
+	if !net.leaders()[0].MayKnowMore(net.now) {
+		bug = errors.New("the site would deny it")
+	}
+	knownissue.Expect(t, bug)
 }

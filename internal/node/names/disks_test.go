@@ -195,37 +195,53 @@ func TestSnapshotsOfEveryVotersFilesystemHideNoLaterTag(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-// Two machines of three come back without v2. One is wiped, and the disk of the other is from before there were names, when the
-// third was off for a moment.
+// restoreFromBeforeNames has two machines of three come back without v2. One is wiped, and the disk of the other is from before there
+// were names, when the third was off for a moment.
+func (f *fleet) restoreFromBeforeNames(expect int, save func(*machine) (restore func())) (site []*machine) {
+	site = f.addSite("here", 3)
+	back, namespaces := site[:2], site[2].config.Namespaces
+	for _, m := range site {
+		m.config.Namespaces = nil
+	}
+	f.boot(site...)
+	f.stop(site[2])
+	f.agree(back, back...)
+	restore := save(back[1])
+	site[2].config.Namespaces = namespaces
+	f.start(site[2])
+	f.agree(site, site...)
+	f.mustPublish(site[2], "v2")
+
+	f.kill(site...)
+	f.wipe(back[0])
+	restore()
+	back[0].config.Namespaces = namespaces
+	f.startWithout(back, expect)
+	return site
+}
+
 func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 	for _, expect := range []int{2, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
-			site := f.addSite("here", 3)
-			back, namespaces := site[:2], site[0].config.Namespaces
-			for _, m := range site {
-				m.config.Namespaces = nil
-			}
-			f.boot(site...)
-			f.stop(site[2])
-			f.agree(back, back...)
-			restore := f.backUp(back[1])
-			site[2].config.Namespaces = namespaces
-			f.start(site[2])
-			f.agree(site, site...)
-			f.mustPublish(site[2], "v2")
-
-			f.kill(site...)
-			f.wipe(back[0])
-			restore()
-			back[0].config.Namespaces = namespaces
-			f.startWithout(back, expect)
+			site := f.restoreFromBeforeNames(expect, f.backUp)
 			f.wantNoVoice(site[1])
 			f.start(site[2])
 			f.agree(site, site...)
 			f.wantLatest(site[1], "v2")
 		})
 	}
+}
+
+func TestAnOldGoodbyeInASnapshotOfAFilesystemHidesNoTag(t *testing.T) {
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		if site := f.restoreFromBeforeNames(2, f.snapshot); f.lookUp(site[1], "v2") == "none" {
+			bug = errors.New("v2 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
 }
 
 func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {

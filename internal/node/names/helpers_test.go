@@ -113,7 +113,8 @@ func (f *fleet) backUp(m *machine) (restore func()) {
 func (f *fleet) snapshot(m *machine) (restore func()) {
 	image := f.copyDisk(m)
 	return func() {
-		if err := errors.Join(os.RemoveAll(m.config.Data+"/names"), os.Rename(image+"/names", m.config.Data+"/names")); err != nil {
+		then, now := image+"/names", m.config.Data+"/names"
+		if err := errors.Join(os.MkdirAll(then, 0o700), os.RemoveAll(now), os.Rename(then, now)); err != nil {
 			f.t.Fatal(err)
 		}
 	}
