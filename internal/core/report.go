@@ -57,7 +57,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Keeps:   n.keeps,
+		Keeps: n.keeps, Drained: n.drained,
 		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
@@ -171,6 +171,12 @@ func (n *Node) describe(h *holding) wire.Holding {
 func (n *Node) SetKeeps(keeps uint64) {
 	n.reporter.urgent = n.reporter.urgent || keeps != n.keeps
 	n.keeps = keeps
+}
+
+// SetDrained gives the value for [wire.Report.Drained].
+func (n *Node) SetDrained(drained bool) {
+	n.reporter.urgent = n.reporter.urgent || drained != n.drained
+	n.drained = drained
 }
 
 // Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.

@@ -12,7 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// keepsPause is the longest that the site goes without hearing of a change that nothing has noted, such as a copy that was handed over.
+// keepsPause is the longest that the site goes without hearing of a change that nothing has noted, such as a publish that was abandoned.
 const keepsPause = 30 * time.Second
 
 // keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
@@ -59,6 +59,12 @@ func (n *Node) watchKeeps(ctx context.Context) {
 func (n *Node) tellKept() {
 	n.tellingKept.Lock()
 	defer n.tellingKept.Unlock()
-	digest := n.keptDigest()
-	n.loop.Post(func() { n.core.SetKeeps(digest) })
+	digest, drained := n.keptDigest(), n.names.Drained()
+	n.loop.Post(func() {
+		n.core.SetKeeps(digest)
+		n.core.SetDrained(drained)
+	})
 }
+
+// KeptChanged implements names.Host.
+func (n namesHost) KeptChanged() { n.noteKept() }

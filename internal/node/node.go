@@ -377,6 +377,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
+	n.core.SetDrained(n.names.Drained())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	if !n.cfg.embedded() {

@@ -55,7 +55,7 @@ type Edition struct {
 	Away      Away      `cbor:"3,keyasint,omitzero"`
 	Size      SiteSize  `cbor:"4,keyasint,omitzero"`
 	Secession Secession `cbor:"5,keyasint,omitzero"`
-	// PeakVoters is the most that Size.Voters has been since the operator last gave machines up.
+	// PeakVoters is the most that Size.Voters has been since the operator last gave machines up, less those that have left drained.
 	PeakVoters int `cbor:"6,keyasint,omitzero"`
 }
 
@@ -238,6 +238,8 @@ type Report struct {
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
 	// Keeps is [Keeping.Digest], or zero if the member keeps no files.
 	Keeps uint64 `cbor:"46,keyasint,omitzero"`
+	// Drained is set if the member is being retired.
+	Drained bool `cbor:"61,keyasint,omitzero"`
 	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.
 	Roster uint64 `cbor:"9,keyasint,omitzero"`
 	// Saving is set while the member's roster has yet to reach its disk.

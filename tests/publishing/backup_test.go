@@ -90,3 +90,22 @@ func TestASiteThatLacksItsSeedsDeniesNoNameUntilTheyAreGivenUp(t *testing.T) {
 	f.kettle(0, asker, "give-up")
 	f.Await("the site denies an unknown name", func() bool { return answersForNames(asker) })
 }
+
+func TestASiteThatHasRetiredAMachineMayMoveToNewDisks(t *testing.T) {
+	f := start(t, 3, 0, "--bootstrap-expect", "2")
+	rest, retired := f.here[:2], f.here[2]
+	f.publish(retired, "one", "team/policy@v1")
+	f.kettle(0, retired, "drain")
+	retired.Stop()
+	for _, n := range rest {
+		f.Await("it has left", func() bool { return len(state.ReadRoster(n.Data, cluster.Site).Listed()) == 2 })
+	}
+	for _, n := range rest {
+		n.Stop()
+		old := filepath.Join(n.Home, "old")
+		f.Must(os.Rename(n.Data, old))
+		n.Run(0, "cp", "-a", old, n.Data)
+	}
+	each(rest, (*cluster.Node).Boot)
+	f.publish(rest[0], "two", "team/policy@v2")
+}

@@ -60,6 +60,7 @@ type Entry struct {
 	role     role
 	counted  tally       // its part in the roster's
 	keeps    uint64      // as in wire.Report
+	drained  bool        // likewise
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
 	newcomer bool        // it has its vote from this coordinator

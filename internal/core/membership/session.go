@@ -91,7 +91,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
-	m.saving, m.prompted = report.Saving, false
+	m.saving, m.drained, m.prompted = report.Saving, report.Drained, false
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}

@@ -289,27 +289,30 @@ func wasLed(s wire.Standing) bool     { return s.Led }
 // findVoters returns the machines that answer for the latest voters, and why they are not enough to start an epoch.
 func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 	var missing, cloned []wire.Incarnation
-	mostGone := false
+	mostGone, mostLost := false, false
 	for _, voters := range [][]wire.Incarnation{n.latest.Voters, n.latest.Outgoing} {
-		gone := 0
+		lost, moved := 0, 0
 		for _, v := range voters {
 			s, ok := n.machineOf(v)
 			if !ok {
 				missing = append(missing, v)
 				continue
 			}
-			if s.Self.Disk != v.Disk || isCopy(s) || s.Self.Addr != v.Addr { // A disk that seems to have moved may be a snapshot.
-				gone++
+			if s.Self.Disk != v.Disk || isCopy(s) {
+				lost++
+			} else if s.Self.Addr != v.Addr { // A disk that seems to have moved may be a snapshot.
+				moved++
 			}
 			if s.Provenance == wire.Cloned && s.Self.Addr != v.Addr {
 				cloned = append(cloned, v)
 			}
 			found = append(found, s)
 		}
-		mostGone = mostGone || gone >= majority(len(voters))
+		mostGone = mostGone || lost+moved >= majority(len(voters))
+		mostLost = mostLost || lost >= majority(len(voters))
 	}
 	if mostGone {
-		missing, trouble = append(missing, cloned...), r.doubtRebuild(n)
+		missing, trouble = append(missing, cloned...), r.doubtRebuild(n, mostLost)
 	}
 	switch {
 	case len(missing) > 0:
@@ -325,15 +328,15 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 
 const bringBackDeparted = "start the machines that have left the site, or run `kettle give-up` if they are gone for good"
 
-// doubtRebuild says who may know more than these machines, when most voters' disks are gone.
-func (r *Replica) doubtRebuild(n census) (trouble string) {
+// doubtRebuild says who may know more than these machines, when most voters' disks are lost or have moved.
+func (r *Replica) doubtRebuild(n census, lost bool) (trouble string) {
 	const doubt = "most voters on published names have lost their disks, been restored or moved, and "
 	switch unheard := distinct(append(r.missingSeeds(), n.unheard...)); {
 	case len(unheard) > 0:
 		return doubt + list(unheard) + " may know more; bring it back, or run `kettle give-up`"
 	case !r.site.Whole:
 		return doubt + "a machine that is away may know more; bring back those that `kettle nodes` lacks, or run `kettle give-up`"
-	case r.site.Departed > 0 && n.count(wasLed) == 0:
+	case lost && r.site.Departed > 0 && n.count(wasLed) == 0:
 		// None of these was running, so a machine that left with nothing may have been back, and have kept a release.
 		return doubt + "others may know more; " + bringBackDeparted
 	}

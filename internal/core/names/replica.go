@@ -53,7 +53,7 @@ type Site struct {
 	Majority bool
 	// Whole is set if every other machine has said goodbye, or has been given up by the operator.
 	Whole bool
-	// Departed is how many more lasting machines the site has had than it has now, apart from those that were given up.
+	// Departed is how many more lasting machines the site has had than it has now, apart from those that were drained or given up.
 	Departed int
 }
 

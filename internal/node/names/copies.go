@@ -418,6 +418,7 @@ func (c *copies) forget(key uint64) {
 
 // retract removes a promise from the disk. The caller holds promising.
 func (c *copies) retract(key uint64) {
+	defer c.service.host.KeptChanged()
 	if err := c.service.folder.Retract(key); err != nil {
 		c.service.cfg.Log.Warn("cannot give up a published release; it is tried again after a restart", "error", err)
 	}

@@ -47,6 +47,9 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	return outcome, ctx.Err()
 }
 
+// Drained reports whether the node is being retired.
+func (s *Service) Drained() bool { return s.copies.checkUndrained() != nil }
+
 // awaitRelief gives the leader time to move this node's vote. A machine that no other can relieve stays a voter, and the
 // site can do without its disk as it can without any one voter's.
 func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) {
@@ -104,6 +107,7 @@ func (c *copies) setDrained(drained bool) error {
 		return err
 	}
 	c.service.replica.SetDrained(drained)
+	defer c.service.host.KeptChanged()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drained = drained

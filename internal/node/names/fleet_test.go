@@ -303,6 +303,7 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 	time.Sleep(m.searchTime)
 	return get(m, &m.cache)
 }
+func (*machine) KeptChanged()                              {}
 func (*machine) Held([]source.Entry) int64                 { return 0 }
 func (*machine) Discard(context.Context, wire.Binding)     {}
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }

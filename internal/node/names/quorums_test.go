@@ -291,6 +291,17 @@ func TestASiteRecoversByItself(t *testing.T) {
 			f.start(site[:6]...)
 			return site[:6]
 		}},
+		"when every address has changed after it has shrunk": {4, func(f *fleet, site []*machine) []*machine {
+			f.stop(site[3])
+			f.agree(site[:3], site[:3]...)
+			f.kill(site...)
+			moved := f.addSite("here", 3)
+			for i, m := range moved {
+				m.config.Data, m.peak = site[i].config.Data, site[i].peak
+			}
+			f.start(moved...)
+			return moved
+		}},
 		"when every address has changed": {3, func(f *fleet, site []*machine) []*machine {
 			f.kill(site...)
 			moved := f.addSite("here", len(site))

@@ -171,13 +171,14 @@ type doubt struct {
 func (s *Service) caveat(seedless []string) string {
 	expected := s.cfg.BootstrapExpect
 	switch {
-	case len(seedless) > 0:
-		return "most seeds of site " + seedless[0] + " are missing, and may know more; bring them back, or run `kettle give-up` in that site"
 	case len(s.cfg.Remotes()) > 0: // Another site would remember the rest of this one.
 	case expected >= max(len(s.cfg.Seeds()), 1): // Seeds with empty disks are too few to pass for the site.
 	case expected > 0 && s.knowsNames():
 	default:
 		return "until you set --bootstrap-expect, this site cannot rule out that it is a part of a larger one that knows more"
+	}
+	if len(seedless) > 0 {
+		return "most seeds of site " + seedless[0] + " are missing, and may know more; bring them back, or run `kettle give-up` in that site"
 	}
 	return ""
 }
