@@ -9,10 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// keepsPause is the longest that the site goes without hearing of a change that nothing has noted, such as a publish that was abandoned.
+// keepsPause is the longest that the site goes without hearing of a change that nothing has noted.
 const keepsPause = 30 * time.Second
 
 // keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
@@ -23,6 +24,8 @@ func (n *Node) keptDigest() (digest uint64) {
 	if errors.Join(pinErr, addErr, err) != nil {
 		return rand.Uint64()
 	}
+	// A copy for a publish that is under way would not outlast a restart.
+	published = slices.DeleteFunc(published, func(r inventory.Release) bool { return !r.Promised })
 	for _, release := range slices.Concat(pins, added, published) {
 		title := fnv.New64a()
 		_, _ = fmt.Fprintf(title, "%q %q", release.Name, release.Version)

@@ -219,7 +219,6 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 // Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing, and leaves each file
 // with an inode of its own.
 func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, _ error) {
-	n.noteKept()
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}

@@ -126,6 +126,9 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		m.apart = m.apart || apart && !m.Present() && !m.left && m.role != presumedVoter
 	}
 	for _, m := range dead {
+		if m.movedOut {
+			continue
+		}
 		if m.drained && !m.Spot {
 			r.edition.PeakVoters = max(r.edition.PeakVoters-1, 0)
 		}

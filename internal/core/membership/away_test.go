@@ -81,6 +81,16 @@ func TestAMachineThatMissesTheLastEditionBeforeAPowerCutIsNotAwayAtANewAddress(t
 	net.wantAway(t, "once it has moved")
 }
 
+func TestAMachineThatKeepsMoreJustAfterItsMoveIsNotAwayAtItsOldAddress(t *testing.T) {
+	net := withSpareAddress()
+	net.vanish(3)
+	net.start(4)
+	net.pass(2 * time.Second)
+	net.nodes[4].keeps += 100
+	net.pass(2 * splitWait)
+	net.wantAway(t, "once the old address is dead")
+}
+
 func TestOnlyADiskThatKeepsTheSameTakesAMachinesPlace(t *testing.T) {
 	for _, goodbye := range []bool{false, true} {
 		for _, added := range []bool{false, true} {

@@ -57,8 +57,10 @@ type Entry struct {
 	// Link is the member's session, or nil.
 	Link wire.Link
 
-	role     role
-	counted  tally       // its part in the roster's
+	role    role
+	counted tally // its part in the roster's
+	// movedOut is set once its disk has joined under another address, with all that it kept.
+	movedOut bool
 	keeps    uint64      // as in wire.Report
 	drained  bool        // likewise
 	tenure   wire.Tenure // as in wire.Join

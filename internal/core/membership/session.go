@@ -58,7 +58,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.heard, m.unmet, m.apart = now, false, false
+	m.heard, m.unmet, m.apart, m.movedOut = now, false, false, false
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
@@ -101,7 +101,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if first {
-		r.noteMove(m)
+		r.noteMove(m, report.Keeps)
 	}
 	if first || report.Keeps != m.keeps {
 		r.setKeeps(m, report.Keeps)

@@ -398,6 +398,7 @@ func (c *copies) settle(key uint64, settled time.Time) (_ wire.Binding, discard 
 		promise := published.Promise{Binding: b, Files: k.files}
 		c.mu.Unlock()
 		err := c.service.folder.Promise(key, promise)
+		c.service.host.KeptChanged()
 		c.mu.Lock()
 		k.promised = err == nil && k.binding == b
 		k.problem = err

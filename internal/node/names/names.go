@@ -94,7 +94,7 @@ type Host interface {
 	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
 	Files(b wire.Binding) []source.Entry
-	// KeptChanged says that the node has given up a copy, or has begun or ceased to be drained.
+	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
 	// Discard removes a release's files, unless something else needs them.
 	Discard(ctx context.Context, b wire.Binding)
