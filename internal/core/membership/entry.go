@@ -59,7 +59,7 @@ type Entry struct {
 
 	role    role
 	counted tally // its part in the roster's
-	// movedOut is set once its disk has joined under another address, with all that it kept.
+	// movedOut is set once its disk has joined under another address, with all that it kept, unless it has reported since.
 	movedOut bool
 	keeps    uint64      // as in wire.Report
 	drained  bool        // likewise

@@ -28,8 +28,9 @@ func (e *Election) formerly() wire.Addr {
 
 // noteMove stops the wait for a report from the address that a member has left. What was held there is reported from the new one.
 func (r *Roster) noteMove(m *Entry, keeps uint64) {
-	if old := r.members[m.formerly]; old != nil && !old.Present() {
-		old.accounted, old.movedOut = true, old.movedOut || old.keeps == keeps
+	if old := r.members[m.formerly]; old != nil {
+		old.accounted = old.accounted || !old.Present()
+		old.movedOut = old.movedOut || old.keeps == keeps
 	}
 }
 

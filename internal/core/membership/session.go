@@ -58,7 +58,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.heard, m.unmet, m.apart, m.movedOut = now, false, false, false
+	m.heard, m.unmet, m.apart = now, false, false
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
@@ -91,7 +91,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
-	m.saving, m.drained, m.prompted = report.Saving, report.Drained, false
+	m.saving, m.drained, m.prompted, m.movedOut = report.Saving, report.Drained, false, false
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}
