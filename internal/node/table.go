@@ -45,7 +45,9 @@ func (n *Node) tellTable(node *core.Node) {
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
 		away := n.roster.edition.Away
 		site.Whole = site.Majority && node.Absent() == 0 && len(away.Keepers()) == 0 && !away.Unnamed
-		site.Departed = max(n.roster.edition.PeakVoters-len(node.Lasting()), 0)
+		edition, lasting := n.roster.edition, len(node.Lasting())
+		site.Departed = max(edition.PeakVoters-lasting, 0)
+		site.Vanished = min(edition.Vanished+max(edition.Size.Voters-lasting, 0), site.Departed)
 	}
 	n.table.Observe(site)
 }

@@ -3,6 +3,7 @@ package publishing
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,7 @@ func TestAMachineThatIsRestoredFromAColdBackupDeniesNoLaterTag(t *testing.T) {
 func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *testing.T) {
 	f := start(t, 3, 0, "--bootstrap-expect", "2")
 	back, third := f.here[:2], f.here[2]
+	f.awaitVoters(f.here)
 	third.Stop()
 	f.publish(back[0], "one", "team/policy@v1")
 	for _, n := range back {
@@ -80,8 +82,12 @@ func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *test
 func TestASiteThatLacksItsSeedsDeniesNoNameUntilTheyAreGivenUp(t *testing.T) {
 	f := start(t, 5, 0, "--bootstrap-expect", "2")
 	asker := f.here[4]
-	for _, seed := range f.here[:2] {
-		seed.Stop()
+	f.awaitVoters(f.here)
+	f.Await("all five vote on names", func() bool { return len(f.voters(asker)) == 5 })
+	for i, n := range f.here[:2] {
+		n.Kill()
+		f.Await("it is dead", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 4-i })
+		f.Await("it has no vote on names", func() bool { return !slices.Contains(f.voters(asker), n) })
 	}
 	f.Await("the site is in doubt", func() bool {
 		r := asker.Start("kettle", "tags", "--data", asker.Data, "team/policy")()

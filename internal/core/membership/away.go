@@ -131,6 +131,8 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		}
 		if m.drained && !m.Spot {
 			r.edition.PeakVoters = max(r.edition.PeakVoters-1, 0)
+		} else if m.role == voter && !m.left {
+			r.edition.Vanished++
 		}
 		if !kept[m.keeps] && r.holdsAlone(m) {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps})

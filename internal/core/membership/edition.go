@@ -46,7 +46,9 @@ func (r *Roster) reviewEdition() {
 		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
 	e.Peak, e.Size = max(e.Peak, r.present), r.agreedSize()
-	e.PeakVoters = max(e.PeakVoters, min(e.Size.Voters, r.tally.presentVoters)) // A machine and its replacement count once.
+	present := min(e.Size.Voters, r.tally.presentVoters) // A machine and its replacement count once.
+	e.PeakVoters = max(e.PeakVoters, present)
+	e.Vanished = min(e.Vanished, e.PeakVoters-present)
 }
 
 // NewEdition gives the roster a new number although it is the same, to outdate what nodes have saved along with it.

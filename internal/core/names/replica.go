@@ -54,7 +54,8 @@ type Site struct {
 	// Whole is set if every other machine has said goodbye, or has been given up by the operator.
 	Whole bool
 	// Departed is how many more lasting machines the site has had than it has now, apart from those that were drained or given up.
-	Departed int
+	// Vanished is how many of them have said no goodbye.
+	Departed, Vanished int
 }
 
 // Host does a replica's I/O. No method may block, or call the replica.
@@ -72,7 +73,7 @@ type Status struct {
 	Voters []wire.Addr
 	// Trouble says why there is no leader, and what to do. It is empty while that is only an election.
 	Trouble string
-	// Seedless is set on a coordinator that lacks most seeds, and enough machines to pass for a new site if their disks are empty.
+	// Seedless is set on a coordinator that lacks most seeds, if enough machines have vanished to pass for a new site.
 	Seedless bool
 }
 
@@ -168,7 +169,7 @@ func (r *Replica) Observe(site Site) {
 		r.hangUp(r.lastCoordinator)
 		r.lastCoordinator = site.Coordinator
 	}
-	r.site, r.seedless = site, site.Departed >= max(r.cfg.BootstrapExpect, fewestToPublish) && site.lacksMostSeeds()
+	r.site, r.seedless = site, site.Vanished >= max(r.cfg.BootstrapExpect, fewestToPublish) && site.lacksMostSeeds()
 }
 
 func (s Site) lacksMostSeeds() bool {

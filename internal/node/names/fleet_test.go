@@ -186,7 +186,8 @@ func (f *fleet) observe(roster, side []*machine, away bool) {
 		coordinator := side[0].config.Self
 		m.Observe(Site{Coordinator: coordinator, Majority: true, Members: addrsOf(roster), Away: away})
 		m.voter.Observe(corenames.Site{
-			Coordinator: coordinator, Members: addrsOf(side), Majority: true, Whole: !away && len(side) == len(roster), Departed: peak - len(side),
+			Coordinator: coordinator, Members: addrsOf(side), Majority: true, Whole: !away && len(side) == len(roster),
+			Departed: peak - len(side), Vanished: peak - len(side),
 		})
 	}
 }

@@ -33,7 +33,7 @@ const (
 	rosterVersion = 3
 	editionLine   = "edition %d %d"
 	sizeLine      = "size %d %d %d largest %d %d %d seed=%t secession %d %d"
-	peakLine      = "peak voters %d"
+	peakLine      = "peak voters %d vanished %d"
 	keepsLine     = "keeps %s %d"
 	awayLine      = "away %s %d"
 	moreAway      = "more away"
@@ -90,7 +90,7 @@ func readEntry(entry string, record *membership.Record) {
 	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
 		return
 	}
-	if _, err := fmt.Sscanf(entry, peakLine, &record.Edition.PeakVoters); err == nil {
+	if _, err := fmt.Sscanf(entry, peakLine, &record.Edition.PeakVoters, &record.Edition.Vanished); err == nil {
 		return
 	}
 	size, largest := &record.Edition.Size, &record.Largest
@@ -215,7 +215,7 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	size, largest := record.Edition.Size, record.Largest
 	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
 		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
-	line(fmt.Sprintf(peakLine, record.Edition.PeakVoters))
+	line(fmt.Sprintf(peakLine, record.Edition.PeakVoters, record.Edition.Vanished))
 	for _, machine := range record.Edition.Away.List() {
 		line(fmt.Sprintf(awayLine, machine.Addr, machine.Digest))
 	}
