@@ -113,5 +113,12 @@ func TestTwoWipedMachinesDenyNoTagWhileTheRestOfTheirSiteIsPaused(t *testing.T) 
 		n.Signal(syscall.SIGCONT)
 	}
 	f.Settle()
+	f.Await("the tables have merged", func() bool {
+		r := wiped[1].Start("kettle", "tags", "--data", wiped[1].Data, "team/policy")()
+		if r.Code != 0 && r.Code != unavailable {
+			t.Fatalf("while the sides meet, the list of tags ends with %+v", r)
+		}
+		return r.Code == 0
+	})
 	f.expect(wiped[1], "team/policy@v1", "one")
 }
