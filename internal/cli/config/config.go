@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -177,7 +178,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// journal/bugs/only-a-majority-decides.md.
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever", which is the default`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
-	f.DurationVar(&s.AccessGrace, "access-grace", source.DefaultAccessGrace,
+	s.AccessGrace = source.DefaultAccessGrace
+	f.Var((*grace)(&s.AccessGrace), "access-grace",
 		"how long a caller keeps a private release while the hub is down, from the hub's last yes; 0 for not at all")
 	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")
 	f.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT` of the log: text or json")
@@ -242,6 +244,7 @@ func merge(given *pflag.FlagSet, defaultData func(*pflag.FlagSet) (string, error
 		warn(mistakes)
 	}
 	s.Hub = cmp.Or(s.Hub, s.hubFromEnvironment(), DefaultHub)
+	s.Data, s.KeyFile = hf.ExpandHome(s.Data), hf.ExpandHome(s.KeyFile) // No shell has seen a file, or expands --data=~/kettle.
 	if s.Data == "" {
 		if s.Data, err = defaultData(given); err != nil {
 			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %w; give one with --data", err)
@@ -264,12 +267,33 @@ func defaultData(given *pflag.FlagSet) (string, error) {
 	if _, err := os.Stat(SystemData); !errors.Is(err, fs.ErrNotExist) {
 		return SystemData, nil
 	}
-	cache, err := os.UserCacheDir()
-	usual := filepath.Join(cache, "kettle")
+	usual, err := homeData()
 	if err == nil && isUsable(usual) {
 		return usual, nil
 	}
 	// A container's home is often missing or read-only, and a volume is given for the hub's cache.
+	if beside, found := besideHubCache(given); found {
+		return beside, nil
+	}
+	return usual, err
+}
+
+func homeData() (string, error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "kettle"), err
+}
+
+// SpareData returns a data folder for a pull that finds the one in the user's home too small, or cannot lock it. There is one
+// if the user has put the hub's cache elsewhere.
+func (s Settings) SpareData(given *pflag.FlagSet) (_ string, found bool) {
+	usual, _ := homeData()
+	beside, found := besideHubCache(given, filepath.Dir(usual))
+	_, inSite := s.InSite()
+	return beside, found && s.Data == usual && !inSite
+}
+
+// besideHubCache returns a data folder in the hub's cache that is under none of the shunned folders.
+func besideHubCache(given *pflag.FlagSet, shunned ...string) (_ string, found bool) {
 	hubCache, _ := hf.CacheDir()
 	places := []string{hf.Home(), hubCache}
 	if dir, _ := given.GetString("cache-dir"); dir != "" {
@@ -277,11 +301,13 @@ func defaultData(given *pflag.FlagSet) (string, error) {
 		places = append(places, dir)
 	}
 	for _, dir := range places {
-		if beside := filepath.Join(dir, fmt.Sprint(".kettle-", os.Geteuid())); filepath.IsAbs(dir) && isUsable(beside) && !isOthers(beside) {
-			return beside, nil
+		beside := filepath.Join(dir, fmt.Sprint(".kettle-", os.Geteuid()))
+		under := func(folder string) bool { return strings.HasPrefix(beside, folder+"/") }
+		if filepath.IsAbs(dir) && isUsable(beside) && !isOthers(beside) && !slices.ContainsFunc(shunned, under) {
+			return beside, true
 		}
 	}
-	return usual, err
+	return "", false
 }
 
 // isUsable reports whether a folder can be written to, or made.
