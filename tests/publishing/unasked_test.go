@@ -114,9 +114,9 @@ func TestTwoWipedMachinesDenyNoTagWhileTheRestOfTheirSiteIsPaused(t *testing.T) 
 	}
 	f.Settle()
 	f.Await("the tables have merged", func() bool {
-		r := wiped[1].Start("kettle", "tags", "--data", wiped[1].Data, "team/policy")()
+		r := wiped[1].Start("kettle", "pull", "--data", wiped[1].Data, "team/policy@v1", "--timeout", "10s")()
 		if r.Code != 0 && r.Code != unavailable {
-			t.Fatalf("while the sides meet, the list of tags ends with %+v", r)
+			t.Fatalf("while the sides meet, the pull ends with %+v", r)
 		}
 		return r.Code == 0
 	})
