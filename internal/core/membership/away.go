@@ -61,8 +61,6 @@ func (r *Roster) missingCouldGoOn(asOf time.Time) bool {
 
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
 // the present members that are first in line. Those that lack it are told at once, and asked to answer.
-//
-// The members need not have saved it, or a site with full disks could add nothing.
 func (r *Roster) Announce(keeper *Entry) (known bool) {
 	if !r.cfg.Self.IsValid() {
 		return true
@@ -80,6 +78,15 @@ func (r *Roster) Announce(keeper *Entry) (known bool) {
 		return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Stewards(), lacks)
 	}
 	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
+}
+
+// Saved reports whether what has been announced of a member would also outlast a power cut of the whole site.
+func (r *Roster) Saved(keeper *Entry) bool {
+	has := func(m *Entry) bool { return m.saves >= keeper.listed }
+	if r.large() {
+		return !slices.ContainsFunc(r.Stewards(), func(m *Entry) bool { return !has(m) })
+	}
+	return !r.cfg.Self.IsValid() || len(r.members) == 1 || r.hasQuorum(has)
 }
 
 // TakePrompt reports, once, that the last heartbeat has asked for a report at once.
@@ -119,6 +126,14 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		m.apart = m.apart || apart && !m.Present() && !m.left && m.role != presumedVoter
 	}
 	for _, m := range dead {
+		if m.movedOut {
+			continue
+		}
+		if m.drained && !m.Spot {
+			r.edition.PeakVoters = max(r.edition.PeakVoters-1, 0)
+		} else if m.role == voter && !m.left {
+			r.edition.Vanished++
+		}
 		if !kept[m.keeps] && r.holdsAlone(m) {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps})
 		} else if m.apart {

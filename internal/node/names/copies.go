@@ -398,6 +398,7 @@ func (c *copies) settle(key uint64, settled time.Time) (_ wire.Binding, discard 
 		promise := published.Promise{Binding: b, Files: k.files}
 		c.mu.Unlock()
 		err := c.service.folder.Promise(key, promise)
+		c.service.host.KeptChanged()
 		c.mu.Lock()
 		k.promised = err == nil && k.binding == b
 		k.problem = err
@@ -418,6 +419,7 @@ func (c *copies) forget(key uint64) {
 
 // retract removes a promise from the disk. The caller holds promising.
 func (c *copies) retract(key uint64) {
+	defer c.service.host.KeptChanged()
 	if err := c.service.folder.Retract(key); err != nil {
 		c.service.cfg.Log.Warn("cannot give up a published release; it is tried again after a restart", "error", err)
 	}
