@@ -36,7 +36,10 @@ func (p *plan) grantOrigin() {
 
 // fillRoute fills the free slots of the origin link, or of a release that is set apart from it.
 func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
-	slots := float64(route.Slots())
+	slots := float64(route.SlotsFor(p.unleasedPieces()))
+	if int(slots) < route.Slots() {
+		route.Underfilled()
+	}
 	load, laggards := p.originLoad(route)
 	for p.originGrants < maxOriginGrants {
 		if load >= 2 && !route.Spaced(p.now) {
@@ -75,6 +78,13 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		q.testing = p.testing(q.release)
 		q.unranked = append(q.unranked, o.need)
 	}
+}
+
+func (p *plan) unleasedPieces() (pieces int) {
+	for _, n := range slices.Concat(p.needs, p.lent) {
+		pieces += int(n.lacking.Count())
+	}
+	return pieces
 }
 
 // originLoad returns how many of a route's slots are filled, and the laggards: the members whose leases are

@@ -87,6 +87,17 @@ func New() *Route { return &Route{slots: MinSlots, epoch: epochSums{id: 1}} }
 // Slots returns how many leases may flow at once.
 func (r *Route) Slots() int { return r.slots }
 
+// SlotsFor is Slots when only so many pieces are left to lease. The last leases all end at about the same time, and the
+// site can spread their pieces only then. So the slots that are spare, or on trial, close one by one before that.
+func (r *Route) SlotsFor(pieces int) int {
+	const piecesPerSlot = 4
+	needed := max(cmp.Or(r.before.slots, r.slots)-r.Spare, MinSlots)
+	if r.opening() {
+		needed = r.slots
+	}
+	return min(needed+pieces/piecesPerSlot, r.slots)
+}
+
 // Epoch returns the epoch of a lease that is granted now.
 func (r *Route) Epoch() Epoch { return r.epoch.id }
 
