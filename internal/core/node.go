@@ -297,7 +297,7 @@ func (n *Node) reconcile() {
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
 			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names, Carry: n.cfg.Carry,
-			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
+			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts,
 		}, roster, n.replica)
 	}
 	if session := n.election.Session(); session != n.reporter.session || n.sessions != n.election.Sessions() {

@@ -8,7 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// receipts record, for each file, the most slack that this node has seen spent, in its leases or as a replica. (The slack
+// receipts record, for each file, the most slack that this node has seen spent, in its leases or in the budget. (The slack
 // is the part of a file that the site may fetch twice.) They are saved on disk and reported, so that a coordinator that
 // has lost the budget does not spend the slack again. A download without faults spends none, and causes no write.
 type receipts struct {
@@ -31,7 +31,7 @@ func (r *receipts) raise(key source.Key, spent int64) {
 
 // dropReceipt forgets a file that neither the node nor its copy of the budget has, so that a later download starts afresh.
 func (n *Node) dropReceipt(key source.Key) {
-	if r := &n.receipts; r.spent[key] > 0 && n.holdings[key] == nil && n.replica.Spent(key) == 0 {
+	if r := &n.receipts; r.spent[key] > 0 && n.holdings[key] == nil && n.spent(key) == 0 {
 		delete(r.spent, key)
 		r.unsaved = true
 	}
@@ -41,24 +41,33 @@ func (n *Node) dropReceipt(key source.Key) {
 func (n *Node) replicate(update *wire.ReplicateBudget) {
 	outdated := update.Reset || n.replica.Term() == 0
 	n.replica.Update(update)
+	n.keepReceipts(update)
+	if outdated && update.Term != 0 {
+		for key := range n.receipts.spent {
+			n.dropReceipt(key)
+		}
+	}
+}
+
+// keepReceipts follows an update of the budget that this node has sent or received.
+func (n *Node) keepReceipts(update *wire.ReplicateBudget) {
 	r := &n.receipts
 	for _, a := range update.Accounts {
 		if r.spent[a.Key] > 0 || len(r.spent) < len(n.holdings)+wire.MaxReceipts {
 			r.raise(a.Key, a.Spent)
 		}
-	}
-	// A copy without a term may come from a coordinator that has yet to add up the receipts.
-	switch {
-	case update.Term == 0:
-	case outdated:
-		for key := range r.spent {
-			n.dropReceipt(key)
-		}
-	default:
-		for _, a := range update.Accounts {
+		if update.Term != 0 { // Without a term, the coordinator may have yet to add up the receipts.
 			n.dropReceipt(a.Key)
 		}
 	}
+}
+
+// spent returns how much of a file's slack is spent, by the node's own budget or its copy.
+func (n *Node) spent(key source.Key) int64 {
+	if n.coordinator != nil {
+		return n.coordinator.Spent(key)
+	}
+	return n.replica.Spent(key)
 }
 
 // listReceipts returns those that no holding will report, for a session's first report.

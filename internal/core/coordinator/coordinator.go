@@ -36,6 +36,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -58,6 +59,9 @@ type Config struct {
 
 	// Carry is as in core.Config.
 	Carry func(session wire.Link, m wire.Message)
+
+	// Replicated, if set, is given each update of the budget once the replicas have been sent it.
+	Replicated func(*wire.ReplicateBudget)
 
 	Dialer wire.Dialer
 	Rand   *rand.Rand
@@ -316,4 +320,10 @@ func (c *Coordinator) plan(now time.Time) {
 		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.tracker.StoredChanges(), Round: c.awaitedRound(),
 	}
 	c.replicas.update(now, successors, update)
+	if c.cfg.Replicated != nil {
+		c.cfg.Replicated(update)
+	}
 }
+
+// Spent returns how much of a file's slack the replicas have been told is spent.
+func (c *Coordinator) Spent(key source.Key) int64 { return c.replicas.sent.Spent(key) }
