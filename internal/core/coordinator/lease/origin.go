@@ -43,6 +43,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 	load, laggards := p.originLoad(route)
 	for p.originGrants < maxOriginGrants {
 		if load >= 2 && !route.Spaced(p.now) {
+			route.Holding(load)
 			return
 		}
 		q, o := p.bestOffer(queues, load >= slots)
@@ -68,7 +69,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		}
 		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
-		route.Granted(p.now, o.lease.Bytes())
+		route.Granted(p.now, o.lease)
 		if route == p.origin.Route {
 			p.origin.turns.granted(o.release, o.lease.Bytes())
 		}

@@ -91,12 +91,15 @@ func (r *Route) Slots() int { return r.slots }
 // site can spread their pieces only then. So the slots that are spare, or on trial, close one by one before that.
 func (r *Route) SlotsFor(pieces int) int {
 	const piecesPerSlot = 4
-	needed := max(cmp.Or(r.before.slots, r.slots)-r.Spare, MinSlots)
+	needed := max(r.provenSlots()-r.Spare, MinSlots)
 	if r.opening() {
 		needed = r.slots
 	}
 	return min(needed+pieces/piecesPerSlot, r.slots)
 }
+
+// provenSlots leaves out those that are on trial.
+func (r *Route) provenSlots() int { return cmp.Or(r.before.slots, r.slots) }
 
 // Epoch returns the epoch of a lease that is granted now.
 func (r *Route) Epoch() Epoch { return r.epoch.id }
@@ -262,17 +265,30 @@ func (r *Route) Idle() {
 //
 // Leases that start together share the link, and so end together. The site then has all their pieces to spread at
 // once, which delays the coordinator, so the link idles and the next leases start together again. They are therefore
-// granted at no more than twice the link's rate. That does not apply while the route is still finding the rate.
-func (r *Route) Spaced(now time.Time) bool { return r.opening() || !now.Before(r.spacedUntil) }
+// granted at no more than twice the link's rate.
+func (r *Route) Spaced(now time.Time) bool { return !now.Before(r.spacedUntil) }
 
-// Granted notes a lease of so many bytes, for Spaced.
-func (r *Route) Granted(now time.Time, bytes int64) {
+// Granted notes a lease, for Spaced.
+//
+// Spacing slows the search for the rate. So during that, it applies only if a single piece takes longer than a lease
+// should. Other leases differ in length, which keeps them apart.
+func (r *Route) Granted(now time.Time, lease wire.Lease) {
 	// credit lets one round make up for the time since the last.
 	const credit = 150 * time.Millisecond
-	if earliest := now.Add(-credit); r.spacedUntil.Before(earliest) || r.opening() {
+	if earliest := now.Add(-credit); r.spacedUntil.Before(earliest) {
 		r.spacedUntil = earliest
 	}
-	if throughput := r.Throughput(); throughput > 0 {
-		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(float64(bytes)/float64(2*throughput)*float64(time.Second))))
+	bytes, throughput := float64(lease.Bytes()), float64(r.Throughput())
+	long := lease.Count == 1 && bytes > runTime.Seconds()*throughput/float64(r.provenSlots())
+	if throughput > 0 && (long || !r.opening()) {
+		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(bytes/(2*throughput)*float64(time.Second))))
+	}
+}
+
+// Holding says that leases are being spaced while so many slots are filled. Until that is nearly all, each lease gets more
+// than its share of the link, which would pass for a gain.
+func (r *Route) Holding(load float64) {
+	if r.opening() && load < float64(r.slots)*7/8 {
+		r.Underfilled()
 	}
 }
