@@ -70,10 +70,7 @@ func TestSmallStoresThatPullTogetherKeepTheOriginBound(t *testing.T) {
 	var pulls []func() cluster.Result
 	for _, n := range nodes {
 		pulls = append(pulls, c.Me().Start("kettle", "pull", "--data", n.Data, repo.Name, "--to", elsewhere(c)))
-		c.Await("the pull is under way", func() bool {
-			begun, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "sha256-*"))
-			return len(begun) > 0
-		})
+		awaitBegun(c, n)
 	}
 	begin()
 	for _, wait := range pulls {
@@ -86,4 +83,11 @@ func TestSmallStoresThatPullTogetherKeepTheOriginBound(t *testing.T) {
 	if sent := c.Hub.Sent(cluster.Site); sent > shards*size*13/10 {
 		t.Errorf("the hub sent %d bytes for %d", sent, shards*size)
 	}
+}
+
+func awaitBegun(c *cluster.Cluster, n *cluster.Node) {
+	c.Await("the pull is under way", func() bool {
+		begun, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "sha256-*"))
+		return len(begun) > 0
+	})
 }
