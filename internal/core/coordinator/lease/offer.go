@@ -92,7 +92,8 @@ func (p *plan) offer(n *need) *offer {
 // wanting returns the lacking pieces that the origin may be asked for now.
 func (p *plan) wanting(n *need) *bitset.BitSet {
 	fresh := n.lacking.Difference(n.budget.Paid)
-	if !n.budget.Affords(n.Layout.PieceLength) || (fresh.Any() && p.now.Sub(n.watch.strandedSince) <= strandedWait) {
+	postponed := p.now.Sub(n.watch.strandedSince) <= strandedWait || !n.budget.Survives(2*n.Layout.PieceLength) // See prudent.
+	if !n.budget.Affords(n.Layout.PieceLength) || (fresh.Any() && postponed) {
 		return fresh
 	}
 	// The slack goes first to the paid pieces that nobody is known to hold, such as those of a silent fetcher's leases.
