@@ -270,8 +270,8 @@ func (r *Route) Spaced(now time.Time) bool { return !now.Before(r.spacedUntil) }
 
 // Granted notes a lease, for Spaced.
 //
-// Spacing slows the search for the rate. So during that, it applies only if a single piece takes longer than a lease
-// should. Other leases differ in length, which keeps them apart.
+// Most leases differ in length, which helps to keep them apart, so they are not spaced while the route is finding its rate.
+// But if a single piece takes longer than a lease should, all are alike. Those are always spaced, and almost evenly.
 func (r *Route) Granted(now time.Time, lease wire.Lease) {
 	// credit lets one round make up for the time since the last.
 	const credit = 150 * time.Millisecond
@@ -280,8 +280,12 @@ func (r *Route) Granted(now time.Time, lease wire.Lease) {
 	}
 	bytes, throughput := float64(lease.Bytes()), float64(r.Throughput())
 	long := lease.Count == 1 && bytes > runTime.Seconds()*throughput/float64(r.provenSlots())
+	pace := 2.0
+	if long {
+		pace = max(1.25, float64(r.slots)/float64(r.provenSlots()))
+	}
 	if throughput > 0 && (long || !r.opening()) {
-		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(bytes/(2*throughput)*float64(time.Second))))
+		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(bytes/(pace*throughput)*float64(time.Second))))
 	}
 }
 

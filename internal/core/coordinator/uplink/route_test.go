@@ -97,3 +97,53 @@ func TestAFirstTrialThatFailsIsSoonRepeated(t *testing.T) {
 		t.Errorf("%d slots", r.Slots())
 	}
 }
+
+// share runs a release of one-piece leases over a link that they share equally, and returns when each ended.
+func share(r *uplink.Route, pieces int, piecesPerSecond float64) (ends []time.Duration) {
+	const step = 10 * time.Millisecond
+	type flow struct {
+		began time.Duration
+		epoch uplink.Epoch
+		done  float64
+	}
+	lease := wire.Lease{Key: wiretest.Key(1, pieces), Count: 1}
+	var flows []flow
+	for at := time.Duration(0); pieces+len(flows) > 0; at += step {
+		now := start.Add(at)
+		for i := range flows {
+			flows[i].done += piecesPerSecond * step.Seconds() / float64(len(flows))
+		}
+		for ; len(flows) > 0 && flows[0].done >= 1; flows = flows[1:] {
+			r.Observe(now, uplink.Sample{Return: wire.Return{Bytes: lease.Bytes(), Elapsed: at - flows[0].began}, Epoch: flows[0].epoch})
+			ends = append(ends, at)
+		}
+		if r.SlotsFor(pieces) < r.Slots() {
+			r.Underfilled()
+		}
+		for ; pieces > 0 && len(flows) < r.SlotsFor(pieces); pieces-- {
+			if !r.Spaced(now) {
+				r.Holding(float64(len(flows)))
+				break
+			}
+			r.Granted(now, lease)
+			flows = append(flows, flow{began: at, epoch: r.Epoch()})
+		}
+	}
+	return ends
+}
+
+// The link carries six pieces a second. Whatever ends beyond that, the site has to spread at once.
+func TestSlowLeasesEndInNoLargerConvoyThanTheFirst(t *testing.T) {
+	r := uplink.New()
+	ends := share(r, 192, 6)
+	for first := range ends {
+		for last := first; last < len(ends); last++ {
+			if count, took := last-first+1, ends[last]-ends[first]; float64(count) > 6*took.Seconds()+uplink.MinSlots+2 {
+				t.Fatalf("%d leases ended within %s, at %s", count, took, ends[last])
+			}
+		}
+	}
+	if r.Slots() > 3*uplink.MinSlots {
+		t.Errorf("spacing passed for a gain: %d slots", r.Slots())
+	}
+}
