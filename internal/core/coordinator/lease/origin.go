@@ -69,7 +69,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		}
 		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
-		route.Granted(p.now, o.lease)
+		route.Granted(p.now, o.lease.Bytes())
 		if route == p.origin.Route {
 			p.origin.turns.granted(o.release, o.lease.Bytes())
 		}

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -265,27 +266,29 @@ func (r *Route) Idle() {
 //
 // Leases that start together share the link, and so end together. The site then has all their pieces to spread at
 // once, which delays the coordinator, so the link idles and the next leases start together again. They are therefore
-// granted at no more than twice the link's rate.
+// granted at no more than twice the link's rate. That would slow the search for the rate, so during that it applies only
+// to a thin link.
 func (r *Route) Spaced(now time.Time) bool { return !now.Before(r.spacedUntil) }
 
-// Granted notes a lease, for Spaced.
-//
-// Most leases differ in length, which helps to keep them apart, so they are not spaced while the route is finding its rate.
-// But if a single piece takes longer than a lease should, all are alike. Those are always spaced, and almost evenly.
-func (r *Route) Granted(now time.Time, lease wire.Lease) {
+// thin reports whether even the smallest piece takes longer than a lease should. All leases are then of one length, and
+// nothing but spacing keeps them apart.
+func (r *Route) thin() bool {
+	return float64(r.Throughput())*runTime.Seconds() < float64(r.provenSlots())*manifest.MinPieceLength
+}
+
+// Granted notes a lease of so many bytes, for Spaced.
+func (r *Route) Granted(now time.Time, bytes int64) {
 	// credit lets one round make up for the time since the last.
 	const credit = 150 * time.Millisecond
 	if earliest := now.Add(-credit); r.spacedUntil.Before(earliest) {
 		r.spacedUntil = earliest
 	}
-	bytes, throughput := float64(lease.Bytes()), float64(r.Throughput())
-	long := lease.Count == 1 && bytes > runTime.Seconds()*throughput/float64(r.provenSlots())
 	pace := 2.0
-	if long {
+	if r.thin() { // Almost evenly, unless a trial has more slots to fill.
 		pace = max(1.25, float64(r.slots)/float64(r.provenSlots()))
 	}
-	if throughput > 0 && (long || !r.opening()) {
-		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(bytes/(pace*throughput)*float64(time.Second))))
+	if throughput := float64(r.Throughput()); throughput > 0 && (r.thin() || !r.opening()) {
+		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(float64(bytes)/(pace*throughput)*float64(time.Second))))
 	}
 }
 

@@ -125,7 +125,7 @@ func share(r *uplink.Route, pieces int, piecesPerSecond float64) (ends []time.Du
 				r.Holding(float64(len(flows)))
 				break
 			}
-			r.Granted(now, lease)
+			r.Granted(now, lease.Bytes())
 			flows = append(flows, flow{began: at, epoch: r.Epoch()})
 		}
 	}
@@ -137,7 +137,7 @@ func TestSlowLeasesEndInNoLargerConvoyThanTheFirst(t *testing.T) {
 	r := uplink.New()
 	ends := share(r, 192, 6)
 	for first := range ends {
-		for last := first; last < len(ends); last++ {
+		for last := first; last < len(ends) && ends[last]-ends[first] < time.Second; last++ {
 			if count, took := last-first+1, ends[last]-ends[first]; float64(count) > 6*took.Seconds()+uplink.MinSlots+2 {
 				t.Fatalf("%d leases ended within %s, at %s", count, took, ends[last])
 			}

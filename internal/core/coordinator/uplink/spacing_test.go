@@ -3,9 +3,6 @@ package uplink
 import (
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
 func TestLeasesAreSpacedOnceTheRateIsKnown(t *testing.T) {
@@ -13,7 +10,7 @@ func TestLeasesAreSpacedOnceTheRateIsKnown(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	atOnce := func(r *Route) (granted int) {
 		for ; granted < MinSlots && r.Spaced(now); granted++ {
-			r.Granted(now, wire.Lease{Key: wiretest.Key(1, 64), Count: 4})
+			r.Granted(now, leaseRate)
 		}
 		return granted
 	}
