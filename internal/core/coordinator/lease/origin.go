@@ -57,7 +57,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		run := o.Run(o.lease.First, o.lease.Count)
 		to := p.chooseWithinAllowance(o, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
-			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !slices.Contains(laggards[h.Member], o.release)) &&
+			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !p.behind(h.Member, o.release, laggards)) &&
 				!h.Held().IsSuperSet(run) && (o.urgency != lateElsewhere || !p.quiet(h.Member)) &&
 				(o.urgency != secondCopy || !(p.fetchers.lags(p.now, h.Member) || p.fetchers.confined(p.now, h.Member)))
 		})
@@ -105,6 +105,12 @@ func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*avai
 		}
 	}
 	return load + margin + float64(len(laggards)), laggards
+}
+
+// behind reports whether a member is too slow for a lease that only the laggards make room for. Drafts that wait for a slow
+// replica make laggards of all the others, and it would then get the next leases itself.
+func (p *plan) behind(m *availability.Member, release uint64, laggards map[*availability.Member][]uint64) bool {
+	return slices.Contains(laggards[m], release) || (len(laggards) > 0 && m.Uplink.Choked)
 }
 
 // testing returns how many of a release's leases can be expected to show whether a failing origin has recovered. One
