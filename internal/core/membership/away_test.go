@@ -1,12 +1,14 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // away returns the nodes that the site has as away with files of their own. All that run must have the same on their disks.
@@ -77,6 +79,16 @@ func TestAMachineThatMissesTheLastEditionBeforeAPowerCutIsNotAwayAtANewAddress(t
 	net.start(0, 1, 2, 4)
 	net.pass(2 * splitWait)
 	net.wantAway(t, "once it has moved")
+}
+
+func TestAMachineThatKeepsMoreJustAfterItsMoveIsNotAwayAtItsOldAddress(t *testing.T) {
+	net := withSpareAddress()
+	net.vanish(3)
+	net.start(4)
+	net.pass(2 * time.Second)
+	net.nodes[4].keeps += 100
+	net.pass(2 * splitWait)
+	net.wantAway(t, "once the old address is dead")
 }
 
 func TestOnlyADiskThatKeepsTheSameTakesAMachinesPlace(t *testing.T) {
@@ -157,6 +169,33 @@ func TestAnAdditionIsRememberedThoughItsCoordinatorIsLostAtOnce(t *testing.T) {
 	}
 }
 
+func TestAnAdditionIsRememberedThoughItsSiteLosesPowerAtOnce(t *testing.T) {
+	for _, size := range []int{3, 5, 12} {
+		for _, adder := range []int{0, size - 1} {
+			net := settled(size, 0)
+			var all []int
+			for i, n := range net.nodes {
+				n.keeps, all = 0, append(all, i)
+			}
+			net.pass(time.Second)
+			for i, n := range net.nodes { // Those that are first in line save last.
+				n.lag = time.Second + time.Duration(size-i)*200*time.Millisecond
+			}
+			net.announce(t, adder)
+			r := net.nodes[0].Roster()
+			for began := net.now; !r.Saved(r.Member(net.nodes[adder].cfg.Self)); net.pass(tick) {
+				if net.now.Sub(began) > 5*time.Second {
+					t.Fatal("the addition is not saved")
+				}
+			}
+			net.kill(all...)
+			net.start(slices.Delete(all, adder, adder+1)...)
+			net.pass(2 * splitWait)
+			net.wantAway(t, fmt.Sprint("in a site of ", size), adder)
+		}
+	}
+}
+
 func TestAnAdditionEndsThoughNoDiskSavesTheRoster(t *testing.T) {
 	for _, size := range []int{1, 2, 3, 12} {
 		net := settled(size, 0)
@@ -165,4 +204,48 @@ func TestAnAdditionEndsThoughNoDiskSavesTheRoster(t *testing.T) {
 		}
 		net.announce(t, size-1)
 	}
+}
+
+// The rest see only that two machines which kept nothing have died, and must forget those.
+func TestASiteDeniesNoAdditionOfAFewMachinesThatHaveGoneOnWithNewcomers(t *testing.T) {
+	net := fleet{size: 9, spares: 3, seeds: []int{0}}.settled()
+	for _, n := range net.nodes {
+		n.keeps = 0
+	}
+	net.pass(settle)
+	net.split(upTo(7, 12)...)
+	net.pass(time.Second)
+	net.discover(7, upTo(9, 12)...)
+	net.pass(giveUpAfter + settle)
+	if sites := len(net.leaders()); sites != 2 {
+		t.Fatalf("there are %d sites", sites)
+	}
+	var bug error
+	if !net.nodes[0].Roster().MayKnowMore(net.now) {
+		bug = errors.New("the larger side would deny what is added in the other")
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAnAdditionThatNoDiskHasSavedIsRememberedAfterAPowerCut(t *testing.T) {
+	net := settled(5, 0)
+	for _, n := range net.nodes {
+		n.keeps = 0
+	}
+	net.pass(time.Second)
+	for _, n := range net.nodes {
+		n.lag = time.Hour
+	}
+	net.announce(t, 4)
+	net.kill(0, 1, 2, 3, 4)
+	for _, n := range net.nodes {
+		n.lag = 0
+	}
+	net.start(0, 1, 2, 3)
+	net.pass(2 * splitWait)
+	var bug error
+	if !net.leaders()[0].MayKnowMore(net.now) {
+		bug = errors.New("the site would deny it")
+	}
+	knownissue.Expect(t, bug)
 }

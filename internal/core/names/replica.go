@@ -53,6 +53,9 @@ type Site struct {
 	Majority bool
 	// Whole is set if every other machine has said goodbye, or has been given up by the operator.
 	Whole bool
+	// Departed is how many more lasting machines the site has had than it has now, apart from those that were drained or given up.
+	// Vanished is how many of them have said no goodbye.
+	Departed, Vanished int
 }
 
 // Host does a replica's I/O. No method may block, or call the replica.
@@ -70,21 +73,26 @@ type Status struct {
 	Voters []wire.Addr
 	// Trouble says why there is no leader, and what to do. It is empty while that is only an election.
 	Trouble string
+	// Seedless is set on a coordinator that lacks most seeds, if enough machines have vanished to pass for a new site.
+	Seedless bool
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
 type Replica struct {
-	cfg    Config
-	host   Host
-	random *rand.Rand
-	self   wire.Incarnation
-	site   Site
-	now    ticks
+	cfg      Config
+	host     Host
+	random   *rand.Rand
+	self     wire.Incarnation
+	site     Site
+	seedless bool
+	now      ticks
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
 	active   bool
 	retiring bool
+	// knewLeader is [wire.Standing.Led].
+	knewLeader bool
 	// retiredAt is when retiring was set, and courtedAt when a leader last asked for this machine's standing.
 	retiredAt, courtedAt ticks
 	// candidates are the machines that a coordinator put forward as voters, at nominatedAt.
@@ -161,7 +169,19 @@ func (r *Replica) Observe(site Site) {
 		r.hangUp(r.lastCoordinator)
 		r.lastCoordinator = site.Coordinator
 	}
-	r.site = site
+	r.site, r.seedless = site, site.Vanished >= max(r.cfg.BootstrapExpect, fewestToPublish) && site.lacksMostSeeds()
+}
+
+func (s Site) lacksMostSeeds() bool {
+	missing := map[wire.Addr]bool{}
+	for _, seed := range s.Seeds {
+		missing[seed] = true
+	}
+	seeds := len(missing)
+	for _, member := range s.Members {
+		delete(missing, member)
+	}
+	return len(missing) >= majority(seeds)
 }
 
 // Tick lets TickTime pass.
@@ -234,7 +254,7 @@ func (r *Replica) Flush() {
 // Status describes the site's voters.
 func (r *Replica) Status() Status {
 	leader, trouble := r.outlook()
-	status := Status{Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters)}
+	status := Status{Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters), Seedless: r.seedless}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status
 }
@@ -261,6 +281,7 @@ func (r *Replica) standing() wire.Standing {
 	s := wire.Standing{
 		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failure != nil,
 		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
+		Provenance: r.provenance, Led: r.knewLeader,
 	}
 	s.Withheld = s.Position.After(r.position)
 	if r.owner != r.cfg.Self {

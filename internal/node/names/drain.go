@@ -25,11 +25,11 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	if err := s.copies.setDrained(true); err != nil {
 		return outcome, err
 	}
-	unanswered, err := s.catchUp(ctx, waiting) // It passes on any binding that only this node has heard of.
+	d, err := s.catchUp(ctx, waiting) // It passes on any binding that only this node has heard of.
 	if err != nil {
 		return outcome, err
 	}
-	outcome.Unanswered = unanswered
+	outcome.Unanswered = d.unanswered
 	for _, b := range s.startingWith("") {
 		needed, err := s.mayNeed(ctx, b, waiting)
 		if needed {
@@ -46,6 +46,9 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	s.awaitRelief(ctx, waiting)
 	return outcome, ctx.Err()
 }
+
+// Drained reports whether the node is being retired.
+func (s *Service) Drained() bool { return s.copies.checkUndrained() != nil }
 
 // awaitRelief gives the leader time to move this node's vote. A machine that no other can relieve stays a voter, and the
 // site can do without its disk as it can without any one voter's.
@@ -104,6 +107,7 @@ func (c *copies) setDrained(drained bool) error {
 		return err
 	}
 	c.service.replica.SetDrained(drained)
+	defer c.service.host.KeptChanged()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drained = drained
