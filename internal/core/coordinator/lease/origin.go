@@ -36,10 +36,14 @@ func (p *plan) grantOrigin() {
 
 // fillRoute fills the free slots of the origin link, or of a release that is set apart from it.
 func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
-	slots := float64(route.Slots())
+	slots := float64(route.SlotsFor(p.unleasedPieces()))
+	if int(slots) < route.Slots() {
+		route.Underfilled()
+	}
 	load, laggards := p.originLoad(route)
 	for p.originGrants < maxOriginGrants {
 		if load >= 2 && !route.Spaced(p.now) {
+			route.Holding(load)
 			return
 		}
 		q, o := p.bestOffer(queues, load >= slots)
@@ -53,7 +57,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		run := o.Run(o.lease.First, o.lease.Count)
 		to := p.chooseWithinAllowance(o, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
-			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !slices.Contains(laggards[h.Member], o.release)) &&
+			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !p.behind(h.Member, o.release, laggards)) &&
 				!h.Held().IsSuperSet(run) && (o.urgency != lateElsewhere || !p.quiet(h.Member)) &&
 				(o.urgency != secondCopy || !(p.fetchers.lags(p.now, h.Member) || p.fetchers.confined(p.now, h.Member)))
 		})
@@ -77,6 +81,13 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 	}
 }
 
+func (p *plan) unleasedPieces() (pieces int) {
+	for _, n := range slices.Concat(p.needs, p.lent) {
+		pieces += int(n.lacking.Count())
+	}
+	return pieces
+}
+
 // originLoad returns how many of a route's slots are filled, and the laggards: the members whose leases are
 // taking too long, with the releases of those. A laggard fills only one slot, however many leases it holds. The first
 // member to ask for a file gets all of its leases, and only a lease to somebody else can show
@@ -94,6 +105,12 @@ func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*avai
 		}
 	}
 	return load + margin + float64(len(laggards)), laggards
+}
+
+// behind reports whether a member is too slow for a lease that only the laggards make room for. Drafts that wait for a slow
+// replica make laggards of all the others, and it would then get the next leases itself.
+func (p *plan) behind(m *availability.Member, release uint64, laggards map[*availability.Member][]uint64) bool {
+	return slices.Contains(laggards[m], release) || (len(laggards) > 0 && m.Uplink.Choked)
 }
 
 // testing returns how many of a release's leases can be expected to show whether a failing origin has recovered. One
