@@ -32,13 +32,22 @@ func encode(r record) [][]byte {
 
 // same reports whether two records would be encoded alike, without encoding what they say of each file.
 func same(a, b record) bool {
-	rest := func(r record) []byte {
-		r.Listing.Files, r.IDs, r.Selections, r.Awaited = nil, nil, nil, nil
-		text, _ := json.Marshal(r) // check has ruled out every failure
-		return text
-	}
 	return slices.Equal(a.Listing.Files, b.Listing.Files) && maps.Equal(a.IDs, b.IDs) && slices.Equal(a.Awaited, b.Awaited) &&
-		slices.EqualFunc(a.Selections, b.Selections, slices.Equal) && bytes.Equal(rest(a), rest(b))
+		slices.EqualFunc(a.Selections, b.Selections, slices.Equal) && bytes.Equal(encodeRest(a), encodeRest(b))
+}
+
+// encodeRest encodes a record without what it says of each file.
+func encodeRest(r record) []byte {
+	r.Listing.Files, r.IDs, r.Selections, r.Awaited = nil, nil, nil, nil
+	text, _ := json.Marshal(r) // check has ruled out every failure
+	return text
+}
+
+// asDecoded returns what decoding a record's file would give, without encoding what it says of each file.
+func asDecoded(r record) (out record) {
+	_ = json.Unmarshal(encodeRest(r), &out) // It has just been encoded.
+	out.Listing.Files, out.IDs, out.Selections, out.Awaited = slices.Clone(r.Listing.Files), r.IDs, r.Selections, r.Awaited
+	return out
 }
 
 func decode(file []byte) (r record, err error) {

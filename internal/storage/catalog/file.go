@@ -78,9 +78,11 @@ func (c *Catalog) write(at address, r record) (err error) {
 	if err := c.makeDir(folder); err != nil {
 		return err
 	}
-	if err := c.writeDraft(draft, encode(r)); err != nil {
+	parts := encode(r)
+	if err := c.writeDraft(draft, parts); err != nil {
 		return err
 	}
+	c.recent.put(c.path(at), asDecoded(r), parts...) // It is used only if the path gets those bytes.
 	if err := c.publish(draft, at, summarise(r)); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ const (
 	recentLife = 30 * time.Second
 )
 
-// recent has the long record that was decoded last, for a while. One pull reads its record half a dozen times, and each takes a second
+// recent has the long record that was written or decoded last, for a while. One pull reads its record half a dozen times, and each takes a second
 // for 100,000 files. It is safe for concurrent use.
 type recent struct{ last atomic.Pointer[decoded] }
 
@@ -29,11 +29,19 @@ type decoded struct {
 
 var recentSeed = maphash.MakeSeed()
 
-func (r *recent) put(path string, found record, file []byte) {
-	if len(file) < minRecent {
+// put takes a record, and the parts of its file.
+func (r *recent) put(path string, found record, parts ...[]byte) {
+	var sum maphash.Hash
+	sum.SetSeed(recentSeed)
+	var length int
+	for _, part := range parts {
+		n, _ := sum.Write(part)
+		length += n
+	}
+	if length < minRecent {
 		return
 	}
-	checksum := maphash.Bytes(recentSeed, file)
+	checksum := sum.Sum64()
 	r.last.Store(&decoded{path, found, checksum})
 	time.AfterFunc(recentLife, func() {
 		if last := r.last.Load(); last != nil && last.checksum == checksum {
