@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -24,9 +23,6 @@ import (
 )
 
 const (
-	// gcPercent trades a little CPU for a smaller heap. Most of the heap is
-	// pooled buffers without pointers, which cost a collection next to nothing.
-	gcPercent = 50
 	// claimPatience is how long a daemon waits for the last user of its data
 	// folder to finish stopping.
 	claimPatience = 15 * time.Second
@@ -83,7 +79,7 @@ func runServe(ctx context.Context, load func() (config.Settings, error), stderr 
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		cpu.KeepHeapSmall()
 	}
 	if settings.Background {
 		if err := cpu.LowerPriority(); err != nil {
