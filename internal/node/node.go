@@ -338,7 +338,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		MaxOpenFiles: descriptors.StoredFiles(),
 		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Found,
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
@@ -377,6 +377,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
+	n.core.SetDrained(n.names.Drained())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	if !n.cfg.embedded() {

@@ -15,14 +15,22 @@ import (
 
 func newRanges(n *Node) *ranges.Service {
 	return ranges.New(n.loop.Context(), ranges.Config{
-		Self: n.cfg.Listen, Site: n.cfg.Site, Store: n.openFiles.store, Owns: n.listings.Owns,
-		Dial: func(holder wire.Addr) wire.Link { return n.transport.Dial(holder, n.cfg.Site, wire.ForRanges) },
-		Ask:  func(m *wire.FindHolders) { n.loop.Post(func() { n.core.Send(m) }) },
+		Self: n.cfg.Listen, Store: n.openFiles.store, Owns: n.listings.Owns,
+		Dial: func(holder wire.Addr, site string) wire.Link {
+			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
+		},
+		Ask: func(m wire.Message) { n.loop.Post(func() { n.core.Send(m) }) },
 		Verify: func(ctx context.Context, key source.Key) {
 			n.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
 			_, _ = collectorHost{n}.Verify(ctx, key) // The next reader complains again.
 		},
-		Counted: func(bytes int64) { n.loop.Post(func() { n.counters.received.Site += bytes }) },
+		Counted: func(bytes int64, remote bool) {
+			count := &n.counters.received.Site
+			if remote {
+				count = &n.counters.received.Remote
+			}
+			n.loop.Post(func() { *count += bytes })
+		},
 	})
 }
 
@@ -100,6 +108,14 @@ func (n *Node) withPermit(ctx context.Context, target source.Target, listing sou
 func (n *Node) Has(key source.Key) bool {
 	record, _ := n.openFiles.store.Record(key)
 	return record.Sealed
+}
+
+// Digest returns the SHA-256 of a file that is sealed on this node, or zero.
+func (n *Node) Digest(key source.Key) manifest.Hash {
+	if record, _ := n.openFiles.store.Record(key); record.Sealed {
+		return record.SHA256
+	}
+	return manifest.Hash{}
 }
 
 // Fetching reports whether any caller on this node is waiting for all of a file.

@@ -2,14 +2,19 @@ package hfproxy
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -69,6 +74,44 @@ func TestARangeThatNamesItsVersionIsServedAndFreesNoOther(t *testing.T) {
 	w.expect(w.do("GET "+branchURL, "Range: bytes=1000-", `If-Range: "`+sum+`"`), 206, content[1000:])
 	w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=1000-"), 206, content[1000:])
 	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
+}
+
+// "aria2c -c" asks for the whole file, hangs up, and asks the commit for the rest. Only the digest shows it a stale part.
+func TestAResponseStatesTheDigestOfTheWholeFile(t *testing.T) {
+	w := newWorld(t)
+	for _, path := range []string{shard, "config.json"} { // The hub lists no SHA-256 for the second.
+		content, _ := w.content(path)
+		sum := sha256.Sum256([]byte(content))
+		want := "SHA-256=" + base64.StdEncoding.EncodeToString(sum[:])
+		for _, header := range []string{"Accept: */*", "Range: bytes=5-"} {
+			if got := w.do("GET /org/model/resolve/main/"+path, header).Header.Get("Digest"); got != want {
+				t.Errorf("%s with %s: the digest is %q, and not %q", path, header, got, want)
+			}
+		}
+	}
+}
+
+func TestAJobStatesTheDigestOfAFileThatIsListedWithoutOne(t *testing.T) {
+	content, folder := []byte("{}"), t.TempDir()
+	if err := os.WriteFile(filepath.Join(folder, "config.json"), content, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	key := source.Key{Kind: source.GitBlob, Size: int64(len(content))}
+	listing := source.Listing{Repo: "org/model", Commit: strings.Repeat("a", 40), Files: []source.Entry{{Path: "config.json", Key: key}}}
+	job, err := NewJob([]Release{{
+		Listing: listing, Revisions: []string{"main"}, Folder: folder, Files: listing.Files,
+		Layers: map[source.Key][]manifest.Hash{key: {manifest.HashPiece(key.Layout(), content)}},
+	}}, "http://127.0.0.1", func(context.Context) (net.Conn, error) { return nil, net.ErrClosed }, "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer job.Close()
+	r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/config.json", nil), httptest.NewRecorder()
+	r.Header.Set("Want-Digest", "SHA-256")
+	job.ServeHTTP(got, r)
+	if sum := sha256.Sum256(content); got.Header().Get("Digest") != "SHA-256="+base64.StdEncoding.EncodeToString(sum[:]) {
+		t.Errorf("the response has status %d and the headers %v", got.Code, got.Header())
+	}
 }
 
 func TestAResumeUnderAnotherTokenIsRefusedToo(t *testing.T) {
