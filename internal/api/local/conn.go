@@ -80,7 +80,7 @@ func (c *conn) receiveAll(message any) (_ []*os.File, err error) {
 	if flags&unix.MSG_CTRUNC != 0 {
 		err = errcode.New(errcode.Disk, "too many open files to receive another; raise the limit (ulimit -n)")
 	} else {
-		err = c.receiveRest(header[:n], message)
+		err = c.receiveRest(unaccounted{c}, header[:n], message)
 	}
 	if err != nil {
 		closeAll(files)
@@ -90,9 +90,9 @@ func (c *conn) receiveAll(message any) (_ []*os.File, err error) {
 }
 
 // receiveRest reads what follows the first bytes of a message, of which there may be none.
-func (c *conn) receiveRest(first []byte, message any) error {
+func (c *conn) receiveRest(from io.Reader, first []byte, message any) error {
 	var header [4]byte
-	if _, err := io.ReadFull(c, header[copy(header[:], first):]); err != nil {
+	if _, err := io.ReadFull(from, header[copy(header[:], first):]); err != nil {
 		return err
 	}
 	size := binary.BigEndian.Uint32(header[:])
@@ -105,7 +105,7 @@ func (c *conn) receiveRest(first []byte, message any) error {
 		}
 	}
 	body := make([]byte, size)
-	if _, err := io.ReadFull(c, body); err != nil {
+	if _, err := io.ReadFull(from, body); err != nil {
 		return err
 	}
 	if err := json.Unmarshal(body, message); err != nil {

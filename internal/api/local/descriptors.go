@@ -45,8 +45,15 @@ func (c *conn) Read(p []byte) (int, error) {
 		return c.UnixConn.Read(p[:n])
 	}
 	defer c.account.beginClosing()()
+	return unaccounted{c}.Read(p[:n])
+}
+
+// unaccounted reads as its connection does, for a caller whose closings are bounded already. That spares it a look ahead.
+type unaccounted struct{ *conn }
+
+func (c unaccounted) Read(p []byte) (int, error) {
 	rights := make([]byte, maxRights)
-	n, rightsLen, _, _, err := c.ReadMsgUnix(p[:n], rights)
+	n, rightsLen, _, _, err := c.ReadMsgUnix(p, rights)
 	if err != nil || rightsLen > 0 {
 		closeAll(filesIn(rights[:max(rightsLen, 0)]))
 		return 0, cmp.Or[error](err, errStrayDescriptor)

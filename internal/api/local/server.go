@@ -164,7 +164,7 @@ func (x *exchange) read(ctx context.Context) {
 // readOne reads a message. Descriptors are taken only for an addition whose turn has come.
 func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 	if x.held.additions == 0 {
-		if err = x.receiveRest(nil, &r.request); err == nil && (r.Add != nil || r.Publish != nil) {
+		if err = x.receiveRest(x.conn, nil, &r.request); err == nil && (r.Add != nil || r.Publish != nil) {
 			if err = x.account.additions.Acquire(ctx, 1); err == nil {
 				x.held.additions++
 			}
