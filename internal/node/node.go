@@ -256,7 +256,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.orders = openOrders(n)
 	n.openCollector(files)
-	n.openFiles.private, n.openFiles.rush = n.listings.Ledger(), n.rush
+	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.ranges = newRanges(n)

@@ -31,8 +31,6 @@ type openFiles struct {
 	collector *gc.Collector
 	// private records which files are private. That fact is sent and received with each piece.
 	private *access.Ledger
-	// rush is [Node.rush].
-	rush func(files int, bytes int64)
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.

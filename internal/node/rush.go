@@ -11,8 +11,6 @@ import (
 const (
 	// minRush is how much work on the disk is worth more cores: about ten milliseconds on one.
 	minRush = 32 << 20
-	// minSealRush is the smallest file whose read-back is. A download has many files, and the cores stay for seconds after each.
-	minSealRush = 256 << 20
 	// fileEffort is how many bytes take as long to check as a file takes to open.
 	fileEffort = 256 << 10
 	// A check waits gatherPause for each GiB, up to maxGather. The commands of jobs that start together come that far apart.

@@ -13,12 +13,7 @@ import (
 )
 
 // Seal implements core.Host.
-func (s *openFiles) Seal(key source.Key) {
-	if key.Size >= minSealRush {
-		s.rush(1, key.Size)
-	}
-	s.startSeal(key, true)
-}
+func (s *openFiles) Seal(key source.Key) { s.startSeal(key, true) }
 
 func (s *openFiles) startSeal(key source.Key, mayExtend bool) {
 	asked, size := s.wants.lastAsked(key), s.releaseSize(key)

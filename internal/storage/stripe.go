@@ -20,12 +20,11 @@ type stripe struct{ index, first, end int }
 
 func stripes(layout manifest.Layout) int { return int((layout.Size + stripeLength - 1) / stripeLength) }
 
-// fileReaders is how many stripes of a file are read at once: enough to keep the cores busy, and a disk too. It is set
-// before a daemon gives up the cores that it does not need yet.
-var fileReaders = min(max(runtime.GOMAXPROCS(0), 8), 32)
+// fileReaders returns how many stripes of a file are read at once: enough to keep the cores busy, and a disk too.
+func fileReaders() int { return min(max(runtime.GOMAXPROCS(0), 8), 32) }
 
 // NewReaders returns a bound for the reads of files that are checked at once. One file that hangs takes only half of it.
-func NewReaders() *semaphore.Weighted { return semaphore.NewWeighted(int64(2 * fileReaders)) }
+func NewReaders() *semaphore.Weighted { return semaphore.NewWeighted(int64(2 * fileReaders())) }
 
 // eachStripe calls do for every stripe, many at once, until one call fails. Each call takes one of readers, unless it is
 // the only one: a small file does not queue behind large ones.
@@ -35,7 +34,7 @@ func eachStripe(ctx context.Context, layout manifest.Layout, readers *semaphore.
 		return cmp.Or(ctx.Err(), err)
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(fileReaders)
+	group.SetLimit(fileReaders())
 	pieces := int(stripeLength / layout.PieceLength)
 	for index := 0; index < stripes(layout) && readers.Acquire(running, 1) == nil; index++ {
 		group.Go(func() error {
