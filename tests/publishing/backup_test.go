@@ -3,6 +3,8 @@ package publishing
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
@@ -40,4 +42,76 @@ func TestAMachineThatIsRestoredFromAColdBackupDeniesNoLaterTag(t *testing.T) {
 	}
 	f.Settle()
 	f.expect(last, "team/policy@v2", "two")
+}
+
+// The third machine keeps nothing when it leaves, so the backups do not name it.
+func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *testing.T) {
+	f := start(t, 3, 0, "--bootstrap-expect", "2")
+	back, third := f.here[:2], f.here[2]
+	f.awaitVoters(f.here)
+	third.Stop()
+	f.publish(back[0], "one", "team/policy@v1")
+	for _, n := range back {
+		f.Await("the third has left", func() bool { return len(state.ReadRoster(n.Data, cluster.Site).Listed()) == 2 })
+	}
+	for _, n := range back {
+		n.Stop()
+		n.Run(0, "cp", "-a", n.Data, filepath.Join(n.Home, "backup"))
+	}
+
+	for _, n := range f.here {
+		n.Boot()
+	}
+	f.Settle()
+	f.publish(third, "two", "team/policy@v2")
+	for _, n := range f.here {
+		n.Kill()
+	}
+	for _, n := range back {
+		n.Run(0, "cp", "-af", filepath.Join(n.Home, "backup")+"/.", n.Data)
+		n.Boot()
+	}
+	f.Await("they say why they wait", func() bool { return strings.Contains(back[0].Status(), "been restored") })
+	f.kettle(unavailable, back[0], "pull", "team/policy@v3", "--to", f.Me().Home, "--timeout", "8s")
+
+	third.Boot()
+	f.Settle()
+	f.expect(back[0], "team/policy@v2", "two")
+}
+
+func TestASiteThatLacksItsSeedsDeniesNoNameUntilTheyAreGivenUp(t *testing.T) {
+	f := start(t, 5, 0, "--bootstrap-expect", "2")
+	asker := f.here[4]
+	f.awaitVoters(f.here)
+	f.Await("all five vote on names", func() bool { return len(f.voters(asker)) == 5 })
+	for i, n := range f.here[:2] {
+		n.Kill()
+		f.Await("it is dead", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 4-i })
+		f.Await("it has no vote on names", func() bool { return !slices.Contains(f.voters(asker), n) })
+	}
+	f.Await("the site is in doubt", func() bool {
+		r := asker.Start("kettle", "tags", "--data", asker.Data, "team/policy")()
+		return r.Code == unavailable && strings.Contains(r.Stderr, "most seeds")
+	})
+	f.kettle(0, asker, "give-up")
+	f.Await("the site denies an unknown name", func() bool { return answersForNames(asker) })
+}
+
+func TestASiteThatHasRetiredAMachineMayMoveToNewDisks(t *testing.T) {
+	f := start(t, 3, 0, "--bootstrap-expect", "2")
+	rest, retired := f.here[:2], f.here[2]
+	f.publish(retired, "one", "team/policy@v1")
+	f.kettle(0, retired, "drain")
+	retired.Stop()
+	for _, n := range rest {
+		f.Await("it has left", func() bool { return len(state.ReadRoster(n.Data, cluster.Site).Listed()) == 2 })
+	}
+	for _, n := range rest {
+		n.Stop()
+		old := filepath.Join(n.Home, "old")
+		f.Must(os.Rename(n.Data, old))
+		n.Run(0, "cp", "-a", old, n.Data)
+	}
+	each(rest, (*cluster.Node).Boot)
+	f.publish(rest[0], "two", "team/policy@v2")
 }

@@ -57,9 +57,12 @@ type Entry struct {
 	// Link is the member's session, or nil.
 	Link wire.Link
 
-	role     role
-	counted  tally       // its part in the roster's
+	role    role
+	counted tally // its part in the roster's
+	// movedOut is set once its disk has joined under another address, with all that it kept, unless it has reported since.
+	movedOut bool
 	keeps    uint64      // as in wire.Report
+	drained  bool        // likewise
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
 	newcomer bool        // it has its vote from this coordinator
@@ -105,6 +108,7 @@ type Entry struct {
 	revision    int    // of the unconfirmed changes, as they were last sent
 	sentStamp   uint64 // of the roster at that cursor
 	knows       int    // how much of the changelog it has reported that it has
+	saves       int    // and how much of that on its disk
 	listed      int    // how much of the changelog it takes to have this entry as it is
 
 	// interval and standing are as in its last heartbeat. ReportsEvery is the longest interval that it has had since its last report.
