@@ -26,8 +26,8 @@ const (
 	busy  = 0.9
 	quiet = 0.15
 	calm  = 2 * time.Second
-	// Where other work fills the machine, cores are also full if work is queued and their threads always run or wait for a
-	// turn. That wait takes system calls to learn, so it counts only for a process that gets more than this part of one core.
+	// Where other work fills the machine, a thread that waits for its turn is in use too. That wait takes system calls
+	// to learn, so it counts only for a process that gets more than this part of one core.
 	working = 0.15
 	// On a machine that leaves it even less, cores are added when each has more than crowd runnable goroutines.
 	crowd = 32
@@ -112,11 +112,11 @@ func (g *Governor) observe(s sample, waiting func() int) int {
 	case shareSince(g.glanced) > full && waiting() >= g.now:
 		next, g.measured = g.fit(s.at, 1, 0), s
 	case s.at.Sub(g.measured.at) >= window:
-		share, queue := shareSince(g.measured), waiting()
-		if queue >= g.now && share*float64(g.now) > working && share*g.delays.stretch() > busy {
-			share = 1
+		share := shareSince(g.measured)
+		if share*float64(g.now) > working {
+			share *= g.delays.stretch()
 		}
-		next, g.measured = g.fit(s.at, share, queue), s
+		next, g.measured = g.fit(s.at, share, waiting()), s
 	}
 	g.glanced = s
 	return next

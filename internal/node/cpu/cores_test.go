@@ -81,13 +81,11 @@ func TestAFastTransferGetsItsCoresAtOnceAndABurstDoesNot(t *testing.T) {
 func TestThreadsThatWaitForTheirTurnAreInUse(t *testing.T) {
 	for name, c := range map[string]struct {
 		ran, waited time.Duration // by each thread, in a window
-		queue, want int
+		want        int
 	}{
-		"a slow link on an idle machine": {window / 3, 0, 8, 1},
-		"a fast link on a busy machine":  {window / 3, 2 * window / 3, 8, 32},
-		"a slow link on a busy machine":  {window / 5, window / 2, 8, 1},
-		"a daemon that keeps up":         {window / 3, 2 * window / 3, 0, 1},
-		"a trickle on a busy machine":    {window / 50, window, 8, 1},
+		"a slow link on an idle machine": {window / 3, 0, 1},
+		"a fast link on a busy machine":  {window / 3, 2 * window / 3, 32},
+		"a trickle on a busy machine":    {window / 50, window / 2, 1},
 	} {
 		s, stat := sample{at: time.Unix(0, 0)}, &fstest.MapFile{}
 		threads := fstest.MapFS{"1/schedstat": stat, "2/stat": {}}
@@ -97,7 +95,7 @@ func TestThreadsThatWaitForTheirTurnAreInUse(t *testing.T) {
 			s = sample{s.at.Add(window), s.used + time.Duration(g.now)*c.ran}
 			waited += time.Duration(g.now) * c.waited
 			stat.Data = fmt.Appendf(nil, "%d %d 7\n", s.used, waited)
-			g.now = g.observe(s, func() int { return c.queue })
+			g.now = g.observe(s, func() int { return 1 })
 		}
 		if g.now != c.want {
 			t.Errorf("%s got %d cores, want %d", name, g.now, c.want)
