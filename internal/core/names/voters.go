@@ -71,13 +71,9 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// choose returns the voters for some machines. Four would outlast no more failures than three.
+// choose returns the voters for some machines.
 func choose(machines []wire.Standing, seeds []wire.Addr, sitting []wire.Incarnation) []wire.Incarnation {
-	voters := rank(machines, maxVoters, seeds, sitting)
-	if len(voters) == 4 {
-		return voters[:3]
-	}
-	return voters
+	return rank(machines, maxVoters, seeds, sitting)
 }
 
 // acquaintances returns the machines from which the leader chooses voters.
