@@ -311,11 +311,6 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 		mostGone = mostGone || lost+moved >= majority(len(voters))
 		mostLost = mostLost || lost >= majority(len(voters))
 	}
-	// Runs that have never stopped are in every majority, so they have every durable entry.
-	intact := n.count(func(s wire.Standing) bool { return slices.Contains(n.latest.Voters, s.Self) })
-	if all := len(n.latest.Voters); len(n.latest.Outgoing) == 0 && intact > all-majority(all) && len(found) >= majority(all) {
-		missing = nil
-	}
 	if mostGone {
 		missing, trouble = append(missing, cloned...), r.doubtRebuild(n, mostLost)
 	}

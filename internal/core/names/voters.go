@@ -71,9 +71,13 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// choose returns the voters for some machines.
+// choose returns the voters for some machines. Four would outlast no more failures than three.
 func choose(machines []wire.Standing, seeds []wire.Addr, sitting []wire.Incarnation) []wire.Incarnation {
-	return rank(machines, maxVoters, seeds, sitting)
+	voters := rank(machines, maxVoters, seeds, sitting)
+	if len(voters) == 4 {
+		return voters[:3]
+	}
+	return voters
 }
 
 // acquaintances returns the machines from which the leader chooses voters.
