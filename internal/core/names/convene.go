@@ -336,7 +336,7 @@ func (r *Replica) doubtRebuild(n census, lost bool) (trouble string) {
 		return doubt + list(unheard) + " may know more; bring it back, or run `kettle give-up`"
 	case !r.site.Whole:
 		return doubt + "a machine that is away may know more; bring back those that `kettle nodes` lacks, or run `kettle give-up`"
-	case lost && (r.site.Departed > 0 || len(n.latest.Voters) == 1) && n.count(wasLed) == 0:
+	case lost && r.site.Departed > 0 && n.count(wasLed) == 0:
 		// None of these was running, so a machine that left with nothing may have been back, and have kept a release.
 		return doubt + "others may know more; " + bringBackDeparted
 	}
