@@ -311,9 +311,6 @@ func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
 		mostGone = mostGone || lost+moved >= majority(len(voters))
 		mostLost = mostLost || lost >= majority(len(voters))
 	}
-	if r.site.Departed > 0 && n.count(wasLed) == 0 && n.latest.Index > 0 {
-		mostGone, mostLost = true, true
-	}
 	if mostGone {
 		missing, trouble = append(missing, cloned...), r.doubtRebuild(n, mostLost)
 	}
