@@ -169,7 +169,7 @@ func (r *Replica) Observe(site Site) {
 		r.hangUp(r.lastCoordinator)
 		r.lastCoordinator = site.Coordinator
 	}
-	r.site, r.seedless = site, site.Vanished > 0
+	r.site, r.seedless = site, site.Vanished >= max(r.cfg.BootstrapExpect, fewestToPublish) && site.lacksMostSeeds()
 }
 
 func (s Site) lacksMostSeeds() bool {
