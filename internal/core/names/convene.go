@@ -378,8 +378,6 @@ func (r *Replica) doubtFirstEpoch(n census) (trouble string) {
 		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
 	case len(r.journal) > 0: // These are not empty disks, but those of a release that had no epochs.
 		return ""
-	case r.cfg.BootstrapExpect <= len(r.site.Seeds):
-		return doubt + "set --bootstrap-expect to more than its seeds"
 	case !r.site.Whole && len(n.heard) < r.cfg.BootstrapExpect:
 		return doubt + "it is smaller than --bootstrap-expect, so " + bringBackDeparted
 	}
