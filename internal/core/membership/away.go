@@ -136,7 +136,7 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		}
 		if !kept[m.keeps] && r.holdsAlone(m) {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps})
-		} else if m.apart || !m.left && m.role != presumedVoter {
+		} else if m.apart {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: wire.Apart})
 		}
 	}
