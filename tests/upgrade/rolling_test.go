@@ -35,7 +35,7 @@ func buildLater(c *cluster.Cluster) (program string) {
 	c.Must(err)
 	c.Must(os.WriteFile(dir+"/overlay", overlay, 0o644))
 	build := exec.Command("go", "build", "-overlay", dir+"/overlay", "-o", dir+"/kettle",
-		"-ldflags", "-X github.com/kettle-swarm/kettle/internal/cli.release="+laterVersion, "../../cmd/kettle")
+		"-ldflags", "-X github.com/kettle-swarm/kettle/internal/cli/build.release="+laterVersion, "../../cmd/kettle")
 	if output, err := build.CombinedOutput(); err != nil {
 		c.Fatalf("%v\n%s", err, output)
 	}
