@@ -295,7 +295,7 @@ func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionRea
 		return nil, ErrChanged
 	}
 	sum, _ := t.sum()
-	keys, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: sum, Size: info.Size}, extra)
+	keys, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: sum, Size: info.Size}, sv.gitKey, extra)
 	if err != nil {
 		return nil, err
 	}
@@ -335,14 +335,10 @@ func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 }
 
 // importKeys returns every key for the data that own, its SHA256 key, names.
-func importKeys(ctx context.Context, data io.ReaderAt, own source.Key, extra []source.Key) ([]source.Key, error) {
+func importKeys(ctx context.Context, data io.ReaderAt, own, git source.Key, extra []source.Key) ([]source.Key, error) {
 	keys := []source.Key{own}
-	if own.Size <= maxGitBlob {
-		key, err := KeyOf(ctx, source.GitBlob, data, own.Size)
-		if err != nil {
-			return nil, err
-		}
-		keys = append(keys, key)
+	if git.Valid() {
+		keys = append(keys, git)
 	}
 	for _, key := range extra {
 		if slices.Contains(keys, key) {

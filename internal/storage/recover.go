@@ -130,7 +130,7 @@ func (f *File) salvage(ctx context.Context, data io.ReaderAt, h header) (*table,
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil, nil
 	}
-	t, err := survey(ctx, data, f.layout, f.annex(), ignore)
+	t, err := survey(ctx, data, f.layout, f.annex())
 	sum, _ := t.sum()
 	if err == nil {
 		err = checkDigest(ctx, f.key, data, sum)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -16,7 +17,7 @@ import (
 // also, in order.
 //
 // The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself.
-func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, also spanFunc) (*table, error) {
+func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, also ...spanFunc) (*table, error) {
 	// ends returns the piece of a span, and whether the span is its last.
 	ends := func(span []byte, offset int64) (int, bool) {
 		piece := int(offset / layout.PieceLength)
@@ -46,7 +47,7 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a ann
 		}
 		return nil
 	}
-	err := fanOut(ctx, data, 0, layout.Size, link, hash, also)
+	err := fanOut(ctx, data, 0, layout.Size, append([]spanFunc{link, hash}, also...)...)
 	for piece, hash := range layer {
 		t.proofs[piece].Hash = hash
 	}
@@ -111,6 +112,8 @@ type surveyor struct {
 	table *table
 	annex annex
 	path  string // of the annex, if there is one
+	// gitKey is set if the file is small enough to have one.
+	gitKey source.Key
 }
 
 func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, also spanFunc) (err error) {
@@ -123,7 +126,17 @@ func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, al
 		}
 		sv.annex = sv.store.annexOf(file, layout)
 	}
-	sv.table, err = survey(ctx, data, layout, sv.annex, also)
+	if size > maxGitBlob {
+		sv.table, err = survey(ctx, data, layout, sv.annex, also)
+		return err
+	}
+	sv.gitKey = source.Key{Kind: source.GitBlob, Size: size}
+	git := sv.gitKey.Hash()
+	sv.table, err = survey(ctx, data, layout, sv.annex, also, func(span []byte, _ int64) error {
+		_, err := git.Write(span)
+		return err
+	})
+	copy(sv.gitKey.Digest[:], git.Sum(nil))
 	return err
 }
 
