@@ -111,6 +111,8 @@ type Join struct {
 	Edition uint64 `cbor:"7,keyasint,omitzero"`
 	// Formerly is the address under which that roster lists the member, if it has moved since.
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
+	// MovedFrom is the address that its disk had before this start, if that was another, even if its own roster has dropped it.
+	MovedFrom Addr `cbor:"61,keyasint,omitzero"`
 	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
 	Voteless bool `cbor:"9,keyasint,omitzero"`
 	Leaving  bool `cbor:"10,keyasint,omitzero"`

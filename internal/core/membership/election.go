@@ -48,6 +48,9 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	e.leadership.unacknowledged = map[wire.Link]arrears{}
 	e.session.tell = e.cfg.tellSession
 	e.memory.load(now, saved)
+	if saved.Self != e.cfg.Self {
+		e.memory.movedFrom = saved.Self
+	}
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
 	return e
@@ -314,7 +317,8 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
-		Formerly: e.formerly(), Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
+		Formerly: e.formerly(), MovedFrom: e.memory.movedFrom,
+		Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
 		Tenure: e.memory.tenure, Abridged: e.memory.abridged, Late: !e.memory.tenure.Member && now.Sub(e.booted) > lateJoin,
 		Acquainted: len(e.cfg.Acquaintances) > 0,
 	})

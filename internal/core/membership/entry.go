@@ -57,8 +57,9 @@ type Entry struct {
 	// Link is the member's session, or nil.
 	Link wire.Link
 
-	role    role
-	counted tally // its part in the roster's
+	role      role
+	counted   tally     // its part in the roster's
+	movedFrom wire.Addr // as in wire.Join
 	// movedOut is set once its disk has joined under another address, with all that it kept, unless it has reported since.
 	movedOut bool
 	keeps    uint64      // as in wire.Report

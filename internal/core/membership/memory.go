@@ -82,6 +82,7 @@ type memory struct {
 	unsaved    int         // as in that one's last wire.Heartbeat
 	tombstones tombstones
 	self       wire.Addr // as last saved
+	movedFrom  wire.Addr // as in wire.Join
 	term       uint64    // the latest that it has heard of
 	edition    wire.Edition
 	tenure     wire.Tenure

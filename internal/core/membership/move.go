@@ -28,8 +28,10 @@ func (e *Election) formerly() wire.Addr {
 
 // noteMove stops the wait for a report from the address that a member has left. What was held there is reported from the new one.
 func (r *Roster) noteMove(m *Entry, keeps uint64) {
-	if old := r.members[m.formerly]; old != nil {
-		old.accounted = old.accounted || !old.Present()
+	if old := r.members[m.formerly]; old != nil && !old.Present() {
+		old.accounted = true
+	}
+	if old := r.members[m.movedFrom]; old != nil && old != m {
 		old.movedOut = old.movedOut || old.keeps == keeps
 	}
 }

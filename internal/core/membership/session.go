@@ -62,6 +62,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
+	m.movedFrom = join.MovedFrom
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
