@@ -250,19 +250,15 @@ func TestAnAdditionThatNoDiskHasSavedIsRememberedAfterAPowerCut(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-// It takes its vote along, so only the others' rosters still list its old address.
-func TestTheLastMachineToStopIsNotAwayOnceItsSiteHasMoved(t *testing.T) {
-	net := settled(5, 0)
-	net.stop(t, 3, 0, 1, 2, 3, 4)
-	moved := net.move(0, 1, 2, 3, 4)
-	for old, i := range moved {
-		net.nodes[i].keeps = net.nodes[old].keeps
-	}
-	net.kill(moved[4])
-	net.pass(settle / 4)
-	net.start(moved[4])
-	net.pass(deadAfter + 3*settle)
-	if _, list := net.away(t); len(list) > 0 {
-		t.Errorf("away are %v", list)
-	}
+// That is so for the last machine of a site to stop, which takes its vote along.
+func TestAMachineIsNotAwayAtAnOldAddressThatItsOwnRosterHasDropped(t *testing.T) {
+	net := withSpareAddress()
+	disk := &net.nodes[4].disk
+	disk.Members = slices.DeleteFunc(slices.Clone(disk.Members), func(addr wire.Addr) bool { return addr == disk.Self })
+	net.vanish(3)
+	net.start(4)
+	net.pass(2 * time.Second)
+	net.nodes[4].keeps += 100
+	net.pass(2 * splitWait)
+	net.wantAway(t, "once the old address is dead")
 }
