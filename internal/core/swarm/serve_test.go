@@ -58,6 +58,30 @@ func TestAFreeSlotGoesToTheLongestWait(t *testing.T) {
 	}
 }
 
+func TestOnePieceIsSentToFewNeighboursAtOnce(t *testing.T) {
+	for name, free := range map[string]func(*rig, *wiretest.Link){
+		"one has it":      func(_ *rig, link *wiretest.Link) { link.Unsent = 0 },
+		"all have frozen": func(r *rig, _ *wiretest.Link) { r.pass(time.Second, nil) },
+	} {
+		r := newRig(100, 100, 1)
+		links := r.crowd(0)
+		for n := range slotsPerPiece + 1 {
+			links = append(links, r.meet(n, r.run(1, 100)))
+			r.Receive(links[n], &wire.Request{ID: 1, Key: r.key})
+			r.Flush()
+		}
+		last := links[slotsPerPiece]
+		r.Receive(r.meet(50, r.run(0, 0)), &wire.Request{ID: 1, Key: r.key, Index: 7})
+		if r.Flush(); !slices.Equal(r.uploaded, []int{0, 0, 0, 7}) || len(wiretest.Take[wire.Ready](last)) > 0 {
+			t.Fatalf("want three uploads of one piece, one of another, and no invitation; these began: %v", r.uploaded)
+		}
+		free(r, links[0])
+		if r.Flush(); len(wiretest.Take[wire.Ready](last)) != 1 {
+			t.Errorf("%s, and the next is not invited", name)
+		}
+	}
+}
+
 func TestFrozenNeighboursDoNotKeepTheSlots(t *testing.T) {
 	r := newRig(100, 100, 1)
 	waiting := r.crowd(minSlots + 1)[minSlots]

@@ -13,6 +13,8 @@ const (
 	maxSlots = 32
 	// piecesPerSlot is how many pieces a node must hold for each slot beyond the first two.
 	piecesPerSlot = 4
+	// slotsPerPiece is how many slots may carry the same piece.
+	slotsPerPiece = 3
 	// witnesses is how many neighbours it takes to show that an uplink is the limit.
 	witnesses = 2
 	// crawlRate, in bytes a second, is a rate at which a single frame delays a message by a quarter of a second. A link
