@@ -48,3 +48,7 @@ A slow link on a very busy machine now gets cores too. Three sites of eight node
 | The wait, but only while work is queued (c8068b66) | 1.07, 1.18 | 8.1, 6.8 |
 
 A tenth more CPU buys a shorter wait there. The stricter rule saved none of it, and was removed.
+
+## Dragonfly again
+
+In turn on those eight cores of the shared Zen 5, with 16 spinning processes, 1 GiB took 8ed483a1 0.98, 0.95, 0.91 and 1.03 s. Dragonfly took 1.26, 1.87, 1.73 and 1.86, for the same CPU.
