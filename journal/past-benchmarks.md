@@ -364,7 +364,7 @@ minutes and needs some 35 GB; its output is in [benchmarks/simulated.txt](past-b
 ## Large files
 
 These show correctness and memory. Each ran once on 0bad69e, without a baseline, and was not run again. In the `shared` runs the machine decided the speed. All but `huge-file` are on
-[deduplicating storage](../docs/reference/lab.md#more-copies-than-the-machine-has-room-for).
+[deduplicating storage](../docs/reference/lab.md#scenario-files).
 
 <!-- table large large -->
 
