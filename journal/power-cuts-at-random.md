@@ -45,7 +45,7 @@ Meanwhile, readers pulled and listed tags, and tried to bind taken ones. Afterwa
 ## What it found
 
 **Parts could not be published again.** The cut came after the tag was bound, and before the keepers had saved their promises, so no command had exited 0. `gc` then took the copies before repair had adopted them.
-`status` advised publishing the same files again, but parts of a bound tag only waited for keepers. That ended three of the first five long runs, after 6, 14 and 15 cuts. Wiping both keepers showed it every time.
+`status` advised publishing the same files again, but parts of a bound tag only waited for keepers. That ended three of the first five long runs, after 6, 14 and 15 cuts. Wiping both keepers showed it too, with no cut.
 7b791b58 cures it, and it did not return in the busy sites' next 337 cuts.
 
 A tag in that state has only cache behind it until repair starts. When `gc` waited, all 33 pulls of such tags succeeded.
