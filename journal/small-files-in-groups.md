@@ -35,3 +35,26 @@ files starts with `fsync`, and tries `syncfs` once it has spent as much as that 
 Each file is still a swarm of its own, with a want, a bitfield and a request. A pull from a peer takes about 150 system calls
 for each file on the two machines together, and the coordinator's memory grows with the number of files. Removing that needs one
 swarm for many files, which changes the protocol.
+
+## A second look: locks and garbage
+
+The profile stayed flat, but Go's execution trace showed where the threads waited. In one second of a pull they spent 28 s on names in
+the store's folder. In one second of a `path` they spent 194 s in renames between folders, of which a filesystem makes one at a time.
+
+All figures are single runs on tmpfs. The machine's load was 100 to 200, so only CPU time and memory say anything.
+
+| Change | Files | Before | After |
+|---|---|---|---|
+| Four fewer looks for missing names, each of which took the folder's lock | 20,000 | 23.0 CPU s in the receiver | 17.0 |
+| A hold links an unnamed copy, and renames nothing | 20,000 | 11.2 CPU s | 7.2 |
+| An addition's messages are read without a look ahead | 20,000 | 10% of its CPU time, all serial | 5.6% |
+| Sorted listings are not copied and sorted again | 100,000 | 481 MiB in a member's pull | 411 |
+| The catalog remembers the record that it wrote, and a large heap gathers down to 20% of garbage, not 50%; not measured apart | 100,000 | 411 MiB, and 674 in the coordinator | 326 and 536 |
+
+A window of 1,024 files, 64 requests on a link, and all cores from the start each showed no gain in a pull from one peer.
+
+**Large files beside the tiny ones** (dd48f3b0) are unproven. With 3,000 tiny files and one of 40 MB, the link was half idle until the tiny ones had ended. With a quarter of the rate and four times
+the round trip, asking for the large one at once took a pull from the hub from 25.1 to 22.1 s. At full speed the noise was larger than any effect: 13.5 and 12.4 s with it, 11.3 and 15.2 without.
+The tiny files' leases fill most slots, so the large file still gets little.
+
+An idle file costs about 600 bytes in the core and the store, and an added one has two keys. That, and the listings, keep a member above 256 MiB.
