@@ -31,3 +31,7 @@ they counted all the time, a lease that was charged and then refunded, as when t
 
 Both cases now cost 1.23 times the release, and no file passes 1.3. The guess that a file under way has lost all but 4% stays,
 for when the last fetcher is dead.
+
+## The coordinator's own (2027-01-08)
+
+In a site of three whose other replica was the paused holder, only the fetcher had a receipt. A restart and the loss of that disk spent the slack twice. The coordinator now keeps receipts as a replica does.
