@@ -249,3 +249,16 @@ func TestAnAdditionThatNoDiskHasSavedIsRememberedAfterAPowerCut(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+// That is so for the last machine of a site to stop, which takes its vote along.
+func TestAMachineIsNotAwayAtAnOldAddressThatItsOwnRosterHasDropped(t *testing.T) {
+	net := withSpareAddress()
+	disk := &net.nodes[4].disk
+	disk.Members = slices.DeleteFunc(slices.Clone(disk.Members), func(addr wire.Addr) bool { return addr == disk.Self })
+	net.vanish(3)
+	net.start(4)
+	net.pass(2 * time.Second)
+	net.nodes[4].keeps += 100
+	net.pass(2 * splitWait)
+	net.wantAway(t, "once the old address is dead")
+}
