@@ -448,3 +448,66 @@ B,site-1000,kettle,7bc26a8,148228202,1,1000,0,35.266,1.102,0,1.957,1,1,35,12.127
 B,site-1000,baseline,1e4ae05,796441564,1,1000,0,38.082,1.19,0,5.142,1,1,33,13.672,6.129,0.481,62,104,122,0.243,19
 B,site-1000,kettle,7bc26a8,69659223,1,1000,0,34.61,1.082,0,2.053,1,1,32,12.096,5.182,0.479,55,76,98,0.449,20
 ```
+
+## The main rows at 9958717
+
+Only part of the machine's memory was touched before these, so [they probably had fewer huge pages](the-last-second.md#what-was-tried) than later batches.
+
+```csv
+batch,row,subject,commit,seed,ok,nodes,unfinished,wait_s,over_floor,over_pooled_floor,tail_s,origin_over_size,worst_file_over_size,hub_lookups,cpu_s_per_gib,coordinator_cpu_s,median_cpu_s,idle_mib,peak_mib,with_pull_mib,control_percent,sockets
+B,fleet-900,baseline,1e4ae05,132418335,1,900,0,34.897,1.091,0,2.375,1,1,407,15.141,6.714,0.59,39,48,62,0.261,24
+B,fleet-900,kettle,7bc26a8,485561524,1,900,0,33.006,1.031,0,0.731,1,1,399,13.144,6.127,0.566,41,43,66,0.535,46
+B,fleet-900,baseline,1e4ae05,56737532,1,900,0,34.685,1.084,0,2.423,1,1,407,14.408,6.541,0.565,38,49,69,0.263,19
+B,fleet-900,kettle,7bc26a8,284921945,1,900,0,33.072,1.033,0,0.538,1,1,398,12.672,5.834,0.544,39,45,67,0.529,20
+B,fleet-900,baseline,1e4ae05,660021292,1,900,0,34.648,1.083,0,1.95,1,1,421,14.35,6.434,0.564,38,46,66,0.263,20
+B,fleet-900,kettle,7bc26a8,602691803,1,900,0,33.117,1.035,0,0.651,1,1,396,12.839,5.947,0.553,43,45,68,0.525,20
+C,cold-60,baseline,1e4ae05,315573553,1,60,0,22.971,1.122,0,2.427,1,1,26,7.663,4.391,2.918,26,38,58,0.058,23
+C,line-rate,baseline,1e4ae05,11488759,1,10,0,23.946,1.394,0,6.733,1,1,11,6.282,17.652,19.772,24,48,70,0.007,23
+C,one-to-one,baseline,1e4ae05,204580747,1,2,0,7.452,4.293,0,0,0,0,2,5.569,3.654,3.654,35,60,82,0.007,21
+C,cold-60-freeze-fetchers,baseline,1e4ae05,952596380,1,60,0,23.47,1.146,0,2.319,1.003,1.003,26,7.926,5.122,2.891,26,36,56,0.059,24
+C,site-1000,baseline,1e4ae05,588772856,1,1000,0,42.271,1.321,0,6.372,1,1,33,17.605,7.869,0.642,61,101,118,0.213,22
+C,cold-60,kettle,9958717,177001517,1,60,0,21.094,1.03,0,0.554,1,1,26,6.427,5.463,3.059,31,45,68,0.104,21
+C,line-rate,kettle,9958717,928949493,1,10,0,17.876,1.041,0,0.655,1,1,11,5.349,18.83,21.18,29,95,118,0.014,19
+C,one-to-one,kettle,9958717,924541579,1,2,0,1.211,0.708,0,0,0,0,2,3.505,4.45,4.45,51,153,177,0.06,43
+C,cold-60-freeze-fetchers,kettle,9958717,655771031,1,60,0,21.179,1.034,0,0.547,1.003,1.003,26,6.876,5.224,3.026,31,57,80,0.103,21
+C,site-1000,kettle,9958717,675668298,1,1000,0,38.055,1.189,0,2.999,1,1,46,14.328,6.796,0.568,57,63,85,0.443,39
+C,cold-60,baseline,1e4ae05,683418862,1,60,0,22.959,1.121,0,2.414,1,1,26,7.774,5.177,3.051,26,36,56,0.058,20
+C,line-rate,baseline,1e4ae05,718504461,1,10,0,23.737,1.382,0,6.522,1,1,12,6.238,17.731,20.147,24,55,78,0.007,20
+C,one-to-one,baseline,1e4ae05,455230827,1,2,0,7.931,3.974,0,0,0,0,2,5.769,4.224,4.224,35,65,87,0.007,20
+C,cold-60-freeze-fetchers,baseline,1e4ae05,576395943,1,60,0,23.476,1.146,0,2.311,1.003,1.003,26,7.951,6.485,2.844,27,38,59,0.059,23
+C,site-1000,baseline,1e4ae05,604094667,1,1000,0,41.782,1.306,0,6.332,1,1,33,17.01,6.852,0.621,66,73,90,0.24,20
+C,cold-60,kettle,9958717,485641185,1,60,0,21.108,1.031,0,0.569,1,1,26,6.494,5.707,3.048,31,46,69,0.107,25
+C,line-rate,kettle,9958717,166862856,1,10,0,17.897,1.042,0,0.68,1,1,11,5.203,17.744,20.899,30,100,123,0.014,23
+C,one-to-one,kettle,9958717,348485535,1,2,0,1.224,0.715,0,0,0,0,2,3.724,10.191,4.672,51,150,173,0.06,43
+C,cold-60-freeze-fetchers,kettle,9958717,793395053,1,60,0,21.142,1.032,0,0.543,1.003,1.003,27,6.179,4.825,2.795,31,45,68,0.104,21
+C,site-1000,kettle,9958717,540664524,1,1000,0,35.964,1.124,0,1.825,1,1,35,14.552,6.299,0.572,53,58,81,0.486,50
+C,cold-60,baseline,1e4ae05,640722326,1,60,0,22.791,1.113,0,2.261,1,1,26,7.041,4.518,2.618,26,37,57,0.059,19
+C,line-rate,baseline,1e4ae05,252259207,1,10,0,23.691,1.379,0,6.482,1,1,12,5.8,16.965,17.812,24,52,75,0.007,21
+C,one-to-one,baseline,1e4ae05,695637044,1,2,0,7.306,4.176,0,0,0,0,2,5.215,12.592,3.483,34,61,84,0.007,21
+C,cold-60-freeze-fetchers,baseline,1e4ae05,853711377,1,60,0,23.404,1.143,0,2.332,1.003,1.003,26,8.089,4.519,2.909,26,36,56,0.059,24
+C,site-1000,baseline,1e4ae05,115547885,1,1000,0,39.323,1.229,0,6.624,1,1,35,16.77,7.089,0.613,63,64,81,0.21,23
+C,cold-60,kettle,9958717,203400014,1,60,0,21.072,1.029,0,0.513,1,1,26,6.219,4.833,2.976,31,51,74,0.106,21
+C,line-rate,kettle,9958717,72196613,1,10,0,17.86,1.04,0,0.648,1,1,11,4.816,14.914,20.11,29,96,120,0.014,23
+C,one-to-one,kettle,9958717,364576742,1,2,0,1.205,0.625,0,0,0,0,2,3.542,4.499,4.499,50,141,165,0.06,42
+C,cold-60-freeze-fetchers,kettle,9958717,472986096,1,60,0,21.132,1.032,0,0.523,1.003,1.003,26,6.403,4.673,2.864,31,50,73,0.102,22
+C,site-1000,kettle,9958717,422654769,1,1000,0,35.853,1.12,0,1.707,1,1,35,13.932,6.733,0.545,50,59,81,0.45,49
+```
+
+## Ten thousand daemons at 9995cc8
+
+Here 10,019 daemons ran on up to 32 virtual machines of 8 cores, which also carried the network's tunnels. The release is 8 MiB at 256 KiB/s, so the floor is 32 s and the target 36.6.
+Each figure is one run of 9995cc8 or a build close to it, and took 1.000 copies unless it says otherwise. [The journal](names-inside-sessions.md) has them all.
+
+| Work | Plain | With a namespace and a standing order |
+|---|---|---|
+| All start cold, and form one site | 11 s | 12 s |
+| 7,500 join 2,500 that are pulling: one site; worst wait | 15 s; 32.7 s | 13 s; 32.9 s |
+| A release to all: median; worst | 33.0 s; **38.2 s** | 32.6 s; **38.4 s** |
+| Its coordinator | 0.33 cores, 130 MiB | 0.40 cores, 176 MiB |
+| The coordinator falls silent, and the origin link idles | 2.8 s | 3.3 s |
+| 3,008 ask for 2 TB in 200 shards: the first byte; the coordinator | 0.5 s; 0.22 cores, 55 MiB | |
+| A publish of 1 MB: its exit; on every machine | | 0.9 s; 5.8 s |
+| Four fifths are killed and replaced: worst wait | | **52 s**, 1.22 copies |
+| Three fifths fall silent and are replaced | **59 s**, 1.13 copies; **69 s** if they hang first | |
+
+The latest machines in the release were on hosts that had lost a third or more of their processor time to others.

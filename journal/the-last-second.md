@@ -77,3 +77,7 @@ It is flat. With touched memory, and so huge pages, 9d35e39 costs 5.7 s/GiB on `
 | CPU s/GiB of both ends, 3 GiB on tmpfs, busy Zen 5 | 2.4, 2.5; with AVX-512 switched off 3.0, 2.9; 1e4ae05 without it 5.1, 5.3 |
 
 The Zen 3 has no AVX-512, so every published row is of a machine without it.
+
+## Afterwards
+
+Three runs of eae645d, with touched memory, took 1.020 to 1.022 on `cold-60` and 1.028 to 1.030 on `line-rate`. Most of the step from 1.030 and 1.041 is the method's.
