@@ -53,8 +53,9 @@ All figures are single runs on tmpfs. The machine's load was 100 to 200, so only
 
 A window of 1,024 files, 64 requests on a link, and all cores from the start each showed no gain in a pull from one peer.
 
-**Large files beside the tiny ones** (dd48f3b0) are unproven. With 3,000 tiny files and one of 40 MB, the link was half idle until the tiny ones had ended. With a quarter of the rate and four times
+**Large files beside the tiny ones** (dd48f3b0) gain a little. With 3,000 tiny files and one of 40 MB, the link was half idle until the tiny ones had ended. With a quarter of the rate and four times
 the round trip, asking for the large one at once took a pull from the hub from 25.1 to 22.1 s. At full speed the noise was larger than any effect: 13.5 and 12.4 s with it, 11.3 and 15.2 without.
 The tiny files' leases fill most slots, so the large file still gets little.
+On 32 idle cores, in turn, eae645d3 took 11.1, 11.0 and 11.1 s from the hub with it, and 12.5, 11.4 and 11.4 without. From another site there was no gain: 12.2, 12.5 and 13.2 s, against 12.2, 12.4 and 12.9.
 
 An idle file costs about 600 bytes in the core and the store, and an added one has two keys. That, and the listings, keep a member above 256 MiB.
