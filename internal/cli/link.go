@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -29,8 +30,9 @@ const reembed = 250 * time.Millisecond
 // It calls use only once a node accepts connections. Until then the user is told that the node is missing, and a call
 // of use would overwrite that message at every attempt.
 func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
+	var planned plan.Plan
 	attempt := func() error {
-		client := local.Client{Data: settings.Data, Origins: originSettings(settings)}
+		client := local.Client{Data: settings.Data, Origins: originSettings(settings), Plan: &planned}
 		// This never blocks, and a timeout must be able to say that the daemon is missing.
 		if err := client.Reach(context.WithoutCancel(ctx)); err != nil {
 			return err

@@ -245,7 +245,7 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 	return opts.report(cmd, releaseReport{Publication: outcome})
 }
 
-// callDaemon calls the daemon, and again if that restarts. So the call must be safe to repeat.
+// callDaemon calls the daemon, and again if that restarts. The client's plan keeps a change from being made twice.
 func callDaemon[T any](cmd *cobra.Command, timeout time.Duration,
 	call func(ctx context.Context, node local.Client, waiting func(string)) (T, error),
 ) (outcome T, _ error) {

@@ -216,6 +216,9 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		english.WordSeries(left, "and"))
 }
 
+// Drained is [names.Service.Drained].
+func (n *Node) Drained() bool { return n.names.Drained() }
+
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
 	return n.names.Expand(ctx, prefix, listings.CredentialOf(token), waiting)

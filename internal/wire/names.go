@@ -78,7 +78,16 @@ type NameRequest struct {
 	Orders *OrderCall `cbor:"20,keyasint,omitzero"`
 	Part   *PartCall  `cbor:"21,keyasint,omitzero"`
 	// Keepers asks a coordinator which lasting machines have promised a whole copy of the binding with this key.
-	Keepers uint64 `cbor:"22,keyasint,omitzero"`
+	Keepers uint64      `cbor:"22,keyasint,omitzero"`
+	Change  *NameChange `cbor:"30,keyasint,omitzero"`
+}
+
+// NameChange asks the receiver to have its site's voters save a change. A reply without a problem says that most of them have.
+type NameChange struct {
+	Command []byte `cbor:"1,keyasint"`
+	// Relay has a coordinator ask that of every other site instead, apart from those in Except. The reply names those that failed.
+	Relay  bool     `cbor:"2,keyasint,omitzero"`
+	Except []string `cbor:"3,keyasint,omitempty"`
 }
 
 // Reach is how far a search goes before it is answered.
@@ -286,6 +295,7 @@ func (r *NameRequest) valid() bool {
 	switch {
 	case r.Sync != nil && !r.Sync.State.valid(),
 		r.Search != nil && !short(r.Search.Prefix),
+		r.Change != nil && (len(r.Change.Command) > MaxTableCommand || !upTo(maxSites, r.Change.Except, short)),
 		r.Bind != nil && !r.Bind.Valid(),
 		r.Refer != nil && !r.Refer.Valid(),
 		r.Keep != nil && (!r.Keep.Binding.Valid() || !validListing(&source.Listing{Files: r.Keep.Files})),

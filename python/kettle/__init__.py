@@ -78,11 +78,11 @@ def watch(
     With `skip`, a tag is left out if there is a later one already.
     """
     options = [*flags(include, exclude), f"--skip={skip}", "--linger=0", "--json"]
-    with running("watch", *options, "--", name) as command:
+    with running("watch", *options, "--", name, holds=True) as command:
         for line in command.stdout:
             fields = json.loads(line)
             yield Version(fields["version"], Path(fields["path"]), fields.get("tag"))
-        command.check()
+        command.check(answered=False)
 
 
 @contextmanager
@@ -95,9 +95,9 @@ def hold(
 ) -> Iterator[Path]:
     """Give a read-only folder with a release, which stays until the block ends."""
     job = ["sh", "-c", 'printf "%s\\n" "$KETTLE_PATH"; read -r _']
-    with running("run", *flags(include, exclude, timeout), target, "--", *job) as run:
+    options = flags(include, exclude, timeout)
+    with running("run", *options, target, "--", *job, holds=True) as run:
         folder = run.stdout.readline().removesuffix("\n")
         if not folder:
-            run.check()
-            raise ValueError(f"{target!r} is not a target")
+            run.check(answered=False)
         yield Path(folder)

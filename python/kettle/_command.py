@@ -40,17 +40,25 @@ class Command:
                 if line.startswith("kettle: "):
                     self._error = line.removeprefix("kettle: ").strip()
 
-    def check(self) -> None:
-        """Wait for the command to end, and raise KettleError if it failed."""
+    def check(self, *, answered: bool) -> None:
+        """Wait for the command to end, and raise KettleError unless it has succeeded.
+
+        That takes its answer as well as status 0, since a program that ignores SIGCHLD,
+        or reaps every child, is told 0 for any status.
+        """
         code = self._process.wait()
         self._relay.join()
-        if code:
-            raise KettleError(code, self._error or "kettle was killed")
+        if code or not answered:
+            raise KettleError(code or 1, self._error or "kettle was ended")
 
 
 @contextmanager
-def running(*arguments: str) -> Iterator[Command]:
-    """Run the command for no longer than the block."""
+def running(*arguments: str, holds: bool = False) -> Iterator[Command]:
+    """Run the command for no longer than the block.
+
+    One that holds a folder gets no signal that is sent to the program's whole group,
+    which the program may outlive. It ends with the program, when its pipes close.
+    """
     process = subprocess.Popen(
         ["kettle", *arguments],
         stdin=subprocess.PIPE,
@@ -58,6 +66,7 @@ def running(*arguments: str) -> Iterator[Command]:
         stderr=subprocess.PIPE,
         encoding="utf-8",
         errors="surrogateescape",
+        start_new_session=holds,
     )
     assert process.stdin and process.stdout
     with process.stdin, process.stdout:
@@ -72,7 +81,7 @@ def output(*arguments: str) -> str:
     """Run the command, and return the line that it prints."""
     with running(*arguments) as command:
         line = command.stdout.read()
-        command.check()
+        command.check(answered=line.endswith("\n"))
     return line.removesuffix("\n")
 
 

@@ -1,5 +1,8 @@
 """Calls each function of the package. KETTLE_DATA must be a daemon's folder."""
 
+import os
+import signal
+import subprocess
 import tempfile
 import unittest
 from pathlib import Path
@@ -35,6 +38,39 @@ class Calls(unittest.TestCase):
             self.fail("it is held")
         with self.assertRaises(kettle.KettleError):
             next(kettle.watch("org/typo"))
+
+    def test_a_failure_is_raised_although_its_status_is_lost(self) -> None:
+        before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        self.addCleanup(signal.signal, signal.SIGCHLD, before)
+        Path("status").write_text("one")
+        self.assertTrue(kettle.publish("status", "team/status@v1"))
+        Path("status").write_text("two")
+        with self.assertRaisesRegex(kettle.KettleError, "for good"):
+            kettle.publish("status", "team/status@v1")
+        with self.assertRaises(kettle.KettleError):
+            kettle.pull("org/typo")
+        with self.assertRaises(kettle.KettleError), kettle.hold("org/typo"):
+            self.fail("it is held")
+        with self.assertRaises(kettle.KettleError):
+            next(kettle.watch("org/typo"))
+
+    def test_a_folder_outlasts_a_signal_that_the_program_handles(self) -> None:
+        self.addCleanup(os.setpgid, 0, os.getpgrp())
+        os.setpgid(0, 0)
+        before = signal.signal(signal.SIGTERM, lambda *_: None)
+        self.addCleanup(signal.signal, signal.SIGTERM, before)
+        Path("step").write_text("one")
+        kettle.publish("step", "team/signals@v1")
+        versions = kettle.watch("team/signals")
+        self.assertEqual(next(versions).tag, "v1")
+        with kettle.hold("team/signals") as folder:
+            os.killpg(0, signal.SIGTERM)
+            Path("step").write_text("two")
+            kettle.publish("step", "team/signals@v2")
+            self.assertEqual(next(versions).tag, "v2")
+            subprocess.run(["kettle", "ls"], check=True)  # It removes ended holds.
+            self.assertEqual((folder / "step").read_text(), "one")
+        versions.close()
 
 
 unittest.main()

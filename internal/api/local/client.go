@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -21,6 +22,9 @@ type Client struct {
 	// Origins describes the caller's settings that say what a name means. An embedded node that has others fails the calls
 	// that depend on them with ErrUnreachable. A daemon's settings are the machine's, and always apply.
 	Origins string
+	// Plan must be set by a command that repeats a call after ErrUnreachable, and stay the same for all its calls. They fill it in,
+	// and so take effect once.
+	Plan *plan.Plan
 }
 
 // Reach returns nil if a node accepts connections. It does not wait for an answer.

@@ -37,6 +37,9 @@ func (x *exchange) giveUp(ctx context.Context) error {
 	if !x.fromOperator() {
 		return errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle give-up`; try sudo")
 	}
+	if err := beginOnce(ctx); err != nil { // To a daemon that has just started, other machines are silent.
+		return err
+	}
 	gone, err := node.GiveUp(ctx, func(reason string) {
 		if reason != "" {
 			x.tell(reply{Waiting: reason})

@@ -15,7 +15,7 @@ type Manager interface {
 
 // Manage lists, removes, pins or verifies the node's files.
 func (c Client) Manage(ctx context.Context, r inventory.Request) (inventory.Report, error) {
-	answer, err := c.ask(ctx, request{Manage: &r})
+	answer, err := c.await(ctx, request{Manage: &r}, nil, func(string) {}, nil)
 	if err == nil && answer.Report == nil {
 		err = errUnexpected
 	}
@@ -33,6 +33,11 @@ func (x *exchange) manage(ctx context.Context, r inventory.Request) error {
 	uid, err := x.user()
 	if err != nil {
 		return err
+	}
+	if changes := r.Action != inventory.List && r.Action != inventory.Verify && !r.DryRun; changes {
+		if err := beginOnce(ctx); err != nil {
+			return err
+		}
 	}
 	report, err := manager.Manage(ctx, r, inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: x.checkWaiting})
 	if err != nil {

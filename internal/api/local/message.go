@@ -31,6 +31,7 @@
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
 // A caller that copies to another disk answers each sealed with a receipt.
+// A caller that has sent a plan is told a new one before anything changes, and answers that with keep.
 // A problem may take the place of any reply, and ends the exchange.
 package local
 
@@ -41,6 +42,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/node/orders"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
@@ -57,6 +59,7 @@ const version = 1
 type request struct {
 	Version      int                `json:"version"`
 	Origins      string             `json:"origins,omitempty"` // comes with the first request: see Client.Origins
+	Plan         *plan.Plan         `json:"plan,omitempty"`    // comes with the first request: see Client.Plan
 	Status       bool               `json:"status,omitempty"`
 	Hub          bool               `json:"hub,omitempty"`
 	Congestion   bool               `json:"congestion,omitempty"`
@@ -125,6 +128,7 @@ type reply struct {
 	Volumes      *volumesReply     `json:"volumes,omitempty"`
 	ID           manifest.Hash     `json:"id,omitzero"`
 	Stored       bool              `json:"stored,omitempty"`
+	Plan         *plan.Plan        `json:"plan,omitempty"`
 	GivenUp      *givenUp          `json:"given_up,omitempty"`
 	Publication  *Publication      `json:"publication,omitempty"`
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -25,6 +26,8 @@ type Namer interface {
 	Tags(ctx context.Context, name string, waiting func(reason string)) (Publication, error)
 	// Drain returns once no published release depends on the node. With undo, it lets the node keep releases again.
 	Drain(ctx context.Context, undo bool, waiting func(reason string)) (Publication, error)
+	// Drained reports whether the node is being retired.
+	Drained() bool
 	// Expand returns the identifier that starts with a prefix.
 	Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error)
 }
@@ -108,6 +111,7 @@ func (c Client) Expand(ctx context.Context, prefix, token string, waiting func(r
 func (c Client) await(ctx context.Context, first request, files []Addition, waiting func(reason string),
 	confirm func() error,
 ) (reply, error) {
+	first.Plan = c.Plan
 	call, err := c.start(ctx, first)
 	if err != nil {
 		return reply{}, err
@@ -125,6 +129,9 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 			if err := call.lend(files, append([]int{*r.Borrow}, r.Also...)); err != nil {
 				return reply{}, err
 			}
+		case err == nil && r.Plan != nil && c.Plan != nil:
+			*c.Plan = *r.Plan
+			call.tell(request{Keep: true}, nil)
 		case err == nil && r.Stored && confirm != nil:
 			if err := confirm(); err != nil {
 				return reply{}, err
@@ -171,7 +178,7 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 	name := r.Unpublish
 	switch {
 	case r.Drain != nil:
-		return node.Drain(ctx, r.Drain.Undo, waiting)
+		return drainOnce(ctx, node, r.Drain.Undo, waiting)
 	case r.Tags != "":
 		return node.Tags(ctx, r.Tags, waiting)
 	case r.Publish != nil && r.Publish.Part != (source.Part{}):
@@ -202,4 +209,14 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 		err = x.withAdditions(ctx, r.Publish.addRequest, publish)
 	}
 	return outcome, err
+}
+
+// drainOnce goes on after a restart only if the machine is still as the command left it. Otherwise it might undo a later one.
+func drainOnce(ctx context.Context, node Namer, undo bool, waiting func(string)) (Publication, error) {
+	if resumed := plan.Of(ctx).Begun && node.Drained() != undo; !resumed {
+		if err := beginOnce(ctx); err != nil {
+			return Publication{}, err
+		}
+	}
+	return node.Drain(ctx, undo, waiting)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -218,6 +219,9 @@ func (x *exchange) answer(ctx context.Context) error {
 	closeIfAny(r.file)
 	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil || r.Standing != nil) {
 		err = x.checkWaiting() // A command that was interrupted while the node was paused must not undo a later one.
+	}
+	if r.Plan != nil {
+		ctx = plan.With(ctx, *r.Plan, x.tellPlan)
 	}
 	switch {
 	case err != nil:

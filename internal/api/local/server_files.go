@@ -229,7 +229,12 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 
 // confirmStored asks the caller whether the files that have been stored are to be kept.
 func (x *exchange) confirmStored(ctx context.Context) error {
-	x.tell(reply{Stored: true})
+	return x.confirm(ctx, reply{Stored: true})
+}
+
+// confirm sends a reply, and returns once the caller has answered that the node should go on.
+func (x *exchange) confirm(ctx context.Context, r reply) error {
+	x.tell(r)
 	answer, err := x.next(ctx)
 	closeIfAny(answer.file)
 	if err == nil && !answer.Keep {

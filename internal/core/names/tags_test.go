@@ -64,7 +64,7 @@ func (d *daemon) resolve(tag string, then func(binding)) {
 
 func (d *daemon) unpublish(tag string, then func()) {
 	d.resolve(tag, func(binding) {
-		if ended := d.table.Unpublish(nameOf(tag), tag); len(ended) > 0 {
+		if _, ended := d.table.End(d.table.Publishes(nameOf(tag), tag)); len(ended) > 0 {
 			d.answers[d.Propose(nameOf(tag), registry.Change{Commit: ended}.Encode())] = func([]byte) { then() }
 		} else {
 			then()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -51,6 +52,36 @@ func encode(value any) []byte {
 
 // Encode returns the change as a command for [Table.Decide].
 func (c Change) Encode() []byte { return encode(c) }
+
+// ReadChange undoes Encode.
+func ReadChange(command []byte) (c Change, _ error) {
+	if err := json.Unmarshal(command, &c); err != nil {
+		return c, errcode.New(errcode.Invalid, "a change of names cannot be read: %w", err)
+	}
+	return c, nil
+}
+
+// Subject is the same for changes that must be decided one after the other.
+func (c Change) Subject() string {
+	switch {
+	case c.Bind != nil:
+		return strings.ToLower(c.Bind.Name)
+	case len(c.Commit) > 0:
+		return strings.ToLower(c.Commit[0].Name)
+	case c.Order != nil:
+		return strings.ToLower(c.Order.Target)
+	}
+	return ""
+}
+
+// Commits returns the changes that commit some publishes of one name.
+func Commits(publishes []wire.Binding) (changes []Change) {
+	const most = 16
+	for some := range slices.Chunk(publishes, most) {
+		changes = append(changes, Change{Commit: some})
+	}
+	return changes
+}
 
 // ReadVerdict returns the binding or the error in an answer of [Table.Decide].
 func ReadVerdict(answer []byte) (wire.Binding, error) {

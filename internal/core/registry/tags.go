@@ -148,16 +148,51 @@ func (t *Table) OrderedByClocks(b wire.Binding) bool {
 	return b.Place > 0 && len(earlier) >= b.Place && slices.ContainsFunc(earlier, wire.Binding.Live)
 }
 
-// Unpublish returns what to merge in order to end some tags: each of their publishes that the table has, unpublished.
-func (t *Table) Unpublish(name string, tags ...string) (ended []wire.Binding) {
+// PublishID names one publish.
+type PublishID struct {
+	Key   uint64 `json:"key"`
+	Nonce uint32 `json:"nonce"`
+}
+
+// IDOf returns the name of a publish, or of the one that a proposal would be.
+func IDOf(b wire.Binding) PublishID { return PublishID{Key(b), b.Nonce} }
+
+// Publish returns the record of a publish.
+func (t *Table) Publish(id PublishID) (_ wire.Binding, ok bool) {
+	if i := t.findPublish(id.Key, id.Nonce); i >= 0 {
+		return t.publishes(id.Key)[i], true
+	}
+	return wire.Binding{}, false
+}
+
+// Publishes returns every publish of some tags, also those that have ended.
+func (t *Table) Publishes(name string, tags ...string) (ids []PublishID) {
 	for _, b := range t.Entered(name) {
-		for _, publish := range t.publishes(Key(b)) {
-			if slices.Contains(tags, b.Tag) {
-				ended = append(ended, Unpublished(publish))
-			}
+		if !slices.Contains(tags, b.Tag) {
+			continue
+		}
+		key := Key(b)
+		for _, publish := range t.publishes(key) {
+			ids = append(ids, PublishID{key, publish.Nonce})
 		}
 	}
-	return ended
+	return ids
+}
+
+// End returns the bindings of some publishes, and what to merge in order to end those publishes. It leaves out what the table lacks.
+func (t *Table) End(ids []PublishID) (bindings, tombstones []wire.Binding) {
+	seen := map[uint64]bool{}
+	for _, id := range ids {
+		publish, ok := t.Publish(id)
+		if !ok {
+			continue
+		}
+		if tombstones = append(tombstones, Unpublished(publish)); !seen[id.Key] {
+			b, _ := t.Get(id.Key)
+			bindings, seen[id.Key] = append(bindings, b), true
+		}
+	}
+	return bindings, tombstones
 }
 
 // Unpublished returns a publish as it is after an unpublish.

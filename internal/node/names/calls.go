@@ -185,8 +185,10 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		return s.routeOrders(ctx, *r.Orders, r.Hops)
 	case r.Part != nil:
 		return s.routePart(ctx, *r.Part, r.Hops)
+	case r.Change != nil:
+		return s.serveChange(ctx, *r.Change)
 	case r.Bind != nil:
-		bound, _, err := s.bind(ctx, *r.Bind)
+		bound, _, err := s.bind(ctx, func(string) {}, *r.Bind)
 		if err == nil {
 			reply.Bound = &bound
 		}

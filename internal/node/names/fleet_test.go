@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -57,6 +58,8 @@ type machine struct {
 	mute atomic.Bool
 	// lag is how long a request of its to bind a tag is on the way.
 	lag time.Duration
+	// disk, if set, is where it saves its table.
+	disk vfs.FS
 	// skew is how far ahead its clock is when it decides a change.
 	skew time.Duration
 	// met are the members of every roster that its present run has had.
@@ -136,7 +139,7 @@ func (f *fleet) start(machines ...*machine) {
 		c, table := m.config, NewTable()
 		voter, err := replica.Open(replica.Config{
 			Data: c.Data, Site: c.Site, Rack: c.Rack, Self: c.Self, Spot: c.Spot, BootstrapExpect: c.BootstrapExpect, Log: c.Log,
-			Seeds: func() []wire.Addr { return get(m, &m.config.Seeds)() },
+			Seeds: func() []wire.Addr { return get(m, &m.config.Seeds)() }, FS: m.disk,
 		}, skewedTable{table, m.skew}, m)
 		if err != nil {
 			f.t.Fatal(err)

@@ -16,10 +16,12 @@
 //	copies.go       a keeper's own copies
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
-//	publish.go      publish and unpublish
+//	commit.go       having the voters of this site, or of all, save a change
+//	publish.go      publishing
+//	unpublish.go    ending tags
 //	parts.go        publishing one part of a release
 //	meeting.go      where the parts wait for each other
-//	tags.go         listing tags, and retiring old ones
+//	tags.go         listing tags
 //	recruit.go      getting other nodes to keep a release, for a publish or a drain
 //	drain.go        retiring a node
 //	orders.go       what standing orders need of the table and the links

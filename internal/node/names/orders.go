@@ -2,9 +2,9 @@ package names
 
 import (
 	"context"
-	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -28,8 +28,8 @@ func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (una
 	return d.unanswered, err
 }
 
-// ChangeOrders has the voters commit the records that choose returns from an up-to-date table. It returns the other sites
-// that have yet to hear of them.
+// ChangeOrders has the voters commit the records that choose returns from an up-to-date table, or else those that the
+// command has planned already. It returns the other sites that have yet to save them.
 func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.Order, error),
 ) (unanswered []string, err error) {
 	if _, err := s.catchUp(ctx, waiting); err != nil { // Until then, this node may not know that the site has voters.
@@ -38,23 +38,24 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 	if _, err := s.withMajority(ctx, waiting); err != nil {
 		return nil, err
 	}
-	var orders []registry.Order
-	if s.read(func(t *registry.Table) { orders, err = choose(t) }); err != nil {
-		return nil, err
-	}
-	for _, o := range orders {
-		if err := retry(ctx, waiting, func() error {
-			_, err := s.propose(ctx, o.Target, registry.Change{Order: &o})
-			return err
-		}); err != nil {
+	orders := plan.Of(ctx).Orders
+	if orders == nil {
+		if s.read(func(t *registry.Table) { orders, err = choose(t) }); err != nil {
+			return nil, err
+		}
+		if err := plan.Settle(ctx, func(p *plan.Plan) { p.Orders = orders }); err != nil {
 			return nil, err
 		}
 	}
-	d, err := s.catchUp(ctx, waiting)
+	var changes []registry.Change
+	for _, o := range orders {
+		changes = append(changes, registry.Change{Order: &o})
+	}
+	d, err := s.commitEverywhere(ctx, waiting, changes...)
 	if err != nil {
 		return nil, err
 	}
-	return s.otherSites(d.unanswered), retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
+	return d.unanswered, retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
 }
 
 // CallOrders calls a member of this site, or starts from this node if the call has a reach.
@@ -82,19 +83,7 @@ func (s *Service) routeOrders(ctx context.Context, call wire.OrderCall, hops int
 // addOtherSites puts a call to every other site, and adds their tallies to a reply.
 func (c *coordinator) addOtherSites(ctx context.Context, call wire.OrderCall, reply *wire.NameReply) {
 	call.Reach = wire.ReachSite
-	var asking sync.WaitGroup
-	var adding sync.Mutex
-	for _, p := range c.enlist() {
-		asking.Go(func() {
-			theirs, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
-				return c.calls.call(ctx, to, wire.NameRequest{Orders: &call})
-			})
-			adding.Lock()
-			defer adding.Unlock()
-			if reply.Orders.Tallies = append(reply.Orders.Tallies, theirs.Orders.Tallies...); err != nil {
-				reply.Unanswered = append(reply.Unanswered, p.site)
-			}
-		})
-	}
-	asking.Wait()
+	reply.Unanswered = c.callSites(ctx, c.enlist(), wire.NameRequest{Orders: &call}, func(theirs wire.NameReply) {
+		reply.Orders.Tallies = append(reply.Orders.Tallies, theirs.Orders.Tallies...)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -103,51 +104,6 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: s.otherSites(d.unanswered), Caveat: d.caveat}, nil
 }
 
-// Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once the voters of this site have
-// committed that, and every other site that answers has heard.
-func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Outcome, error) {
-	var tagged []wire.Binding
-	d, err := s.withMajority(ctx, waiting)
-	if err != nil {
-		return Outcome{}, err
-	}
-	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
-	if len(tagged) == 0 {
-		return Outcome{}, d.notFound(errcode.New(errcode.RevisionNotFound,
-			"%s was never published; check the name and the tag", target))
-	}
-	return s.end(ctx, tagged, d.unanswered, waiting)
-}
-
-// end unpublishes the tags of some bindings of one name. Unheard are the sites that did not answer when those were chosen.
-func (s *Service) end(ctx context.Context, tagged []wire.Binding, unheard []string, waiting func(reason string)) (Outcome, error) {
-	var tags []string
-	for _, b := range tagged {
-		tags = append(tags, b.Tag)
-	}
-	for { // Whenever a site answers for the first time, another round ends what that knows besides.
-		var ended []wire.Binding
-		s.read(func(t *registry.Table) { ended = t.Unpublish(tagged[0].Name, tags...) })
-		if err := s.commit(ctx, waiting, ended...); err != nil {
-			return Outcome{}, err
-		}
-		d, err := s.catchUp(ctx, waiting)
-		if err != nil {
-			return Outcome{}, err
-		}
-		unanswered := s.otherSites(d.unanswered)
-		still := slices.DeleteFunc(slices.Clone(unheard), func(site string) bool { return !slices.Contains(unanswered, site) })
-		if len(still) == len(unheard) {
-			s.copies.review(ctx) // The room is free when the command ends.
-			if len(unanswered) >= len(s.cfg.Remotes()) {
-				err = retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
-			}
-			return Outcome{Bindings: tagged, Unanswered: unanswered, Caveat: d.caveat}, err
-		}
-		unheard = still
-	}
-}
-
 // saveElsewhere has a second machine save the table if the site has only one voter, unless it has no other member. The site
 // would recover from the loss of that voter's disk with whatever the rest remember.
 func (s *Service) saveElsewhere(ctx context.Context) error {
@@ -165,11 +121,6 @@ func (s *Service) saveElsewhere(ctx context.Context) error {
 	}
 	return errcode.New(errcode.Unavailable, "only one machine has saved the change, so the loss of its disk would undo it; "+
 		"start another machine of site %s, or run `kettle give-up` if the others are lost for good", s.cfg.Site)
-}
-
-// otherSites leaves this node's own out of a list.
-func (s *Service) otherSites(sites []string) []string {
-	return slices.DeleteFunc(sites, func(site string) bool { return site == s.cfg.Site })
 }
 
 // publication is one call of Publish. Its binding is a proposal until bind has succeeded.
@@ -247,7 +198,7 @@ func (p *publication) confirm(ctx context.Context) (d doubt, err error) {
 		return d, err
 	}
 	if p.referred {
-		if err := p.commit(ctx, p.waiting, p.binding); err != nil {
+		if err := p.commit(ctx, p.waiting, registry.Change{Commit: []wire.Binding{p.binding}}); err != nil {
 			return d, err
 		}
 	}
@@ -259,7 +210,9 @@ func (p *publication) confirm(ctx context.Context) (d doubt, err error) {
 
 // bind has the tag bound. While it waits it renews the copies, so the tag is not bound to files that have been given up.
 func (p *publication) bind(ctx context.Context) error {
-	p.renewProposal()
+	if err := p.identify(ctx); err != nil {
+		return err
+	}
 	return retry(ctx, p.waiting, func() error {
 		if time.Since(p.round) > beatPause {
 			if err := p.secure(ctx); err != nil {
@@ -268,10 +221,10 @@ func (p *publication) bind(ctx context.Context) error {
 		}
 		proposal := p.binding
 		proposal.Secured = p.round.UnixMilli()
-		bound, referred, err := p.Service.bind(ctx, proposal)
+		bound, referred, err := p.Service.bind(ctx, p.waiting, proposal)
 		if err == nil && bound.Sequence == 0 { // The leader's clock may differ from this one.
 			proposal.Secured += bound.Secured - time.Now().UnixMilli()
-			bound, referred, err = p.Service.bind(ctx, proposal)
+			bound, referred, err = p.Service.bind(ctx, p.waiting, proposal)
 		}
 		switch {
 		case err != nil:
@@ -279,24 +232,29 @@ func (p *publication) bind(ctx context.Context) error {
 		case bound.Sequence == 0:
 			return errcode.New(errcode.Unavailable, "the request to bind %s took too long to reach the voters", p.binding)
 		case !bound.Live(): // An earlier attempt was bound, and an unpublish has ended it.
-			p.renewProposal()
-			return errcode.New(errcode.Unavailable, "%s had been unpublished, and is being published again", p.binding)
+			return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", p.binding)
 		}
 		p.binding, p.referred = bound, referred
 		return nil
 	})
 }
 
-// renewProposal makes the proposal a publish that no unpublish has seen.
-func (p *publication) renewProposal() {
+// identify makes the proposal a publish that no unpublish has seen, unless its command has had one already.
+func (p *publication) identify(ctx context.Context) error {
+	if earlier := plan.Of(ctx); earlier.Generation > 0 {
+		p.binding.Nonce, p.binding.Generation = earlier.Nonce, earlier.Generation
+		return nil
+	}
 	p.binding.Nonce = rand.Uint32()
 	p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
+	return plan.Settle(ctx, func(own *plan.Plan) { own.Nonce, own.Generation = p.binding.Nonce, p.binding.Generation })
 }
 
 // bind has a proposal decided by the voters of the first site, in order of name, that answers. Publishers anywhere in the
 // fleet thus meet in one log, which lets only one of them have a tag. It needs this site's voters either way.
 // The result is a [registry.Verdict]'s Bound.
-func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.Binding, referred bool, _ error) {
+func (s *Service) bind(ctx context.Context, waiting func(reason string), proposal wire.Binding,
+) (bound wire.Binding, referred bool, _ error) {
 	d, err := s.refresh(ctx)
 	switch {
 	case slices.Contains(d.unanswered, s.cfg.Site):
@@ -317,6 +275,6 @@ func (s *Service) bind(ctx context.Context, proposal wire.Binding) (bound wire.B
 		s.learn(*reply.Bound)
 		return *reply.Bound, true, nil
 	}
-	bound, err = s.propose(ctx, proposal.Name, registry.Change{Bind: &proposal})
+	bound, err = s.propose(ctx, waiting, registry.Change{Bind: &proposal})
 	return bound, false, err
 }

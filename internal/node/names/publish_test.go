@@ -166,7 +166,7 @@ func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
 			f.t.Fatal("the copy was given up while its tag could still be bound")
 		}
 		bound.Secured = time.Now().UnixMilli()
-		if _, _, err := site[0].bind(f.t.Context(), bound); err != nil {
+		if _, _, err := site[0].bind(f.t.Context(), ignore, bound); err != nil {
 			f.t.Fatal(err)
 		}
 		f.move(0, keeper)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,9 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
-
-// maxCommitted is how many tombstones go into one command.
-const maxCommitted = 16
 
 // Replica keeps this node's table in step with its site's voters, and on the disk. It is a [replica.Service].
 type Replica interface {
@@ -115,30 +110,6 @@ func (s *Service) agree(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	return s.replica.Sync(ctx)
-}
-
-// propose has the site's voters decide a change to a name. After an error that may pass, it may take effect all the same.
-func (s *Service) propose(ctx context.Context, name string, change registry.Change) (wire.Binding, error) {
-	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
-	defer cancel()
-	answer, err := s.replica.Propose(ctx, strings.ToLower(name), change.Encode())
-	if err != nil {
-		return wire.Binding{}, s.errNoMajority()
-	}
-	return registry.ReadVerdict(answer)
-}
-
-// commit returns once a majority of the site's voters has some publishes of one name on its disks.
-func (s *Service) commit(ctx context.Context, waiting func(reason string), publishes ...wire.Binding) error {
-	for some := range slices.Chunk(publishes, maxCommitted) {
-		if err := retry(ctx, waiting, func() error {
-			_, err := s.propose(ctx, some[0].Name, registry.Change{Commit: some})
-			return err
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // WithTrouble adds to a command's reason for waiting what is wrong with the voters, if anything. So the user can mend that

@@ -24,17 +24,3 @@ func (s *Service) Tags(ctx context.Context, name string) (Outcome, error) {
 	slices.Reverse(live)
 	return Outcome{Bindings: live, Conflicts: conflicts, Unanswered: d.unanswered, Caveat: d.caveat}, nil
 }
-
-// Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case.
-func (s *Service) Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Outcome, error) {
-	d, err := s.withMajority(ctx, waiting)
-	if err != nil {
-		return Outcome{}, err
-	}
-	var old []wire.Binding
-	s.read(func(t *registry.Table) { _, old = t.Newest(target.Repo, keep) })
-	if old = slices.DeleteFunc(old, func(b wire.Binding) bool { return b.Tag == target.Revision }); len(old) == 0 {
-		return Outcome{Unanswered: d.unanswered}, nil
-	}
-	return s.end(ctx, old, d.unanswered, waiting)
-}

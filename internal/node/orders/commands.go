@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -42,18 +43,17 @@ type Standing struct {
 	Progress []wire.OrderTally `json:"progress,omitempty"`
 }
 
-// Change gives or ends an order. It returns once this site's voters have saved that, and every other site that answers has heard.
+// Change gives or ends an order. It returns once the voters of every site that it does not name have saved that.
 func (s *Service) Change(ctx context.Context, r Request, waiting func(reason string)) (report Report, err error) {
 	if err := r.Order.Check(); err != nil {
 		return report, err
 	}
-	choose := r.ended
-	if !r.End {
+	choose, changed := r.ended, plan.Of(ctx).Orders
+	if !r.End && changed == nil {
 		if choose, err = s.prepare(ctx, r, waiting); err != nil {
 			return report, err
 		}
 	}
-	var changed []registry.Order
 	report.Unanswered, err = s.fleet.ChangeOrders(ctx, waiting, func(t *registry.Table) (_ []registry.Order, err error) {
 		changed, err = choose(t)
 		return changed, err

@@ -1,0 +1,117 @@
+package names
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// propose has the site's voters decide a change. After an error that may pass, it may take effect all the same.
+//
+// It waits for as long as they have a leader. Another request would be another entry, which slow disks would save no sooner.
+func (s *Service) propose(ctx context.Context, waiting func(reason string), change registry.Change) (wire.Binding, error) {
+	var answer []byte
+	var err error
+	var asking sync.WaitGroup
+	ctx, end := context.WithCancel(ctx)
+	asking.Go(func() {
+		defer end()
+		answer, err = s.replica.Propose(ctx, change.Subject(), change.Encode())
+	})
+	for pause(ctx, siteTimeout, nil) && s.replica.Status().Leader.IsValid() {
+		waiting("most voters of site " + s.cfg.Site + " have yet to save the change; their disks may be slow or full")
+	}
+	end()
+	if asking.Wait(); err != nil {
+		return wire.Binding{}, s.errNoMajority()
+	}
+	return registry.ReadVerdict(answer)
+}
+
+// commit returns once most of the site's voters have some changes on their disks. The changes must need no decision.
+func (s *Service) commit(ctx context.Context, waiting func(reason string), changes ...registry.Change) error {
+	for _, change := range changes {
+		if err := retry(ctx, waiting, func() error {
+			_, err := s.propose(ctx, waiting, change)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitEverywhere is commit, and then asks the same of every other site. One counts as having answered only once its voters
+// have saved all the changes, since a table in memory would not outlast a power cut.
+func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason string), changes ...registry.Change) (doubt, error) {
+	if err := s.commit(ctx, waiting, changes...); err != nil {
+		return doubt{}, err
+	}
+	d, err := s.catchUp(ctx, waiting)
+	d.unanswered = s.otherSites(d.unanswered)
+	for i := 0; err == nil && i < len(changes); i++ {
+		relay := wire.NameChange{Command: changes[i].Encode(), Relay: true, Except: d.unanswered}
+		reply, err := s.askCoordinator(ctx, wire.NameRequest{Change: &relay})
+		for site := range s.cfg.Remotes() {
+			if err != nil {
+				reply.Unanswered = append(reply.Unanswered, site)
+			}
+		}
+		d.unanswered = union(d.unanswered, reply.Unanswered)
+	}
+	return d, err
+}
+
+// serveChange answers a [wire.NameChange].
+func (s *Service) serveChange(ctx context.Context, request wire.NameChange) (reply wire.NameReply, _ error) {
+	change, err := registry.ReadChange(request.Command)
+	switch _, own, _ := s.findCoordinator(); {
+	case err != nil:
+	case !request.Relay:
+		err = s.commit(ctx, func(string) {}, change)
+	case own == nil:
+		err = errNoCoordinator
+	default:
+		reply.Unanswered = own.relay(ctx, request)
+	}
+	return reply, err
+}
+
+// relay has the other sites commit a change, and returns those that have not.
+func (c *coordinator) relay(ctx context.Context, request wire.NameChange) (unanswered []string) {
+	sites := slices.DeleteFunc(c.enlist(), func(p *poller) bool { return slices.Contains(request.Except, p.site) })
+	return c.callSites(ctx, sites, wire.NameRequest{Change: &wire.NameChange{Command: request.Command}}, func(wire.NameReply) {})
+}
+
+// callSites puts a request to some sites at once, and returns those that fail. The calls of answered do not overlap.
+func (c *coordinator) callSites(ctx context.Context, sites []*poller, request wire.NameRequest, answered func(wire.NameReply),
+) (failed []string) {
+	var asking sync.WaitGroup
+	var adding sync.Mutex
+	for _, p := range sites {
+		asking.Go(func() {
+			reply, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
+				return c.calls.call(ctx, to, request)
+			})
+			adding.Lock()
+			defer adding.Unlock()
+			if answered(reply); err != nil {
+				failed = append(failed, p.site)
+			}
+		})
+	}
+	asking.Wait()
+	return failed
+}
+
+// otherSites leaves this node's own out of a list.
+func (s *Service) otherSites(sites []string) []string {
+	return slices.DeleteFunc(sites, func(site string) bool { return site == s.cfg.Site })
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
