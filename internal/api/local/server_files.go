@@ -217,7 +217,12 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 	if err != nil {
 		return err
 	}
-	by := inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: func() error { return x.confirmStored(ctx) }}
+	by := inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: func() error {
+		if err := x.confirmStored(ctx); err != nil {
+			return err
+		}
+		return beginOnce(ctx) // It may have been added and removed already.
+	}}
 	return x.withAdditions(ctx, r, func(files []Addition) error {
 		id, err := x.node.Add(ctx, files, r.Folder, by)
 		if err != nil {

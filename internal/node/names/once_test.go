@@ -77,7 +77,7 @@ func TestAPublishThatIsSentAgainUndoesNoUnpublish(t *testing.T) {
 }
 
 func TestAChangeOfOrdersThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
-	order := registry.Order{StandingOrder: wire.StandingOrder{Target: "org/model@main", Newest: 1}}
+	order := registry.Order{StandingOrder: wire.StandingOrder{Target: "org/model@main", Newest: 1, Interval: time.Minute}}
 	give := func(t *registry.Table) ([]registry.Order, error) {
 		given, err := t.Give(order, time.Now())
 		return []registry.Order{given}, err
@@ -114,8 +114,8 @@ type moodyFile struct {
 	disk *moodyDisk
 }
 
-func (d *moodyDisk) Open(path string, mode vfs.Mode) (vfs.File, error) {
-	file, err := d.OS.Open(path, mode)
+func (d *moodyDisk) Open(path string, access vfs.Access) (vfs.File, error) {
+	file, err := d.OS.Open(path, access)
 	return moodyFile{file, d}, err
 }
 
@@ -163,4 +163,37 @@ func TestAnUnpublishNamesASiteThatHasNotSavedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUnpublishSparesAPublishThatCameAfterItWhenASiteAnswersLate(t *testing.T) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		setClosed := func(closed bool) {
+			for _, m := range there {
+				for _, caller := range here {
+					f.mu.Lock()
+					if caller.forwarded == nil {
+						caller.forwarded = map[wire.Addr]*machine{}
+					}
+					if delete(caller.forwarded, m.config.Self); closed {
+						caller.forwarded[m.config.Self] = &machine{fleet: f}
+					}
+					f.mu.Unlock()
+				}
+			}
+		}
+		setClosed(true)
+		s, later := here[0].Service, here[0].tagged("v1")[0]
+		later.Nonce++
+		s.calls.close()
+		set(here[0], &here[0].beforeSend, func() {
+			if !s.Published(release.ID) {
+				setClosed(false)
+				s.learn(later)
+			}
+		})
+		if err := f.unpublish(here[0]); err != nil {
+			f.t.Fatal(err)
+		}
+		f.wantLatest(here[1], "v1")
+	})
 }
