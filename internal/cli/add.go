@@ -54,6 +54,7 @@ able to read.
 	cmd.Flags().BoolVar(&opts.private, "private", false, "serve only pulls that the origin allows, and none by identifier")
 	cmd.Flags().StringVar(&opts.repo, "repo", "", "the private or gated repository, as `ORG/NAME[@REV]`, that the files are from; implies --private")
 	cmd.Flags().DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
+	refuseEmpty(cmd.Flags(), "url", "repo")
 	config.AddClientFlags(cmd.Flags())
 	return cmd
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +23,8 @@ import (
 const nameHelp = `
 
 A NAME is a repository or URL, which means every version of it on this machine;
-ORG/NAME@REV; or the first seven or more digits of a version or an identifier.`
+ORG/NAME@REV; or the first seven or more digits of a version or an identifier,
+if only one starts with them. An addition goes by its identifier alone.`
 
 const operatorHelp = "\nOnly root and the daemon's own user may run this."
 
@@ -98,6 +98,9 @@ func newManageCommand(action inventory.Action, arguments, short, more string) (*
 		addFleetFlags(cmd, opts)
 	}
 	config.AddClientFlags(cmd.Flags())
+	if opts.request.Changes() {
+		refuseEmpty(cmd.Flags(), "data")
+	}
 	return cmd, opts
 }
 
@@ -110,10 +113,6 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	}
 	if opts.all || opts.selection.Any() {
 		return runManageFleet(cmd, opts)
-	}
-	// An empty variable in a script must not turn a command for other machines into one for this machine.
-	if slices.ContainsFunc([]string{"site", "label", "host"}, cmd.Flags().Changed) {
-		return errcode.New(errcode.Invalid, "--site, --label and --host cannot be empty")
 	}
 	settings, err := clientSettings(cmd, clientFlags(cmd))
 	if err != nil {

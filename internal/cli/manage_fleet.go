@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
@@ -44,6 +45,9 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 	if opts.all && opts.selection.Any() {
 		return errcode.New(errcode.Invalid, "choose the machines with --site, --label and --host, or else with --all")
 	}
+	if err := completeAcrossFleet(cmd, &opts); err != nil {
+		return err
+	}
 	report, err := askFleet(cmd, fleet.Request{Selection: opts.selection, Manage: &opts.request, Patience: opts.patience})
 	if err != nil {
 		return err
@@ -62,6 +66,30 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 			"%s  %s was not asked, since it has left its site. If it comes back, run this again.\n", m.Site, machineName(m))))
 	}
 	return cmp.Or(fleetVerdict(opts.request, report), err)
+}
+
+// completeAcrossFleet writes out the starts of versions in a request that changes stores. No machine can tell by itself that such a
+// start means another release on the next one.
+func completeAcrossFleet(cmd *cobra.Command, opts *manageOptions) error {
+	names := opts.request.Names
+	if !opts.request.Changes() || !slices.ContainsFunc(names, func(name string) bool { return source.IsShortID(strings.ToLower(name)) }) {
+		return nil
+	}
+	list := inventory.Request{Action: inventory.List, Names: names}
+	report, err := askFleet(cmd, fleet.Request{Selection: opts.selection, Manage: &list, Patience: opts.patience})
+	var versions []string
+	for _, r := range mergeReleases(answering(report.Machines)) {
+		versions = append(versions, r.Version)
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		names[i], err = inventory.Complete(names[i], versions)
+	}
+	return err
+}
+
+// answering returns the machines that have reported on their stores.
+func answering(machines []fleet.Machine) []fleet.Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m fleet.Machine) bool { return m.Store == nil })
 }
 
 // shortfall says why a machine has not done all that it was asked, or nothing.
@@ -113,7 +141,7 @@ func fleetVerdict(request inventory.Request, report fleet.Report) error {
 
 func describeFleetReport(request inventory.Request, machines []fleet.Machine) string {
 	var b strings.Builder
-	answered := slices.DeleteFunc(slices.Clone(machines), func(m fleet.Machine) bool { return m.Store == nil })
+	answered := answering(machines)
 	switch request.Action {
 	case inventory.List:
 		describeFleetReleases(&b, answered, len(request.Names) > 0)

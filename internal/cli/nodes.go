@@ -31,6 +31,7 @@ func addSelectionFlags(f *pflag.FlagSet, s *fleet.Selection) {
 		"only machines that meet `TERM`: KEY=VALUE, KEY=A|B, KEY!=VALUE, KEY or !KEY; repeatable")
 	f.StringSliceVar((*[]string)(&s.Hosts), "host", nil,
 		"only the machine of this `NAME` or address, or those that match a pattern such as 'gpu-1*'; repeatable")
+	refuseEmpty(f, "site", "label", "host")
 }
 
 func newNodesCommand() *cobra.Command {

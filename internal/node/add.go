@@ -73,7 +73,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 	if private < 0 {
 		offer = func() error { return addition.Save(in.listing, in.ids) }
 	}
-	if err := n.collector.KeepAddition(ctx, in.listing, by, offer); err != nil {
+	if err := n.collector.KeepAddition(ctx, in.listing, in.id, by, offer); err != nil {
 		return manifest.Hash{}, err
 	}
 	return in.id, n.announceAddition(ctx)

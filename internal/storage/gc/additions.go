@@ -155,9 +155,9 @@ func roomOfUsers(entries []kept.Entry, underWay map[*storage.Need]bool) (room ev
 	return room
 }
 
-// KeepAddition keeps some files that have just been imported, until `kettle rm`. Unless it is nil, offer is called first
-// to put their listing in the catalog. Without it they are private.
-func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, by inventory.Caller, offer func() error) error {
+// KeepAddition keeps some files that have just been imported, until `kettle rm` of the identifier that their user is given.
+// Unless it is nil, offer is called first to put their listing in the catalog. Without it they are private.
+func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, given manifest.Hash, by inventory.Caller, offer func() error) error {
 	// The title is to be that of the catalog's listing, which is in order.
 	l.Files = manifest.InOrder(l.Files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	id, err := l.ReleaseID()
@@ -166,6 +166,9 @@ func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, by inven
 	}
 	e := kept.Entry{
 		Reason: inventory.Added, UID: by.UID, ByUser: !by.Operator, Release: inventory.NewRelease(l, nil, id), Files: source.Keys(l.Files),
+	}
+	if e.Release.MayBeFile() {
+		e.ID = given
 	}
 	return g.onDuty(ctx, func() error { // No `kettle rm` may forget the listing between the two steps.
 		if err := g.checkAlias(e); err != nil {

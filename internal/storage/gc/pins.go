@@ -32,7 +32,7 @@ func releaseOf(e kept.Entry) inventory.Release {
 	r := e.Release
 	r.Pinned = e.Reason == inventory.Pinned
 	if e.Reason == inventory.Added {
-		r.Adders = []int{e.UID}
+		r.Additions = []inventory.Addition{e.Addition()}
 	}
 	return r
 }
@@ -57,7 +57,7 @@ func (c *chore) pin(ctx context.Context) (lacks error) {
 	var pins []kept.Entry
 	var files []source.Key
 	for _, r := range c.chosen {
-		if r.Name != inventory.LostPins {
+		if !r.Lost() {
 			pins = append(pins, c.newPin(r))
 			files = append(files, pins[len(pins)-1].Files...)
 		}
@@ -126,7 +126,7 @@ func (c *chore) unpin() error {
 
 // lacking names what a pin needs and the node does not have.
 func (c *chore) lacking(p kept.Entry) string {
-	listedElsewhere := func(r inventory.Release) bool { return r.Same(p.Release) && (r.Published || len(r.Adders) > 0) }
+	listedElsewhere := func(r inventory.Release) bool { return r.Same(p.Release) && (r.Published || len(r.Additions) > 0) }
 	if len(p.Listings) == 0 && !slices.ContainsFunc(c.chosen, listedElsewhere) {
 		return "the list of files"
 	}

@@ -68,11 +68,18 @@ func (c *chore) checkRemovable() error {
 
 // endAdditions comes before the removal of any file, so that a crash leaves cache, and never an addition with holes.
 func (c *chore) endAdditions() error {
-	caller := c.snapshot.Caller
+	var named []inventory.Release
+	for _, name := range c.request.Names {
+		more, err := c.snapshot.AdditionsNamed(c.chosen, name)
+		if err != nil {
+			return err
+		}
+		named = append(named, more...)
+	}
 	var rest []kept.Entry
 	for _, e := range c.entries {
-		ends := e.Reason == inventory.Added && (caller.Operator || e.UID == caller.UID)
-		if !ends || !slices.ContainsFunc(c.chosen, e.Release.Same) {
+		ends := func(r inventory.Release) bool { return r.Same(e.Release) && slices.Contains(r.Additions, e.Addition()) }
+		if e.Reason != inventory.Added || !slices.ContainsFunc(named, ends) {
 			rest = append(rest, e)
 		} else if c.request.DryRun {
 			continue

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -18,8 +19,21 @@ const (
 	privateName  = "(private)"
 )
 
-// LostPins is the name of the pin that stands for pins and additions whose records were damaged.
-const LostPins = "lost-pins"
+// The names of what Kettle keeps because it cannot tell which releases the files belong to.
+const (
+	// LostPins is the pin that stands for pins and additions whose records were damaged.
+	LostPins = "lost-pins"
+	// PrivateAdditions is the addition that stands for the private ones of a data folder that had no records of them.
+	PrivateAdditions = "private-additions"
+)
+
+// Addition is one user's addition of a release.
+type Addition struct {
+	UID int
+	// ID is the identifier that `kettle add` printed. A file and a folder of only that file are one release with two identifiers,
+	// and it is zero if the record does not say which was added.
+	ID manifest.Hash
+}
 
 // Release is a named set of files.
 type Release struct {
@@ -31,11 +45,11 @@ type Release struct {
 	Repeats bool `json:"repeats,omitempty"`
 	// Twins are further keys under which its files are stored, and that no release lists.
 	Twins []source.Key `json:"twins,omitempty"`
-	// Pinned, Published, Ordered and Adders are as in Summary.
-	Pinned    bool  `json:"-"`
-	Published bool  `json:"-"`
-	Ordered   bool  `json:"-"`
-	Adders    []int `json:"-"`
+	// Pinned, Published and Ordered are as in Summary.
+	Pinned    bool       `json:"-"`
+	Published bool       `json:"-"`
+	Ordered   bool       `json:"-"`
+	Additions []Addition `json:"-"`
 	// Promised is set once the node's copy of a published release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
 	// Parts are the identifiers of the choices of its files that were pulled alone.
@@ -48,7 +62,7 @@ type Release struct {
 }
 
 // Kept reports whether a release is kept for as long as nobody says otherwise. A hold ends by itself.
-func (r Release) Kept() bool { return r.Pinned || r.Published || r.Ordered || len(r.Adders) > 0 }
+func (r Release) Kept() bool { return r.Pinned || r.Published || r.Ordered || len(r.Additions) > 0 }
 
 // Wanted returns the files that were asked for, or else all.
 func (r Release) Wanted() []source.Key {
@@ -77,8 +91,21 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 	return r
 }
 
-// isOneFile reports whether a release goes by the identifier of its file too.
-func (r Release) isOneFile() bool { return len(r.Paths) == 1 && !r.Repeats }
+// anonymous reports whether a release has only an identifier. Its Name is then for show.
+func (r Release) anonymous() bool { return r.Version == r.ID.String() }
+
+// MayBeFile reports whether a release has one file, and may go by the identifier of that.
+func (r Release) MayBeFile() bool {
+	return len(r.Paths) == 1 && !r.Repeats && (!r.anonymous() || !strings.Contains(r.Name, "/"))
+}
+
+// Lost reports whether a title is that of [LostPins]. All that users name has a version.
+func (t Title) Lost() bool { return t.Name == LostPins && t.Version == "" }
+
+// isPrivateAdditions tells [PrivateAdditions] from the addition of a file of that name.
+func (r Release) isPrivateAdditions() bool {
+	return r.Name == PrivateAdditions && !slices.Contains(slices.Collect(maps.Values(r.Paths)), r.Name)
+}
 
 // Same reports whether two values are of one release.
 func (r Release) Same(other Release) bool { return r.Name == other.Name && r.Version == other.Version }
@@ -135,7 +162,7 @@ func (s *Snapshot) Add(r Release) {
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
 	known.Ordered = known.Ordered || r.Ordered
 	known.Parts, known.Asked = append(known.Parts, r.Parts...), append(known.Asked, r.Asked...)
-	known.Adders, known.Repeats = append(known.Adders, r.Adders...), known.Repeats || r.Repeats
+	known.Additions, known.Repeats = append(known.Additions, r.Additions...), known.Repeats || r.Repeats
 	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.
 		other := r.ID
 		if len(r.Paths) > len(known.Paths) {
@@ -173,7 +200,7 @@ func (s *Snapshot) FindRemnants() {
 	var complete []Release
 	for i, r := range s.Releases {
 		missing := func(key source.Key) bool { return key.Size > 0 && !s.Files[key].Sealed }
-		if s.Releases[i].complete = !slices.ContainsFunc(r.Wanted(), missing); s.Releases[i].complete && r.Name != LostPins {
+		if s.Releases[i].complete = !slices.ContainsFunc(r.Wanted(), missing); s.Releases[i].complete && !r.Lost() {
 			complete = append(complete, r)
 		}
 	}
@@ -251,29 +278,24 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 	if len(names) == 0 {
 		return slices.DeleteFunc(append(visible, hidden, s.unlisted()), func(r Release) bool { return len(r.Paths) == 0 }), nil
 	}
-	chosen := make([]bool, len(visible))
+	var chosen []Release
 	for _, name := range names {
-		matches := s.matcher(visible, name)
-		if !slices.ContainsFunc(visible, matches) {
-			return nil, errcode.New(errcode.FileNotFound, "this node has nothing of %s; `kettle ls` shows what it has", name)
+		more, err := s.choose(visible, name)
+		if err != nil {
+			return nil, err
 		}
-		for i, r := range visible {
-			chosen[i] = chosen[i] || matches(r)
-		}
+		chosen = append(chosen, more...)
 	}
-	var selected []Release
-	for i, r := range visible {
-		if chosen[i] {
-			selected = append(selected, r)
-		}
-	}
-	return selected, nil
+	return where(visible, func(r Release) bool { return slices.ContainsFunc(chosen, r.Same) }), nil
 }
 
 // SelectAdditions is Select among the caller's own additions.
 func (s *Snapshot) SelectAdditions(names []string) ([]Release, error) {
 	own := *s
-	own.Releases = slices.DeleteFunc(slices.Clone(s.Releases), func(r Release) bool { return !s.addedByCaller(r) })
+	own.Releases = where(s.Releases, s.addedByCaller)
+	for i, r := range own.Releases {
+		own.Releases[i].Additions = where(r.Additions, s.isCallers)
+	}
 	chosen, err := own.Select(names, false)
 	if errcode.Is(err, errcode.FileNotFound) {
 		err = errcode.New(errcode.Denied, "you may remove only what you have added on this machine, which `kettle ls` marks; "+
@@ -282,7 +304,11 @@ func (s *Snapshot) SelectAdditions(names []string) ([]Release, error) {
 	return chosen, err
 }
 
-func (s *Snapshot) addedByCaller(r Release) bool { return slices.Contains(r.Adders, s.Caller.UID) }
+func (s *Snapshot) addedByCaller(r Release) bool {
+	return slices.ContainsFunc(r.Additions, s.isCallers)
+}
+
+func (s *Snapshot) isCallers(a Addition) bool { return a.UID == s.Caller.UID }
 
 func (s *Snapshot) unlisted() Release {
 	r, listed := Release{Title: Title{Name: unlistedName}, Paths: map[source.Key]string{}}, Keys(s.Releases)
@@ -313,27 +339,46 @@ func Keys(releases []Release) map[source.Key]bool {
 	return keys
 }
 
-// Summarise describes releases, the most recently used first.
+// Summarise describes releases, the most recently used first. One that was added under two identifiers is shown under each.
 func (s *Snapshot) Summarise(releases []Release) []Summary {
-	summaries := make([]Summary, len(releases))
-	for i, r := range releases {
-		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published, Ordered: r.Ordered, Adders: r.Adders}
-		for key := range r.Paths {
-			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
-			if f, ok := s.Files[key]; ok {
-				summaries[i].add(f)
-				if r.isOneFile() && r.Version == r.ID.String() && !f.ID.IsZero() {
-					summaries[i].Version = f.ID.String() // as `kettle add` printed it
-				}
+	summaries := make([]Summary, 0, len(releases))
+	for _, r := range releases {
+		summary, adders := s.summarise(r), map[string][]int{}
+		for _, a := range r.Additions {
+			version := summary.Version
+			if !a.ID.IsZero() {
+				version = a.ID.String()
 			}
+			adders[version] = append(adders[version], a.UID)
 		}
-		for _, key := range r.Twins {
-			summaries[i].Frees += s.Files[key].Frees
+		if len(adders) == 0 {
+			summaries = append(summaries, summary)
 		}
-		s.describeUse(r, &summaries[i])
+		for _, version := range slices.Sorted(maps.Keys(adders)) {
+			summary.Version, summary.Adders = version, slices.Compact(slices.Sorted(slices.Values(adders[version])))
+			summaries = append(summaries, summary)
+		}
 	}
 	slices.SortStableFunc(summaries, func(a, b Summary) int { return b.Used.Compare(a.Used) })
 	return summaries
+}
+
+func (s *Snapshot) summarise(r Release) Summary {
+	summary := Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published, Ordered: r.Ordered}
+	for key := range r.Paths {
+		summary.Listed = summary.Listed.Plus(key.Size)
+		if f, ok := s.Files[key]; ok {
+			summary.add(f)
+			if r.MayBeFile() && r.anonymous() && !f.ID.IsZero() {
+				summary.Version = f.ID.String() // as `kettle add` prints it
+			}
+		}
+	}
+	for _, key := range r.Twins {
+		summary.Frees += s.Files[key].Frees
+	}
+	s.describeUse(r, &summary)
+	return summary
 }
 
 func (s *Summary) add(f File) {

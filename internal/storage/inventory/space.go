@@ -135,7 +135,7 @@ func (s *Snapshot) describeUse(r Release, summary *Summary) {
 	held := map[source.Key]bool{}
 	for _, h := range s.Holds {
 		hidden := h.Release.Private && !s.heldByCaller(h.Release)
-		if h.Release.Same(r) || hidden && r.Name == privateName {
+		if h.Release.Same(r) || hidden && r.Name == privateName && r.Version == "" {
 			summary.Holds = append(summary.Holds, h.Hold)
 		}
 		for key := range h.Release.Paths {

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -34,15 +35,29 @@ type Entry struct {
 	UID     int               `json:"uid,omitempty"`
 	ByUser  bool              `json:"by_user,omitempty"`
 	Release inventory.Release `json:"release"`
+	// ID is the identifier that `kettle add` printed, for a release that has two.
+	ID manifest.Hash `json:"id,omitzero"`
 	// Files are exactly those that are kept. The release may list others.
 	Files []source.Key `json:"files"`
 	// Listings are those by which the release is pulled. The catalog may lose its own.
 	Listings []catalog.Copy `json:"listings,omitempty"`
 }
 
-// name is that of the entry's record. A later entry for the same reason, user and release replaces the earlier.
+// Addition describes an entry that is an addition's.
+func (e Entry) Addition() inventory.Addition {
+	if e.Release.MayBeFile() {
+		return inventory.Addition{UID: e.UID, ID: e.ID}
+	}
+	return inventory.Addition{UID: e.UID, ID: e.Release.ID}
+}
+
+// name is that of the entry's record. A later entry for the same reason, user, release and identifier replaces the earlier.
 func (e Entry) name() string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", e.UID, e.Release.Name, e.Release.Version))
+	identity := fmt.Appendf(nil, "%d %q %q", e.UID, e.Release.Name, e.Release.Version)
+	if !e.ID.IsZero() {
+		identity = append(identity, e.ID[:]...)
+	}
+	sum := sha256.Sum256(identity)
 	return fmt.Sprintf("%s-%x", e.Reason, sum[:16])
 }
 
@@ -50,7 +65,7 @@ func (e Entry) name() string {
 func (e Entry) Replaces(other Entry) bool { return e.name() == other.name() }
 
 // Lost reports whether an entry stands for those whose records were damaged.
-func (e Entry) Lost() bool { return e.Release.Name == inventory.LostPins }
+func (e Entry) Lost() bool { return e.Release.Lost() }
 
 // StandIn returns the entry that stands for lost ones. It has every stored file, so that none is evicted before the
 // operator has pinned or added again all that should stay.

@@ -51,3 +51,25 @@ func TestANameIsReadAsAPullReadsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdditionOfUnknownIdentifierEndsOnlyIfNothingElseCanBeMeant(t *testing.T) {
+	key, file := source.Key{Kind: source.SHA256, Digest: manifest.Hash{1}, Size: 1}, manifest.Hash{0xf1}
+	s := Snapshot{Files: map[source.Key]File{key: {File: evict.File{Key: key, ID: file}, Sealed: true}}}
+	for _, step := range []struct {
+		path    string
+		printed manifest.Hash
+		want    string // empty for a refusal
+	}{{"a", manifest.Hash{}, "a"}, {"b", manifest.Hash{}, ""}, {"c", file, "c"}} {
+		r := NewRelease(source.Listing{Files: []source.Entry{{Path: step.path, Key: key}}}, nil, manifest.Hash{step.path[0]})
+		r.Additions = []Addition{{ID: step.printed}}
+		s.Add(r)
+		named, err := s.AdditionsNamed(s.Releases, file.String())
+		var got strings.Builder
+		for _, r := range named {
+			got.WriteString(r.Name)
+		}
+		if got.String() != step.want || (err != nil) != (step.want == "") {
+			t.Errorf("once %s is added, the file's identifier ends %q: %v", step.path, got.String(), err)
+		}
+	}
+}
