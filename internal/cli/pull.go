@@ -99,7 +99,7 @@ from HF_TOKEN or from "hf auth login".
 	f.BoolVar(&opts.request.Prune, "prune", false, "remove the unmodified files that earlier revisions left")
 	// Finds decay in files that look unchanged. Off because comparing 2 GiB took 465 ms in place of 26 ms, from the page cache.
 	// Use it for old copies, or on a doubtful disk. See journal/leaving-files-alone.md.
-	f.BoolVar(&opts.request.Force, "force-download", false, "check every byte of the files that are there already")
+	f.BoolVar(&opts.request.Force, "force-download", false, "get every file from the node, even one that is there already")
 	// For seeing what a pull would cost; off because it delivers nothing. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&dryRun, "dry-run", false, "only list the files, and say which are there already")
 	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.

@@ -131,7 +131,7 @@ func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, s
 	}
 	src := c.source(e, c.private)
 	src.Root, src.ID, src.Distrust = c.placed[e.Path].Root, c.placed[e.Path].ID, false
-	if stamp, ok := dir.readStamp(src, name, file, info); !ok || !stamp.proof || stamp.id != src.ID {
+	if stamp, ok := dir.readStamp(src, name, info); !ok || stamp.id != src.ID || !vfs.TimesShowWrites(file) {
 		if right, err := src.isIn(ctx, file, info); err != nil {
 			return err
 		} else if !right {

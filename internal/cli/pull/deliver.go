@@ -67,7 +67,7 @@ type Source struct {
 	// Key, Root and ID name the content in its stamp.
 	Key      source.Key
 	Root, ID manifest.Hash
-	// Distrust has a file that is already there compared, whatever its stamp says.
+	// Distrust has a file that is already there held to the node's hashes, and not to those of its stamp.
 	Distrust bool
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
@@ -319,9 +319,6 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	if stamp, ok := f.readStamp(src, name, file, before); ok && stamp.proof && stamp.root == src.Root {
-		return true
-	}
 	settled := time.Since(before.ModTime()) >= clockTick
 	// The sync comes first, because a page that is already dirty can be written through a mapping unseen.
 	if before.Size() != src.Size || !f.mayKeepCopy(src, file, before) || file.Sync() != nil {

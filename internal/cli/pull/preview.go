@@ -21,7 +21,7 @@ type Preview struct {
 type PreviewFile struct {
 	Path string `json:"path"`
 	Size int64  `json:"size"`
-	// Present is set if the destination is known to have the file. A large one without a stamp is not read to find out.
+	// Present is set if the destination seems to have the file. A large one is judged by its stamp, and is not read.
 	Present bool `json:"present"`
 	// Unsized is set if the server states no size, so that only a download would show it.
 	Unsized bool `json:"unsized,omitempty"`
@@ -48,9 +48,11 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 		preview.Commit = remote.Listing.Commit
 	}
 	for _, e := range files {
-		_, _, present := findStamped(ctx, p.source(e, remote.Listing.Private), d.contentDir(), d.contentPath(e))
+		var present bool
 		if e.Key.Size < minStamped {
 			present = hasFile(ctx, d.contentDir(), d.contentPath(e), e.Key)
+		} else if file, _ := openStamped(p.source(e, remote.Listing.Private), d.contentDir(), d.contentPath(e)); file != nil {
+			present = file.Close() == nil
 		}
 		unsized := e.Key.Kind == source.URL && e.ETag == "" && e.Key.Size == 0
 		preview.Files = append(preview.Files, PreviewFile{e.Path, e.Key.Size, present, unsized})

@@ -58,7 +58,7 @@ type Request struct {
 	Cache string
 	// Hold, if set, has the node keep the files in a read-only folder of its own. Nothing is delivered.
 	Hold *hold.Terms
-	// Force compares the files that are already there byte by byte, even if they seem unchanged.
+	// Force asks the node for every file, even for those that are already there and match their stamps.
 	Force bool
 	// Copy gives every file an inode of its own, weights included.
 	Copy bool

@@ -17,15 +17,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// This file lets a pull know, without reading it, that a large file is still as an earlier pull left it.
+// This file lets a pull check a large file that an earlier pull has left, without asking the node for it.
 //
-// A stamp says that a file had certain content while it had a certain inode, size, modification time and change
-// time. No program can put a change time back. A stamp that is missing or does not match only costs a comparison of
-// the bytes.
-//
-// A stamp is kept only where no other user can write it, and is proof only on a filesystem whose times show every
-// write, and until the machine restarts: a power cut can keep a write and lose its times. Otherwise it just says that
-// the file is worth hashing before the node is asked for it.
+// A stamp says that a file had certain hashes while it had a certain inode, size, modification time and change time. It is
+// kept only where no other user can write it. It never stands for the bytes, since decay moves no time: every pull reads
+// each of its files from the disk. After that, the stamp shows the pull whether the file has been written to.
 
 const (
 	// minStamped is the size below which reading a file costs too little to be worth a stamp.
@@ -35,7 +31,6 @@ const (
 	clockTick = 2 * time.Second
 	// fingerprintSize is short because ext4 has 4 KiB for all of a folder's attributes.
 	fingerprintSize = 12
-	epochSize       = 6
 )
 
 // stampName includes the user, since a file that is right for one may have the wrong owner or mode for another.
@@ -67,8 +62,6 @@ func (f parent) stamp(src Source, name string, info fs.FileInfo) {
 	if src.Key.Kind != source.SHA256 { // Otherwise the identifier follows from the key and the root.
 		value = append(value, src.ID[:]...)
 	}
-	epoch, _ := epochOf(f.file)
-	value = append(value, epoch...)
 	for _, store := range f.stampStores() {
 		if store.put(stampName(name), value) == nil {
 			return
@@ -84,25 +77,11 @@ func (f parent) stampNew(src Source, name string, placed fs.FileInfo) {
 	}
 }
 
-// epochOf returns what stands for the time in which a file's filesystem has lost no timestamp, and whether that is known.
-func epochOf(file *os.File) ([]byte, bool) {
-	epoch, known := timesEpoch(file)
-	sum := sha256.Sum256([]byte(epoch))
-	return sum[:epochSize], known
-}
-
-// timesEpoch is replaced by tests, which cannot restart the machine.
-var timesEpoch = vfs.TimesEpoch
-
 // stamped is what a stamp says of a file.
-type stamped struct {
-	root, id manifest.Hash
-	// proof is set if the file cannot have been written to since. Otherwise it must be hashed.
-	proof bool
-}
+type stamped struct{ root, id manifest.Hash }
 
-// readStamp returns the stamp of an open file, if the file looks unchanged and is what src asks for.
-func (f parent) readStamp(src Source, name string, file *os.File, info fs.FileInfo) (s stamped, ok bool) {
+// readStamp returns the stamp of a file, if the file looks unchanged and is what src asks for.
+func (f parent) readStamp(src Source, name string, info fs.FileInfo) (s stamped, ok bool) {
 	// An earlier build let deliveries share an inode. Only the node knows whose a third link is.
 	if src.Size < minStamped || src.Distrust || info.Sys().(*syscall.Stat_t).Nlink > 2 {
 		return s, false
@@ -115,10 +94,8 @@ func (f parent) readStamp(src Source, name string, file *os.File, info fs.FileIn
 		s.root, rest = manifest.Hash(rest), rest[len(s.root):]
 		s.id = manifest.FileID(src.Size, src.Key.Digest, s.root)
 		if len(rest) >= len(s.id) {
-			s.id, rest = manifest.Hash(rest), rest[len(s.id):]
+			s.id = manifest.Hash(rest)
 		}
-		epoch, known := epochOf(file)
-		s.proof = known && bytes.Equal(rest, epoch) && vfs.TimesShowWrites(file)
 		return s, true
 	}
 	return s, false
@@ -138,36 +115,44 @@ func (f parent) removeStamp(name string) {
 	}
 }
 
-// findStamped returns the hashes of the file at relPath under dir, if a stamp shows that it needs no delivery. It
-// uses only the fields of src that do not come from the node.
+// findStamped returns the hashes of the file at relPath under dir, if it has a stamp and its bytes on the disk still match
+// that. It uses only the fields of src that do not come from the node.
 func findStamped(ctx context.Context, src Source, dir, relPath string) (root, id manifest.Hash, ok bool) {
-	if src.Size < minStamped {
+	file, stamp := openStamped(src, dir, relPath)
+	if file == nil {
 		return root, id, false
 	}
+	defer func() { _ = file.Close() }()
+	if file.Sync() == nil { // as in keep
+		src.Root, src.ID = stamp.root, stamp.id
+		vfs.Evict(file) // The cache can hide decay.
+		ok, _ = src.matches(ctx, file)
+	}
+	return stamp.root, stamp.id, ok
+}
+
+// openStamped opens the file at relPath under dir if it has a stamp, and otherwise returns nil.
+func openStamped(src Source, dir, relPath string) (*os.File, stamped) {
 	parent, err := openExisting(dir, path.Dir(relPath))
 	if err != nil {
-		return root, id, false
+		return nil, stamped{}
 	}
 	defer parent.close()
 	name := path.Base(relPath)
 	// A claim shows that the pull which made the stamp has not finished with the file.
 	if parent.isClaimed(name) {
-		return root, id, false
+		return nil, stamped{}
 	}
 	file, info, err := parent.openRegular(name)
 	if err != nil {
-		return root, id, false
+		return nil, stamped{}
 	}
-	defer func() { _ = file.Close() }()
-	stamp, ok := parent.readStamp(src, name, file, info)
-	if ok && !stamp.proof {
-		src.Root, src.ID = stamp.root, stamp.id
-		synced := file.Sync() == nil // as in keep
-		if ok, _ = src.isIn(ctx, file, info); ok && synced {
-			parent.stamp(src, name, info)
-		}
+	stamp, ok := parent.readStamp(src, name, info)
+	if !ok {
+		_ = file.Close()
+		return nil, stamped{}
 	}
-	return stamp.root, stamp.id, ok
+	return file, stamp
 }
 
 // sameVersion reports whether two descriptions are of one inode, which has had no ordinary write in between.

@@ -3,31 +3,29 @@ package pull
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-func TestAStampFromBeforeARestartIsNoProof(t *testing.T) {
+func TestAFileIsReadWhateverItsStampSays(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	defer func() { timesEpoch = vfs.TimesEpoch }()
 	dir, src := t.TempDir(), newSource(t, weights, 0o644)
 	src.Key.Kind = source.URL // Its stamp has the identifier, and so needs no root.
 	folder, err := openExisting(dir, ".")
 	check(t, err)
 	defer folder.close()
-	for text, right := range map[string]bool{weights: true, strings.ToUpper(weights): false} {
-		// This is what a power cut leaves if it keeps a write and loses its times.
+	for text, right := range map[string]bool{weights: true, "?" + weights[1:]: false} {
+		// This is what decay leaves, or a power cut that keeps a write and loses its times.
 		check(t, os.WriteFile(filepath.Join(dir, "weights"), []byte(text), 0o644))
 		info, err := os.Stat(filepath.Join(dir, "weights"))
 		check(t, err)
-		timesEpoch = func(*os.File) (string, bool) { return "before", true }
 		folder.stamp(src, "weights", info)
 
-		timesEpoch = func(*os.File) (string, bool) { return "after", true }
-		if _, _, kept := findStamped(t.Context(), src, dir, "weights"); kept != right {
+		if _, _, found := findStamped(t.Context(), src, dir, "weights"); found != right {
+			t.Errorf("a file is not asked for: %v, and is right: %v", found, right)
+		}
+		if kept := folder.keep(t.Context(), src, "weights"); kept != right {
 			t.Errorf("a file is kept: %v, and is right: %v", kept, right)
 		}
 	}

@@ -68,9 +68,6 @@ func Reserve(File, int64) {}
 // TimesShowWrites reports false, since no filesystem here is known to move a file's times at every write.
 func TimesShowWrites(*os.File) bool { return false }
 
-// TimesEpoch names the period in which a filesystem cannot have kept a write and lost its times: the present boot.
-func TimesEpoch(*os.File) (epoch string, known bool) { return Boot() }
-
 // Boot names the time since the machine last started.
 func Boot() (id string, known bool) {
 	boot, err := syscall.Sysctl("kern.bootsessionuuid")

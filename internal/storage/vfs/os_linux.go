@@ -99,16 +99,6 @@ func TimesShowWrites(file *os.File) bool {
 	}
 }
 
-// TimesEpoch names the period in which the filesystem of an open file cannot have kept a write and lost its times, as a
-// power cut can make it do. That is the machine's present boot, except on a file server, which commits both together.
-func TimesEpoch(file *os.File) (epoch string, known bool) {
-	var info unix.Statfs_t
-	if unix.Fstatfs(int(file.Fd()), &info) == nil && uint32(info.Type) == unix.NFS_SUPER_MAGIC {
-		return "nfs", true
-	}
-	return Boot()
-}
-
 // Boot names the time since the machine last started.
 func Boot() (id string, known bool) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
