@@ -52,6 +52,8 @@ type Error struct {
 	Exhausted bool `json:"exhausted,omitempty"`
 	// Inconclusive is set on a temporary failure in which all who answered have said "no such name", but some did not answer.
 	Inconclusive bool `json:"inconclusive,omitempty"`
+	// Unpublished is set if the node has heard of the tag or commit that was asked for, and knows that it has ended.
+	Unpublished bool `cbor:"-" json:"unpublished,omitempty"`
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.
 	Source [16]byte `cbor:"60,keyasint,omitzero" json:"-"`

@@ -129,7 +129,7 @@ type Ref struct {
 	written int64
 }
 
-// Written returns when the ref was written.
+// Written returns when the name was found to mean the commit.
 func (r Ref) Written() time.Time { return time.Unix(0, r.written) }
 
 // Ref reads the ref of a branch or tag. Anything but a plain file that names a commit counts as none.
@@ -161,9 +161,13 @@ func (s Snapshot) WriteRef(revision string) error {
 	return s.writeFile("refs/"+revision, []byte(s.commit)) // clients fail on a newline
 }
 
-// RenewRef writes a ref that is right already, to give it the present time.
-func (s Snapshot) RenewRef(revision string) error {
-	return s.put("refs/"+revision, func(*os.Root) bool { return false }, s.creating([]byte(s.commit)))
+// DateRef is WriteRef for an answer that the origin gave at some earlier time. It also writes a ref that is right already.
+func (s Snapshot) DateRef(revision string, answered time.Time) error {
+	return s.put("refs/"+revision, func(*os.Root) bool { return false }, func(repo *os.Root, temp string) error {
+		err := s.creating([]byte(s.commit))(repo, temp)
+		_ = repo.Chtimes(temp, answered, answered) // A later time only makes the next pull ask again.
+		return err
+	})
 }
 
 func (s Snapshot) writeFile(name string, content []byte) error {

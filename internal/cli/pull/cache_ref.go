@@ -1,9 +1,7 @@
 package pull
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"path/filepath"
 	"time"
 
@@ -15,10 +13,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Invariant: a pull never points a ref back at an earlier commit, and prunes only what is older than its own answer.
-//
-// Commits do not say which is the later. So a pull replaces a ref only with an answer that the origin gave after the ref
-// was written.
+// Invariant: a pull succeeds only if its ref then names its commit or a later one. It never points a ref back at an earlier
+// commit, and prunes only what is older than its own answer. cache_order.go finds out which of two commits is the later.
 
 // answerAge is the longest that a site shares one answer of the hub.
 const answerAge = 5 * time.Second
@@ -26,7 +22,7 @@ const answerAge = 5 * time.Second
 // cacheBefore is what a repository's cache had before a pull asked what its target means.
 type cacheBefore struct {
 	asked     time.Time
-	ref       hfcache.Ref
+	refs      map[string]hfcache.Ref
 	snapshots []string
 }
 
@@ -34,7 +30,10 @@ type cacheBefore struct {
 func (r Request) lookAtCache() (before cacheBefore) {
 	if root, err := r.cacheRoot(); err == nil && r.mayGoToCache() && r.Hold == nil {
 		repo := hfcache.Repository(root, r.Target.Repo)
-		before.ref, _ = repo.Ref(r.Target.Revision)
+		before.refs = map[string]hfcache.Ref{}
+		for _, name := range []string{r.Target.Revision, source.DefaultRevision} {
+			before.refs[name], _ = repo.Ref(name)
+		}
 		before.snapshots, _ = repo.Snapshots()
 	}
 	before.asked = time.Now()
@@ -56,39 +55,47 @@ func (r Request) mayHaveMoved(ctx context.Context, node local.Client, answer loc
 	case r.Commit == "":
 		return !isCurrent(answer)
 	case r.Prune:
-		current, _ := r.stillMeans(ctx, node, r.Commit)
-		return !current
+		now, err := r.lookUp(ctx, node, r.Target.Revision)
+		return err != nil || !isCurrent(now) || now.Listing.Commit != r.Commit
 	}
 	return false
 }
 
-// moveRef points the revision at the snapshot, unless the cache may know a later commit. It reports whether the revision
-// now means the snapshot.
-func (c *cache) moveRef(ctx context.Context) (bool, error) {
-	// The answer at hand may have been shared, and so be a little older than the question.
-	known, asked := c.before.ref, c.before.asked.Add(-answerAge)
+// moveRefs points the revision at the snapshot, unless the cache has a later commit. It reports whether the revision now
+// means the snapshot.
+func (c *cache) moveRefs(ctx context.Context) (bool, error) {
+	if c.revision == c.commit {
+		return true, nil
+	}
+	// Clients that name no revision look for the latest tag under this name.
+	if c.answer.published != nil && c.revision != source.DefaultRevision && source.MeansLatest(c.revision) {
+		if _, err := c.moveRef(ctx, source.DefaultRevision); err != nil {
+			return false, err
+		}
+	}
+	return c.moveRef(ctx, c.revision)
+}
+
+func (c *cache) moveRef(ctx context.Context, name string) (bool, error) {
+	var earlier hfcache.Ref
+	if before := c.before.refs[name]; c.answer.follows(before) {
+		earlier = before
+	}
 	for {
-		replace := func(now hfcache.Ref) bool { return c.current && now == known && now.Written().Before(asked) }
-		ref, moved, err := c.swapRef(ctx, replace)
-		if moved || err != nil || !c.current {
+		found, moved, err := c.swapRef(ctx, name, earlier)
+		if moved || err != nil {
 			return moved, err
 		}
-		select {
-		case <-ctx.Done():
-			return false, ctx.Err()
-		case <-time.After(min(answerAge, time.Until(ref.Written().Add(answerAge)))):
+		if later, err := c.answer.isLaterThan(ctx, found); !later {
+			return false, err
 		}
-		known, asked = ref, ref.Written().Add(1)
-		current, err := c.stillCurrent(ctx)
-		if ctx.Err() != nil || errors.Is(err, local.ErrUnreachable) {
-			return false, cmp.Or(ctx.Err(), err)
-		}
-		c.current = current
+		earlier = found
 	}
 }
 
-// swapRef writes the ref if there is none, or if replace allows it, while no other pull does. It returns what it found.
-func (c *cache) swapRef(ctx context.Context, replace func(hfcache.Ref) bool) (found hfcache.Ref, moved bool, err error) {
+// swapRef writes a ref if there is none, or if it is one that is known to be earlier, while no other pull does. It returns
+// what it found.
+func (c *cache) swapRef(ctx context.Context, name string, earlier hfcache.Ref) (found hfcache.Ref, moved bool, err error) {
 	lock, err := descend(c.snapshot.RepoDir(), ".")
 	if err != nil {
 		return found, false, vfs.Problem(err)
@@ -97,28 +104,33 @@ func (c *cache) swapRef(ctx context.Context, replace func(hfcache.Ref) bool) (fo
 	if err := c.await(ctx, lock, unix.LOCK_EX, "another pull is writing a ref in this repository's cache"); err != nil {
 		return found, false, err
 	}
-	found, err = c.snapshot.Ref(c.revision)
-	if err != nil || found.Commit != "" && found.Commit != c.commit && !replace(found) {
+	switch found, err = c.snapshot.Ref(name); {
+	case err != nil:
 		return found, false, err
+	case found.Commit == c.commit:
+		if c.answer.latest.After(found.Written()) {
+			// The branch may have been moved and put back, and a slower pull must see that. This one needs no such write.
+			_ = c.snapshot.DateRef(name, c.answer.latest)
+		}
+		return found, true, c.snapshot.WriteRef(name)
+	case found.Commit == "" || found == earlier:
+		return found, true, c.snapshot.DateRef(name, c.answer.latest)
 	}
-	if found.Commit == c.commit && c.current {
-		// The branch may have been moved and put back, and a slower pull must see that. This one needs no such write.
-		_ = c.snapshot.RenewRef(c.revision)
-	}
-	return found, true, c.snapshot.WriteRef(c.revision)
+	return found, false, nil
 }
 
-// stillMeans reports whether the origin says now that the target means a commit.
-func (r Request) stillMeans(ctx context.Context, node local.Client, commit string) (bool, error) {
+// lookUp asks what a revision of the target's repository means now.
+func (r Request) lookUp(ctx context.Context, node local.Client, revision string) (local.Resolved, error) {
 	const patience = 30 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	r.Target.Revision = revision
 	remote, err := node.Resolve(ctx, r.Target, r.Token, func(string) {})
 	if err != nil {
-		return false, err
+		return local.Resolved{}, err
 	}
 	defer remote.Close()
-	return isCurrent(remote.Resolved) && remote.Listing.Commit == commit, nil
+	return remote.Resolved, nil
 }
 
 // goesToCache reports whether the files are for the Hugging Face cache, and not for a plain folder.

@@ -120,15 +120,20 @@ const settlePause = 2 * time.Second
 func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	p.node = node
 	for {
+		var result Result
 		err := p.attempt(ctx, node)
 		if err == nil {
-			result, err := p.finish(ctx)
+			result, err = p.finish(ctx)
 			if note := LatestNote(p.request.Target, p.published); note != "" && err == nil && p.request.Commit == "" {
 				p.observer.Note(note)
 			}
-			return result, err
+			if !errors.Is(err, errOvertaken) {
+				return result, err
+			} else if p.drops >= maxRestarts {
+				return Result{}, errcode.New(errcode.Changed, "%v; try again", err)
+			}
 		}
-		dropped := p.isDropped(err)
+		dropped := p.isDropped(err) || errors.Is(err, errOvertaken)
 		switch {
 		case dropped && p.request.Commit != "":
 			return Result{}, errcode.New(errcode.Changed, "this job holds commit %s as %s, and its origin has since dropped that; "+
@@ -374,8 +379,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
 		if c, ok := p.destination.(*cache); ok {
-			c.before, c.current = p.cacheBefore, isCurrent(resolved)
-			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
+			c.before, c.answer = p.cacheBefore, p.newAnswer(resolved)
 		} else if f, ok := p.destination.(*folder); ok {
 			f.written, f.before, f.doubtful = &p.written, p.folderBefore, p.request.mayHaveMoved(ctx, p.node, resolved)
 		}

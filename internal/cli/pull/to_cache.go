@@ -37,9 +37,7 @@ type cache struct {
 	lock parent
 
 	before cacheBefore
-	// current is set while the revision is known to have meant the commit, and stillCurrent asks the origin again.
-	current      bool
-	stillCurrent func(context.Context) (bool, error)
+	answer *answer
 }
 
 // open takes the lock and writes the snapshot's tree.
@@ -127,7 +125,7 @@ func (c *cache) contentDir() string {
 
 // finish writes the ref, and then names or prunes the snapshots that no ref points to.
 func (c *cache) finish(ctx context.Context) error {
-	moved, err := c.moveRef(ctx)
+	moved, err := c.moveRefs(ctx)
 	if errors.Is(err, local.ErrUnreachable) { // The pull goes on once a node is back.
 		return err
 	}
@@ -135,7 +133,7 @@ func (c *cache) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if !moved {
-		c.observer.Note("In the cache, " + c.revision + " still means another commit, which may be later than this one. Nothing was pruned.")
+		c.observer.Note("In the cache, " + c.revision + " already means a later commit than this one. Nothing was pruned.")
 		return nil
 	}
 	if c.heldAs != "" {
@@ -149,7 +147,7 @@ func (c *cache) finish(ctx context.Context) error {
 			"The cache still has revisions that no branch or tag names, which --prune would remove")
 		return nil
 	}
-	if !c.current && c.revision != c.commit || c.heldAs != "" {
+	if !c.answer.current && c.revision != c.commit || c.heldAs != "" {
 		c.observer.Note("Pruned nothing, because the cache's other revisions may be later than this one.")
 		return nil
 	}

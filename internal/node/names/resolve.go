@@ -84,7 +84,8 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 			continue
 		}
 		if absent {
-			err = d.notFound(err)
+			why := errcode.From(d.notFound(err))
+			why.Unpublished, err = known, why
 		}
 		return b, d, err
 	}
