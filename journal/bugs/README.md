@@ -10,6 +10,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An addition passed for a repository](an-addition-that-passed-for-a-repository.md)
 - [An ambiguous start removed two additions](an-ambiguous-start.md)
 - [An empty selector chose every machine](an-empty-selector.md)
+- [A cache that kept an older main](a-cache-that-kept-an-older-main.md)
+- [A delivered file that decayed](a-delivered-file-that-decayed.md)
 
 ## storage and delivery
 
