@@ -35,12 +35,14 @@ type Binding struct {
 	Folder manifest.Hash `cbor:"8,keyasint,omitzero" json:"folder,omitzero"`
 	// File is then the name of that file, unless it is longer than MaxFileName. With it, any copy of the content will do.
 	File string `cbor:"20,keyasint,omitzero" json:"file,omitempty"`
-	// Tentative marks a publish that was under way when its site was upgraded to Raft. It loses its tag to any other.
+	// Tentative marks a publish that is not known to be durable. No reader sees it, and it loses its tag to any that is confirmed.
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
 	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
-	// Secured is set in a proposal only. It is when its copies were last renewed, in milliseconds on the clock of the voters' leader.
+	// Secured is set in a proposal only, to the time in milliseconds. A leader of 0.2.0 needs that.
 	Secured int64 `cbor:"21,keyasint,omitzero" json:"secured,omitzero"`
+	// Attempt is set in a proposal only. Its keepers hold the files until the voters have agreed not to bind this attempt.
+	Attempt uint64 `cbor:"30,keyasint,omitzero" json:"attempt,omitzero"`
 }
 
 // Live reports whether the binding is published at present.
@@ -170,8 +172,8 @@ type PlaceCopy struct {
 	Except []Addr `cbor:"3,keyasint,omitempty"`
 }
 
-// KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole. The copy
-// of a proposal is kept only for as long as that goes on.
+// KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole, which means
+// that the node's disk also has the binding, or the proposal.
 type KeepCopy struct {
 	Binding Binding `cbor:"1,keyasint"`
 	// Files may be left out, and the receiver then searches for them.
@@ -183,6 +185,8 @@ type KeepCopy struct {
 	Withdrawn bool `cbor:"4,keyasint,omitzero"`
 	// Measure asks for the reply's Percent.
 	Measure bool `cbor:"5,keyasint,omitzero"`
+	// Site is that of a proposal's publisher.
+	Site string `cbor:"6,keyasint,omitzero"`
 }
 
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.
@@ -298,7 +302,7 @@ func (r *NameRequest) valid() bool {
 		r.Change != nil && (len(r.Change.Command) > MaxTableCommand || !upTo(maxSites, r.Change.Except, short)),
 		r.Bind != nil && !r.Bind.Valid(),
 		r.Refer != nil && !r.Refer.Valid(),
-		r.Keep != nil && (!r.Keep.Binding.Valid() || !validListing(&source.Listing{Files: r.Keep.Files})),
+		r.Keep != nil && (!r.Keep.Binding.Valid() || !short(r.Keep.Site) || !validListing(&source.Listing{Files: r.Keep.Files})),
 		r.Trim != nil && !all(r.Trim.Others, Keeper.valid),
 		r.Place != nil && !r.Place.Beside.valid():
 		return false

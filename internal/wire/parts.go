@@ -37,6 +37,8 @@ type PartReply struct {
 	Whole []source.Entry `cbor:"4,keyasint,omitempty"`
 	// Company is set once no part is lacking, and changes whenever one is replaced.
 	Company uint64 `cbor:"5,keyasint,omitzero"`
+	// Marks comes with Whole, and has the start of each part's Sum, in order.
+	Marks []byte `cbor:"6,keyasint,omitempty"`
 }
 
 func (c *PartCall) valid() bool {

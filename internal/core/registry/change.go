@@ -21,10 +21,11 @@ type record struct {
 	Publish *wire.Binding `json:"publish,omitempty"`
 	Order   *Order        `json:"order,omitempty"`
 	Head    *Head         `json:"head,omitempty"`
+	Lapse   *Lapse        `json:"lapse,omitempty"`
+	Home    *Home         `json:"home,omitempty"`
 }
 
-// Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, does no more than deciding
-// it once.
+// Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, undoes nothing.
 type Change struct {
 	// Bind is a proposal, for [Table.Bind].
 	Bind *wire.Binding `json:"bind,omitempty"`
@@ -32,15 +33,13 @@ type Change struct {
 	Commit []wire.Binding `json:"commit,omitempty"`
 	// Order is a standing order or its end, which needs no decision either.
 	Order *Order `json:"order,omitempty"`
+	// Lapse is a proposal whose attempt must not be bound from now on.
+	Lapse *wire.Binding `json:"lapse,omitempty"`
 }
-
-// MaxProposalAge is how long after its copies were last renewed a proposal can be bound. Keepers hold the files for longer, so a
-// request that was held up on its way cannot bind a tag to files that nobody keeps.
-const MaxProposalAge = 30 * time.Second
 
 // Verdict is the answer to a Change.
 type Verdict struct {
-	// Bound is still a proposal if that was too old. Its Secured is then the leader's time, for a sender whose clock differs.
+	// Bound is still a proposal if that attempt has lapsed.
 	Bound   wire.Binding   `json:"bound,omitzero"`
 	Problem *errcode.Error `json:"problem,omitempty"`
 }
@@ -66,6 +65,8 @@ func (c Change) Subject() string {
 	switch {
 	case c.Bind != nil:
 		return strings.ToLower(c.Bind.Name)
+	case c.Lapse != nil:
+		return strings.ToLower(c.Lapse.Name)
 	case len(c.Commit) > 0:
 		return strings.ToLower(c.Commit[0].Name)
 	case c.Order != nil:
@@ -108,16 +109,10 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	var c Change
 	switch err := json.Unmarshal(command, &c); {
 	case err == nil && c.Bind != nil && c.Bind.Valid():
-		if now.Sub(time.UnixMilli(c.Bind.Secured)).Abs() > MaxProposalAge {
-			c.Bind.Sequence, c.Bind.Secured = 0, now.UnixMilli()
-			return nil, encode(Verdict{Bound: *c.Bind})
-		}
-		c.Bind.Sequence, c.Bind.Secured = uint64(max(now.UnixMilli(), 0)), 0
-		bound, err := t.Bind(*c.Bind)
-		if err != nil {
-			return nil, encode(Verdict{Problem: errcode.From(err)})
-		}
-		return Records(bound), encode(Verdict{Bound: bound})
+		records, verdict := t.decideBind(*c.Bind, now)
+		return records, encode(verdict)
+	case err == nil && c.Lapse != nil:
+		return t.decideLapse(*c.Lapse), encode(Verdict{})
 	case err == nil && len(c.Commit) > 0:
 		return Records(c.Commit...), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
@@ -141,6 +136,14 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 			heads := t.heads[r.Head.Order]
 			put(&heads, r.Head.key(), *r.Head)
 			put(&t.heads, r.Head.Order, heads)
+		}
+	case err == nil && r.Lapse != nil:
+		if changed = t.addText(text); changed {
+			put(&t.lapses, r.Lapse.PublishID, append(t.lapses[r.Lapse.PublishID], r.Lapse.Attempt))
+		}
+	case err == nil && r.Home != nil:
+		if changed = t.addText(text); changed {
+			put(&t.homes, r.Home.Key, append(t.homes[r.Home.Key], *r.Home))
 		}
 	default:
 		changed = t.addText(text)

@@ -118,11 +118,13 @@ type candidate struct {
 	draw                      uint64
 }
 
+func (a candidate) keepsApart() bool { return a.state >= wire.CopyFilling && !a.sameRack }
+
 func (a candidate) compare(b candidate) int {
 	return cmp.Or(
 		cmp.Compare(count(a.failed), count(b.failed)),
-		cmp.Compare(count(a.state < wire.CopyFilling), count(b.state < wire.CopyFilling)), // A keeper stays one.
-		cmp.Compare(count(a.farSite), count(b.farSite)),                                   // A copy is quick within a site.
+		cmp.Compare(count(b.keepsApart()), count(a.keepsApart())), // It stays a keeper.
+		cmp.Compare(count(a.farSite), count(b.farSite)),           // A copy is quick within a site.
 		cmp.Compare(count(a.sameRack), count(b.sameRack)),
 		cmp.Compare(b.state, a.state),
 		cmp.Compare(a.busy, b.busy),
@@ -180,18 +182,27 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 	return wire.Keeper{}, false
 }
 
-// InOneRack reports whether a binding's only two copies are in one rack of a site that has another.
-func (c *CopyIndex) InOneRack(key uint64, site string) bool {
+// Misplaced reports whether a site should add a copy to a binding that has enough. It should if the only two are in one of its
+// racks and it has another, or if it is one of the binding's homes and those have too few.
+func (c *CopyIndex) Misplaced(key uint64, site string, homes []string) bool {
 	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
-	return len(keepers) == Copies && keepers[0].Site == site && sameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1
+	return len(keepers) == Copies && keepers[0].Site == site && sameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1 ||
+		slices.Contains(homes, site) && len(within(keepers, homes...)) < Copies
 }
 
-// Apart returns a machine in another rack for a binding that is InOneRack. Once that has a copy, one of the first two is surplus.
-// Asked is as in Recruit.
-func (c *CopyIndex) Apart(key uint64, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
-	first := c.Having(key, wire.CopyWhole)[0]
-	candidates := slices.DeleteFunc(c.Candidates(key, first), func(node wire.Keeper) bool {
-		return node.Site != first.Site || sameRack(node, first)
+func within(nodes []wire.Keeper, sites ...string) []wire.Keeper {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.Keeper) bool { return !slices.Contains(sites, node.Site) })
+}
+
+// Better returns a machine of a site for a binding that is Misplaced. Once that has a copy, another is surplus. Asked is as in Recruit.
+func (c *CopyIndex) Better(key uint64, site string, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
+	keepers := within(c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled), site)
+	first := wire.Keeper{Site: site}
+	if len(keepers) > 0 {
+		first = keepers[0]
+	}
+	candidates := slices.DeleteFunc(within(c.Candidates(key, first), site), func(node wire.Keeper) bool {
+		return len(keepers) >= Copies && sameRack(node, first)
 	})
 	if len(candidates) == 0 {
 		return wire.Keeper{}, false
@@ -219,29 +230,39 @@ func (c *CopyIndex) Obstacle(key uint64, site string, asked, yielded map[wire.Ad
 	}), true
 }
 
-// Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on. Those are the
-// first in rank, and the first in another rack, or else the second.
-func (c *CopyIndex) Surplus(key uint64) (surplus, enough []wire.Keeper) {
+// Surplus returns the keepers in a site that a binding can do without, and the whole ones that it then relies on.
+//
+// A whole copy gives way to one in another site only if it is known not to be in one of the binding's homes. A site that is cut off
+// makes keepers of its own, and a release must not move there, where its operator may keep the spare.
+func (c *CopyIndex) Surplus(key uint64, site string, homes []string) (surplus, enough []wire.Keeper) {
 	whole := c.Having(key, wire.CopyWhole)
 	if len(whole) < Copies {
 		return nil, nil
 	}
-	slices.SortFunc(whole, func(a, b wire.Keeper) int { return compareRank(key, a.Addr, b.Addr) })
-	if apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !sameRack(k, whole[0]) }); apart > 1 {
+	if len(homes) == 0 || slices.Contains(homes, site) {
+		homes = []string{site}
+	}
+	away := func(k wire.Keeper) int64 { return count(!slices.Contains(homes, k.Site)) }
+	slices.SortFunc(whole, func(a, b wire.Keeper) int {
+		return cmp.Or(cmp.Compare(away(a), away(b)), compareRank(key, a.Addr, b.Addr))
+	})
+	// The second is the best in another rack, unless that would take it away from home.
+	apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !sameRack(k, whole[0]) })
+	if apart > 1 && away(whole[apart]) == away(whole[1]) {
 		whole[1], whole[apart] = whole[apart], whole[1]
 	}
-	return slices.Concat(c.Having(key, wire.CopyStalled), c.uncounted[key], whole[Copies:]), whole[:Copies]
+	return within(slices.Concat(c.Having(key, wire.CopyStalled), c.uncounted[key], whole[Copies:]), site), whole[:Copies]
 }
 
 // Spare reports whether a whole keeper may give up its copy because of some other whole ones. All nodes agree on the
 // ranks, and the two that Surplus would choose among all keepers are spare beside no others. So however many are told to
 // give up theirs at once, those two never do.
-func Spare(key uint64, keeper wire.Keeper, others []wire.Keeper) bool {
+func Spare(key uint64, keeper wire.Keeper, others []wire.Keeper, homes []string) bool {
 	all := NewCopyIndex(nil)
 	for _, node := range append([]wire.Keeper{keeper}, others...) {
 		all.Note(key, node, wire.CopyWhole)
 	}
-	surplus, _ := all.Surplus(key)
+	surplus, _ := all.Surplus(key, keeper.Site, homes)
 	return slices.ContainsFunc(surplus, func(k wire.Keeper) bool { return k.Addr == keeper.Addr })
 }
 

@@ -127,7 +127,7 @@ func TestAClockThatGoesBackDoesNotKeepATagFromBeingTheLatest(t *testing.T) {
 	var table Table
 	for tag, year := range []int{2030, 2020} {
 		now := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
-		proposal := wire.Binding{Name: name, Tag: strconv.Itoa(tag), ID: manifest.Hash{1}, Secured: now.UnixMilli()}
+		proposal := wire.Binding{Name: name, Tag: strconv.Itoa(tag), ID: manifest.Hash{1}}
 		if _, err := decide(&table, Change{Bind: &proposal}.Encode(), now); err != nil {
 			t.Fatal(err)
 		}
@@ -212,14 +212,14 @@ func TestCoordinatorsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
 		trimmed := map[wire.Addr]bool{}
 		for range 8 {
 			view := rapid.Permutation(nodes).Draw(t, "order")[:rapid.IntRange(0, len(nodes)).Draw(t, "seen")]
-			surplus, enough := NewCopyIndex(view).Surplus(key)
+			surplus, enough := NewCopyIndex(view).Surplus(key, "a", nil)
 			for _, k := range view { // A keeper judges whatever pair it is given.
-				if others := slices.DeleteFunc(slices.Clone(view), func(o wire.Keeper) bool { return o.Addr == k.Addr }); Spare(key, k, others) {
+				if others := slices.DeleteFunc(slices.Clone(view), func(o wire.Keeper) bool { return o.Addr == k.Addr }); Spare(key, k, others, nil) {
 					trimmed[k.Addr] = true
 				}
 			}
 			for _, k := range surplus {
-				if !Spare(key, k, enough) {
+				if !Spare(key, k, enough, nil) {
 					t.Fatalf("%s would refuse the order", k.Addr)
 				}
 				trimmed[k.Addr] = true

@@ -1,5 +1,5 @@
 // Package registry is the table of published names, as a state machine that a site's voters keep (change.go). It
-// decides what a name means and whether a tag may be bound (tags.go), which machines keep a release (placement.go),
+// decides what a name means (tags.go), whether a tag may be bound (binding.go), which machines keep a release (placement.go),
 // and which versions a standing order asks for (orders.go).
 //
 // The package does no I/O and reads no clock.
@@ -41,6 +41,9 @@ type Table struct {
 	byName     map[string][]uint64
 	bySum      map[manifest.Hash][]uint64
 	namespaces map[string]bool
+	// lapses has the attempts that have lapsed, and homes those of each key.
+	lapses map[PublishID][]uint64
+	homes  map[uint64][]Home
 
 	// registers has the text of each register, by key. The maps after it have their values.
 	registers map[uint64]register
@@ -50,7 +53,7 @@ type Table struct {
 
 type bucket struct {
 	publishes map[uint64][]wire.Binding // by key
-	texts     map[uint64][]byte         // registers and the records of a later release, by their hashes
+	texts     map[uint64][]byte         // all other records, by their hashes
 	digest    uint64                    // the exclusive or of the hashes of both
 }
 
@@ -157,14 +160,9 @@ func (t *Table) Namespaces() iter.Seq[string] { return maps.Keys(t.namespaces) }
 // Entered returns the bindings of a name, the latest first.
 func (t *Table) Entered(name string) []wire.Binding { return t.sorted(t.byName[strings.ToLower(name)]) }
 
-// Named is Entered without the tentative bindings that have lost their tag to a confirmed one.
+// Named is Entered without the tentative bindings.
 func (t *Table) Named(name string) []wire.Binding {
-	entered := t.Entered(name)
-	confirmed := map[string]bool{}
-	for _, b := range entered {
-		confirmed[b.Tag] = confirmed[b.Tag] || !b.Tentative
-	}
-	return slices.DeleteFunc(entered, func(b wire.Binding) bool { return b.Tentative && confirmed[b.Tag] })
+	return slices.DeleteFunc(t.Entered(name), func(b wire.Binding) bool { return b.Tentative })
 }
 
 // Listing returns the bindings whose files have a sum, the latest first.

@@ -19,14 +19,14 @@ func (t *Table) Live(name string) []wire.Binding {
 	return slices.DeleteFunc(t.Named(name), func(b wire.Binding) bool { return !b.Live() })
 }
 
-// Newest divides Live after the latest few tags. One that has a conflict, or may yet lose its name, does not count.
+// Newest divides Live after the latest few tags. One that has a conflict does not count.
 func (t *Table) Newest(name string, tags int) (newest, rest []wire.Binding) {
 	live, conflicts := t.Live(name), t.Conflicts(name)
 	for i, b := range live {
 		if tags == 0 {
 			return live[:i:i], live[i:]
 		}
-		if !b.Tentative && !slices.Contains(conflicts, b.Tag) {
+		if !slices.Contains(conflicts, b.Tag) {
 			tags--
 		}
 	}
@@ -50,8 +50,7 @@ func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
 	live := t.Live(target.Repo)
 	tag := target.Revision
 	if source.MeansLatest(tag) && len(live) > 0 {
-		i := slices.IndexFunc(live, func(b wire.Binding) bool { return !b.Tentative })
-		tag = live[max(i, 0)].Tag
+		tag = live[0].Tag
 	}
 	switch tagged := t.Tagged(target.Repo, tag); {
 	case len(tagged) > 0 && !slices.ContainsFunc(tagged, wire.Binding.Live):
@@ -101,49 +100,10 @@ func conflict(tagged []wire.Binding) error {
 		"pull the one you mean by its identifier, and publish that under a new tag", tagged[0], strings.Join(ids, " and "))
 }
 
-// Propose gives a proposal the next even generation. The publisher fixes that and the nonce, so a request that is delayed
-// beyond the publish cannot undo a later unpublish.
-func (t *Table) Propose(b wire.Binding) wire.Binding {
-	b.Generation = 2
-	for _, known := range t.publishes(Key(b)) {
-		b.Generation = max(b.Generation, known.Generation+2-known.Generation%2)
-	}
-	return b
-}
-
-// Bind returns the binding that publishing a proposal would make, and does not change the table.
-//
-// A new tag comes after all that the table has. The proposal's Sequence, a time, orders it only against tags that the
-// table lacks, as those of the other side of a split. So no clock can keep a later tag from being the latest.
-//
-// Publishing the same content again leaves the tag's place in the order as it was, so that a retry never takes the
-// latest tag back.
-func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
-	switch tagged := t.Tagged(proposal.Name, proposal.Tag); {
-	case len(tagged) > 1:
-		return wire.Binding{}, conflict(tagged)
-	case len(tagged) == 1 && Key(tagged[0]) != Key(proposal):
-		return wire.Binding{}, errcode.New(errcode.Invalid, "%s is bound to %s for good, and these files are not that; "+
-			"publish them under a new tag", tagged[0], tagged[0].ID)
-	case len(tagged) == 1:
-		bound := tagged[0]
-		bound.Nonce, bound.Generation, bound.Tentative = proposal.Nonce, proposal.Generation, false
-		if i := t.findPublish(Key(bound), bound.Nonce); i >= 0 {
-			bound.Generation = max(bound.Generation, t.publishes(Key(bound))[i].Generation)
-		}
-		return bound, nil
-	}
-	proposal.Sequence, proposal.Place = max(proposal.Sequence, 1), len(t.Entered(proposal.Name))+1
-	if named := t.Named(proposal.Name); len(named) > 0 {
-		proposal.Sequence = max(proposal.Sequence, named[0].Sequence+1)
-	}
-	return proposal, nil
-}
-
 // OrderedByClocks reports whether a binding was made without knowing of all those that come before it.
 func (t *Table) OrderedByClocks(b wire.Binding) bool {
 	earlier := slices.DeleteFunc(t.Named(b.Name), func(other wire.Binding) bool {
-		return other.Sequence > b.Sequence || other.Tentative || Key(other) == Key(b)
+		return other.Sequence > b.Sequence || Key(other) == Key(b)
 	})
 	return b.Place > 0 && len(earlier) >= b.Place && slices.ContainsFunc(earlier, wire.Binding.Live)
 }

@@ -194,7 +194,7 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 		}
 		return reply, err
 	case r.Keep != nil && r.Keep.Withdrawn:
-		s.copies.withdraw(registry.Key(r.Keep.Binding))
+		s.copies.endProposal(registry.Key(r.Keep.Binding), s.copies.proposalOf(*r.Keep))
 		return reply, nil
 	case r.Keep != nil:
 		state, err := s.copies.keep(*r.Keep)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
@@ -26,6 +27,8 @@ import (
 type copies struct {
 	service *Service
 	wake    chan struct{}
+	// gained ends the rest of watch.
+	gained chan struct{}
 	// rechecks has a value for each copy from the disk that is being checked.
 	rechecks chan struct{}
 	// promising orders the writing and the removal of promises. It is taken before mu.
@@ -38,6 +41,7 @@ type copies struct {
 	moved time.Time
 	// drained is set while the node is being retired. It changes only with promising held.
 	drained bool
+	disk    diskHealth
 }
 
 // keptCopy is one release that the node keeps, or is getting in order to.
@@ -46,8 +50,9 @@ type keptCopy struct {
 	binding wire.Binding
 	files   []source.Entry
 	keys    map[source.Key]bool // an index of files, made on first use
-	// promised is set while the disk has the promise. That of a proposal is never written.
-	promised bool
+	// promised is set while the disk has the promise, and proposedOnDisk while it may have a list of proposals.
+	promised, proposedOnDisk bool
+	proposals                map[published.Proposal]*openProposal
 	// inherited is set if the promise was made by an earlier process. relied is set if other nodes may be counting on
 	// these files.
 	inherited, relied bool
@@ -70,7 +75,7 @@ func (e crowdedError) Unwrap() error { return e.error }
 
 func newCopies(s *Service, promises map[uint64]published.Promise, drained bool) *copies {
 	c := &copies{
-		service: s, wake: s.table.changed, rechecks: make(chan struct{}, maxRechecks),
+		service: s, wake: s.table.changed, gained: make(chan struct{}, 1), rechecks: make(chan struct{}, maxRechecks),
 		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(), drained: drained,
 	}
 	for key, p := range promises {
@@ -79,7 +84,8 @@ func newCopies(s *Service, promises map[uint64]published.Promise, drained bool) 
 	return c
 }
 
-func (k *keptCopy) isProposal() bool { return k.binding.Sequence == 0 && !k.inherited }
+// isUnbound reports whether the copy has been kept only for proposals so far.
+func (k *keptCopy) isUnbound() bool { return k.binding.Sequence == 0 && k.binding.Name != "" }
 
 // has reports whether the copy has a file. The caller holds mu.
 func (k *keptCopy) has(key source.Key) bool {
@@ -95,8 +101,12 @@ func (k *keptCopy) has(key source.Key) bool {
 // state is what others are told of a copy. The caller holds mu.
 func (c *copies) state(k *keptCopy) wire.CopyState {
 	switch {
-	case k.intact != nil && (k.promised || k.isProposal()):
+	case c.disk.problem() != nil:
+		return wire.CopyStalled
+	case k.intact != nil && k.promised:
 		return wire.CopyWhole
+	case k.intact != nil && k.isProposed() && k.problem == nil:
+		return wire.CopyFilling
 	case k.problem != nil || time.Since(c.moved) > stallTime || !k.moved.IsZero() && time.Since(k.moved) > queueTime:
 		return wire.CopyStalled
 	default:
@@ -111,6 +121,9 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	key := registry.Key(b)
 	defer signal(c.service.wake)
 	c.inspect(key, retryPause) // Whoever asks is about to rely on the answer.
+	if b.Sequence == 0 {       // It may have been bound without its publisher's hearing of that.
+		b = cmp.Or(c.service.outcomeOf(b), b)
+	}
 	if b.Sequence > 0 {
 		c.service.learn(b)
 		if b, _ = c.service.binding(key); !b.Live() {
@@ -120,16 +133,15 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k := c.byKey[key]
+	refusal := c.disk.problem()
 	if c.drained {
-		err := c.errDrained()
-		if k == nil { // The coordinator then asks another node.
-			c.refused[key] = failure{time.Now(), err}
-		}
-		return wire.CopyRefused, err
+		refusal = c.errDrained()
 	}
-	if now, bound := c.service.binding(key); k != nil && !k.isProposal() && bound && !now.Live() {
-		signal(c.wake) // The same content is being published again, and the old copy has yet to end.
-		return wire.CopyNone, nil
+	if refusal != nil {
+		if k == nil { // The coordinator then asks another node.
+			c.refused[key] = failure{time.Now(), refusal}
+		}
+		return wire.CopyRefused, refusal
 	}
 	// A copy whose promise is damaged starts over with the publisher's list of files, which may be the only one left.
 	damaged := k != nil && k.inherited && k.files == nil && request.Files != nil
@@ -152,10 +164,23 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		c.moved = time.Now()
 		delete(c.refused, key)
 		c.fill(key, k, false)
+		signal(c.gained)
 	}
+	return c.renew(key, k, b, request)
+}
+
+// renew is keep for a copy that the node has. B is the table's binding, or a proposal. The caller holds mu.
+func (c *copies) renew(key uint64, k *keptCopy, b wire.Binding, request wire.KeepCopy) (wire.CopyState, error) {
 	k.renewed = time.Now()
-	// Another publish needs a new promise. A confirmation, or another place in the order, does not.
-	if old := k.binding; b.Sequence > 0 && (old.Sequence == 0 || old.Nonce != b.Nonce || old.Generation != b.Generation) {
+	var proposal *openProposal
+	if b.Sequence == 0 {
+		if proposal = k.open(c.proposalOf(request)); !proposal.saved && k.intact != nil {
+			signal(c.wake)
+		}
+	}
+	// Another publish needs a new promise, and so does a confirmation. Another place in the order does not.
+	old := k.binding
+	if b.Sequence > 0 && (old.Sequence == 0 || old.Nonce != b.Nonce || old.Generation != b.Generation || old.Tentative != b.Tentative) {
 		c.moved, k.moved = time.Now(), time.Now()
 		k.binding = b
 		k.promised = false
@@ -167,7 +192,15 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	if k.intact != nil && request.HashedWithin > 0 && time.Since(k.hashed) > request.HashedWithin {
 		return c.hashAgain(key, k), nil
 	}
-	return c.state(k), nil
+	switch {
+	case proposal == nil:
+		return c.state(k), nil
+	case proposal.saved && k.intact != nil:
+		return wire.CopyWhole, nil
+	case k.intact != nil && time.Since(k.hashed) > stallTime: // Its disk does not take the proposal.
+		return wire.CopyStalled, nil
+	}
+	return min(c.state(k), wire.CopyFilling), nil
 }
 
 func (c *copies) errDrained() error {
@@ -195,16 +228,6 @@ func (c *copies) hashAgain(key uint64, k *keptCopy) wire.CopyState {
 		return wire.CopyStalled
 	}
 	return wire.CopyFilling
-}
-
-// withdraw ends a copy that is still a proposal's, once nobody is renewing it.
-func (c *copies) withdraw(key uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if k := c.byKey[key]; k != nil && k.isProposal() {
-		k.renewed = time.Time{}
-		signal(c.wake)
-	}
 }
 
 // fill starts to fetch or check a copy's files. It is unasked if nobody waits for that. The caller holds mu.
@@ -240,7 +263,7 @@ func (c *copies) fill(key uint64, k *keptCopy, unasked bool) {
 		c.service.cfg.Log.Warn("cannot keep a copy of a published release", "name", binding, "error", err)
 		if !k.relied && c.byKey[key] == k {
 			delete(c.byKey, key)
-			if errcode.Is(err, errcode.NoSpace) && slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), (*keptCopy).isProposal) {
+			if errcode.Is(err, errcode.NoSpace) && slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), (*keptCopy).isProposed) {
 				err = crowdedError{err}
 			}
 			c.refused[key] = failure{time.Now(), err}
@@ -292,29 +315,43 @@ func (c *copies) review(ctx context.Context) {
 	keys := slices.Collect(maps.Keys(c.byKey))
 	maps.DeleteFunc(c.refused, func(_ uint64, f failure) bool { return time.Since(f.at) > refusalTime })
 	c.mu.Unlock()
-	settled := c.catchUpOnProposals(ctx)
 	for _, key := range keys {
 		c.reread(key)
 		c.inspect(key, checkPause)
-		if b, gone := c.settle(key, settled); gone {
+		b, bound := c.service.binding(key)
+		if bound && !b.Live() {
+			// The unpublish is saved first, or a restart would find the tag published and the files gone. But a full disk
+			// takes nothing until they are gone, and then a restart has to hear of it from the other nodes.
+			_ = c.service.save(c.service.ctx)
+		}
+		if c.settle(key, b) {
 			c.service.host.Discard(ctx, b)
 		}
+		c.saveProposals(key)
 	}
 }
 
-// catchUpOnProposals returns a time such that a proposal which was last renewed before it, and is not in the table, may end.
-// While the voters do not answer, that leaves only withdrawn ones: a bind may be waiting for them, or be unknown here.
-func (c *copies) catchUpOnProposals(ctx context.Context) (settled time.Time) {
-	settled = time.Now().Add(-proposalLife)
-	c.mu.Lock()
-	lapsing := slices.ContainsFunc(slices.Collect(maps.Values(c.byKey)), func(k *keptCopy) bool {
-		return k.isProposal() && !k.renewed.IsZero() && !k.renewed.After(settled)
-	})
-	c.mu.Unlock()
-	if lapsing && c.service.agree(ctx) != nil {
-		return time.Time{}
+// watch probes the disk and ends abandoned proposals, for as long as there is any copy. Either may take long, so it waits for neither.
+func (c *copies) watch() {
+	s := c.service
+	var probing, ending atomic.Bool
+	start := func(underWay *atomic.Bool, work func()) {
+		if !underWay.Swap(true) {
+			s.spawn(func() {
+				defer underWay.Store(false)
+				work()
+			})
+		}
 	}
-	return settled
+	for pause(s.ctx, checkPause, nil) {
+		c.mu.Lock()
+		idle := len(c.byKey) == 0
+		c.mu.Unlock()
+		start(&probing, c.probeDisk)
+		if start(&ending, c.endAbandoned); idle {
+			pause(s.ctx, namespaceLife, c.gained)
+		}
+	}
 }
 
 // reread tries again to read a promise that could not be read as the node started. It may have the only list of the files.
@@ -374,27 +411,32 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 	}
 }
 
-// settle writes the promise for a copy that needs one, and ends a copy that is unpublished or was never bound. It
-// reports whether the files should now be removed.
-func (c *copies) settle(key uint64, settled time.Time) (_ wire.Binding, discard bool) {
+// settle writes the promise for a copy that needs one, and ends a copy that has no proposal left and is unpublished or was never
+// bound. It reports whether the files should now be removed. B is the table's binding, if any; a later one brings another call.
+func (c *copies) settle(key uint64, b wire.Binding) (discard bool) {
 	c.promising.Lock()
 	defer c.promising.Unlock()
 	c.mu.Lock()
-	b, bound := c.service.binding(key)
 	k := c.byKey[key]
-	switch {
-	case k == nil:
-	case bound && !b.Live() && !k.isProposal():
+	if k != nil {
+		c.endBoundProposals(k)
+	}
+	now, bound := c.service.binding(key)
+	switch live := bound && b.Live(); {
+	case k == nil || now != b:
+	case !live && !k.isProposed() && (bound || k.isUnbound()):
 		c.forget(key)
+		discard = bound && (k.relied || !k.isUnbound())
+		onDisk := k.relied
 		c.mu.Unlock()
-		// The unpublish is saved first, or a restart would find the tag published and the files gone. But a full disk
-		// takes nothing until they are gone, and then a restart has to hear of it from the other nodes.
-		_ = c.service.save(c.service.ctx)
-		c.retract(key)
-		return b, true
-	case bound && b.Live() && !k.promised && k.intact != nil:
+		if onDisk {
+			c.retract(key)
+		}
+		return discard
+	case live && !k.promised && k.intact != nil && (!b.Tentative || !k.isProposed()):
 		k.binding = b
 		k.relied = true
+		c.moved, k.moved = time.Now(), time.Now()
 		promise := published.Promise{Binding: b, Files: k.files}
 		c.mu.Unlock()
 		err := c.service.folder.Promise(key, promise)
@@ -402,11 +444,9 @@ func (c *copies) settle(key uint64, settled time.Time) (_ wire.Binding, discard 
 		c.mu.Lock()
 		k.promised = err == nil && k.binding == b
 		k.problem = err
-	case (!bound || !b.Live()) && k.isProposal() && !k.renewed.After(settled):
-		c.forget(key)
 	}
 	c.mu.Unlock()
-	return b, false
+	return false
 }
 
 // forget stops protecting a copy. The caller holds mu.
@@ -420,7 +460,7 @@ func (c *copies) forget(key uint64) {
 // retract removes a promise from the disk. The caller holds promising.
 func (c *copies) retract(key uint64) {
 	defer c.service.host.KeptChanged()
-	if err := c.service.folder.Retract(key); err != nil {
+	if err := cmp.Or(c.service.folder.Withdraw(key), c.service.folder.Retract(key)); err != nil {
 		c.service.cfg.Log.Warn("cannot give up a published release; it is tried again after a restart", "error", err)
 	}
 }
@@ -456,11 +496,13 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 			confirmed[other.Addr] = other
 		}
 	}
-	spare := order.Spot || registry.Spare(order.Key, s.asKeeper(), slices.Collect(maps.Values(confirmed)))
+	var homes []string
+	s.read(func(t *registry.Table) { homes = t.Homes(order.Key) })
+	spare := order.Spot || registry.Spare(order.Key, s.asKeeper(), slices.Collect(maps.Values(confirmed)), homes)
 	c.giveUp(order.Key, func(k *keptCopy) bool {
 		// A node that has asked about this copy meanwhile may be draining, and counting on it. A stalled copy may go
 		// whatever its rank, unless a moment ago it was whole and others may have counted on it.
-		return len(confirmed) >= registry.Copies && k.renewed.Before(began) &&
+		return len(confirmed) >= registry.Copies && k.renewed.Before(began) && !k.isProposed() &&
 			(spare || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
 	})
 	return nil
@@ -514,9 +556,6 @@ func (c *copies) report() wire.Keeper {
 	for key, k := range c.byKey {
 		node.Bytes += sizeOf(k.files)
 		state := c.state(k)
-		if k.isProposal() {
-			state = min(state, wire.CopyFilling) // It would not outlast a restart.
-		}
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: state})
 		said[key] = state != wire.CopyStalled
 	}

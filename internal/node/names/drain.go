@@ -25,6 +25,9 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	if err := s.copies.setDrained(true); err != nil {
 		return outcome, err
 	}
+	if err := s.copies.lapse(ctx, true, waiting); err != nil { // Publishes that are under way then turn to another node.
+		return outcome, err
+	}
 	d, err := s.catchUp(ctx, waiting) // It passes on any binding that only this node has heard of.
 	if err != nil {
 		return outcome, err
@@ -99,7 +102,6 @@ func (s *Service) handOver(ctx context.Context, b wire.Binding, waiting func(rea
 	return nil
 }
 
-// setDrained also ends the copies for publishes that are under way, whose publishers then turn to another node.
 func (c *copies) setDrained(drained bool) error {
 	c.promising.Lock()
 	defer c.promising.Unlock()
@@ -112,11 +114,6 @@ func (c *copies) setDrained(drained bool) error {
 	defer c.mu.Unlock()
 	c.drained = drained
 	clear(c.refused)
-	for key, k := range c.byKey {
-		if b, bound := c.service.binding(key); drained && k.isProposal() && (!bound || !b.Live()) {
-			c.forget(key)
-		}
-	}
 	return nil
 }
 

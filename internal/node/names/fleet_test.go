@@ -58,6 +58,8 @@ type machine struct {
 	mute atomic.Bool
 	// lag is how long a request of its to bind a tag is on the way.
 	lag time.Duration
+	// aroundVotes, if set, gets each command of its for the voters, and may send that.
+	aroundVotes func(command []byte, send func() ([]byte, error)) ([]byte, error)
 	// disk, if set, is where it saves its table.
 	disk vfs.FS
 	// skew is how far ahead its clock is when it decides a change.
@@ -144,7 +146,7 @@ func (f *fleet) start(machines ...*machine) {
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		s, err := Open(c, m, table, voter)
+		s, err := Open(c, m, table, watchedReplica{voter, m})
 		if err != nil {
 			f.t.Fatal(err)
 		}

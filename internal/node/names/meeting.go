@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -176,6 +177,9 @@ func (m meeting) describe(call wire.PartCall) (reply wire.PartReply) {
 	slices.SortFunc(whole.Files, func(a, b source.Entry) int { return strings.Compare(a.Path, b.Path) })
 	if whole.Files = slices.Compact(whole.Files); whole.Sum() != call.Joining {
 		reply.Whole = whole.Files
+		for index := 1; index <= call.Part.Count; index++ {
+			reply.Marks = append(reply.Marks, registry.PartMark(m[source.Part{Index: index, Count: call.Part.Count}].sum)...)
+		}
 	}
 	return reply
 }

@@ -14,10 +14,13 @@
 //	repair.go       replacing lost copies, and trimming spare ones
 //	search.go       finding a list of files, or the rest of a short identifier
 //	copies.go       a keeper's own copies
+//	proposals.go    those that it keeps for a tag that is not bound yet
+//	disk.go         noticing that its disk has died
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
 //	commit.go       having the voters of this site, or of all, save a change
 //	publish.go      publishing
+//	pending.go      confirming the tag of a publisher that has died
 //	unpublish.go    ending tags
 //	parts.go        publishing one part of a release
 //	meeting.go      where the parts wait for each other
@@ -40,6 +43,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -61,6 +65,8 @@ type Config struct {
 	// Grace is how long a release may lack a keeper before another is found.
 	Grace time.Duration
 	Log   *slog.Logger
+	// Disk is what a keeper probes. It is the real filesystem unless it is set.
+	Disk vfs.FS
 }
 
 // Site is what the membership knows of a node's site.
@@ -160,6 +166,10 @@ func Open(cfg Config, host Host, table *Table, replica Replica) (*Service, error
 	if err != nil {
 		return nil, err
 	}
+	proposed, err := s.folder.Proposed()
+	if err != nil {
+		return nil, err
+	}
 	drained, err := s.folder.Drained()
 	if err != nil {
 		return nil, err
@@ -169,6 +179,7 @@ func Open(cfg Config, host Host, table *Table, replica Replica) (*Service, error
 	s.greet = sync.OnceFunc(func() { close(s.greeted) })
 	s.calls = newCaller(host)
 	s.copies = newCopies(s, promises, drained)
+	s.copies.inheritProposals(proposed)
 	for _, p := range promises {
 		if p.Files != nil {
 			s.learn(p.Binding)
@@ -190,6 +201,7 @@ func (s *Service) Run(ctx context.Context) {
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
 		s.spawn(s.copies.maintain)
+		s.spawn(s.copies.watch)
 		s.spawn(s.searchCache)
 	}
 	<-s.ctx.Done()
@@ -258,6 +270,9 @@ func (s *Service) Status() (_ *status.Names, warnings []string) {
 	voters := s.replica.Status()
 	if voters.Trouble != "" {
 		warnings = []string{voters.Trouble}
+	}
+	if err := s.copies.diskProblem(); err != nil {
+		warnings = append(warnings, err.Error())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

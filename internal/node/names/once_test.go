@@ -145,9 +145,10 @@ func onTwoSites(t *testing.T, test func(f *fleet, here, there []*machine, disk *
 }
 
 func TestSlowVotersOnlyDelayAChange(t *testing.T) {
-	onTwoSites(t, func(f *fleet, here, _ []*machine, disk *moodyDisk) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
 		disk.slow.Store(true)
 		f.mustPublish(here[1], "v2")
+		f.mustPublish(there[1], "v3")
 		if err := f.unpublish(here[1]); err != nil {
 			f.t.Error(err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -21,6 +22,9 @@ import (
 //
 // A part lasts only as long as its command, and no command succeeds before the whole is safe. So nothing is left of a run that
 // has crashed, which a later run's parts could be mixed with. And every machine holds its files until two keepers have them.
+//
+// A command succeeds only by a publish that was bound after it began, and by the keepers' own word. One that repeats a part exactly
+// as it was published needs no others for that: it publishes the whole again by itself.
 
 // errPartsChanged ends the publishing of a whole whose parts are no longer those that are waiting.
 var errPartsChanged = errcode.New(errcode.Unavailable, "a part has been withdrawn")
@@ -29,27 +33,18 @@ var errPartsChanged = errcode.New(errcode.Unavailable, "a part has been withdraw
 func (s *Service) PublishPart(ctx context.Context, target source.Target, part source.Part, files []source.Entry,
 	waiting func(reason string),
 ) (Outcome, error) {
-	if _, err := s.catchUp(ctx, waiting); err != nil {
-		return Outcome{}, err
-	}
 	p := &participant{
 		Service: s, target: target, files: files, waiting: waiting, began: time.Now(),
 		call: wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Sum: source.Listing{Files: files}.Sum()},
 	}
+	if _, err := s.withMajority(ctx, waiting); err != nil {
+		return Outcome{}, err
+	}
+	p.accompanied = time.Now()
 	defer p.withdraw()
-	before, _ := p.tagged()
 	for {
-		var outcome Outcome
-		var err error
-		tagged, changed := p.tagged()
-		switch {
-		case slices.ContainsFunc(tagged, wire.Binding.Live):
-			outcome, err = p.confirm(ctx)
-		case !slices.Equal(tagged, before):
-			err = errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", target)
-		default:
-			outcome, err = p.meet(ctx)
-		}
+		changed := p.table.watch(func(*registry.Table) {})
+		outcome, err := p.advance(ctx)
 		if ctx.Err() != nil || err == nil || !errcode.From(err).Passing() {
 			return outcome, err
 		}
@@ -66,12 +61,13 @@ func (s *Service) PublishPart(ctx context.Context, target source.Target, part so
 // participant is one call of PublishPart.
 type participant struct {
 	*Service
-	target  source.Target
-	files   []source.Entry
-	call    wire.PartCall
-	began   time.Time
-	waiting func(reason string)
-	said    string
+	target source.Target
+	files  []source.Entry
+	call   wire.PartCall
+	// began is when the call did, and accompanied when no part was last lacking.
+	began, accompanied time.Time
+	waiting            func(reason string)
+	said               string
 }
 
 func (p *participant) say(reason string) {
@@ -89,24 +85,108 @@ func (p *participant) pause() time.Duration {
 	return min(max(retryPause, callSpacing*time.Duration(p.call.Part.Count)), beatPause)
 }
 
-func (p *participant) tagged() (bindings []wire.Binding, changed <-chan struct{}) {
-	changed = p.table.watch(func(t *registry.Table) { bindings = t.Tagged(p.target.Repo, p.target.Revision) })
-	return bindings, changed
+// advance takes the next step that the table allows. It fails with the reason to wait, unless the command is over.
+func (p *participant) advance(ctx context.Context) (Outcome, error) {
+	var b wire.Binding
+	var later []wire.Binding // the tag's publishes since the parts met
+	var had, divided bool
+	var err error
+	p.read(func(t *registry.Table) {
+		if tagged := t.Tagged(p.target.Repo, p.target.Revision); slices.ContainsFunc(tagged, wire.Binding.Live) {
+			b, err = t.Resolve(p.target)
+			had, divided = t.HadPart(registry.Key(b), p.call.Part, p.call.Sum)
+		}
+		later = p.laterPublishes(t, plan.Of(ctx))
+	})
+	if err != nil {
+		return Outcome{}, err
+	}
+	ours := slices.IndexFunc(later, wire.Binding.Live)
+	var keepers []wire.Keeper
+	if b.Sequence > 0 {
+		reply, _ := p.askCoordinator(ctx, wire.NameRequest{Keepers: registry.Key(b)}) // Without an answer there are none.
+		keepers = reply.Keepers
+	}
+	switch {
+	case len(later) > 0 && ours < 0:
+		return Outcome{}, errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", p.target)
+	case len(keepers) == 0: // If the tag is bound, the parts may be all that is left of the release.
+		return p.meet(ctx)
+	}
+	whole, err := p.wholeOf(ctx, b)
+	switch {
+	case err != nil:
+		return Outcome{}, err
+	case ours >= 0 && (had || !divided):
+		return p.confirm(ctx, later[ours], keepers)
+	case had && p.call.Company == 0:
+		others := len(keepers) >= registry.Copies && !hasNode(keepers, p.asKeeper())
+		return p.PublishDraft(ctx, Draft{Target: p.target, ID: b.ID, Files: whole, onlyChecks: others}, p.waiting)
+	case divided && !had && time.Since(p.accompanied) > 2*partLife: // The others may have been repeated exactly, and be gone.
+		return Outcome{}, errcode.New(errcode.Invalid, "%s is bound to %s for good, whose part %s had other files; "+
+			"publish every part under a new tag", b, b.ID, p.call.Part)
+	}
+	return p.meet(ctx)
+}
+
+// laterPublishes returns the command's own publish, and any since its parts first met, if they have been confirmed or ended.
+func (p *participant) laterPublishes(t *registry.Table, planned plan.Plan) (later []wire.Binding) {
+	for _, id := range t.Publishes(p.target.Repo, p.target.Revision) {
+		ours := planned.Met && !slices.Contains(planned.Earlier, id) || planned.Generation > 0 && id.Nonce == planned.Nonce
+		if publish, _ := t.Publish(id); ours && (!publish.Tentative || !publish.Live()) {
+			later = append(later, publish)
+		}
+	}
+	return later
+}
+
+// wholeOf returns the files of a binding, and fails unless this part's are among them.
+func (p *participant) wholeOf(ctx context.Context, b wire.Binding) ([]source.Entry, error) {
+	whole, err := p.filesOf(ctx, b, p.say)
+	if err != nil {
+		return nil, err
+	}
+	keys := map[string]source.Key{}
+	for _, e := range whole {
+		keys[e.Path] = e.Key
+	}
+	if i := slices.IndexFunc(p.files, func(e source.Entry) bool { return keys[e.Path] != e.Key }); i >= 0 {
+		return nil, errcode.New(errcode.Invalid, "%s is bound to %s for good, which does not have this %q; "+
+			"publish every part under a new tag", b, b.ID, p.files[i].Path)
+	}
+	return whole, nil
+}
+
+// confirm ends as the publisher of a publish does, with the keepers that that has found.
+func (p *participant) confirm(ctx context.Context, publish wire.Binding, keepers []wire.Keeper) (Outcome, error) {
+	if len(keepers) < registry.Copies {
+		return Outcome{}, errcode.New(errcode.Unavailable, "%s is bound, and two machines have yet to say that they keep it", publish)
+	}
+	whole := &publication{recruiter: p.newRecruiter(publish, nil, p.say)}
+	whole.began = p.began
+	for _, keeper := range keepers[:registry.Copies] {
+		whole.enlist(keeper, true)
+	}
+	for site := range p.cfg.Remotes() {
+		whole.referred = whole.referred || site < p.cfg.Site
+	}
+	return whole.confirm(ctx)
 }
 
 // meet publishes the whole if that is this part's task now. Otherwise it fails with the reason to wait.
 func (p *participant) meet(ctx context.Context) (Outcome, error) {
-	reply, err := p.attend(ctx, &p.call)
+	reply, err := p.attend(ctx, &p.call, p.noteMeeting)
 	switch {
 	case err != nil:
 		return Outcome{}, err
 	case reply.Lacking > 0:
 		return Outcome{}, p.errMissing(reply)
-	case reply.Whole == nil:
+	}
+	if p.accompanied = time.Now(); reply.Whole == nil {
 		return Outcome{}, errcode.New(errcode.Unavailable, "all parts of %s are there, and the machine with part 1 is publishing them", p.target)
 	}
 	p.said = ""
-	outcome, err := p.join(ctx, source.Listing{Files: reply.Whole})
+	outcome, err := p.join(ctx, source.Listing{Files: reply.Whole}, reply.Marks)
 	if problem := errcode.From(err); err != nil && ctx.Err() == nil && !problem.Passing() {
 		p.call.Problem = problem
 	}
@@ -125,13 +205,26 @@ func (p *participant) errMissing(reply wire.PartReply) error {
 		p.target, english.PluralWord(reply.Lacking, "part", ""), english.WordSeries(numbers, "and"), p.call.Part.Count)
 }
 
-// attend makes a call. It repeats that with the files if the coordinator lacks them, and to answer a new company.
-func (p *participant) attend(ctx context.Context, call *wire.PartCall) (wire.PartReply, error) {
+// noteMeeting plans that any publish of the tag from now on is the command's own.
+func (p *participant) noteMeeting(ctx context.Context) error {
+	if plan.Of(ctx).Met {
+		return nil
+	}
+	return plan.Settle(ctx, func(own *plan.Plan) {
+		p.read(func(t *registry.Table) { own.Met, own.Earlier = true, t.Publishes(p.target.Repo, p.target.Revision) })
+	})
+}
+
+// attend makes a call. It repeats that with the files if the coordinator lacks them, and, after calling met, to answer a new company.
+func (p *participant) attend(ctx context.Context, call *wire.PartCall, met func(context.Context) error) (wire.PartReply, error) {
 	reply, err := p.routePart(ctx, *call, 0)
 	if err == nil && reply.Part.NeedsFiles {
 		full := *call
 		full.Files, full.Waited = p.files, max(time.Since(p.began), 1)
 		reply, err = p.routePart(ctx, full, 0)
+	}
+	if err == nil && reply.Part.Company != 0 {
+		err = met(ctx)
 	}
 	if err == nil && reply.Part.Company != call.Company {
 		call.Company = reply.Part.Company
@@ -141,7 +234,7 @@ func (p *participant) attend(ctx context.Context, call *wire.PartCall) (wire.Par
 }
 
 // join publishes the whole, for as long as its parts are waiting.
-func (p *participant) join(ctx context.Context, whole source.Listing) (Outcome, error) {
+func (p *participant) join(ctx context.Context, whole source.Listing, marks []byte) (Outcome, error) {
 	id, err := whole.ReleaseID()
 	if err != nil {
 		return Outcome{}, errcode.New(errcode.Invalid, "the parts of %s do not make one folder: %w", p.target, err)
@@ -155,7 +248,7 @@ func (p *participant) join(ctx context.Context, whole source.Listing) (Outcome, 
 	attending.Go(func() {
 		// A new coordinator takes a moment to hear from every part.
 		for complete := time.Now(); time.Since(complete) < partLife && pause(ctx, retryPatience, nil); {
-			switch reply, err := p.attend(ctx, &call); {
+			switch reply, err := p.attend(ctx, &call, context.Context.Err); {
 			case reply.Whole != nil:
 				complete = time.Time{}
 			case err != nil || reply.Lacking == 0:
@@ -164,54 +257,11 @@ func (p *participant) join(ctx context.Context, whole source.Listing) (Outcome, 
 		}
 		cancel(errPartsChanged)
 	})
-	outcome, err := p.Publish(ctx, p.target, id, whole.Files, p.waiting)
+	outcome, err := p.PublishDraft(ctx, Draft{Target: p.target, ID: id, Files: whole.Files, marks: marks}, p.waiting)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return outcome, err
-}
-
-// confirm returns the outcome if the tag is bound to a whole that has this part, and two keepers have promised to keep that.
-// If none has, the parts publish it again.
-func (p *participant) confirm(ctx context.Context) (Outcome, error) {
-	b, err := p.bound()
-	if err != nil {
-		return Outcome{}, err
-	}
-	reply, _ := p.askCoordinator(ctx, wire.NameRequest{Keepers: registry.Key(b)}) // Without an answer there are none.
-	if len(reply.Keepers) == 0 {                                                  // The parts may be all that is left of the release.
-		return p.meet(ctx)
-	}
-	whole, err := p.filesOf(ctx, b, p.say)
-	if err != nil {
-		return Outcome{}, err
-	}
-	keys := map[string]source.Key{}
-	for _, e := range whole {
-		keys[e.Path] = e.Key
-	}
-	if i := slices.IndexFunc(p.files, func(e source.Entry) bool { return keys[e.Path] != e.Key }); i >= 0 {
-		return Outcome{}, errcode.New(errcode.Invalid, "%s is bound to %s for good, which does not have this %q; "+
-			"publish every part under a new tag", b, b.ID, p.files[i].Path)
-	}
-	if len(reply.Keepers) < registry.Copies {
-		return Outcome{}, errcode.New(errcode.Unavailable, "%s is bound, and two machines have yet to say that they keep it", b)
-	}
-	outcome := Outcome{Bindings: []wire.Binding{b}}
-	for _, keeper := range reply.Keepers {
-		outcome.Keepers = append(outcome.Keepers, keeper.Addr)
-	}
-	d, err := p.withMajority(ctx, p.say)
-	if err == nil {
-		_, err = p.bound()
-	}
-	outcome.Unanswered, outcome.Caveat = d.unanswered, d.caveat
-	return outcome, err
-}
-
-func (p *participant) bound() (b wire.Binding, err error) {
-	p.read(func(t *registry.Table) { b, err = t.Resolve(p.target) })
-	return b, err
 }
 
 // withdraw takes the part out of the meeting. If the coordinator does not hear of it, that takes partLife.

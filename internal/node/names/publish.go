@@ -52,12 +52,12 @@ func (s *Service) Admit(ctx context.Context, name string, waiting func(reason st
 // Publish binds a tag to files that are in this node's store. It returns once two lasting machines have them and the
 // binding on their disks, and the site's voters have committed the binding.
 //
-// The second copy is made before the tag is bound. So a publish that fails does not use the tag up, and the latest tag
-// never names files that only one machine has.
+// Both copies are kept before the tag is bound. So a publish that fails for lack of them does not use the tag up, and no
+// tag names files that only one machine has, or that may be evicted.
 func (s *Service) Publish(ctx context.Context, target source.Target, id manifest.Hash, files []source.Entry,
 	waiting func(reason string),
 ) (Outcome, error) {
-	return s.PublishDraft(ctx, Draft{Target: target, ID: id, Files: files, Final: func() bool { return true }}, waiting)
+	return s.PublishDraft(ctx, Draft{Target: target, ID: id, Files: files}, waiting)
 }
 
 // Draft is a release that its publisher may yet give up.
@@ -65,8 +65,12 @@ type Draft struct {
 	Target source.Target
 	ID     manifest.Hash
 	Files  []source.Entry
-	// Final reports whether the tag may be bound by now.
+	// Final, if set, reports whether the tag may be bound by now.
 	Final func() bool
+	// marks are those of its parts, if it has any.
+	marks []byte
+	// onlyChecks is set if two other machines keep it already, so that this one need not.
+	onlyChecks bool
 }
 
 // PublishDraft is Publish, and makes the second copy while it waits for a draft to be final.
@@ -79,29 +83,29 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 			proposal.File = files[0].Path
 		}
 	}
-	if err := s.copies.checkUndrained(); err != nil {
-		return Outcome{}, err
+	p := &publication{recruiter: s.newRecruiter(s.identify(ctx, proposal), files, waiting), draft: draft}
+	p.mayBeBound = plan.Of(ctx).Generation > 0
+	err := p.bind(ctx)
+	if err == nil {
+		return p.confirm(ctx)
 	}
-	p := &publication{recruiter: s.newRecruiter(proposal, files, waiting), final: draft.Final}
-	if err := p.findRole(ctx); err != nil {
-		return Outcome{}, err
-	}
-	defer s.copies.withdraw(registry.Key(proposal))
-	if err := p.secure(ctx); err != nil {
+	if taken := errcode.Is(p.check(), errcode.Invalid); taken || !p.mayBeBound {
 		p.release()
 		return Outcome{}, err
 	}
-	if err := p.bind(ctx); err != nil {
-		return Outcome{}, err
+	return Outcome{}, p.unfinished(ctx, err)
+}
+
+// identify makes a proposal a publish that no unpublish has seen, unless its command has had one already.
+func (s *Service) identify(ctx context.Context, proposal wire.Binding) wire.Binding {
+	proposal.Tentative, proposal.Attempt = true, rand.Uint64()
+	if earlier := plan.Of(ctx); earlier.Generation > 0 {
+		proposal.Nonce, proposal.Generation = earlier.Nonce, earlier.Generation
+		return proposal
 	}
-	d, err := p.confirm(ctx)
-	if errcode.Is(err, errcode.Invalid) { // That code would say that nothing has happened.
-		err = errcode.New(errcode.Unavailable, "%s is bound, but may lack a copy, so publish it again or unpublish it: %v", p.binding, err)
-	}
-	if err != nil {
-		return Outcome{}, err
-	}
-	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: s.otherSites(d.unanswered), Caveat: d.caveat}, nil
+	proposal.Nonce = rand.Uint32()
+	s.read(func(t *registry.Table) { proposal = t.Propose(proposal) })
+	return proposal
 }
 
 // saveElsewhere has a second machine save the table if the site has only one voter, unless it has no other member. The site
@@ -126,16 +130,18 @@ func (s *Service) saveElsewhere(ctx context.Context) error {
 // publication is one call of Publish. Its binding is a proposal until bind has succeeded.
 type publication struct {
 	*recruiter
-	final func() bool // as in Draft
+	draft Draft
+	// mayBeBound is set once the voters may have been asked.
+	mayBeBound bool
 	// lasting is set if this node's own copy counts. Otherwise it is only the source of two others.
 	lasting bool
-	// referred is set if the voters of another site have bound the tag.
+	// referred is set if the voters of another site may have bound the tag.
 	referred bool
 }
 
 // findRole sets lasting. A machine that is marked as spot counts as lasting only if the coordinator says that all are marked.
 func (p *publication) findRole(ctx context.Context) error {
-	if p.lasting = !p.cfg.Spot; p.lasting {
+	if p.lasting = !p.cfg.Spot && !p.draft.onlyChecks; p.lasting || p.draft.onlyChecks {
 		return nil
 	}
 	placed, err := p.place(ctx, wire.PlaceCopy{Beside: p.asKeeper()}, p.waiting)
@@ -157,7 +163,7 @@ func (p *publication) keepers() (addrs []wire.Addr) {
 func (p *publication) check() (err error) {
 	var now wire.Binding
 	p.read(func(t *registry.Table) { now, err = t.Bind(p.binding) })
-	if err == nil && p.binding.Sequence > 0 && !now.Live() {
+	if err == nil && !now.Live() {
 		return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", now)
 	}
 	return err
@@ -173,81 +179,97 @@ func (p *publication) secure(ctx context.Context) error {
 		if err := p.check(); err != nil {
 			return false, err
 		}
-		final := p.final()
+		final := p.draft.Final == nil || p.draft.Final()
 		if !p.lasting {
 			return final, nil
 		}
-		request := relyOn(p.binding, p.began)
+		request := p.request()
 		request.Files = p.files
 		own, err := p.copies.keep(*request)
 		return final && own == wire.CopyWhole, err
 	})
 }
 
-// release frees the room that other nodes hold for a proposal. If they do not hear of it, that takes proposalLife.
+// release frees the room that is held for a proposal that cannot be bound. If a node does not hear of it, the proposal lapses there.
 func (p *publication) release() {
-	request := wire.NameRequest{Keep: &wire.KeepCopy{Binding: p.binding, Withdrawn: true}}
+	request := wire.NameRequest{Keep: p.request()}
+	request.Keep.Withdrawn = true
+	_, _ = p.serve(p.ctx, request, nil)
 	for _, node := range p.asked {
 		p.spawn(func() { _, _ = p.ask(p.ctx, peerOf(node), request, memberTimeout) })
 	}
 }
 
-// confirm has the keepers save the binding, and tells every site that answers.
-func (p *publication) confirm(ctx context.Context) (d doubt, err error) {
-	if err := p.secure(ctx); err != nil {
-		return d, err
-	}
-	if p.referred {
-		if err := p.commit(ctx, p.waiting, registry.Change{Commit: []wire.Binding{p.binding}}); err != nil {
-			return d, err
-		}
-	}
-	if d, err = p.catchUp(ctx, p.waiting); err != nil {
-		return d, err
-	}
-	return d, p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
-}
-
-// bind has the tag bound. While it waits it renews the copies, so the tag is not bound to files that have been given up.
-func (p *publication) bind(ctx context.Context) error {
-	if err := p.identify(ctx); err != nil {
+// unfinished is the error for a tag that may have been bound. A refusal's code would say that nothing has happened.
+func (p *publication) unfinished(ctx context.Context, err error) error {
+	if ctx.Err() != nil || errcode.Is(err, errcode.RevisionNotFound) || errcode.Is(err, errcode.Corrupt) {
 		return err
 	}
-	return retry(ctx, p.waiting, func() error {
-		if time.Since(p.round) > beatPause {
-			if err := p.secure(ctx); err != nil {
-				return err
-			}
-		}
-		proposal := p.binding
-		proposal.Secured = p.round.UnixMilli()
-		bound, referred, err := p.Service.bind(ctx, p.waiting, proposal)
-		if err == nil && bound.Sequence == 0 { // The leader's clock may differ from this one.
-			proposal.Secured += bound.Secured - time.Now().UnixMilli()
-			bound, referred, err = p.Service.bind(ctx, p.waiting, proposal)
-		}
-		switch {
-		case err != nil:
-			return err
-		case bound.Sequence == 0:
-			return errcode.New(errcode.Unavailable, "the request to bind %s took too long to reach the voters", p.binding)
-		case !bound.Live(): // An earlier attempt was bound, and an unpublish has ended it.
-			return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", p.binding)
-		}
-		p.binding, p.referred = bound, referred
-		return nil
-	})
+	return errcode.New(errcode.Unavailable, "%s may be bound and lack a copy, so publish it again or unpublish it: %v", p.binding, err)
 }
 
-// identify makes the proposal a publish that no unpublish has seen, unless its command has had one already.
-func (p *publication) identify(ctx context.Context) error {
-	if earlier := plan.Of(ctx); earlier.Generation > 0 {
-		p.binding.Nonce, p.binding.Generation = earlier.Nonce, earlier.Generation
-		return nil
+// confirm has the keepers save the binding, and tells every site that answers. It makes the outcome of every publish.
+func (p *publication) confirm(ctx context.Context) (Outcome, error) {
+	var d doubt
+	err := p.secure(ctx)
+	if err == nil && p.referred {
+		err = p.commit(ctx, p.waiting, registry.Change{Commit: []wire.Binding{p.binding}})
 	}
-	p.binding.Nonce = rand.Uint32()
-	p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
-	return plan.Settle(ctx, func(own *plan.Plan) { own.Nonce, own.Generation = p.binding.Nonce, p.binding.Generation })
+	if err == nil {
+		d, err = p.catchUp(ctx, p.waiting)
+	}
+	if err == nil {
+		err = p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
+	}
+	if err != nil {
+		return Outcome{}, p.unfinished(ctx, err)
+	}
+	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: p.otherSites(d.unanswered), Caveat: d.caveat}, nil
+}
+
+// bind has two machines keep the files, and then has the tag bound and confirmed.
+func (p *publication) bind(ctx context.Context) error {
+	if err := p.copies.checkUndrained(); err != nil {
+		return err
+	}
+	if err := p.findRole(ctx); err != nil {
+		return err
+	}
+	if err := p.secure(ctx); err != nil {
+		return err
+	}
+	if err := plan.Settle(ctx, func(own *plan.Plan) { own.Nonce, own.Generation = p.binding.Nonce, p.binding.Generation }); err != nil {
+		return err
+	}
+	p.mayBeBound = true
+	for p.binding.Sequence == 0 {
+		if err := retry(ctx, p.waiting, func() error { return p.askVoters(ctx) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askVoters has the proposal decided once. After a wait it first makes sure of the keepers again.
+func (p *publication) askVoters(ctx context.Context) error {
+	if time.Since(p.round) > beatPause {
+		if err := p.secure(ctx); err != nil {
+			return err
+		}
+	}
+	switch bound, referred, err := p.Service.bind(ctx, p.waiting, p.binding); {
+	case err != nil:
+		return err
+	case bound.Sequence == 0:
+		p.binding.Attempt, p.round = rand.Uint64(), time.Time{}
+		return errcode.New(errcode.Unavailable, "a keeper of %s had stopped waiting for the voters, and is asked again", p.binding)
+	case !bound.Live(): // An earlier request was bound, and an unpublish has ended it.
+		return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", p.binding)
+	case !bound.Tentative:
+		p.binding, p.referred = bound, referred
+	}
+	p.replica.Learn(registry.Home{Key: registry.Key(p.binding), Site: p.cfg.Site, Parts: p.draft.marks}.Record())
+	return nil
 }
 
 // bind has a proposal decided by the voters of the first site, in order of name, that answers. Publishers anywhere in the
@@ -262,6 +284,10 @@ func (s *Service) bind(ctx context.Context, waiting func(reason string), proposa
 	case err != nil:
 		return bound, false, err
 	}
+	if bound = s.outcomeOf(proposal); bound.Sequence > 0 { // An answer was lost, or a slow site has given none in time.
+		return bound, true, nil
+	}
+	proposal.Secured = time.Now().UnixMilli()
 	reply, err := s.askCoordinator(ctx, wire.NameRequest{Refer: &proposal})
 	switch {
 	case err != nil:

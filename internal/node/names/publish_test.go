@@ -165,7 +165,6 @@ func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
 		if !keeper.copies.has(registry.Key(bound)) {
 			f.t.Fatal("the copy was given up while its tag could still be bound")
 		}
-		bound.Secured = time.Now().UnixMilli()
 		if _, _, err := site[0].bind(f.t.Context(), ignore, bound); err != nil {
 			f.t.Fatal(err)
 		}

@@ -141,9 +141,16 @@ func hasNode(nodes []wire.Keeper, node wire.Keeper) bool {
 	return slices.ContainsFunc(nodes, func(other wire.Keeper) bool { return other.Addr == node.Addr })
 }
 
+// request returns what each keeper is asked.
+func (r *recruiter) request() *wire.KeepCopy {
+	request := relyOn(r.binding, r.began)
+	request.Site = r.cfg.Site
+	return request
+}
+
 // renew repeats the request to a node. It fails if that refuses, falls silent or stalls.
 func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ error) {
-	request := relyOn(r.binding, r.began)
+	request := r.request()
 	if !r.told[node.Addr] {
 		request.Files = r.files
 	}

@@ -20,7 +20,7 @@ type order struct {
 	request wire.NameRequest
 }
 
-// lack is a binding that has too few whole copies, or both in one rack.
+// lack is a binding that has too few whole copies, or has them in the wrong places.
 type lack struct {
 	since time.Time
 	// asked has, for each node that was told to keep it, how many had been told by then.
@@ -49,14 +49,19 @@ func (l *lack) keepOrder(index *registry.CopyIndex, b wire.Binding, node wire.Ke
 // warns at once, and acts when a release has been short for the grace period. Acting too early costs a spare copy, which
 // is trimmed later.
 func (c *coordinator) repair(index *registry.CopyIndex) {
-	live := map[uint64]wire.Binding{}
+	live, homes, unconfirmed := map[uint64]wire.Binding{}, map[uint64][]string{}, map[string]bool{}
 	c.read(func(t *registry.Table) {
 		for key, b := range t.All() {
-			if b.Live() {
-				live[key] = b
+			if b.Live() && b.Tentative {
+				unconfirmed[b.Name] = true
+			} else if b.Live() {
+				live[key], homes[key] = b, t.Homes(key)
 			}
 		}
 	})
+	for name := range unconfirmed {
+		c.confirmPending(name)
+	}
 	var orders []order
 	lost := 0
 	var notice wire.NameNotice
@@ -71,8 +76,8 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		whole := len(index.Having(key, wire.CopyWhole))
 		if whole >= registry.Copies {
 			fresh[key] = time.Time{}
-			orders = append(orders, c.trimOrders(index, key)...)
-			if index.InOneRack(key, c.cfg.Site) {
+			orders = append(orders, c.trimOrders(index, key, homes[key])...)
+			if index.Misplaced(key, c.cfg.Site, homes[key]) {
 				lacking[key] = cmp.Or(c.lacking[key], newLack())
 				orders = c.spread(index, b, lacking[key], orders)
 			}
@@ -116,25 +121,23 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 	c.give(orders[:min(len(orders), maxOrders)])
 }
 
-// spread adds the order for a copy in a second rack, as when that was down during the publish. The other racks may stay full for
+// spread adds the order for a copy in a second rack, or in the release's home, as when that has been down. Those may stay full for
 // long, so it tries seldom.
 func (c *coordinator) spread(index *registry.CopyIndex, b wire.Binding, l *lack, orders []order) []order {
 	if len(orders) >= maxOrders || time.Since(l.since) < c.cfg.Grace || time.Since(l.ordered) < refusalTime {
 		return orders
 	}
-	if node, ok := index.Apart(registry.Key(b), l.asked); ok {
+	if node, ok := index.Better(registry.Key(b), c.cfg.Site, l.asked); ok {
 		return append(orders, l.keepOrder(index, b, node))
 	}
 	return orders
 }
 
 // trimOrders returns the orders for the surplus keepers that are in this site.
-func (c *coordinator) trimOrders(index *registry.CopyIndex, key uint64) (orders []order) {
-	surplus, enough := index.Surplus(key)
+func (c *coordinator) trimOrders(index *registry.CopyIndex, key uint64, homes []string) (orders []order) {
+	surplus, enough := index.Surplus(key, c.cfg.Site, homes)
 	for _, node := range surplus {
-		if node.Site == c.cfg.Site {
-			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough, Spot: node.Spot}}})
-		}
+		orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough, Spot: node.Spot}}})
 	}
 	return orders
 }

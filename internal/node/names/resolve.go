@@ -67,6 +67,9 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 		if ctx.Err() != nil {
 			return b, d, ctx.Err()
 		}
+		if !slices.Contains(d.unanswered, s.cfg.Site) {
+			s.awaitPending(ctx, target)
+		}
 		settling := (err != nil || slices.Contains(d.unanswered, s.cfg.Site)) && s.noteTrouble()
 		var known bool
 		s.read(func(t *registry.Table) {

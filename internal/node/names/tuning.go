@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
-	"github.com/kettle-swarm/kettle/internal/core/registry"
 )
 
 const (
@@ -34,8 +33,8 @@ const (
 	// namespaceLife is how long a namespace with nothing in it outlasts the last node that lists it. It lets an
 	// operator take back a mistake.
 	namespaceLife = time.Hour
-	// proposalLife is how long a keeper holds the files of a publish that has not been heard from.
-	proposalLife = 2 * registry.MaxProposalAge
+	// proposalLife is how long a keeper waits for a publisher that has fallen silent, before it has the proposal lapse.
+	proposalLife = time.Minute
 	// partLife is how long a part of a release is taken to be waiting after its command was last heard.
 	partLife = 5 * beatPause
 	// stallTime is how long a copy may make no progress before another machine is asked as well.

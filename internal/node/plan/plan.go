@@ -16,6 +16,9 @@ type Plan struct {
 	// Nonce and Generation are those of the command's own publish.
 	Nonce      uint32 `json:"nonce,omitzero"`
 	Generation uint64 `json:"generation,omitzero"`
+	// Met is set once a part has met all others. Earlier are the publishes that its tag had by then, none of which is its own.
+	Met     bool                 `json:"met,omitzero"`
+	Earlier []registry.PublishID `json:"earlier,omitempty"`
 	// Ends are the publishes that it ends, and Unheard the sites that did not answer when they were chosen.
 	Ends    []registry.PublishID `json:"ends,omitempty"`
 	Unheard []string             `json:"unheard,omitempty"`

@@ -1,0 +1,116 @@
+package names
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+func TestAReleaseStaysInItsSiteAfterAnotherHasKeptItThroughACut(t *testing.T) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		tags := strings.Fields("a b c d e f g")
+		for _, tag := range tags {
+			f.mustPublish(here[0], tag)
+		}
+		count := func(site []*machine) (copies int) {
+			for _, m := range site {
+				kept, _ := m.Kept()
+				copies += len(kept)
+			}
+			return copies
+		}
+		all := count(here)
+		set(there[1], &there[1].cache, files)
+		f.move(1, there...)
+		if time.Sleep(time.Minute); count(there) != all {
+			f.t.Fatalf("the other site has made %d copies", count(there))
+		}
+		f.move(0, there...)
+		if time.Sleep(time.Minute); count(here) != all || count(there) != 0 {
+			f.t.Errorf("of %d copies, %d are here and %d there", all, count(here), count(there))
+		}
+	})
+}
+
+func TestAReleaseReturnsToItsSiteAfterBothKeepersThereWereLost(t *testing.T) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		set(there[1], &there[1].cache, files)
+		lost := keepersOf(here)
+		f.wipe(lost...)
+		f.start(lost...)
+		f.agree(here, here...)
+		if time.Sleep(3 * time.Minute); len(keepersOf(here)) != 2 || len(keepersOf(there)) != 0 {
+			f.t.Errorf("the keepers are %v", addrsOf(keepersOf(f.machines)))
+		}
+	})
+}
+
+func TestMachinesOfOneRackThatPublishATagAtOnceEachNameAKeeperInAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 4)
+		site[3].config.Rack = "apart"
+		f.boot(site...)
+		slowCopies(site, 5*time.Second)
+		for _, m := range site[:3] { // Each has begun its own copy by the time that any asks for a second.
+			proposal := release
+			proposal.Sequence = 0
+			request := relyOn(proposal, time.Now())
+			request.Files = files
+			_, _ = m.copies.keep(*request)
+		}
+		time.Sleep(time.Second)
+		var publishing sync.WaitGroup
+		for _, m := range site[:3] {
+			publishing.Go(func() {
+				if outcome, err := m.Publish(t.Context(), target, release.ID, files, ignore); !slices.Contains(outcome.Keepers, site[3].config.Self) {
+					t.Errorf("the keepers are %v: %v", outcome.Keepers, err)
+				}
+			})
+		}
+		publishing.Wait()
+	})
+}
+
+// dyingDisk is a real one until it dies. It then fails every open, after some time.
+type dyingDisk struct {
+	vfs.OS
+	dead atomic.Bool
+	hang func()
+}
+
+func (d *dyingDisk) Open(path string, access vfs.Access) (vfs.File, error) {
+	if d.dead.Load() {
+		d.hang()
+		return nil, syscall.EIO
+	}
+	return d.OS.Open(path, access)
+}
+
+func TestACopyOnADiskThatFailsOrHangsIsReplaced(t *testing.T) {
+	for _, hang := range []time.Duration{0, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f, disk := newFleet(t), &dyingDisk{hang: func() { pause(t.Context(), hang, nil) }}
+			site := f.addSite("here", 3)
+			site[2].config.Disk = disk
+			f.boot(site...)
+			f.mustPublish(site[2], "v1")
+			disk.dead.Store(true)
+			warned := false
+			for range 90 {
+				time.Sleep(time.Second)
+				warned = warned || strings.Contains(strings.Join(site[2].warnings(), "\n"), "this machine's disk")
+			}
+			if others := keepersOf(site[:2]); len(others) != 2 || !warned {
+				t.Errorf("the other keepers are %v, and it has warned: %v", addrsOf(others), warned)
+			}
+		})
+	}
+}

@@ -1,0 +1,188 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/storage/published"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Invariant: once a keeper has told a publisher that its copy is whole, it keeps that for as long as the proposal can be bound,
+// restarts included. A proposal ends when it has been bound, when its publisher says that it will not be, or when the voters
+// have recorded its lapse. The clock only says when to ask for that.
+
+// openProposal is a keeper's state of one that has not ended.
+type openProposal struct {
+	renewed time.Time
+	// saved is set once the disk has it. Only then is its publisher told that the copy is whole.
+	saved bool
+}
+
+func (c *copies) proposalOf(request wire.KeepCopy) published.Proposal {
+	return published.Proposal{Nonce: request.Binding.Nonce, Attempt: request.Binding.Attempt, Site: cmp.Or(request.Site, c.service.cfg.Site)}
+}
+
+// open starts or renews a proposal. The caller holds mu.
+func (k *keptCopy) open(p published.Proposal) *openProposal {
+	if k.proposals == nil {
+		k.proposals = map[published.Proposal]*openProposal{}
+	}
+	open := cmp.Or(k.proposals[p], &openProposal{})
+	k.proposals[p], open.renewed = open, time.Now()
+	return open
+}
+
+func (k *keptCopy) isProposed() bool { return len(k.proposals) > 0 }
+
+// inheritProposals takes those that an earlier process has saved. One that is damaged stands for nothing that was confirmed.
+func (c *copies) inheritProposals(saved map[uint64]published.Proposed) {
+	for key, p := range saved {
+		if p.Files == nil {
+			continue
+		}
+		k := c.byKey[key]
+		if k == nil || k.files == nil {
+			k = &keptCopy{binding: p.Binding, files: p.Files, inherited: true, relied: true}
+		}
+		c.byKey[key], k.proposedOnDisk = k, true
+		for _, proposal := range p.Proposals {
+			k.open(proposal).saved = true
+		}
+	}
+}
+
+// endProposal ends one that can no longer be bound.
+func (c *copies) endProposal(key uint64, p published.Proposal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k := c.byKey[key]; k != nil {
+		delete(k.proposals, p)
+		signal(c.wake)
+	}
+}
+
+// outcomeOf returns a proposal's publish if that has been confirmed or has ended, and otherwise zero.
+func (s *Service) outcomeOf(proposal wire.Binding) (outcome wire.Binding) {
+	s.read(func(t *registry.Table) {
+		if publish, _ := t.Publish(registry.IDOf(proposal)); !publish.Tentative || !publish.Live() {
+			outcome = publish
+		}
+	})
+	return outcome
+}
+
+// proposed returns one of the copy's proposals as its publisher has it.
+func (k *keptCopy) proposed(p published.Proposal) wire.Binding {
+	proposal := k.binding
+	proposal.Nonce, proposal.Attempt = p.Nonce, p.Attempt
+	return proposal
+}
+
+// endBoundProposals ends those that have an outcome. The caller holds mu.
+func (c *copies) endBoundProposals(k *keptCopy) {
+	maps.DeleteFunc(k.proposals, func(p published.Proposal, _ *openProposal) bool {
+		return c.service.outcomeOf(k.proposed(p)).Sequence > 0
+	})
+}
+
+// saveProposals makes the disk say for which proposals a whole copy is kept.
+func (c *copies) saveProposals(key uint64) {
+	c.promising.Lock()
+	defer c.promising.Unlock()
+	c.mu.Lock()
+	k := c.byKey[key]
+	if k == nil {
+		c.mu.Unlock()
+		return
+	}
+	open := maps.Clone(k.proposals)
+	proposed := published.Proposed{Promise: published.Promise{Binding: k.binding, Files: k.files}, Proposals: slices.Collect(maps.Keys(open))}
+	due := k.intact != nil && slices.ContainsFunc(proposed.Proposals, func(p published.Proposal) bool { return !open[p].saved })
+	outdated := k.proposedOnDisk && k.promised && len(open) == 0
+	k.proposedOnDisk, k.relied = due || k.proposedOnDisk && !outdated, k.relied || due
+	c.mu.Unlock()
+	switch {
+	case outdated:
+		_ = c.service.folder.Withdraw(key) // If it stays, the next process finds that its proposals have ended.
+	case due:
+		err := c.service.folder.Propose(key, proposed)
+		c.service.host.KeptChanged()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		k.problem = err
+		for _, p := range open {
+			p.saved = p.saved || err == nil
+		}
+	}
+}
+
+// endAbandoned ends the proposals whose publishers have fallen silent.
+func (c *copies) endAbandoned() {
+	if err := c.lapse(c.service.ctx, false, func(string) {}); err != nil {
+		c.service.cfg.Log.Debug("keeping the files of an abandoned publish for now", "reason", err)
+	}
+}
+
+// lapse ends the proposals that have not been renewed for proposalLife, once no site can bind them any more. One that was bound
+// after all is in the table by then. On a machine that is leaving it ends them all, and does not wait for a silent site.
+func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason string)) error {
+	s := c.service
+	stale := c.takeStale(leaving)
+	if len(stale) == 0 {
+		return nil
+	}
+	var silent []string
+	spareUndecided := func() error {
+		d, err := s.withMajority(ctx, waiting)
+		silent = union(silent, d.unanswered)
+		maps.DeleteFunc(stale, func(_ wire.Binding, p published.Proposal) bool {
+			return !leaving && len(silent) > 0 && silent[0] <= p.Site
+		})
+		return err
+	}
+	if err := spareUndecided(); err != nil || len(stale) == 0 {
+		return err
+	}
+	var changes []registry.Change
+	for proposal := range stale {
+		changes = append(changes, registry.Change{Lapse: &proposal})
+	}
+	d, err := s.commitEverywhere(ctx, waiting, changes...)
+	if silent = d.unanswered; err == nil {
+		err = spareUndecided()
+	}
+	if err != nil {
+		return err
+	}
+	for proposal, p := range stale {
+		c.endProposal(registry.Key(proposal), p)
+	}
+	return nil
+}
+
+// takeStale returns the proposals that are due to lapse, or all, and puts off their next turn. It ends those on which no
+// publisher can have relied.
+func (c *copies) takeStale(all bool) map[wire.Binding]published.Proposal {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	stale := map[wire.Binding]published.Proposal{}
+	for _, k := range c.byKey {
+		for p, open := range k.proposals {
+			switch {
+			case !all && time.Since(open.renewed) < proposalLife:
+			case open.saved:
+				open.renewed = time.Now()
+				stale[k.proposed(p)] = p
+			default:
+				delete(k.proposals, p)
+				signal(c.wake)
+			}
+		}
+	}
+	return stale
+}

@@ -1,0 +1,174 @@
+package names
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// watchedReplica lets a test stand between a machine and the voters.
+type watchedReplica struct {
+	Replica
+	m *machine
+}
+
+func (w watchedReplica) Propose(ctx context.Context, subject string, command []byte) ([]byte, error) {
+	send := func() ([]byte, error) { return w.Replica.Propose(ctx, subject, command) }
+	if around := get(w.m, &w.m.aroundVotes); around != nil {
+		return around(command, send)
+	}
+	return send()
+}
+
+// interruptPublish publishes v2 until the voters are first asked, and returns that command. They get it only if sent is set.
+func (f *fleet) interruptPublish(m *machine, sent bool) (first []byte) {
+	ctx, interrupt := context.WithCancel(f.t.Context())
+	defer interrupt()
+	set(m, &m.aroundVotes, func(command []byte, send func() ([]byte, error)) ([]byte, error) {
+		if first = command; sent {
+			_, _ = send()
+		}
+		interrupt()
+		return nil, ctx.Err()
+	})
+	defer set(m, &m.aroundVotes, nil)
+	if _, err := m.Publish(ctx, tagOf("v2"), release.ID, files, ignore); err == nil {
+		f.t.Fatal("the publish has succeeded")
+	}
+	return first
+}
+
+func keepersOfV2(site []*machine) []*machine {
+	v2 := release
+	v2.Tag = "v2"
+	return slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return !m.copies.has(registry.Key(v2)) })
+}
+
+func (f *fleet) restart(site ...*machine) {
+	f.kill(site...)
+	f.boot(site...)
+}
+
+func TestATagThatIsBoundAfterItsKeepersHaveRestartedHasTwoCopies(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		late := f.interruptPublish(site[1], false)
+		f.restart(site...)
+		if _, err := site[0].voter.Propose(f.t.Context(), target.Repo, late); err != nil {
+			f.t.Fatal(err)
+		}
+		if f.wantLatest(site[2], "v2"); len(keepersOfV2(site)) != 2 {
+			f.t.Errorf("its keepers are %v", addrsOf(keepersOfV2(site)))
+		}
+	})
+}
+
+func TestCopiesThatWereFreedAreNeverBoundWhateverTheClocksSay(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		late := f.interruptPublish(site[1], false)
+		for _, m := range site {
+			m.skew = -2 * proposalLife
+		}
+		f.restart(site...)
+		if time.Sleep(2 * proposalLife); len(keepersOfV2(site)) > 0 {
+			f.t.Fatal("an abandoned publish still takes room")
+		}
+		if _, err := site[0].voter.Propose(f.t.Context(), target.Repo, late); err != nil {
+			f.t.Fatal(err)
+		}
+		f.wantLatest(site[2], "v1")
+		if f.restart(site...); len(keepersOfV2(site)) > 0 {
+			f.t.Fatal("it takes room again after a restart")
+		}
+		f.mustPublish(site[1], "v2")
+		f.wantLatest(site[2], "v2")
+	})
+}
+
+func TestAPublisherThatWasPausedUntilItsProposalLapsedGoesOn(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		var paused atomic.Bool
+		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
+			if !paused.Swap(true) {
+				time.Sleep(2 * proposalLife)
+			}
+			return send()
+		})
+		if _, err := site[1].Publish(new(command).request(f.t), tagOf("v2"), release.ID, files, ignore); err != nil {
+			f.t.Fatal(err)
+		}
+		f.wantLatest(site[2], "v2")
+	})
+}
+
+func TestAnUnpublishSparesTheCopiesOfAPublishThatIsAboutToBeBound(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.mustPublish(site[1], "v2")
+		late := f.interruptPublish(site[1], false)
+		if _, err := site[0].Unpublish(f.t.Context(), tagOf("v2"), ignore); err != nil {
+			f.t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		if _, err := site[0].voter.Propose(f.t.Context(), target.Repo, late); err != nil {
+			f.t.Fatal(err)
+		}
+		if f.wantLatest(site[2], "v2"); len(keepersOfV2(site)) != 2 {
+			f.t.Errorf("its keepers are %v", addrsOf(keepersOfV2(site)))
+		}
+	})
+}
+
+func TestARecordThatOnlyOneDiskHasSavedSpoilsNoConfirmedTag(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		records, _ := site[0].table.Decide(f.interruptPublish(site[1], false))
+		f.kill(site...)
+		if err := tablelog.Create(vfs.OS{}, site[2].config.Data, records); err != nil || len(records) == 0 {
+			f.t.Fatal(records, err)
+		}
+		f.boot(site[:2]...)
+		site[0].giveUp()
+		if err := f.publishOther(site[0], "v2"); err != nil {
+			f.t.Fatal(err)
+		}
+		f.start(site[2])
+		f.agree(site, site...)
+		time.Sleep(time.Minute)
+		for _, m := range site {
+			if b, _, err := m.lookUp(f.t.Context(), tagOf("v2")); err != nil || b.ID == release.ID {
+				f.t.Errorf("v2 is %s: %v", b.ID, err)
+			}
+		}
+	})
+}
+
+func TestATagWhosePublisherDiesAsItIsBoundAppearsInItsPlace(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.interruptPublish(site[1], true)
+		f.mustPublish(site[2], "v3")
+		if len(site[2].tagged("v2")) != 1 {
+			f.t.Error("v3 has appeared before v2")
+		}
+		f.wantLatest(site[0], "v3")
+	})
+}
+
+func TestAPublishThatIsDrainedWhileItsAnswerIsLostDoesNotPassForRefused(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
+			_, _ = send()
+			_ = site[1].copies.setDrained(true)
+			time.Sleep(siteTimeout)
+			return nil, context.DeadlineExceeded
+		})
+		if err := f.publish(site[1], "v2"); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("the publish ended with %v", err)
+		}
+		f.wantLatest(site[2], "v2")
+	})
+}
