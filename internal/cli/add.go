@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -162,12 +163,12 @@ func listAdditions(ctx context.Context, path string, filter source.Filter) (entr
 	case !info.IsDir():
 		return nil, false, errcode.New(errcode.Invalid, "%s is neither a regular file nor a folder", path)
 	}
-	if entries, err = scan.Walk(ctx, path); err != nil {
-		return nil, true, errcode.New(errcode.Invalid, "%w", err)
-	}
-	if entries = slices.DeleteFunc(entries, func(e scan.Entry) bool { return !filter.Match(e.Path) }); len(entries) == 0 {
+	found, err := scan.Select(ctx, path, filter)
+	if errors.Is(err, manifest.ErrNoFiles) && len(filter.Include)+len(filter.Exclude) > 0 {
 		return nil, true, errcode.New(errcode.Invalid, "--include and --exclude leave no file of %s, and %w; patterns match whole paths",
 			path, manifest.ErrNoFiles)
+	} else if err != nil {
+		return nil, true, errcode.New(errcode.Invalid, "%w", err)
 	}
-	return entries, true, nil
+	return found.Entries, true, nil
 }

@@ -54,7 +54,17 @@ type releaseOptions struct {
 type releaseReport struct {
 	local.Publication
 	LeftOut []string `json:"left_out,omitempty"`
+	Empty   []string `json:"empty_folders,omitempty"`
 	Retired []string `json:"retired,omitempty"`
+}
+
+// noteLeftOut finds what a folder has that no release can.
+func (r *releaseReport) noteLeftOut(ctx context.Context, path string, filter source.Filter) error {
+	found, err := scan.Select(ctx, path, filter)
+	if r.LeftOut, r.Empty = found.LeftOut, found.Empty; errors.Is(err, manifest.ErrNoFiles) { // A part may have none.
+		return nil
+	}
+	return err
 }
 
 func newPublishCommand() *cobra.Command {
@@ -70,8 +80,8 @@ Exit 0 means that two machines have it, verified and durable, so PATH may be
 deleted. The fleet replaces a copy that is lost, and only "kettle unpublish"
 removes them. If the command fails or is interrupted, run it again.
 
-No release can have a file or folder called .git or .cache. Those are left out,
-and the command names each one.
+No release can have a file or folder called .git or .cache, or an empty folder.
+Those are left out, and the command names each one.
 
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
@@ -172,7 +182,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
 			report.Publication, err = node.Publish(ctx, target, part, files, folder, waiting, func() (err error) {
 				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
-					report.LeftOut, err = scan.LeftOut(ctx, path)
+					err = report.noteLeftOut(ctx, path, opts.filter)
 				}
 				return err
 			})
@@ -202,6 +212,9 @@ func (o releaseOptions) announce(cmd *cobra.Command, target source.Target, repor
 	for _, skipped := range report.LeftOut {
 		cmd.PrintErrf("Warning: %q was left out, since no release can have that name. "+
 			"If you need it, keep it, or rename it and publish a new tag.\n", skipped)
+	}
+	for _, empty := range report.Empty {
+		cmd.PrintErrf("Warning: the empty folder %q was left out, since a release has only files.\n", empty)
 	}
 	if err := o.report(cmd, report); err != nil || o.json {
 		return err

@@ -32,27 +32,45 @@ func (e Entry) LooksLike(other Entry) bool {
 // Walk returns the files of the release in a folder, in the order of
 // manifest.ComparePaths. It opens none of them.
 func Walk(ctx context.Context, folder string) ([]Entry, error) {
-	var w walker
-	if err := w.visit(ctx, folder, ""); err != nil {
-		return nil, err
-	}
-	if len(w.entries) == 0 {
-		return nil, refuse(folder, manifest.ErrNoFiles)
-	}
-	return w.entries, nil
+	found, err := Select(ctx, folder, everything{})
+	return found.Entries, err
 }
 
-// LeftOut returns the paths in a folder that Walk skips, because no release may have their names.
-func LeftOut(ctx context.Context, folder string) ([]string, error) {
-	var w walker
-	err := w.visit(ctx, folder, "")
-	return w.leftOut, err
+// Selector chooses among a folder's files by their paths in the release.
+type Selector interface {
+	Match(path string) bool
+	// Prunes reports whether no path below a folder can match. Its name ends in a slash.
+	Prunes(folder string) bool
+}
+
+type everything struct{}
+
+func (everything) Match(string) bool  { return true }
+func (everything) Prunes(string) bool { return false }
+
+// Found is what a folder has.
+type Found struct {
+	Entries []Entry
+	// LeftOut are the paths whose names no release may have, and Empty the folders with nothing in them.
+	LeftOut, Empty []string
+}
+
+// Select is Walk for some of the files. It does not look at the rest, which may be of any kind, and may come and go.
+func Select(ctx context.Context, folder string, selector Selector) (Found, error) {
+	w := walker{Selector: selector}
+	if err := w.visit(ctx, folder, ""); err != nil {
+		return Found{}, err
+	}
+	if len(w.Entries) == 0 {
+		return w.Found, refuse(folder, manifest.ErrNoFiles)
+	}
+	return w.Found, nil
 }
 
 // walker is what a walk has found so far.
 type walker struct {
-	entries []Entry
-	leftOut []string
+	Selector
+	Found
 }
 
 // visit adds the files below a folder whose path in the release, with its final slash, is prefix.
@@ -61,19 +79,22 @@ func (w *walker) visit(ctx context.Context, folder, prefix string) error {
 	if err != nil {
 		return refuse(folder, err)
 	}
+	if len(children) == 0 && prefix != "" && w.Match(prefix) {
+		w.Empty = append(w.Empty, strings.TrimSuffix(prefix, "/"))
+	}
 	for _, child := range children {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		// Not filepath.Join, which would resolve "link/.." unlike the system.
 		location := strings.TrimSuffix(folder, "/") + "/" + child.Name()
-		switch {
+		switch path := prefix + child.Name(); {
 		case manifest.Excluded(child.Name()):
-			w.leftOut = append(w.leftOut, prefix+child.Name())
-		case child.IsDir():
-			err = w.visit(ctx, location, prefix+child.Name()+"/")
-		default:
-			w.entries, err = appendFile(w.entries, location, prefix+child.Name(), child.Type())
+			w.LeftOut = append(w.LeftOut, path)
+		case child.IsDir() && !w.Prunes(path+"/"):
+			err = w.visit(ctx, location, path+"/")
+		case !child.IsDir() && w.Match(path):
+			w.Entries, err = appendFile(w.Entries, location, path, child.Type())
 		}
 		if err != nil {
 			return err

@@ -27,6 +27,8 @@ type poller struct {
 	// These describe the last poll. It is answered only if the site's voters did.
 	tried, answered, seedless bool
 	keepers                   []wire.Keeper
+	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
+	overdue bool
 }
 
 // enlist starts a poller for each other site that has none, and returns them all, in order of name.
@@ -111,12 +113,13 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.seedless = len(reply.Seedless) > 0
+	p.seedless, p.overdue = len(reply.Seedless) > 0, false
 }
 
 // pollSites has every other site polled, now or later, and returns those that do not answer, and those that lack
 // their seeds. Requests that come together share one poll.
 func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []string) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -127,7 +130,7 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []str
 	polls, limits := make([]chan struct{}, len(sites)), make([]context.Context, len(sites))
 	c.guard.Lock()
 	for i, p := range sites {
-		if polls[i], limits[i] = p.next, ctx; p.tried && !p.answered {
+		if polls[i], limits[i] = p.next, ctx; p.tried && !p.answered || p.overdue {
 			limits[i] = brief
 		}
 		signal(p.wake)
@@ -139,12 +142,14 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []str
 		case <-limits[i].Done():
 		}
 		c.guard.Lock()
+		answered := false // An earlier answer says nothing about now.
 		select {
 		case <-polls[i]:
-		default: // An earlier answer says nothing about now.
-			p.tried, p.answered = true, false
+			answered = p.answered
+		default:
+			p.overdue = p.overdue || time.Since(began) >= siteTimeout
 		}
-		if !p.answered {
+		if !answered {
 			unanswered = append(unanswered, p.site)
 		} else if p.seedless {
 			seedless = append(seedless, p.site)
