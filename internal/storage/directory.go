@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -100,7 +101,6 @@ func (s *Store) takeInventory() error {
 		present[name] = true
 	}
 	var found []Record
-	var superseded []string // ledgers that an earlier format had for small files
 	for _, name := range names {
 		suffix := filepath.Ext(name)
 		stem := name[:len(name)-len(suffix)]
@@ -110,21 +110,28 @@ func (s *Store) takeInventory() error {
 		case suffix != tempSuffix && err != nil: // not ours
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			found = append(found, Record{Key: key, Sealed: sealed})
-		case suffix == ledgerSuffix && indexed(key):
-			superseded = append(superseded, name)
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
 			suffix == spareSuffix && (sealed || !present[stem+partSuffix]),
 			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
 	}
-	if s.readRecords(found); len(superseded) > 0 {
-		s.saveIndex()
-	}
-	for _, name := range superseded {
-		_ = s.fs.Remove(filepath.Join(s.content, name))
+	if s.readRecords(found); s.Raised() {
+		s.removeSuperseded(names)
 	}
 	return nil
+}
+
+// removeSuperseded deletes, among some names, the ledgers that an earlier format had for small files.
+func (s *Store) removeSuperseded(names []string) {
+	for _, name := range names {
+		if stem, isLedger := strings.CutSuffix(name, ledgerSuffix); isLedger {
+			if key, err := source.ParseKey(stem); err == nil && indexed(key) {
+				s.saveIndex() // It writes only once.
+				_ = s.fs.Remove(filepath.Join(s.content, name))
+			}
+		}
+	}
 }
 
 // readRecords fills in the records of some files, of which only the key and the name's suffix are known. It reads

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"regexp"
@@ -14,18 +15,19 @@ import (
 
 const (
 	// Format is the version of the whole data folder. Package convert brings earlier ones up to it.
-	Format      = 3
+	Format      = 4
 	formatLabel = "kettle store format "
 	// formatCopies is how many times the format file repeats its line. The majority decides, so damage to one copy
 	// cannot change the version.
 	formatCopies = 3
+	// unknownFormat is what a format file that is beyond reading is taken for. Its conversion does a later one no harm.
+	unknownFormat = 2
 )
 
 // conversionNotes name, for each earlier format, an empty file that exists while the folder is being converted from it.
-var conversionNotes = [Format]string{1: "upgrading", 2: "upgrading-2"}
+var conversionNotes = [Format]string{1: "upgrading", 2: "upgrading-2", 3: "upgrading-3"}
 
-// checkFormat refuses a store of a later format, and marks any other as being of this one. If it was not, a note says so
-// until the folder has been converted. A format file that is beyond reading is taken for the last format's.
+// checkFormat refuses a store of a later format, and leaves the mark of an earlier one for RaiseFormat.
 func (s *Store) checkFormat(dir string) error {
 	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
 	if errors.Is(err, syscall.EROFS) { // It can still serve, unless it has to be converted.
@@ -45,22 +47,39 @@ func (s *Store) checkFormat(dir string) error {
 			dir, version, Format)
 	}
 	if _, err := s.fs.Stat(filepath.Join(dir, "content")); version == 0 && err == nil { // A new store has no content yet.
-		version = Format - 1
+		version = unknownFormat
 	}
-	right := strings.Repeat(formatLabel+strconv.Itoa(Format)+"\n", formatCopies)
-	if version != 0 && version != Format {
-		note, err := s.fs.Open(filepath.Join(dir, conversionNotes[version]), vfs.Update)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(note.Close(), s.fs.SyncDir(dir)); err != nil {
-			return err
-		}
-		return rewrite(marker, right)
+	if s.format = cmp.Or(version, Format); s.format == Format && text != formatText {
+		_ = rewrite(marker, formatText) // A disk that fails this may still serve.
 	}
-	if text != right {
-		_ = rewrite(marker, right) // A disk that fails this may still serve.
+	return nil
+}
+
+var formatText = strings.Repeat(formatLabel+strconv.Itoa(Format)+"\n", formatCopies)
+
+// Raised reports whether the folder is marked as being of this format, so that earlier releases refuse it.
+func (s *Store) Raised() bool { return s.format == Format }
+
+// RaiseFormat marks the folder as being of this format. A note has the earlier one until Converted is called.
+func (s *Store) RaiseFormat() error {
+	dir := filepath.Dir(s.content)
+	note, err := s.fs.Open(s.conversionNote(s.format), vfs.Update)
+	if err != nil {
+		return err
 	}
+	if err := errors.Join(note.Close(), s.fs.SyncDir(dir)); err != nil {
+		return err
+	}
+	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(rewrite(marker, formatText), marker.Close()); err != nil {
+		return err
+	}
+	s.format = Format
+	names, _ := s.fs.List(s.content) // Otherwise the next start does it.
+	s.removeSuperseded(names)
 	return nil
 }
 
@@ -71,12 +90,12 @@ func rewrite(marker vfs.File, text string) error {
 
 // ConvertFrom returns the format from which the folder has yet to be converted, or else Format.
 func (s *Store) ConvertFrom() int {
-	for version := 1; version < Format; version++ {
+	for version := 1; version < s.format; version++ {
 		if _, err := s.fs.Stat(s.conversionNote(version)); err == nil {
 			return version
 		}
 	}
-	return Format
+	return s.format
 }
 
 // Converted records that the conversion has ended.

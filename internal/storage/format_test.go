@@ -32,11 +32,13 @@ func TestADamagedFormatIsMendedAndCostsNoData(t *testing.T) {
 	check(t, store.Close())
 
 	// The first stores had one line.
-	for _, text := range slices.Concat(flips(marker("1", 3)), flips(marker("2", 3)), flips(marker("3", 3)),
+	for _, text := range slices.Concat(flips(marker("1", 3)), flips(marker("2", 3)), flips(marker("3", 3)), flips(marker("4", 3)),
 		[][]byte{marker("1", 3), marker("1", 1), marker("9", 1), marker("2", 4), nil}) {
 		check(t, os.WriteFile(path, text, 0o600))
-		check(t, store.checkFormat(dir))
-		if now, err := os.ReadFile(path); !bytes.Equal(now, marker("3", 3)) {
+		if check(t, store.checkFormat(dir)); !store.Raised() {
+			check(t, store.RaiseFormat())
+		}
+		if now, err := os.ReadFile(path); !bytes.Equal(now, marker("4", 3)) {
 			t.Fatalf("%q became %q (%v)", text, now, err)
 		}
 	}
@@ -47,7 +49,7 @@ func TestADamagedFormatIsMendedAndCostsNoData(t *testing.T) {
 func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "format")
-	for _, text := range append(flips(marker("4", 3)), marker("4", 3), marker("10", 3)) {
+	for _, text := range append(flips(marker("5", 3)), marker("5", 3), marker("10", 3)) {
 		check(t, os.WriteFile(path, text, 0o600))
 		wantProblem(t, (&Store{fs: vfs.OS{}}).checkFormat(dir), errcode.Disk)
 		if now, err := os.ReadFile(path); !bytes.Equal(now, text) {
@@ -56,13 +58,16 @@ func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 	}
 }
 
-func TestAnEarlierFormatIsRaisedAtOnceAndRememberedUntilItIsConverted(t *testing.T) {
+func TestAnEarlierFormatIsRememberedUntilItIsConverted(t *testing.T) {
 	for text, from := range map[string]int{string(marker("1", 3)): 1, string(marker("2", 3)): 2, "unreadable": 2, string(marker("3", 3)): 3} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, "format")
 		start := func(want int) *Store {
 			t.Helper()
 			store := openStore(t, vfs.OS{}, dir)
+			if !store.Raised() {
+				check(t, store.RaiseFormat())
+			}
 			if now, err := os.ReadFile(path); agreedVersion(string(now)) != Format || store.ConvertFrom() != want {
 				t.Errorf("%q became %q (%v), to be converted from %d and not %d", text, now, err, store.ConvertFrom(), want)
 			}
@@ -70,6 +75,10 @@ func TestAnEarlierFormatIsRaisedAtOnceAndRememberedUntilItIsConverted(t *testing
 		}
 		check(t, start(Format).Close())
 		check(t, os.WriteFile(path, []byte(text), 0o600))
+		check(t, openStore(t, vfs.OS{}, dir).Close())
+		if now, _ := os.ReadFile(path); string(now) != text {
+			t.Errorf("opening the store has changed %q to %q", text, now)
+		}
 		check(t, start(from).Close())
 		store := start(from)
 		check(t, store.Converted())

@@ -76,6 +76,7 @@ type Record struct {
 type Store struct {
 	fs      vfs.FS
 	content string // the directory that holds every file
+	format  int    // as the disk says; it changes only before the store is shared
 	lock    io.Closer
 	secret  *secret
 	// These bound the stripes that are being checked, and so their memory.

@@ -12,11 +12,13 @@ import (
 const (
 	Format1 = "068da50"
 	Format2 = "1e4ae05"
+	Format3 = "dca18298"
 )
 
 var released = map[string]func() (string, error){
 	Format1: sync.OnceValues(func() (string, error) { return buildAt(Format1) }),
 	Format2: sync.OnceValues(func() (string, error) { return buildAt(Format2) }),
+	Format3: sync.OnceValues(func() (string, error) { return buildAt(Format3) }),
 }
 
 // buildAt builds kettle from the repository's history. With -trimpath, Go's cache makes every build but the first quick.
@@ -33,7 +35,7 @@ func buildAt(commit string) (string, error) {
 	return filepath.Join(dir, "kettle"), nil
 }
 
-// Running returns the user with the kettle of Format1 or Format2, for its commands and for the daemons that it starts.
+// Running returns the user with the kettle of an earlier format, for its commands and for the daemons that it starts.
 func (u User) Running(commit string) User {
 	u.c.Helper()
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {

@@ -5,9 +5,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -49,24 +51,137 @@ func TestEarlierAdditionsBecomeKept(t *testing.T) {
 	})
 }
 
-func TestAnEarlierCopyOfAnotherMachinesAdditionStaysCache(t *testing.T) {
+// disguisedAddition returns a stopped node with an addition that nothing tells from a copy of another machine's.
+func disguisedAddition(c *cluster.Cluster, commit string) (_ *cluster.Node, id string) {
+	n := c.Me().Running(commit).Serve()
+	n.Run(0, "sh", "-c", "mkdir folder; echo {} >folder/config.json; head -c 2M /dev/urandom >folder/w.bin")
+	id = kettle(n, 0, "add", "folder").Stdout
+	n.Stop()
+	// It is as if storing the files had taken a while, and their second names had been evicted.
+	n.Run(0, "sh", "-c", `cd "$0"/store/content; rm git-*; touch *.sealed`, n.Data)
+	return n, id
+}
+
+// addPrivately adds a private repository's files, and then pulls them by its name.
+func addPrivately(c *cluster.Cluster, n *cluster.Node, name string) {
+	folder := c.Me().With("HF_ENDPOINT="+c.Hub.URL(cluster.Site), "HF_TOKEN=token").
+		Run(0, "kettle", "pull", "--data", "other", name, "--to", c.TempDir(), "--copy").Stdout
+	kettle(n, 0, "add", "--private", filepath.Join(folder, "weights.bin"))
+	kettle(n, 0, "pull", name, "--to", "pulled")
+}
+
+func wantKept(c *cluster.Cluster, n *cluster.Node, want string) {
+	c.Helper()
+	kettle(n, 0, "gc", "--unused-for", "1ns")
+	if status := kettle(n, 0, "status").Stdout; !strings.Contains(status, want) {
+		c.Errorf("the status lacks %q: %s", want, status)
+	}
+}
+
+func TestWhatMayHaveBeenAddedIsKept(t *testing.T) {
 	eachFormat(t, func(t *testing.T, commit string) {
 		c := cluster.New(t, 0)
-		adder, puller := c.Me().Running(commit).Serve(), c.Me().Running(commit).Serve()
-		c.Settle()
-		adder.Run(0, "sh", "-c", "mkdir folder; echo {} >folder/config.json; head -c 2M /dev/urandom >folder/w.bin")
-		id := kettle(adder, 0, "add", "folder").Stdout
-		kettle(puller, 0, "pull", id, "--to", "got")
-		kettle(puller, 0, "ls") // That waits for its listing.
-		for n, kept := range map[*cluster.Node]bool{adder: true, puller: false} {
+		n, id := disguisedAddition(c, commit)
+		n.Upgrade()
+		wantKept(c, n, "2.0 MiB added")
+		kettle(n, 0, "pull", id, "--to", "got")
+		n.Run(0, "cmp", "folder/w.bin", "got/w.bin")
+	})
+}
+
+func TestAPrivateAdditionThatWasPulledIsKept(t *testing.T) {
+	t.Parallel()
+	for name, between := range map[string][]string{"at once": nil, "after a conversion that left it as cache": {cluster.Format3}} {
+		t.Run(name, func(t *testing.T) {
+			repo := model("org/gated")
+			repo.Access, repo.Tokens = hub.Private, []string{"token"}
+			c := cluster.New(t, 0, repo)
+			n := c.Me().With("HF_TOKEN=token").Running(cluster.Format2).Serve()
+			addPrivately(c, n, repo.Name)
 			n.Stop()
-			// It is as if storing the files, or asking for them, had taken a while.
-			n.Run(0, "sh", "-c", `touch -d "1 minute" "$0"/store/content/*.sealed`, n.Data)
-			n.Upgrade()
-			if list := kettle(n, 0, "ls", id).Stdout; strings.Contains(list, "added by") != kept {
-				t.Errorf("kept should be %v, and the list is %s", kept, list)
+			for _, commit := range between {
+				runOnce(n, commit)
 			}
+			n.Upgrade()
+			wantKept(c, n, "3.0 MiB added")
+		})
+	}
+}
+
+// boot starts a stopped node with an earlier release.
+func boot(n *cluster.Node, commit string) {
+	n.User = n.Running(commit)
+	n.Boot()
+}
+
+func runOnce(n *cluster.Node, commit string) {
+	boot(n, commit)
+	n.Stop()
+}
+
+func TestAnAdditionThatAnEarlierConversionLeftAsCacheIsKept(t *testing.T) {
+	c := cluster.New(t, 0)
+	n, id := disguisedAddition(c, cluster.Format2)
+	time.Sleep(vfs.Backdate) // A sealed file is dated that long before it is stored.
+	boot(n, cluster.Format3)
+	other := c.Me().Running(cluster.Format3).Serve()
+	c.Settle()
+	other.Run(0, "sh", "-c", "head -c 1M /dev/urandom >later.bin")
+	kettle(n, 0, "pull", kettle(other, 0, "add", "later.bin").Stdout, "--to", "later") // This is surely cache.
+	if list := kettle(n, 0, "ls").Stdout; strings.Contains(list, "added by") {
+		t.Fatalf("the earlier conversion has kept it: %s", list)
+	}
+	n.Stop()
+	n.Upgrade()
+	wantKept(c, n, "2.0 MiB added")
+	kettle(n, 0, "verify", id)
+}
+
+func TestASecondUpgradeKeepsWhatWasPinnedInBetween(t *testing.T) {
+	c := cluster.New(t, 0, model("org/model"))
+	n := c.Me().Running(cluster.Format2).Serve()
+	kettle(n, 0, "pull", "org/model", "--include", "config.json", "--to", "part")
+	kettle(n, 0, "pin", "org/model")
+	n.Stop()
+	n.Run(0, "tar", "-C", n.Data, "-cf", "backup.tar", ".")
+	n.Upgrade()
+	n.Stop()
+	n.Run(0, "tar", "-C", n.Data, "-xf", "backup.tar")
+	boot(n, cluster.Format2)
+	kettle(n, 0, "pull", "org/model", "--to", "whole")
+	kettle(n, 0, "pin", "org/model")
+	n.Stop()
+	n.Upgrade()
+	wantKept(c, n, "3.0 MiB pinned")
+}
+
+func TestAConversionThatFindsNoRoomLeavesTheFolderToItsRelease(t *testing.T) {
+	eachFormat(t, func(t *testing.T, commit string) {
+		c := cluster.New(t, 0)
+		c.User(60002) // skips the test without root
+		disk, me := c.Me().Running(commit), c.Me()
+		c.Must(unix.Mount("tmpfs", disk.Home, "tmpfs", 0, "size=16m"))
+		t.Cleanup(func() { _ = unix.Unmount(disk.Home, unix.MNT_DETACH) })
+		n := disk.Serve()
+		me.Run(0, "sh", "-c", "mkdir own; echo {} >own/config.json; head -c 2M /dev/urandom >own/w.bin")
+		id := kettle(n, 0, "add", filepath.Join(me.Home, "own")).Stdout
+		n.Stop()
+		filler := filepath.Join(disk.Home, "filler")
+		if os.WriteFile(filler, make([]byte, 16<<20), 0o600) == nil {
+			t.Fatal("the disk is not full")
 		}
+
+		const noSpace = 6
+		me.Run(noSpace, "kettle", "serve", "--data", n.Data, "--hub", c.Hub.URL(cluster.Site), "--site", cluster.Site,
+			"--listen", n.Listen, "--join", n.Listen, "--key-file", filepath.Join(disk.Home, "key"))
+		c.Must(os.Remove(filler))
+		n.Boot()
+		kettle(n, 0, "gc")
+		kettle(n, 0, "pull", id, "--to", filepath.Join(me.Home, "got"))
+		me.Run(0, "diff", "-r", "own", "got")
+		n.Stop()
+		n.Upgrade()
+		wantKept(c, n, "2.0 MiB added")
 	})
 }
 

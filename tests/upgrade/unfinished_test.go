@@ -25,6 +25,9 @@ func TestAnUnfinishedDownloadGoesOnAfterAnUpgrade(t *testing.T) {
 		repo := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "1.bin", Size: shard}, {Path: "2.bin", Size: shard}}}
 		c := cluster.New(t, shard, repo)
 		n := c.Me().Running(commit).Serve()
+		if commit == cluster.Format1 { // Only a log of private files shows that a finished shard is not one.
+			kettle(n, 0, "add", "--private", "key")
+		}
 		interrupt(c, n, shard*3/2, repo.Name)
 
 		n.Upgrade()
@@ -40,6 +43,8 @@ func TestAnUnfinishedDownloadOpensNoPrivateAdditionThatItLists(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(log string) error{
 		"an intact log": func(string) error { return nil },
+		"a lost log":    os.Remove,
+		"an empty log":  func(log string) error { return os.Truncate(log, 0) },
 		"a damaged log": func(log string) error { return os.WriteFile(log, []byte("\npriva\x00\x00"), 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {

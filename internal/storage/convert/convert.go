@@ -1,14 +1,15 @@
 // Package convert brings a data folder that an earlier release wrote to today's format. It is the only package that knows
 // the earlier formats, and it runs once, at start, before anything but the store has read the folder.
 //
-// The store raises the folder's format before the first step, so that no earlier release opens a folder that is half
-// converted. The steps then run at every start until all have succeeded. Each must therefore be safe to cut off anywhere,
-// and to run on a folder that needs nothing: it removes an old record only once the new one is on the disk.
+// First come the preparations, which need room. They change nothing that the earlier release needs, so that can still run
+// if one fails. The folder's format is then raised, and the replacements run, at every start until all have succeeded.
+// Each step must be safe to cut off anywhere, and to run on a folder that needs nothing.
 package convert
 
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -30,17 +31,22 @@ type step struct {
 	run    func(Folder) error
 }
 
-// steps run in this order.
-var steps = []step{
-	{"its additions", 2, markAdditions},
-	{"its roster", 3, convertRoster},
-	{"its published names", 3, convertBindings},
-	{"its pins and additions", 3, keepPinsAndAdditions},
-	{"its marks of public files", 2, markPublicFiles},
-	{"its records of access", 3, convertAccess},
-	{"its holds", 3, convertHolds},
-	{"what its endpoint has sent", 3, removeServed},
-}
+// The steps run in this order.
+var (
+	preparations = []step{
+		{"its additions", 2, markAdditions},
+		{"its published names", 3, convertBindings},
+		{"its pins and additions", 4, keepPinsAndAdditions},
+		{"its marks of public files", 2, markPublicFiles},
+		{"its holds", 3, convertHolds},
+		{"its format", storage.Format, func(f Folder) error { return f.Store.RaiseFormat() }},
+	}
+	replacements = []step{
+		{"what has been replaced", 3, removeReplaced},
+		{"its roster", 3, convertRoster},
+		{"its records of access", 3, convertAccess},
+	}
+)
 
 // Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not
 // converted for missing.
@@ -48,6 +54,10 @@ func Run(f Folder) error {
 	from := f.Store.ConvertFrom()
 	if from == storage.Format {
 		return nil
+	}
+	steps := replacements
+	if !f.Store.Raised() {
+		steps = slices.Concat(preparations, replacements)
 	}
 	for _, s := range steps {
 		if from >= s.before {

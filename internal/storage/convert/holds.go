@@ -13,8 +13,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// convertHolds gives each hold's record a file for each copy. The fields are the same. So are the jobs' locks, which running
-// jobs keep: format 1 had one that was never marked, and format 2 marked them with a text.
+// convertHolds writes the second copy of each hold's record, from which the node mends the first. The fields are the same. So are
+// the jobs' locks, which running jobs keep: format 1 had one that was never marked, and format 2 marked them with a text.
 func convertHolds(f Folder) error {
 	holds, err := os.ReadDir(filepath.Join(f.Data, "holds"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +30,7 @@ func convertHolds(f Folder) error {
 			return err
 		}
 		if value, intact := oldHold(text); intact { // The node knows what to do without one.
-			if err := record.Twice[json.RawMessage](f.FS, path).Save(value); err != nil {
+			if err := record.Twice[json.RawMessage](f.FS, path).Second().Save(value); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,10 +16,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Formats 1 and 2 had all pins in one file, and treated additions as cache. Both become entries of the table of what is
 // kept. An addition that is only a link to its original gets a copy of its own once the node runs, as a pin does.
+//
+// Those formats do not show whether a machine made an addition or pulled it, so all that may be one is kept. The conversion
+// to format 3 guessed, and what it left as cache is kept now if it is still there.
 
 func keepPinsAndAdditions(f Folder) error {
 	items, err := readCatalog(f)
@@ -30,19 +35,29 @@ func keepPinsAndAdditions(f Folder) error {
 	if err != nil {
 		return err
 	}
-	entries, err := earlierEntries(f, items)
+	entries, err := earlierEntries(f, items, made)
 	if err != nil {
 		return err
 	}
 	for _, e := range entries {
-		if slices.ContainsFunc(made, func(m kept.Entry) bool { return m.Reason == e.Reason && m.Release.Same(e.Release) }) {
+		var had []source.Key // by a conversion after which the earlier release has run again
+		for _, m := range made {
+			if m.Reason == e.Reason && m.Release.Same(e.Release) {
+				had = union(had, m.Files)
+			}
+		}
+		if e.Files = union(had, e.Files); len(e.Files) == len(had) {
 			continue
 		}
 		if err := table.Put(e); err != nil {
 			return err
 		}
 	}
-	return pinsFile(f).Remove()
+	return nil
+}
+
+func union(a, b []source.Key) []source.Key {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(a, b)), source.Key.Compare))
 }
 
 // readCatalog returns every listing. It fails if one cannot be read, since that may be an addition's.
@@ -58,13 +73,15 @@ func readCatalog(f Folder) ([]catalog.Item, error) {
 	return items, nil
 }
 
-func earlierEntries(f Folder, items []catalog.Item) ([]kept.Entry, error) {
+// earlierEntries returns what the earlier records call for, given the entries that there are already.
+func earlierEntries(f Folder, items []catalog.Item, made []kept.Entry) ([]kept.Entry, error) {
 	pins, err := earlierPins(f, items)
 	if err != nil {
 		return nil, err
 	}
-	private, err := privateAdditions(f, items)
-	return slices.Concat(pins, listedAdditions(f, items), private), err
+	listed := listedAdditions(f, items)
+	private, err := privateAdditions(f, slices.Concat(made, listed))
+	return slices.Concat(pins, listed, private), err
 }
 
 // earlierPin has listings only in format 2.
@@ -102,8 +119,6 @@ func earlierPins(f Folder, items []catalog.Item) (entries []kept.Entry, _ error)
 				e.Files = append(e.Files, key)
 			}
 		}
-		slices.SortFunc(e.Files, source.Key.Compare)
-		e.Files = slices.Compact(e.Files)
 		entries = append(entries, e)
 	}
 	return entries, nil
@@ -111,9 +126,10 @@ func earlierPins(f Folder, items []catalog.Item) (entries []kept.Entry, _ error)
 
 // listedAdditions keeps what is left of each addition. Nothing says who made it, so it is the operator's.
 func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
+	isEarly := storedEarly(f)
 	for _, item := range items {
 		stored := slices.DeleteFunc(source.Keys(item.Files), func(key source.Key) bool { return !f.Store.Has(key) })
-		if !item.Added() || len(stored) == 0 || wasPulled(f, item, stored) {
+		if !item.Added() || len(stored) == 0 || !isEarly(slices.MaxFunc(stored, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })) {
 			continue
 		}
 		r := inventory.NewRelease(item.Listing, nil, item.ID)
@@ -126,44 +142,36 @@ func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
 	return entries
 }
 
-// wasPulled reports whether this machine only has a copy of another machine's addition. Their listings are alike, so it
-// takes two signs of a pull, and anything doubtful is kept:
-//
-//   - `add` stored each small file under its name in git too, and a pull did not;
-//   - `add` dated each file a little before it stored it, so that the first is usually older than the listing.
-func wasPulled(f Folder, item catalog.Item, stored []source.Key) bool {
-	const maxGitBlob = 64 << 20
-	var anySmall bool
-	for _, key := range stored {
-		info, err := f.FS.Stat(filepath.Join(f.Data, "store", "content", key.String()+".sealed"))
-		if err == nil && info.Modified.Before(item.Taken) {
-			return false
-		}
-		if err == nil && slices.ContainsFunc(f.Store.Twins(key), func(twin source.Key) bool { return twin.Kind == source.GitBlob }) {
-			return false
-		}
-		anySmall = anySmall || err == nil && key.Size <= maxGitBlob
+// storedEarly returns a test of whether a file may have been stored under format 1 or 2. The format file of format 3 was written
+// as the folder was made or converted.
+func storedEarly(f Folder) func(source.Key) bool {
+	raised, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
+	if f.Store.ConvertFrom() < 3 || err != nil {
+		return func(source.Key) bool { return true }
 	}
-	return anySmall
+	return func(key source.Key) bool {
+		stored, err := f.FS.Stat(f.Store.Path(key))
+		return !errors.Is(err, fs.ErrNotExist) && !stored.Modified.Add(vfs.Backdate).After(raised.Modified)
+	}
 }
 
-// privateAdditions keeps the files of every `add --private` as one addition. They had no listing, only a line in the log of
-// what is private. A machine that pulled them from the adder has that line too, but also the listing by which it did.
-func privateAdditions(f Folder, items []catalog.Item) ([]kept.Entry, error) {
+// privateAdditions keeps the files of every `add --private` as one addition, unless some other has them. They had no listing, only
+// a line in the log of what is private.
+func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
 	log, err := os.ReadFile(filepath.Join(f.Data, "access"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	accounted := map[source.Key]bool{}
-	for _, item := range items {
-		for _, e := range item.Copy().Chosen() {
-			accounted[e.Key] = accounted[e.Key] || item.Added() || item.Origin() != source.NoOrigin
+	accounted, isEarly := map[source.Key]bool{}, storedEarly(f)
+	for _, e := range others {
+		for _, key := range e.Files {
+			accounted[key] = accounted[key] || e.Reason == inventory.Added
 		}
 	}
 	owner := sha256.Sum256([]byte("(added)"))
 	var files source.Listing
 	for _, line := range regexp.MustCompile(fmt.Sprintf(`(?m)^private %x (sha256-\S+)`, owner[:16])).FindAllSubmatch(log, -1) {
-		if key, err := source.ParseKey(string(line[1])); err == nil && f.Store.Has(key) && !accounted[key] {
+		if key, err := source.ParseKey(string(line[1])); err == nil && f.Store.Has(key) && !accounted[key] && isEarly(key) {
 			files.Files, accounted[key] = append(files.Files, source.Entry{Path: key.String(), Key: key}), true
 		}
 	}
@@ -171,6 +179,6 @@ func privateAdditions(f Folder, items []catalog.Item) ([]kept.Entry, error) {
 		return nil, nil
 	}
 	r := inventory.NewRelease(files, nil, files.Sum())
-	r.Name, r.Private = "private-additions", true
+	r.Name, r.Private = inventory.PrivateAdditions, true
 	return []kept.Entry{{Reason: inventory.Added, UID: os.Geteuid(), Release: r, Files: source.Keys(files.Files)}}, nil
 }

@@ -14,26 +14,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// convertBindings moves the log of bindings into the table that the voters keep. The table has no position, so the site founds
+// convertBindings copies the log of bindings into the table that the voters keep. The table has no position, so the site founds
 // its voters on the union of a majority's tables, and later arrivals merge into that. The keepers' promises need no change.
-//
-// The file of the earlier electorate has nothing that is still needed.
 func convertBindings(f Folder) error {
 	table, err := readNames(f)
-	if err != nil {
+	if err != nil || table.Empty() {
 		return err
 	}
-	if !table.Empty() {
-		if err := tablelog.Create(f.FS, f.Data, slices.Collect(table.Records())); err != nil {
-			return err
-		}
-	}
-	for _, name := range []string{"votes", "draft", "bindings"} {
-		if err := os.RemoveAll(filepath.Join(f.Data, "names", name)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return tablelog.Create(f.FS, f.Data, slices.Collect(table.Records()))
 }
 
 // readNames returns the table in the log of formats 1 and 2, each of whose lines has the fields of today's binding, or fewer.

@@ -39,22 +39,22 @@ func publicFiles(f Folder) (map[source.Key]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	damaged, err := logIsDamaged(f)
+	sound, err := logIsSound(f)
 	if err != nil {
 		return nil, err
 	}
 	stored, unfinished := f.Store.Inventory(), map[source.Key]bool{}
 	for _, r := range stored {
-		unfinished[r.Key] = !r.Sealed
+		unfinished[r.Key] = !r.Sealed && !f.Store.MayBeWhole(r.Key)
 	}
 	public, private := map[source.Key]bool{}, []source.Key(nil)
 	for item := range listings.All() {
-		// A listing got its roots only when its pull ended. Until then, only the log tells its files from private additions.
-		downloading := !damaged && slices.ContainsFunc(item.Files, func(e source.Entry) bool { return unfinished[e.Key] })
+		// A listing got its roots only when its pull ended. Until then, only the log tells its finished files from private additions.
+		downloading := sound && slices.ContainsFunc(item.Files, func(e source.Entry) bool { return unfinished[e.Key] })
 		for _, e := range item.Files {
 			if item.Private {
 				private = append(private, e.Key)
-			} else if f.Store.Has(e.Key) && (downloading || !e.Root.IsZero()) {
+			} else if f.Store.Has(e.Key) && (downloading || unfinished[e.Key] || !e.Root.IsZero()) {
 				public[e.Key] = true
 			}
 		}
@@ -72,11 +72,12 @@ func publicFiles(f Folder) (map[source.Key]bool, error) {
 
 var format1Line = regexp.MustCompile(`^(private \w{32} ` + keyPattern.String() + `|(allowed|refused|heard-refused) \w{32} \w{32} \S+)?$`)
 
-// logIsDamaged reports whether format 1's log of access shows damage. It had no checksums, and no file until it had a line.
-func logIsDamaged(f Folder) (bool, error) {
+// logIsSound reports whether format 1's log of access is there, and shows no damage. It had no checksums, and no file until it had a line.
+func logIsSound(f Folder) (bool, error) {
 	text, err := os.ReadFile(filepath.Join(f.Data, "access"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	return slices.ContainsFunc(strings.Split(string(text), "\n"), func(line string) bool { return !format1Line.MatchString(line) }), nil
+	damaged := func(line string) bool { return !format1Line.MatchString(line) }
+	return len(text) > 0 && !slices.ContainsFunc(strings.Split(string(text), "\n"), damaged), nil
 }

@@ -70,18 +70,18 @@ func surelyCache(f Folder) (map[source.Key]bool, error) {
 			}
 		}
 	}
-	earlier, err := earlierEntries(f, items)
+	today, err := kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}}).Entries()
 	if err != nil {
 		return nil, err
 	}
-	today, err := kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}}).Entries()
+	earlier, err := earlierEntries(f, items, today)
 	if err != nil {
 		return nil, err
 	}
 	for _, e := range append(earlier, today...) {
 		spared = append(spared, e.Files...)
 	}
-	mentioned, err := keysIn(f.Data, "names/kept/*", "holds/*/.record")
+	mentioned, err := keysIn(f.Data, "names/kept/*", "holds/*/.record*", "orders/*")
 	for _, key := range append(spared, mentioned...) {
 		delete(cache, key)
 	}

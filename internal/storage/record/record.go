@@ -42,6 +42,9 @@ func Twice[T any](fsys vfs.FS, path string) File[T] {
 	return File[T]{fsys, []string{path, path + copySuffix}}
 }
 
+// Second returns the place of the second copy alone, of a record that is kept [Twice].
+func (f File[T]) Second() File[T] { return File[T]{f.fs, f.paths[1:]} }
+
 // Load returns the saved value. Its error matches [fs.ErrNotExist] if there is none, and [ErrDamaged] if it is lost. Any
 // other error says nothing about the record, so the caller must not replace it, and should try again.
 func (f File[T]) Load() (value T, _ error) {

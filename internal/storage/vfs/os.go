@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// backdate exceeds the coarsest timestamp of any common filesystem.
-const backdate = 3 * time.Second
+// Backdate exceeds the coarsest timestamp of any common filesystem.
+const Backdate = 3 * time.Second
 
 // OS is the machine's own filesystem.
 type OS struct{}
@@ -234,7 +234,7 @@ func SyncAll(files ...File) (err error) {
 func (f osFile) Stat() (Info, error) { return describe(f.File.Stat()) }
 
 func (f osFile) Freeze() error {
-	past := unix.NsecToTimeval(time.Now().Add(-backdate).UnixNano())
+	past := unix.NsecToTimeval(time.Now().Add(-Backdate).UnixNano())
 	if err := unix.Futimes(int(f.Fd()), []unix.Timeval{past, past}); err != nil {
 		return &fs.PathError{Op: "futimes", Path: f.Name(), Err: err}
 	}
