@@ -12,6 +12,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An empty selector chose every machine](an-empty-selector.md)
 - [A cache that kept an older main](a-cache-that-kept-an-older-main.md)
 - [A delivered file that decayed](a-delivered-file-that-decayed.md)
+- [A full disk locked both releases out](a-full-disk-locked-both-releases-out.md)
+- [A lost log opened a private addition in an upgrade](a-lost-log-opened-a-private-addition.md)
+- [A second upgrade shrank a pin](a-second-upgrade-shrank-a-pin.md)
+- [An upgrade left additions as cache](an-upgrade-left-additions-as-cache.md)
 
 ## storage and delivery
 
