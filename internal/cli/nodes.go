@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -81,7 +82,7 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 	if err != nil {
 		return fleet.Report{}, err
 	}
-	daemon := local.Client{Data: settings.Data}
+	daemon := local.Client{Data: settings.Data, Plan: &plan.Plan{}}
 	// The request itself may take long, so check first that the daemon is not frozen.
 	ctx, cancel := context.WithTimeout(cmd.Context(), request.Patience)
 	defer cancel()
@@ -95,6 +96,10 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 			"the daemon in %s did not answer within %s; it is starting, frozen or overloaded", settings.Data, request.Patience)
 	}
 	report, err := daemon.AskFleet(cmd.Context(), request)
+	if err != nil && daemon.Plan.Begun { // Otherwise this command could undo the next.
+		cmd.PrintErrf("Some machines may still act on this command. Waiting %s, until none can.\n", fleet.Afterlife)
+		time.Sleep(fleet.Afterlife)
+	}
 	if err != nil {
 		return report, explainEnd(cmd.Context(), err, 0, "")
 	}

@@ -55,8 +55,8 @@ type Link interface {
 	Purpose() Purpose
 	// Send queues a message, which the caller must not change afterwards.
 	Send(Message)
-	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding. On a ForSite link
-	// it counts the bytes of large messages.
+	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding. On a ForSite or
+	// ForNames link it counts the bytes of large messages, behind which the peer seems silent.
 	Progress() int64
 	// Queued counts the piece bytes that have yet to be written to the connection.
 	Queued() int64

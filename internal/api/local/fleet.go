@@ -14,7 +14,7 @@ type FleetAsker interface {
 
 // AskFleet lists the fleet's machines, or manages their stores. Only root and the daemon's user may do the latter.
 func (c Client) AskFleet(ctx context.Context, r fleet.Request) (fleet.Report, error) {
-	call, err := c.start(ctx, request{Fleet: &r})
+	call, err := c.start(ctx, request{Fleet: &r, Plan: c.Plan})
 	if err != nil {
 		return fleet.Report{}, err
 	}
@@ -25,6 +25,7 @@ func (c Client) AskFleet(ctx context.Context, r fleet.Request) (fleet.Report, er
 		switch {
 		case err != nil:
 			return fleet.Report{}, err
+		case c.takePlan(call, answer):
 		case answer.Machine != nil:
 			machines = append(machines, *answer.Machine)
 		case answer.Fleet != nil:

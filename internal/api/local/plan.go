@@ -22,3 +22,13 @@ func beginOnce(ctx context.Context) error {
 	}
 	return plan.Settle(ctx, func(p *plan.Plan) { p.Begun = true })
 }
+
+// takePlan answers a reply that is a plan, and reports whether it was.
+func (c Client) takePlan(call *call, r reply) bool {
+	if r.Plan == nil || c.Plan == nil {
+		return false
+	}
+	*c.Plan = *r.Plan
+	call.tell(request{Keep: true}, nil)
+	return true
+}

@@ -129,9 +129,7 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 			if err := call.lend(files, append([]int{*r.Borrow}, r.Also...)); err != nil {
 				return reply{}, err
 			}
-		case err == nil && r.Plan != nil && c.Plan != nil:
-			*c.Plan = *r.Plan
-			call.tell(request{Keep: true}, nil)
+		case err == nil && c.takePlan(call, r):
 		case err == nil && r.Stored && confirm != nil:
 			if err := confirm(); err != nil {
 				return reply{}, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -220,6 +221,9 @@ func (x *exchange) ask(ctx context.Context, machines []Machine) error {
 		switch now := time.Now(); {
 		case len(x.inbox) > 0: // Choosing whom to ask takes a pass over all recipients, so the replies that wait are read first.
 		case now.Before(deadline):
+			if err := pending.warnCommand(ctx); err != nil {
+				return err
+			}
 			acting = latest(acting, x.repeat(now, pending))
 		case !now.Before(acting):
 			return nil
@@ -235,6 +239,20 @@ func (x *exchange) ask(ctx context.Context, machines []Machine) error {
 		}
 	}
 	return nil
+}
+
+// warnCommand keeps the command's plan saying whether a machine may yet act, for the case that it is interrupted.
+func (pending recipients) warnCommand(ctx context.Context) error {
+	stamped := false
+	for _, waiting := range pending {
+		for _, r := range waiting {
+			stamped = stamped || r.stamp != nil
+		}
+	}
+	if plan.Of(ctx).Begun == stamped {
+		return nil
+	}
+	return plan.Settle(ctx, func(p *plan.Plan) { p.Begun = stamped })
 }
 
 func latest(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }

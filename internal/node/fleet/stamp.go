@@ -61,3 +61,6 @@ func (p *permit) check() error {
 
 // changesStore reports whether a command needs a stamp.
 func (c command) changesStore() bool { return c.Manage != nil && c.Manage.Action != inventory.List }
+
+// Afterlife is how long after a command has been cut short a machine may still begin to act on it, if its plan says that it has begun.
+const Afterlife = stampLife

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -36,6 +37,8 @@ type caller struct {
 	lastID uint64
 	byPeer map[peer]*connection
 	byLink map[wire.Link]*connection
+	// late has the connections that take no more calls, and are left to finish a long message.
+	late map[peer]*connection
 }
 
 type connection struct {
@@ -47,7 +50,7 @@ type connection struct {
 }
 
 func newCaller(dialer wire.Dialer) *caller {
-	return &caller{dialer: dialer, byPeer: map[peer]*connection{}, byLink: map[wire.Link]*connection{}}
+	return &caller{dialer: dialer, byPeer: map[peer]*connection{}, byLink: map[wire.Link]*connection{}, late: map[peer]*connection{}}
 }
 
 // call sends a request and waits for the reply, or for ctx to end. A problem in the reply is the error.
@@ -62,6 +65,7 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (w
 		request.To = to.addr
 	}
 	conn.pending[request.ID] = replies
+	carried := conn.carried()
 	conn.link.Send(&request)
 	c.mu.Unlock()
 
@@ -78,12 +82,37 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (w
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(conn.pending, request.ID)
-		// After an outage TCP may wait long before it tries again, so the next call gets a new connection.
-		if len(conn.pending) == 0 && conn.heard.Before(began) && time.Since(began) >= memberTimeout/2 {
-			c.drop(conn)
+		switch {
+		case time.Since(began) < memberTimeout/2 || c.byPeer[to] != conn:
+		case c.late[to] == nil && conn.carried() > carried+wire.SmallMessage:
+			delete(c.byPeer, to)
+			c.late[to] = conn
+			c.keepWhileMoving(conn)
+		case len(conn.pending) == 0 && conn.heard.Before(began):
+			c.drop(conn) // After an outage TCP may wait long before it tries again, so the next call gets a new connection.
 		}
 		return wire.NameReply{}, errSilent
 	}
+}
+
+// carried counts the bytes that have arrived, in either direction.
+func (conn *connection) carried() int64 {
+	return conn.link.Progress() + conn.link.Delivery().Acknowledged
+}
+
+// keepWhileMoving lets a list or a table arrive that takes longer than any call waits. The caller holds mu.
+func (c *caller) keepWhileMoving(conn *connection) {
+	before := conn.carried()
+	conn.idle.Stop()
+	conn.idle = time.AfterFunc(linkLife, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.late[conn.peer] == conn && conn.carried() > before {
+			c.keepWhileMoving(conn)
+		} else {
+			c.drop(conn)
+		}
+	})
 }
 
 // connect returns the connection to a peer. The caller holds mu.
@@ -105,7 +134,11 @@ func (c *caller) drop(conn *connection) {
 		return
 	}
 	delete(c.byLink, conn.link)
-	delete(c.byPeer, conn.peer)
+	if c.late[conn.peer] == conn {
+		delete(c.late, conn.peer)
+	} else {
+		delete(c.byPeer, conn.peer)
+	}
 	conn.idle.Stop()
 	conn.link.Close()
 	for id, replies := range conn.pending {
@@ -114,14 +147,18 @@ func (c *caller) drop(conn *connection) {
 	}
 }
 
-func (c *caller) replied(link wire.Link, reply *wire.NameReply) {
+// replied passes a reply on to its call. It reports whether that has stopped waiting.
+func (c *caller) replied(link wire.Link, reply *wire.NameReply) (late bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if conn := c.byLink[link]; conn != nil && conn.pending[reply.ID] != nil {
-		conn.heard = time.Now()
-		conn.pending[reply.ID] <- reply
-		delete(conn.pending, reply.ID)
+	conn := c.byLink[link]
+	if conn == nil || conn.pending[reply.ID] == nil {
+		return conn != nil
 	}
+	conn.heard = time.Now()
+	conn.pending[reply.ID] <- reply
+	delete(conn.pending, reply.ID)
+	return false
 }
 
 func (c *caller) closed(link wire.Link) {
@@ -144,7 +181,12 @@ func (c *caller) close() {
 func (s *Service) Received(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.NameReply:
-		s.calls.replied(link, m)
+		if late := s.calls.replied(link, m); late && len(m.State.Records)+len(m.Files) > 0 { // The next call then finds them here.
+			s.spawn(func() {
+				s.absorb(m.State)
+				s.checkList(source.Listing{Files: m.Files}.Sum(), m.Files)
+			})
+		}
 	case *wire.NameRequest:
 		if m.To.IsValid() && m.To != s.cfg.Self {
 			link.Close() // The node that was meant counts as silent.

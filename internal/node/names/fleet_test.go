@@ -60,6 +60,8 @@ type machine struct {
 	lag time.Duration
 	// aroundVotes, if set, gets each command of its for the voters, and may send that.
 	aroundVotes func(command []byte, send func() ([]byte, error)) ([]byte, error)
+	// longMessage is how long a list of files or some records take to reach it from another site.
+	longMessage time.Duration
 	// disk, if set, is where it saves its table.
 	disk vfs.FS
 	// skew is how far ahead its clock is when it decides a change.
@@ -339,6 +341,7 @@ type wireEnd struct {
 	service *Service
 	voter   *replica.Service
 	other   *wireEnd
+	arrived atomic.Int64
 
 	// These are guarded by the fleet's mu. Done is closed once the last event for this end has been handled.
 	done          chan struct{}
@@ -369,7 +372,7 @@ func (e *wireEnd) Send(m wire.Message) {
 		if r, ok := m.(*wire.NameRequest); ok && r.Bind != nil {
 			far.post(func() { time.Sleep(e.at.lag) })
 		}
-		far.post(func() { far.service.Received(far, m) })
+		far.deliver(m)
 	case far.service != nil && far.service == far.at.Service:
 		far.post(func() { far.voter.Received(far, m) })
 	case far.at.closed.Load() || e.at.mute.Load():

@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // watchedReplica lets a test stand between a machine and the voters.
@@ -170,5 +171,21 @@ func TestAPublishThatIsDrainedWhileItsAnswerIsLostDoesNotPassForRefused(t *testi
 			f.t.Errorf("the publish ended with %v", err)
 		}
 		f.wantLatest(site[2], "v2")
+	})
+}
+
+func TestAPublishThatLosesARaceInAnotherSiteIsRefused(t *testing.T) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		var won registry.Table // The loser's site has yet to hear of this.
+		won.Merge(wire.Binding{Name: target.Repo, Tag: "v2", ID: release.Sum, Sequence: 1})
+		for _, m := range here {
+			set(m, &m.aroundVotes, func(command []byte, _ func() ([]byte, error)) ([]byte, error) {
+				_, answer := won.Decide(command, time.Now())
+				return answer, nil
+			})
+		}
+		if err := f.publish(there[1], "v2"); !errcode.Is(err, errcode.Invalid) {
+			f.t.Errorf("the publish ended with %v", err)
+		}
 	})
 }

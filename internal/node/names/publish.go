@@ -259,6 +259,7 @@ func (p *publication) askVoters(ctx context.Context) error {
 	}
 	switch bound, referred, err := p.Service.bind(ctx, p.waiting, p.binding); {
 	case err != nil:
+		p.mayBeBound = !errcode.Is(err, errcode.Invalid) // The tag has other content.
 		return err
 	case bound.Sequence == 0:
 		p.binding.Attempt, p.round = rand.Uint64(), time.Time{}

@@ -130,7 +130,7 @@ func (s *Service) checkList(sum manifest.Hash, files []source.Entry) []source.En
 	}
 	known, had := s.lists.LoadOrStore(sum, files)
 	if !had {
-		time.AfterFunc(callTimeout, func() { s.lists.Delete(sum) })
+		time.AfterFunc(listLife, func() { s.lists.Delete(sum) })
 	}
 	return known.([]source.Entry)
 }

@@ -27,6 +27,8 @@ const (
 	maxHops = 3
 	// linkLife is how long a link is kept without a call.
 	linkLife = 5 * beatPause
+	// listLife is how long a list of files that has been found is kept in memory. It outlasts the time between two searches.
+	listLife = 3 * callTimeout
 	// retryPause spaces the attempts of a command that is waiting.
 	retryPause = 100 * time.Millisecond
 
