@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/cli/config"
-	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 const (
@@ -89,27 +88,21 @@ func (q *logQueue) close() {
 
 // newLogger returns a logger that follows level, which it sets first.
 func newLogger(settings config.Settings, level *slog.LevelVar, q *logQueue) (*slog.Logger, error) {
-	first, err := parseLevel(settings.LogLevel)
+	first, err := settings.Level()
 	if err != nil {
 		return nil, err
 	}
 	level.Set(first)
+	asJSON, err := settings.LogsJSON()
+	if err != nil {
+		return nil, err
+	}
 	options := &slog.HandlerOptions{Level: level}
-	switch settings.LogFormat {
-	case "text":
+	if !asJSON {
 		return slog.New(slog.NewTextHandler(q, options)), nil
-	case "json":
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.direct = slog.New(slog.NewJSONHandler(q.out, nil))
-		return slog.New(slog.NewJSONHandler(q, options)), nil
 	}
-	return nil, errcode.New(errcode.Invalid, "--log-format is text or json, not %q", settings.LogFormat)
-}
-
-func parseLevel(text string) (level slog.Level, err error) {
-	if err := level.UnmarshalText([]byte(text)); err != nil {
-		return level, errcode.New(errcode.Invalid, "--log-level is debug, info, warn or error, not %q", text)
-	}
-	return level, nil
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.direct = slog.New(slog.NewJSONHandler(q.out, nil))
+	return slog.New(slog.NewJSONHandler(q, options)), nil
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -30,11 +29,11 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 	if err != nil {
 		return node.Config{}, err
 	}
-	origins, err := source.ParseOrigins(s.Origins)
+	origins, err := s.AllowedOrigins()
 	if err != nil {
-		return node.Config{}, fmt.Errorf("--allow-origin: %w", err)
+		return node.Config{}, err
 	}
-	publishers, err := userIDs(s.Publishers)
+	publishers, err := s.PublisherIDs()
 	if err != nil {
 		return node.Config{}, err
 	}

@@ -74,7 +74,7 @@ oci://, each daemon uses its own settings and credentials, and yours are not use
 	f.BoolVar(&opts.all, "all", false, "every machine of every site")
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
-	f.IntVar(&opts.expect, "expect", 0, "fail unless at least `N` machines are selected")
+	f.Var((*config.Count)(&opts.expect), "expect", "fail unless at least `N` machines are selected")
 	f.DurationVar(&opts.patience, "patience", time.Minute, "how long to wait for a machine or site that does not answer")
 	f.DurationVar(&opts.timeout, "timeout", 0, "give up on a commit after this long (default never)")
 	// Has each new commit on the machines before anybody asks; the time that this saves was not measured. Off because the command

@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os/user"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -285,21 +283,4 @@ func noteUnheard(cmd *cobra.Command, sites []string) {
 	if len(sites) > 0 {
 		cmd.PrintErrf("%s did not answer, and will hear of this later.\n", progress.Printable(pull.NameSites(sites)))
 	}
-}
-
-// userIDs reads the values of --publisher.
-func userIDs(users []string) (uids []int, _ error) {
-	for _, name := range users {
-		number := name
-		if found, err := user.Lookup(name); err == nil {
-			number = found.Uid
-		}
-		uid, err := strconv.Atoi(number)
-		if err != nil || uid < 0 {
-			return nil, errcode.New(errcode.Invalid,
-				"--publisher: this machine's files have no user %q; give the number that `id -u` prints", name)
-		}
-		uids = append(uids, uid)
-	}
-	return uids, nil
 }

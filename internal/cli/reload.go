@@ -105,8 +105,12 @@ func (d *daemon) take(ctx context.Context) (ignored []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// What takes effect only at the next start must not keep the daemon down then.
+	if _, err := fresh.DaemonAt(ctx, &d.dns, d.cfg.Listen.Addr()); err != nil {
+		return nil, err
+	}
 	settings, ignored := d.settings.Reloaded(fresh)
-	level, err := parseLevel(settings.LogLevel)
+	level, err := settings.Level()
 	if err != nil {
 		return nil, err
 	}

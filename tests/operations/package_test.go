@@ -50,7 +50,7 @@ func TestTheDebianPackageUpgradesUnattendedAndKeepsTheSettings(t *testing.T) {
 		cp -r "$repository/deploy" "$repository/LICENSE" "$repository/CHANGELOG.md" .
 		mkdir -p docs dist root/dev root/usr/bin root/var/lib/dpkg/info root/var/lib/dpkg/updates
 		touch docs/page dist/kettle-linux-all dist/completion.bash dist/completion.zsh dist/completion.fish root/var/lib/dpkg/status
-		for program in /bin/sh /bin/cp /bin/rm; do cp -L --parents $program $(ldd $program | grep -o '/[^ ]*') root; done
+		for program in /bin/sh /bin/cp /bin/rm /bin/find; do cp -L --parents $program $(ldd $program | grep -o '/[^ ]*') root; done
 		printf '#!/bin/sh\n' | install /dev/stdin root/usr/bin/getent
 		dpkg() { PATH=$PATH:/usr/sbin:/sbin command dpkg --root="$PWD/root" --log=/dev/null --force-depends --refuse-confold "$@" </dev/null; }
 		release() { ARCH=all VERSION=$1 "$nfpm" package --config deploy/nfpm.yaml --target $1.deb && dpkg --refuse-downgrade -i $1.deb; }
@@ -64,12 +64,19 @@ func TestTheDebianPackageUpgradesUnattendedAndKeepsTheSettings(t *testing.T) {
 		cmp deploy/systemd/kettle.toml root/usr/share/kettle/kettle.toml
 		test "$(cat $settings)" = 'site = "paris"'
 		dpkg --purge kettle
-		test ! -e $settings`
+		test ! -e $settings
+
+		release 1.0.0
+		mkdir -p root/var/lib/kettle
+		mount -t tmpfs none root/var/lib/kettle
+		touch root/var/lib/kettle/site
+		dpkg --purge kettle
+		test ! -e root/var/lib/kettle/site`
 	repository, err := filepath.Abs("../..")
 	if err != nil {
 		t.Fatal(err)
 	}
-	cmd := exec.Command("sh", "-eux", "-c", script)
+	cmd := exec.Command("unshare", "--mount", "sh", "-eux", "-c", script)
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "repository="+repository)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)

@@ -92,3 +92,15 @@ func TestLimitsAreReloaded(t *testing.T) {
 	reloadAll("") // At the old rate, the pull would outlast the test's patience.
 	finish()
 }
+
+func TestAReloadRefusesWhatAStartWouldRefuse(t *testing.T) {
+	s := newSite(t, 0, nil, repo("org/first", 1, 1<<20))
+	n := s.addNode()
+	n.startWithFile("quota = '9MiB'")
+	n.pull("org/first")()
+	for _, mistake := range []string{"log-format = 'xml'", "namespace = 'a/b'", "publisher = 'no-such-user'", "metrics = '9100'", "remote = 'east'"} {
+		n.writeSettings("quota = '1GiB'\n" + mistake)
+		n.reload("keeping the old ones")
+	}
+	s.contains(n.run(0, "ls"), "quota of 9.0 MiB")
+}

@@ -105,7 +105,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	// Keeps wiped seeds from starting a second site: of 10,000 simulated schedules, 4 broke the origin bound with it and 134
 	// without. Off because a lone node must start on its first day. Set it in every site that has more machines than seeds. See
 	// journal/a-seed-with-an-empty-disk.md.
-	f.IntVar(&s.BootstrapExpect, "bootstrap-expect", 0,
+	f.Var((*Count)(&s.BootstrapExpect), "bootstrap-expect",
 		"fewest `NODES` with which the site may start, so that a seed that has lost its disk cannot start a second one")
 	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")

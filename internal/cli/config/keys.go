@@ -17,7 +17,7 @@ func (s Settings) Keys() (current auth.Key, old []auth.Key, _ error) {
 		return current, nil, errcode.New(errcode.Invalid, "cannot read the fleet key: %w; %s", err, advice)
 	}
 	var keys []auth.Key
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") { // Windows editors start a file with that mark.
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}

@@ -112,12 +112,12 @@ func (*Patience) Type() string { return "duration" }
 // Size is a flag value in bytes, such as 2TB or 500GiB.
 type Size int64
 
-// decimalComma matches a comma that does not separate thousands. The parser drops commas, and would read 1,5TB as 15TB.
-var decimalComma = regexp.MustCompile(`,\d{1,2}(\D|$)`)
+// thousands matches a size whose commas separate thousands. The parser drops every comma, and would read 1,5TB as 15TB.
+var thousands = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+([^\d,][^,]*)?$`)
 
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error {
-	if decimalComma.MatchString(text) {
+	if strings.Contains(text, ",") && !thousands.MatchString(text) {
 		return errors.New("want a point in a fraction, such as 1.5TB")
 	}
 	n, err := humanize.ParseBytes(text)
@@ -193,3 +193,21 @@ func (a *Age) String() string {
 
 // Type implements pflag.Value.
 func (*Age) Type() string { return "AGE" }
+
+// Count is a flag value that is a decimal number. The flag package's own would read 010 as 8.
+type Count int
+
+// Set implements pflag.Value.
+func (c *Count) Set(text string) error {
+	n, err := strconv.Atoi(text)
+	if err != nil {
+		return errors.New("want a whole number")
+	}
+	*c = Count(n)
+	return nil
+}
+
+func (c *Count) String() string { return strconv.Itoa(int(*c)) }
+
+// Type implements pflag.Value.
+func (*Count) Type() string { return "int" }
