@@ -86,7 +86,7 @@ func (r *record) withholds(first, second owner, file string) bool {
 		case first.from > c.to || !r.barred(first.repo, "", before):
 			return false
 		default:
-			return first.to < c.to || r.mayRead(second.repo, "", c.span) || r.barred(first.repo, c.Token, before) || r.troubled(c.span)
+			return first.to < c.to || r.mayRead(second.repo, "", c.span) || r.barred(first.repo, c.Token, before)
 		}
 	})
 }

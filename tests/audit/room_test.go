@@ -3,9 +3,12 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -37,6 +40,16 @@ func (n *node) fill() string {
 		n.site.Fatalf("the disk did not fill: %v", err)
 	}
 	return path
+}
+
+// cache gives a node a file that it may evict, from a server that is not the hub.
+func (n *node) cache(size int) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"old"`)
+		http.ServeContent(w, r, "old.bin", time.Unix(1e9, 0), bytes.NewReader(make([]byte, size)))
+	}))
+	defer server.Close()
+	n.site.end(0, n.site.pullWith([]*node{n}, server.URL+"/old.bin"))
 }
 
 // What a node holds of a file stays on offer when it is refused the room for the rest.
@@ -76,9 +89,7 @@ func TestARetryEvictsWhatItTakes(t *testing.T) {
 	n := s.nodes[2]
 	n.mountSmallDisk()
 	s.boot()
-	old := filepath.Join(s.dir, "old.bin")
-	s.must(os.WriteFile(old, make([]byte, 10*mib), 0o600))
-	s.must(s.command("add", "--data", n.data, old).Run())
+	n.cache(10 * mib)
 	first := s.pull(n)
 	s.reach(0.3)
 	filler := n.fill()
@@ -92,6 +103,9 @@ func TestARetryEvictsWhatItTakes(t *testing.T) {
 	s.must(err)
 	s.must(os.Truncate(filler, info.Size()-12*mib))
 	s.finish(s.pull(n))
+	if evicted := n.status().Counts.Evicted; evicted < 10*mib {
+		t.Errorf("only %d bytes were evicted, so the pull did not need the old file's room", evicted)
+	}
 }
 
 // A pull with no room for a file asks nobody for its pieces, however often it is tried.
