@@ -109,7 +109,7 @@ linters:
           deny:
             - { pkg: github.com/kettle-swarm/kettle/lab/, desc: the kettle binary contains nothing of the lab }
 
-    # These apply only to decisions and vocabulary; see the exclusions.
+    # Those about decisions apply only to decisions and vocabulary; see the exclusions.
     forbidigo:
       analyze-types: true
       forbid:
@@ -117,6 +117,8 @@ linters:
           msg: decisions have no clock; take the time as an argument
         - pattern: ^rand\.(N|Int\w*|Uint\w*|Float\w+|ExpFloat64|NormFloat64|Perm|Shuffle)$
           msg: decisions must replay from a seed; take a *rand.Rand
+        - pattern: ^http\.(DefaultClient|Get|Head|Post)$
+          msg: any httptest.Server closes the default client's connections; tests use web.Client
 
     funlen: { lines: 80, statements: 60 }
 
@@ -149,8 +151,9 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path: ^(cmd|lab|tests|internal/(cli|api|node|storage|transport|origin|manifest/scan))/
-      - linters: [forbidigo, errcheck, funlen, unparam]
+        path: ^(cmd|lab|tests|internal/(cli|api|node|storage|transport|origin|manifest/scan))/|_test\.go$
+        text: decisions
+      - linters: [errcheck, funlen, unparam]
         path: _test\.go$
 
 formatters:

@@ -17,7 +17,7 @@ STAMP = -X $(BUILD).release=$(VERSION) -X $(BUILD).commit=$(shell git rev-parse 
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
 
-.PHONY: build dist release test test-all trials lint lint-python format fuzz bench audit audit-part helm chart
+.PHONY: build dist release test test-all trials lint lint-python format fuzz bench audit helm chart
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -ldflags '$(STAMP)' -o bin/ ./cmd/...
@@ -79,14 +79,8 @@ fuzz: ## Run each fuzz target for FUZZTIME
 bench: ## Run the benchmarks
 	go test -run '^$$' -bench . ./...
 
-audit: build ## Hold real nodes to docs/reference/promises.md on fresh seeds; needs root, and about 5 minutes
-	go test -tags audit -count 1 -parallel 24 ./tests/audit ./tests/security; outside=$$?; scenarios/audit/run && exit $$outside
-
-# These leave wide margins of time and bytes, and kill no node in the middle of a download, so a busy machine does not decide them.
-AUDIT_PART := TestAHubThatAlwaysFlipsABit \
-	TestAHubThatNeverHonoursRanges TestAHubThatCutsEveryLongBody TestTheOnlyHolderDies \
-	TestAPausedHolderIsWaitedForUntilItIsGivenUp TestAMinorityLeavesTheOriginAlone \
-	TestAnIdentifierOutlivesTheHubAndARestart TestADeadHubWhenAPeerHasEverything TestOnlyAnotherSiteHasIt TestTwoHalvesMakeAWhole
-
-audit-part: build ## Run the part of the audit that CI does, on one seed; about 90 seconds
-	$(GOTEST) -tags audit -count 1 -parallel 8 -run "^($$(echo $(AUDIT_PART) | tr ' ' '|'))$$" ./tests/audit -seed 1
+audit: build ## Hold real nodes to docs/reference/promises.md, on SEED or else on fresh seeds; needs root, and about 5 minutes
+	$(GOTEST) -tags audit -count 1 -run '^TestEveryAnswerInAHistoryOfFaults$$' ./tests/security & history=$$!; \
+	$(GOTEST) -tags audit -count 1 -parallel 24 ./tests/audit $(if $(SEED),-seed $(SEED)); outside=$$?; \
+	SEED=$(SEED) scenarios/audit/run; scenarios=$$?; \
+	wait $$history && exit $$((outside | scenarios))

@@ -9,6 +9,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestACallerHasAShareOfTheEndpointsConnections(t *testing.T) {
@@ -70,7 +72,7 @@ func TestACallersUnreadRepliesHaveAShareOfMemory(t *testing.T) {
 	go func() { done <- server.Serve(ctx) }()
 	defer func() { stop(); <-done }()
 	for range 2 {
-		resp, err := http.Get("http://" + listener.Addr().String())
+		resp, err := web.Client.Get("http://" + listener.Addr().String())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/process"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestMain(m *testing.M) {
@@ -34,7 +35,7 @@ func TestMain(m *testing.M) {
 
 // get prints the body of the URL that is its argument.
 func get() {
-	response, err := http.Get(os.Args[1])
+	response, err := web.Client.Get(os.Args[1])
 	if err != nil {
 		os.Exit(1)
 	}

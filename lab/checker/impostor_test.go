@@ -23,6 +23,7 @@ import (
 	"github.com/kettle-swarm/kettle/lab/client"
 	"github.com/kettle-swarm/kettle/lab/runner"
 	"github.com/kettle-swarm/kettle/lab/scenario"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 // Each site has one node, so an honest impostor needs no peers. It stops half
@@ -163,7 +164,7 @@ func (d *download) get(from, to int64) ([]byte, error) {
 		return nil, err
 	}
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, to-1))
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Client.Do(request)
 	if err != nil {
 		return nil, err
 	}

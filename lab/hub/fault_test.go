@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func inject(t *testing.T, h *Hub, f Fault) (lift func()) {
@@ -25,7 +26,7 @@ func inject(t *testing.T, h *Hub, f Fault) (lift func()) {
 func open(t *testing.T, url string) io.ReadCloser {
 	t.Helper()
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Client.Do(request)
 	if err == nil {
 		_, err = io.CopyN(io.Discard, response.Body, 1000)
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const mebibyte = 1 << 20
@@ -91,7 +93,7 @@ func BenchmarkCap(b *testing.B) {
 
 func download(b *testing.B, url string) {
 	request, _ := http.NewRequestWithContext(b.Context(), http.MethodGet, url, nil)
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Client.Do(request)
 	if err == nil {
 		defer response.Body.Close()
 		_, err = io.Copy(io.Discard, response.Body)

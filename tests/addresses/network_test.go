@@ -17,6 +17,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 // isolate runs the test again in a network namespace of its own. It returns true in that second run.
@@ -72,7 +73,7 @@ func TestANodeOnADataNetwork(t *testing.T) {
 	c.Holds(n.Run(0, "kettle", "pull", "--data", n.Data, "--to", "model", "org/model").Stdout, "org/model")
 
 	whyNotReady := func() string {
-		response, err := http.Get(n.URL + "/readyz")
+		response, err := web.Client.Get(n.URL + "/readyz")
 		c.Must(err)
 		defer response.Body.Close()
 		body, _ := io.ReadAll(response.Body)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestTheProfileKeepsWhatAUserHasSet(t *testing.T) {
@@ -36,7 +37,7 @@ func TestAStoppingDaemonDoesNotHangUpOnAWaitingClient(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		resp, err := http.DefaultClient.Do(r)
+		resp, err := web.Client.Do(r)
 		if err != nil {
 			t.Error(err)
 			return

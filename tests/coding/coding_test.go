@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/weights"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -96,7 +96,7 @@ func (s pair) status() (node status.Node) {
 }
 
 func (s pair) get(path string) string {
-	resp, err := http.Get(s.near.URL + path)
+	resp, err := web.Client.Get(s.near.URL + path)
 	s.Must(err)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)

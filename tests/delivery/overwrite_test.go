@@ -3,7 +3,6 @@ package delivery
 import (
 	"bytes"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestRootsWritesReachNoOtherDeliveryOrHoldOfItsOwn(t *testing.T) {
@@ -87,7 +87,7 @@ func TestAJobsEndpointDoesNotServeWhatTheJobHasSavedOver(t *testing.T) {
 	m.Must(err)
 	scribble(m.Cluster, filepath.Join(dir, shard))
 
-	response, err := http.Get(strings.TrimSpace(string(endpoint)) + "/" + public.Name + "/resolve/main/" + shard)
+	response, err := web.Client.Get(strings.TrimSpace(string(endpoint)) + "/" + public.Name + "/resolve/main/" + shard)
 	m.Must(err)
 	defer response.Body.Close()
 	if got, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(got, want) {

@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const chart = "../../deploy/helm/kettle"
@@ -255,7 +256,7 @@ func statusOf(url, host string) int {
 		return 0
 	}
 	request.Host = host
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Client.Do(request)
 	if err != nil {
 		return 0
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/source/xet"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 // xetHub is a hub with one repository in Xet's second format. Each file is named for whoever made its hash.
@@ -86,7 +87,7 @@ func TestAnOddPathRefusesOnlyThePullsThatChooseIt(t *testing.T) {
 
 	// The endpoint passes no part off as the whole, and denies no file.
 	get := func(path string) (int, string) {
-		resp, err := http.Get(n.URL + path)
+		resp, err := web.Client.Get(n.URL + path)
 		if err != nil {
 			t.Fatal(err)
 		}

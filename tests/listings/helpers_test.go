@@ -18,6 +18,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -112,7 +113,7 @@ func (s *site) get(n *cluster.Node, target string) (digest string, remembered bo
 	if !pinned {
 		revision = hub.DefaultBranch
 	}
-	response, err := http.Get(n.URL + "/" + repo + "/resolve/" + revision + "/" + file)
+	response, err := web.Client.Get(n.URL + "/" + repo + "/resolve/" + revision + "/" + file)
 	s.Must(err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)

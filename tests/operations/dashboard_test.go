@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 // dashboardQueries returns the dashboard's queries with its variables filled in, each with the name of its panel.
@@ -82,7 +84,7 @@ func TestPrometheusAnswersEveryQueryOfTheDashboard(t *testing.T) {
 		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", address))
 	for query, panel := range s.dashboardQueries() {
 		s.await(panel+" has data for "+query, func() bool {
-			response, err := http.Get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query))
+			response, err := web.Client.Get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query))
 			if err != nil {
 				return false
 			}

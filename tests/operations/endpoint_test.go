@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestANodeIsNotReadyWhileAnotherProgramHasItsEndpoint(t *testing.T) {
@@ -57,7 +58,7 @@ func (n *node) activator(address string) func(endpoint string) *process {
 func (s *site) awaitEndpoint(address string) {
 	s.Helper()
 	s.await("the endpoint answers at "+address, func() bool {
-		response, err := http.Get("http://" + address + "/readyz")
+		response, err := web.Client.Get("http://" + address + "/readyz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
 }

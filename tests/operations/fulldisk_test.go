@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestTheEndpointMakesRoomForItsRecord(t *testing.T) {
@@ -32,7 +33,7 @@ func TestTheEndpointMakesRoomForItsRecord(t *testing.T) {
 		t.Fatalf("the disk did not fill: %v", err)
 	}
 	s.await("the stored file is served by its branch", func() bool {
-		resp, err := http.Get("http://" + n.http + "/org/first/resolve/main/" + pinned.Files[0].Path)
+		resp, err := web.Client.Get("http://" + n.http + "/org/first/resolve/main/" + pinned.Files[0].Path)
 		return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 	})
 }
@@ -76,7 +77,7 @@ func TestTheEndpointServesABranchThoughNothingCanBeEvicted(t *testing.T) {
 		t.Fatalf("the disk did not fill: %v", err)
 	}
 	for _, file := range pinned.Files { // Their records use up any block that the daemon frees meanwhile.
-		resp, err := http.Get("http://" + n.http + "/org/first/resolve/main/" + file.Path)
+		resp, err := web.Client.Get("http://" + n.http + "/org/first/resolve/main/" + file.Path)
 		s.check(err)
 		s.check(resp.Body.Close())
 		if resp.StatusCode != http.StatusOK {

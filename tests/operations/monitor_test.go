@@ -14,11 +14,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func (s *site) get(address, path string, code int) string {
 	s.Helper()
-	response, err := http.Get("http://" + address + path)
+	response, err := web.Client.Get("http://" + address + path)
 	s.check(err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
@@ -73,7 +74,7 @@ func TestTheMetricsPortIsClosedToPages(t *testing.T) {
 		s.check(err)
 		request.Host = c.host
 		request.Header.Set("Origin", c.origin)
-		response, err := http.DefaultClient.Do(request)
+		response, err := web.Client.Do(request)
 		s.check(err)
 		if response.Body.Close(); response.StatusCode != c.want {
 			t.Errorf("%+v: got %s", c, response.Status)

@@ -13,12 +13,13 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 // readiness returns the status and the body of /readyz.
 func (n *node) readiness() (ready bool, why string) {
 	n.site.Helper()
-	response, err := http.Get("http://" + n.http + "/readyz")
+	response, err := web.Client.Get("http://" + n.http + "/readyz")
 	n.site.check(err)
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)

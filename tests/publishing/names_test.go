@@ -16,13 +16,14 @@ import (
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/weights"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func (f *fleet) request(method, url string) (*http.Response, []byte) {
 	f.Helper()
 	request, err := http.NewRequestWithContext(f.Context(), method, url, nil)
 	f.Must(err)
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Client.Do(request)
 	f.Must(err)
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 // job is a command under `kettle run` that lasts as long as the test, which makes its requests for it.
@@ -52,7 +53,7 @@ func (j job) gets(request, token, body string, status int, text string) {
 	r, err := http.NewRequestWithContext(j.Context(), method, j.endpoint+path, strings.NewReader(body))
 	j.Must(err)
 	r.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(r)
+	response, err := web.Client.Do(r)
 	j.Must(err)
 	defer response.Body.Close()
 	if got, _ := io.ReadAll(response.Body); response.StatusCode != status || !strings.Contains(string(got), text) {

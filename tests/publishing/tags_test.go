@@ -4,13 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestTagsAreListedInTheOrderOfPublishing(t *testing.T) {
@@ -72,7 +72,7 @@ func (f *fleet) wantTags(n *cluster.Node, want ...string) {
 // get returns a page of a node's endpoint.
 func (f *fleet) get(n *cluster.Node, path string) string {
 	f.Helper()
-	response, err := http.Get(n.URL + path)
+	response, err := web.Client.Get(n.URL + path)
 	f.Must(err)
 	body, err := io.ReadAll(response.Body)
 	f.Must(errors.Join(err, response.Body.Close()))

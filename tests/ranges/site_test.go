@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -75,7 +76,7 @@ func (c client) get(start, end int) (*http.Response, error) {
 	if c.token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	return http.DefaultClient.Do(r)
+	return web.Client.Do(r)
 }
 
 // status reads a range, and checks its bytes unless it is refused. Any goroutine may call it.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const (
@@ -75,7 +76,7 @@ func (r release) openDoors(n *cluster.Node, token string) (open []string) {
 	pull("identifier", r.id)
 	getPath("webseed", "/webseed/"+r.digest)
 	// A HEAD fetches nothing, so it tests the lookup alone.
-	if resp, err := http.Head(n.URL + "/webseed/" + r.digest); err == nil {
+	if resp, err := web.Client.Head(n.URL + "/webseed/" + r.digest); err == nil {
 		_ = resp.Body.Close()
 		if resp.StatusCode == http.StatusOK {
 			open = append(open, "webseed's HEAD")

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 var historyLength = flag.Duration("history", 150*time.Second, "how long TestEveryAnswerInAHistoryOfFaults runs")
@@ -143,7 +144,7 @@ func (k *call) get(address string) {
 	if k.token != "" {
 		request.Header.Set("Authorization", "Bearer "+k.token)
 	}
-	response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
+	response, err := (&http.Client{Transport: web.Client.Transport, Timeout: 10 * time.Second}).Do(request)
 	if err != nil {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -47,7 +48,7 @@ func get(c *cluster.Cluster, url string, headers ...string) (status int, body st
 			r.Host = value
 		}
 	}
-	resp, err := http.DefaultClient.Do(r)
+	resp, err := web.Client.Do(r)
 	c.Must(err)
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(resp.Body)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestAnEarlierReleasesLedgersOfDownloadsAreRemoved(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAnEarlierReleasesLedgersOfDownloadsAreRemoved(t *testing.T) {
 		c := cluster.New(t, 0, model("org/model"))
 		n := c.Me().Running(commit).Serve()
 		downloadAndLook := func() error {
-			resp, err := http.Get(n.URL + "/org/model/resolve/main/config.json")
+			resp, err := web.Client.Get(n.URL + "/org/model/resolve/main/config.json")
 			c.Must(err)
 			if c.Must(resp.Body.Close()); resp.StatusCode != http.StatusOK {
 				t.Fatal(resp.Status)

@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const laterVersion = "99.0.0"
@@ -43,7 +44,7 @@ func buildLater(c *cluster.Cluster) (program string) {
 }
 
 func get(c *cluster.Cluster, url string) (code int, body string) {
-	resp, err := http.Get(url)
+	resp, err := web.Client.Get(url)
 	c.Must(err)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)

@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const largeSize = 33 << 20
@@ -76,7 +77,7 @@ func TestAFileThatAnotherMachineHasSealedIsSentAsItArrivesButForItsLastByte(t *t
 	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, w.url+branchURL, nil)
 	w.must(err)
 	r.Header.Set("Range", fmt.Sprint("bytes=0-", length-1))
-	resp, err := (&http.Client{Timeout: time.Minute}).Do(r)
+	resp, err := (&http.Client{Transport: web.Client.Transport, Timeout: time.Minute}).Do(r)
 	w.must(err)
 	defer resp.Body.Close()
 	got := make([]byte, length)
@@ -107,7 +108,7 @@ func TestNothingIsSentOfAFileThatNobodyHasSealed(t *testing.T) {
 	}()
 	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, w.url+branchURL, nil)
 	w.must(err)
-	resp, err := http.DefaultClient.Do(r)
+	resp, err := web.Client.Do(r)
 	w.must(err)
 	if _ = resp.Body.Close(); !sealable.Load() || resp.StatusCode != http.StatusOK {
 		t.Errorf("the response began too soon, with status %d", resp.StatusCode)

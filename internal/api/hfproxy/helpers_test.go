@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/lab/history"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const (
@@ -169,7 +170,7 @@ func (w *world) do(line string, headers ...string) response {
 			r.Header.Set(name, value)
 		}
 	}
-	resp, err := http.DefaultClient.Do(r)
+	resp, err := web.Client.Do(r)
 	w.must(err)
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 const goodToken = "Authorization: Bearer good"
@@ -100,7 +101,7 @@ func TestBodiesAreStreamedBothWays(t *testing.T) {
 			upload.CloseWithError(io.ErrNoProgress)
 		}
 	}()
-	resp, err := (&http.Client{Timeout: time.Minute}).Post(w.url+"/upload", "text/plain", body)
+	resp, err := (&http.Client{Transport: web.Client.Transport, Timeout: time.Minute}).Post(w.url+"/upload", "text/plain", body)
 	w.must(err)
 	defer resp.Body.Close()
 	_, err = bufio.NewReader(resp.Body).ReadString('\n')

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestRanges(t *testing.T) {
@@ -59,7 +60,7 @@ func TestAFileThatGoesBadIsMendedInMidResponse(t *testing.T) {
 	const size = 24 << 20 // more than the sockets hold
 	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = []hub.File{{Path: shard, Size: size}} })
 	content, sum := w.content(shard)
-	resp, err := http.Get(w.url + branchURL)
+	resp, err := web.Client.Get(w.url + branchURL)
 	w.must(err)
 	defer resp.Body.Close()
 
