@@ -16,6 +16,12 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A lost log opened a private addition in an upgrade](a-lost-log-opened-a-private-addition.md)
 - [A second upgrade shrank a pin](a-second-upgrade-shrank-a-pin.md)
 - [An upgrade left additions as cache](an-upgrade-left-additions-as-cache.md)
+- [A command that acted twice](a-command-that-acted-twice.md)
+- [A failure that Python took for success](a-failure-that-python-took-for-success.md)
+- [A lost answer that undid an unpublish](a-lost-answer-that-undid-an-unpublish.md)
+- [A signal that ended Python's holds](a-signal-that-ended-pythons-holds.md)
+- [A site that answered an unpublish, and forgot it](a-site-that-answered-and-forgot.md)
+- [Slow syncs that stopped publishing](slow-syncs-that-stopped-publishing.md)
 
 ## storage and delivery
 
