@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -47,19 +48,16 @@ func (f Addition) use(read func(open Addition) error) (err error) {
 // Add stores a file, or the files of a folder, keeps them until `kettle rm`, and offers them to the swarm. It returns the
 // identifier. The caller's Confirm is called once the files are stored, and nothing is kept if that fails.
 func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by inventory.Caller) (manifest.Hash, error) {
-	private := slices.IndexFunc(files, func(f Addition) bool { return f.Private })
-	if private >= 0 {
+	var private *listings.PrivateAddition
+	if i := slices.IndexFunc(files, func(f Addition) bool { return f.Private }); i >= 0 {
 		var err error
-		if ctx, err = n.listings.AddingPrivately(ctx, files[private].Repo, files[private].Token); err != nil {
+		if private, err = n.listings.AddPrivately(ctx, files[i].Repo, files[i].Token); err != nil {
 			return manifest.Hash{}, err
 		}
+		ctx = private.Importing(ctx)
 	}
-	addition := n.listings.BeginAddition()
 	in, err := n.importFiles(ctx, files, folder, !by.Operator, func(int64) {})
 	defer in.Release()
-	for _, e := range in.listing.Files {
-		addition.Stored(e)
-	}
 	if err == nil {
 		err = in.checkOriginals(ctx)
 	}
@@ -70,8 +68,10 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 		return manifest.Hash{}, err
 	}
 	var offer func() error
-	if private < 0 {
-		offer = func() error { return addition.Save(in.listing, in.ids) }
+	if private == nil {
+		offer = func() error { return n.listings.OfferAddition(in.listing, in.ids) }
+	} else if err := private.Close(in.listing.Files); err != nil {
+		return manifest.Hash{}, err
 	}
 	if err := n.collector.KeepAddition(ctx, in.listing, by, offer); err != nil {
 		return manifest.Hash{}, err

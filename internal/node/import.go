@@ -36,7 +36,7 @@ type imported struct {
 
 // importFiles stores a file, or the files of a folder. ByUser counts them towards the users' half of the store. The caller
 // must check the originals before it uses the identifier, and release the
-// result, which after an error has the files that were stored before it.
+// result, even after an error. New files are closed to all until [listings.Service.OpenImported].
 func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, show func(percent int64),
 ) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
@@ -56,7 +56,7 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 		show(100 * done / max(all, 1))
 	})()
 	stored := make([]source.Entry, len(files))
-	err = plan.each(ctx, func(ctx context.Context, i int) error {
+	err = plan.each(n.listings.Importing(ctx), func(ctx context.Context, i int) error {
 		record, err := n.importFile(ctx, room, i, files[i])
 		if known := plan.keys[i]; err == nil && known.Valid() && known != record.Key {
 			return errChanged(files[i].Path)

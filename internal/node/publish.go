@@ -100,6 +100,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	if err != nil {
 		return names.Outcome{}, err
 	}
+	n.listings.OpenImported(in.listing.Files) // before the keepers take their copies, and the marks with them
 	n.offerLarge(in.listing.Files)
 	check := func(ctx context.Context) error {
 		if err := in.checkOriginals(ctx); err != nil {

@@ -9,13 +9,18 @@ import (
 type beforeImportKey struct{}
 
 // BeforeImport returns a context under which an import calls before with its keys, as soon as it knows them. Nothing
-// is stored under them until that has returned nil.
+// is stored under them until that has returned nil, and then what ctx already had it call.
 func BeforeImport(ctx context.Context, before func([]source.Key) error) context.Context {
-	return context.WithValue(ctx, beforeImportKey{}, before)
+	return context.WithValue(ctx, beforeImportKey{}, append([]func([]source.Key) error{before}, importHooks(ctx)...))
+}
+
+func importHooks(ctx context.Context) []func([]source.Key) error {
+	hooks, _ := ctx.Value(beforeImportKey{}).([]func([]source.Key) error)
+	return hooks
 }
 
 func (s *Store) announceImport(ctx context.Context, keys []source.Key) error {
-	if before, ok := ctx.Value(beforeImportKey{}).(func([]source.Key) error); ok {
+	for _, before := range importHooks(ctx) {
 		if err := before(keys); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package listings
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 
 // Whoever adds a file has its bytes, and could pass them on in many ways. This file only keeps that from happening by
 // accident, as when a folder is added that has a shard of a private base. Such an addition is restricted to the readers of
-// that repository; see restricted.go.
+// that repository; see restricted.go. New files are closed until their command has settled that; see imports.go.
 
 const (
 	// minSecret is the size from which a file that is private in any way keeps an addition from being public. Unrelated
@@ -24,11 +25,17 @@ const (
 	maxWays = 4
 )
 
-// AddingPrivately returns the context for an import of files that are private from their first byte. If a repository is
-// named, they belong to that too: whoever has the bytes may say whose they are.
-func (s *Service) AddingPrivately(ctx context.Context, repo source.Target, token string) (context.Context, error) {
+// PrivateAddition follows one call of `kettle add --private`.
+type PrivateAddition struct {
+	service *Service
+	owners  []access.Owner
+}
+
+// AddPrivately begins an addition that is to have no identifier. If a repository is named, the files belong to that too:
+// whoever has the bytes may say whose they are.
+func (s *Service) AddPrivately(ctx context.Context, repo source.Target, token string) (*PrivateAddition, error) {
 	if repo == (source.Target{}) {
-		return s.gate.importing(ctx, access.Added), nil
+		return &PrivateAddition{s, []access.Owner{access.Added}}, nil
 	}
 	repo, err := source.ParseTarget(repo.String())
 	if err != nil || repo.Origin() != source.HubOrigin {
@@ -41,56 +48,57 @@ func (s *Service) AddingPrivately(ctx context.Context, repo source.Target, token
 		return nil, errcode.New(errcode.Invalid, "%s is public, so add its files without --private and --repo", repo.Repo)
 	}
 	s.saves.files(ctx, s.question(repo, token), l, nil) // With no identifier, its later commits borrow from this one.
-	return s.gate.importing(ctx, access.Added, l.Owner()), nil
+	return &PrivateAddition{s, []access.Owner{access.Added, l.Owner()}}, nil
 }
 
-// Addition follows one call of `kettle add` that is to give an identifier.
-type Addition struct {
-	service *Service
-	// had has the roots of the files that were whole on this node before.
-	had map[manifest.Hash]bool
+// Importing returns the context for the import of the files, which are private from their first byte.
+func (a *PrivateAddition) Importing(ctx context.Context) context.Context {
+	return a.service.gate.importing(ctx, a.owners...)
 }
 
-// BeginAddition must be called before any of the files is stored.
-func (s *Service) BeginAddition() *Addition {
-	a := &Addition{service: s, had: map[manifest.Hash]bool{}}
-	for _, r := range s.cfg.Store.SealedFiles(0) {
-		a.had[r.Root] = true
+// Close makes private those of the files that were here already. It fails if they have been offered to everyone, since other
+// machines may have them by now. What a public origin has delivered is no secret, and stays as it is.
+func (a *PrivateAddition) Close(files []source.Entry) error {
+	g := a.service.gate
+	g.settling.Lock()
+	defer g.settling.Unlock()
+	if err := a.service.AwaitSaves(); err != nil {
+		return err
 	}
-	return a
-}
-
-// Stored notes that a file has been stored. If it is new here, it does not bind the next attempt at an addition that fails.
-func (a *Addition) Stored(r source.Entry) {
-	if g := a.service.gate; !a.had[r.Root] {
-		g.warn(g.ledger.Belong([]source.Key{r.Key}, access.Brought))
+	known := g.publicContent()
+	nothingNew := !slices.ContainsFunc(files, func(e source.Entry) bool { return e.Key.Size > 0 && !known.has(e.Root) })
+	for _, e := range files {
+		if id, offered := known.offered[e.Root]; offered && !known.served[e.Root] && (e.Key.Size >= minSecret || nothingNew) {
+			return errcode.New(errcode.Invalid, "%s is public already: it was added or published as part of %s, which every user can "+
+				"pull; leave it out, or end that with `kettle rm` or `kettle unpublish` and add it again. Other machines may have "+
+				"pulled it, and only an operator's `kettle rm --all` removes their copies", e.Path, id)
+		}
 	}
+	return g.closeContent(source.Keys(files), known, a.owners...)
 }
 
-// Save saves the listing of the files, so that they can be pulled by identifier. It fails if some of them are private, and
-// no repository can say who may read them.
-func (a *Addition) Save(listing source.Listing, ids map[string]manifest.Hash) error {
-	s, g := a.service, a.service.gate
+// OfferAddition saves the listing of some files that have been imported, so that they can be pulled by identifier. It fails
+// if some of them are private, and no repository can say who may read them.
+func (s *Service) OfferAddition(listing source.Listing, ids map[string]manifest.Hash) error {
+	g := s.gate
+	g.settling.Lock()
+	defer g.settling.Unlock()
 	if err := s.AwaitSaves(); err != nil { // A pull that has just ended may not have saved its listing yet.
 		return err
 	}
-	secrets := a.secrets(listing.Files)
-	ways := []source.Listing{{}}
-	if len(secrets) == 0 {
-		// The files are anyone's from now on, whoever has listed their digests.
-		brought := slices.DeleteFunc(source.Keys(listing.Files), func(key source.Key) bool {
-			return !slices.Contains(g.ledger.Belongs(key), access.Brought)
-		})
-		g.warn(g.ledger.Belong(brought, access.Anyone))
-	} else if ways = waysToRead(secrets); len(ways) == 0 {
-		return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
-			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
+	failures := g.catalog.Failures()
+	secrets := g.secrets(listing.Files)
+	if g.catalog.Failures() != failures {
+		return errcode.New(errcode.Disk, "cannot read the listings that say whether these files are private; check the disk that holds %s", s.cfg.Data)
 	}
-	for key, sources := range secrets {
-		if len(g.ledger.Owners(key)) == 0 { // It had been evicted, and its mark with it.
-			if err := g.exposing(g.ledger.MarkPrivate([]source.Key{key}, sources[0].Owner())); err != nil {
-				return err
-			}
+	ways := []source.Listing{{}}
+	if len(secrets) > 0 {
+		if ways = waysToRead(secrets); len(ways) == 0 {
+			return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
+				"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
+		}
+		if err := g.restrict(listing.Files, secrets); err != nil {
+			return err
 		}
 	}
 	for _, way := range ways {
@@ -99,22 +107,37 @@ func (a *Addition) Save(listing source.Listing, ids map[string]manifest.Hash) er
 			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
 		}
 	}
+	if len(secrets) == 0 {
+		s.OpenImported(listing.Files)
+	}
 	return nil
 }
 
-// secrets returns the private ones among some files. Each has the listings under which it has been delivered here,
+// restrict gives each of an addition's secrets that had been evicted back to its source, and closes its other files.
+func (g *gate) restrict(files []source.Entry, secrets map[source.Key][]source.Listing) error {
+	for key, sources := range secrets {
+		if owner := sources[0].Owner(); g.unsettled(key) && owner != (access.Owner{}) {
+			keys := g.store.Twins(key)
+			if err := g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owner), g.ledger.Belong(keys, owner))); err != nil {
+				return err
+			}
+			g.warn(g.ledger.Settle(keys))
+		}
+	}
+	return g.closeContent(source.Keys(files), g.publicContent(), access.Added)
+}
+
+// secrets returns the private ones among some files. Each has the hub's listings under which it has been delivered here,
 // newest first, without their files. Anyone can list a digest, so a listing by itself counts for nothing.
-func (a *Addition) secrets(files []source.Entry) map[source.Key][]source.Listing {
-	g := a.service.gate
+func (g *gate) secrets(files []source.Entry) map[source.Key][]source.Listing {
 	secrets, byRoot := map[source.Key][]source.Listing{}, map[manifest.Hash]source.Key{}
 	for _, e := range files {
-		marked, belongs := len(g.ledger.Owners(e.Key)) > 0, g.ledger.Belongs(e.Key)
-		if e.Key.Size == 0 || !marked && a.had[e.Root] {
+		owners := g.ledger.Owners(e.Key)
+		if len(owners) == 0 {
 			continue
 		}
 		byRoot[e.Root] = e.Key
-		whole := a.had[e.Root] && !slices.Contains(belongs, access.Brought) || slices.Contains(belongs, access.Added)
-		if marked && whole && e.Key.Size >= minSecret {
+		if e.Key.Size >= minSecret && (!g.unsettled(e.Key) || slices.Contains(owners, access.Added)) {
 			secrets[e.Key] = nil
 		}
 	}
@@ -122,16 +145,22 @@ func (a *Addition) secrets(files []source.Entry) map[source.Key][]source.Listing
 	for item := range g.catalog.All() {
 		from := item.Listing
 		from.Files, from.Info = nil, nil
+		// A pull by identifier brings no other credential than the hub's.
+		askable := len(from.Commits()) > 0 && from.Commits()[0].Origin().TakesHubToken()
 		for _, e := range item.Files {
 			key, added := byRoot[e.Root]
-			_, large := secrets[key]
-			switch {
-			case !added, from.Owner() != access.Owner{} && g.ledger.PrivateElsewhere(e.Key, from.Owner()):
-			case !from.Private:
+			if !added {
+				continue
+			}
+			switch own := from.Owner() == (access.Owner{}) || g.mayBelong(e.Key, from.Owner()); {
+			case !from.Private && own:
 				public = append(public, key)
-			case len(from.Commits()) == 0 || !from.Commits()[0].Origin().TakesHubToken(): // A pull by identifier brings no other.
-			case e.Key == key || large: // The hub keeps small files in git, under other keys.
+			case !from.Private:
+			case key.Size < minSecret && (e.Key != key || from.Restricted()): // The hub keeps small files in git, under other keys.
+			case own && askable:
 				secrets[key] = append(secrets[key], from)
+			case key.Size >= minSecret && secrets[key] == nil:
+				secrets[key] = []source.Listing{}
 			}
 		}
 	}

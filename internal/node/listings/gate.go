@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jellydator/ttlcache/v3"
@@ -28,6 +29,8 @@ type gate struct {
 	// served is [Host.Served].
 	served func(by access.Owner, key source.Key) bool
 	log    *slog.Logger
+	// settling is held while an addition is opened or closed, so that two of the same files cannot do both.
+	settling sync.Mutex
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent

@@ -65,8 +65,9 @@ type Names interface {
 	Titles(sum manifest.Hash) []inventory.Title
 }
 
-// Pins are the releases that an operator has pinned on this node.
-type Pins interface {
+// Kept are the releases that have been pinned or added on this node.
+type Kept interface {
+	Additions() ([]inventory.Release, error)
 	Pins() ([]inventory.Release, error)
 }
 
@@ -122,10 +123,11 @@ func Open(cfg Config, host Host) (*Service, error) {
 }
 
 // Connect gives the service the parts that are built after it.
-func (s *Service) Connect(c Core, names Names, pins Pins) {
+func (s *Service) Connect(c Core, names Names, kept Kept) {
 	s.core, s.resolver.core = c, c
 	s.names, s.saves.titles = names, names.Titles
-	s.gate.pins = pins.Pins
+	s.gate.pins = kept.Pins
+	s.loop.Post(func() { s.InTurn(func() { s.gate.closeAdditions(kept) }) })
 }
 
 // Lookups is the part of core.Host that is about listings.

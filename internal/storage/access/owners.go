@@ -8,7 +8,7 @@ import (
 )
 
 // Two facts are kept about a private file. Its owners are the private sources that some of its bytes may have come from.
-// They only grow, and are on the disk before those bytes are. The file belongs to a source that is its only owner, or
+// But for Unsettled they only grow, and are on the disk before those bytes are. The file belongs to a source that is its only owner, or
 // that has been seen to serve all of it. Losing that second fact costs a download, and opens nothing.
 
 // Owner is as in [source.Listing.Owner].
@@ -20,8 +20,9 @@ var (
 	Added = source.OwnerOf("(added)")
 	// Unknown is the owner of a file whose mark has been lost.
 	Unknown = source.OwnerOf("(unknown)")
-	// Brought is to whom a file belongs that was marked before it was here, and then came by `kettle add`.
-	Brought = source.OwnerOf("(brought)")
+	// Unsettled owns a file that a user has brought, until the command has settled who may have it. No caller reads by
+	// that owner. It is only in the file's mark, and not in the log, so that it costs no sync and can end.
+	Unsettled = source.OwnerOf("(unsettled)")
 	// Anyone is to whom a file belongs once a public source has served it. It is then public.
 	Anyone = source.OwnerOf("(anyone)")
 )
@@ -89,6 +90,25 @@ func (l *Ledger) Close(keys []source.Key, owner Owner) error {
 	})
 }
 
+// Settle takes Unsettled from the owners of some files. Those that have no other are public from then on.
+func (l *Ledger) Settle(keys []source.Key) error {
+	return l.change(func() {
+		for _, key := range keys {
+			before := l.owners[key]
+			i := slices.Index(before, Unsettled)
+			if i < 0 {
+				continue
+			}
+			if _, known := l.stale[key]; !known {
+				l.stale[key] = markName(key, before)
+			}
+			if l.owners[key] = slices.Delete(slices.Clone(before), i, i+1); len(before) == 1 {
+				delete(l.owners, key)
+			}
+		}
+	})
+}
+
 func (l *Ledger) markPrivate(key source.Key, owners []Owner) {
 	before := l.owners[key]
 	if _, known := l.stale[key]; l.addOwners(key, owners) && !known {
@@ -146,7 +166,9 @@ func (l *Ledger) removeBelongs(key source.Key, owner Owner) (removed bool) {
 
 func appendOwners(text []byte, verb string, key source.Key, owners ...Owner) []byte {
 	for _, owner := range owners {
-		text = appendLine(text, fmt.Sprintf("%s %x %s", verb, owner, key))
+		if owner != Unsettled {
+			text = appendLine(text, fmt.Sprintf("%s %x %s", verb, owner, key))
+		}
 	}
 	return text
 }

@@ -1,0 +1,117 @@
+package listings
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+)
+
+// Invariant: content that a user brings is closed from before its first byte is stored, and only OpenImported opens it. So a
+// command that fails, or forgets a file, gives nothing away.
+
+// Importing returns the context for an import of a user's files. Content that is whole here already stays as it is.
+func (s *Service) Importing(ctx context.Context) context.Context {
+	g := s.gate
+	return storage.BeforeImport(ctx, func(keys []source.Key) error {
+		if len(g.store.Twins(keys[0])) > 0 {
+			return nil
+		}
+		// The log has these as somebody's who may only have listed them, and a lost mark must not leave them to that owner.
+		listed := slices.DeleteFunc(slices.Clone(keys), func(key source.Key) bool { return len(g.ledger.Owners(key)) == 0 })
+		return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, access.Unsettled), g.ledger.MarkPrivate(listed, access.Unknown)))
+	})
+}
+
+// OpenImported makes files anyone's that imports have brought, whoever has listed their digests. Those that were private stay so.
+func (s *Service) OpenImported(files []source.Entry) {
+	g := s.gate
+	var keys []source.Key
+	for _, e := range files {
+		keys = append(keys, slices.DeleteFunc(g.store.Twins(e.Key), func(key source.Key) bool {
+			return !g.unsettled(key) || slices.Contains(g.ledger.Owners(key), access.Added)
+		})...)
+	}
+	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(keys, access.Anyone)))
+}
+
+func (g *gate) unsettled(key source.Key) bool {
+	return slices.Contains(g.ledger.Owners(key), access.Unsettled)
+}
+
+// mayBelong is the opposite of [access.Ledger.PrivateElsewhere], but leaves out the owners that Importing has added.
+func (g *gate) mayBelong(key source.Key, owner access.Owner) bool {
+	return !g.ledger.PrivateElsewhere(key, owner) || g.unsettled(key) && !slices.ContainsFunc(g.ledger.Owners(key),
+		func(other access.Owner) bool {
+			return other != owner && other != access.Unsettled && other != access.Unknown
+		})
+}
+
+// publicContent has the roots of the files that anyone can ask this node for.
+type publicContent struct {
+	// served are those that an origin has delivered here.
+	served map[manifest.Hash]bool
+	// offered are those that were added or published, each with the identifier of such a release.
+	offered map[manifest.Hash]manifest.Hash
+}
+
+func (p publicContent) has(root manifest.Hash) bool {
+	_, offered := p.offered[root]
+	return offered || p.served[root]
+}
+
+func (g *gate) publicContent() publicContent {
+	p := publicContent{map[manifest.Hash]bool{}, map[manifest.Hash]manifest.Hash{}}
+	pins, _ := g.pins()
+	for item := range g.catalog.All() {
+		if (item.Private || g.ledger.Standing(anyoneAt(item.Target())).Refused) && !isPinnedBy(pins, item) {
+			continue
+		}
+		brought := item.Owner() == access.Owner{}
+		for _, e := range item.Files {
+			switch {
+			case e.Root.IsZero():
+			case brought:
+				p.offered[e.Root] = item.ID
+			default:
+				p.served[e.Root] = true
+			}
+		}
+	}
+	return p
+}
+
+// closeContent makes private, under all their keys, those of some whole files that are neither private nor in a public release.
+func (g *gate) closeContent(files []source.Key, public publicContent, owners ...access.Owner) error {
+	var keys []source.Key
+	for _, key := range files {
+		if record, _ := g.store.Record(key); record.Sealed && !public.has(record.Root) {
+			keys = append(keys, slices.DeleteFunc(g.store.Twins(key), func(twin source.Key) bool {
+				return len(g.ledger.Owners(twin)) > 0 && !g.unsettled(twin)
+			})...)
+		}
+	}
+	return g.exposing(errors.Join(g.ledger.Close(keys, owners[0]), g.ledger.Belong(keys, owners...), g.ledger.Settle(keys)))
+}
+
+// closeAdditions closes the files of private and restricted additions that are open, as release 0.2.0 could leave them.
+func (g *gate) closeAdditions(kept Kept) {
+	var files []source.Key
+	for item := range g.catalog.Restricted() {
+		files = append(files, source.Keys(item.Files)...)
+	}
+	additions, _ := kept.Additions() // A table that cannot be read is reported, and the next start tries again.
+	for _, r := range additions {
+		if r.Private {
+			files = slices.AppendSeq(files, maps.Keys(r.Paths))
+		}
+	}
+	if slices.ContainsFunc(files, func(key source.Key) bool { return g.isWhole(key) && len(g.ledger.Owners(key)) == 0 }) {
+		g.warn(g.closeContent(files, g.publicContent(), access.Added))
+	}
+}
