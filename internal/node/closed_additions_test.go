@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -137,10 +138,10 @@ func TestAnEvictedFileOfAPresignedURLCannotBeAddedForAll(t *testing.T) {
 	s := startSite(t, content, 1)
 	n := s.nodes[0]
 	url := s.hub.BareURL(siteName, "signed.bin") + "?X-Amz-Credential=me&X-Amz-Signature=right"
-	signed := must(n.tryPull(t.Context(), url, url))
+	must(n.tryPull(t.Context(), url, url))
 	n.StallCatalog()() // The listing is saved.
 	n.stop()
-	for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Data, "*", signed.listing.Files[0].Key.String()+"*"))) {
+	for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Data, "*", fmt.Sprint("*-", mib, "*")))) {
 		os.Remove(path)
 	}
 	n.start()
