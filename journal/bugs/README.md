@@ -22,6 +22,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A signal that ended Python's holds](a-signal-that-ended-pythons-holds.md)
 - [A site that answered an unpublish, and forgot it](a-site-that-answered-and-forgot.md)
 - [Slow syncs that stopped publishing](slow-syncs-that-stopped-publishing.md)
+- [A failed add left its files open](a-failed-add-left-its-files-open.md)
+- [`add` opened a private object that had been evicted](add-opened-an-evicted-private-object.md)
+- [`add --private` left a plain add public](add-private-left-a-plain-add-public.md)
+- [Files that were added with a private one were open](files-added-with-a-private-one-were-open.md)
 
 ## storage and delivery
 
