@@ -100,6 +100,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	if err != nil {
 		return names.Outcome{}, err
 	}
+	n.listings.OpenImported(in.listing.Files) // before the keepers take their copies, and the marks with them
 	n.offerLarge(in.listing.Files)
 	check := func(ctx context.Context) error {
 		if err := in.checkOriginals(ctx); err != nil {
@@ -215,6 +216,9 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again",
 		english.WordSeries(left, "and"))
 }
+
+// Drained is [names.Service.Drained].
+func (n *Node) Drained() bool { return n.names.Drained() }
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {

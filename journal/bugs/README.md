@@ -12,6 +12,20 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An empty selector chose every machine](an-empty-selector.md)
 - [A cache that kept an older main](a-cache-that-kept-an-older-main.md)
 - [A delivered file that decayed](a-delivered-file-that-decayed.md)
+- [A full disk locked both releases out](a-full-disk-locked-both-releases-out.md)
+- [A lost log opened a private addition in an upgrade](a-lost-log-opened-a-private-addition.md)
+- [A second upgrade shrank a pin](a-second-upgrade-shrank-a-pin.md)
+- [An upgrade left additions as cache](an-upgrade-left-additions-as-cache.md)
+- [A command that acted twice](a-command-that-acted-twice.md)
+- [A failure that Python took for success](a-failure-that-python-took-for-success.md)
+- [A lost answer that undid an unpublish](a-lost-answer-that-undid-an-unpublish.md)
+- [A signal that ended Python's holds](a-signal-that-ended-pythons-holds.md)
+- [A site that answered an unpublish, and forgot it](a-site-that-answered-and-forgot.md)
+- [Slow syncs that stopped publishing](slow-syncs-that-stopped-publishing.md)
+- [A failed add left its files open](a-failed-add-left-its-files-open.md)
+- [`add` opened a private object that had been evicted](add-opened-an-evicted-private-object.md)
+- [`add --private` left a plain add public](add-private-left-a-plain-add-public.md)
+- [Files that were added with a private one were open](files-added-with-a-private-one-were-open.md)
 
 ## storage and delivery
 
