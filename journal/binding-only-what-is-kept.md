@@ -16,6 +16,8 @@ Two known faults had been left because no `publish` had exited 0 in them. Both w
 | Refuse the nonce from then on | Its publisher would need a new one, and could then undo an `unpublish`. |
 | **Refuse one attempt** | Chosen. A publisher keeps its nonce for good, and draws another attempt if a keeper has let go. |
 
+At first every proposal had a minute. A recorded run then found unpublished releases still kept, for a repeated publish that had been interrupted. A lapse is safe at any time, so those now have 12 s.
+
 Proposals are saved apart from promises. A damaged promise stops all eviction until another machine mends it, which none could do for a tag that was never bound. It also leaves the format of promises as it was.
 
 ## Telling a durable binding from one on a single disk

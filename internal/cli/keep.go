@@ -71,7 +71,8 @@ target exists: for a private one, each selected machine uses its daemon's own.
 	// Reaches the whole fleet; there is no gain to measure. Off so that no slip fills every machine. Use it for a release that
 	// every site needs. See journal/standing-orders.md.
 	f.BoolVar(&opts.all, "all", false, "every machine of every site")
-	f.IntVar(&order.Newest, "newest", 1, "keep the newest `N` versions")
+	order.Newest = 1
+	f.Var((*config.Count)(&order.Newest), "newest", "keep the newest `N` versions")
 	f.StringArrayVar(&order.Include, "include", nil, "only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&order.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
 	f.DurationVar(&order.Interval, "interval", defaultInterval, "how often each site looks at the hub")

@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
+	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -97,7 +98,7 @@ Each waits until the whole is published, and prints the identifier of the whole.
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "take only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
 	f.StringVar(&opts.part, "part", "", "PATH is part `I/N` of the release, and other commands have the rest")
-	f.IntVar(&opts.keep, "keep", 0, "then unpublish all but the latest `N` tags of the name (default all stay)")
+	f.Var((*config.Count)(&opts.keep), "keep", "then unpublish all but the latest `N` tags of the name (default all stay)")
 	opts.addFlags(cmd)
 	return cmd
 }
@@ -177,6 +178,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 	var report releaseReport
 	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {
+		earlier := *node.Plan
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
 			report.Publication, err = node.Publish(ctx, target, part, files, folder, waiting, func() (err error) {
 				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
@@ -186,7 +188,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 			})
 		}
 		if err != nil || opts.keep == 0 {
-			return retired, err
+			return retired, afterRestart(err, earlier, target)
 		}
 		return node.Retire(ctx, target, opts.keep, waiting)
 	})
@@ -198,6 +200,15 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 	report.Retired = tagsOf(retired.Bindings)
 	report.Unanswered = slices.Compact(slices.Sorted(slices.Values(append(report.Unanswered, retired.Unanswered...))))
 	return opts.announce(cmd, target, report)
+}
+
+// afterRestart keeps a failure to store the files a second time from saying that the tag is still free.
+func afterRestart(err error, planned plan.Plan, target source.Target) error {
+	storing := slices.Contains([]errcode.Kind{errcode.Changed, errcode.NoSpace, errcode.Disk, errcode.FileNotFound}, kindOf(err))
+	if storing && (planned.Generation > 0 || planned.Met) {
+		return errcode.New(errcode.Unavailable, "%s may have been bound before this failure; `kettle tags` says: %v", target, err)
+	}
+	return err
 }
 
 // announce prints the outcome of a publish.

@@ -4,7 +4,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import IO
 
 
@@ -36,7 +36,8 @@ class Command:
     def _pass_on(self, stderr: IO[str]) -> None:
         with stderr:
             for line in stderr:
-                print(line, end="", file=sys.stderr)
+                with suppress(Exception):  # A broken log must not end the command.
+                    print(line, end="", file=sys.stderr)
                 if line.startswith("kettle: "):
                     self._error = line.removeprefix("kettle: ").strip()
 

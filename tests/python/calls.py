@@ -1,5 +1,7 @@
 """Calls each function of the package. KETTLE_DATA must be a daemon's folder."""
 
+import contextlib
+import io
 import os
 import signal
 import subprocess
@@ -71,6 +73,15 @@ class Calls(unittest.TestCase):
             subprocess.run(["kettle", "ls"], check=True)  # It removes ended holds.
             self.assertEqual((folder / "step").read_text(), "one")
         versions.close()
+
+    def test_a_log_that_cannot_be_written_changes_no_outcome(self) -> None:
+        log = io.StringIO()
+        log.close()
+        with (
+            contextlib.redirect_stderr(log),
+            self.assertRaisesRegex(kettle.KettleError, "no such repo"),
+        ):
+            kettle.pull("org/typo")
 
 
 unittest.main()

@@ -220,6 +220,9 @@ func (s *Service) Closed(link wire.Link) {
 func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link) (reply wire.NameReply, _ error) {
 	switch {
 	case r.Sync != nil:
+		if _, own, _ := s.findCoordinator(); own != nil {
+			own.polledBy(link)
+		}
 		return s.serveSync(ctx, *r.Sync, link.Site(), r.Hops)
 	case r.Search != nil:
 		return s.search(ctx, *r.Search, r.Hops), nil

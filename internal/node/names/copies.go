@@ -345,7 +345,7 @@ func (c *copies) watch() {
 	}
 	for pause(s.ctx, checkPause, nil) {
 		c.mu.Lock()
-		idle := len(c.byKey) == 0
+		idle := len(c.byKey) == 0 && c.disk.problem() == nil
 		c.mu.Unlock()
 		start(&probing, c.probeDisk)
 		if start(&ending, c.endAbandoned); idle {

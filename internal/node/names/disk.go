@@ -15,7 +15,9 @@ import (
 type diskHealth struct {
 	// reading is when the one that is under way began.
 	reading time.Time
+	// failure is that of the last, and key the promise that it read.
 	failure error
+	key     uint64
 }
 
 func (h diskHealth) problem() error {
@@ -45,7 +47,7 @@ func (c *copies) probeDisk() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	news := err != nil && c.disk.failure == nil
-	if c.disk = (diskHealth{failure: err}); !news {
+	if c.disk = (diskHealth{failure: err, key: key}); !news {
 		return
 	}
 	c.service.cfg.Log.Warn("cannot read this machine's disk; its published releases are copied to other machines", "error", err)
@@ -56,7 +58,7 @@ func (c *copies) probeDisk() {
 	signal(c.service.wake)
 }
 
-// beginProbe chooses any copy that has had a promise.
+// beginProbe chooses any copy that has had a promise, or else the promise that last failed, which a dead disk still has.
 func (c *copies) beginProbe() (key uint64, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -66,5 +68,5 @@ func (c *copies) beginProbe() (key uint64, found bool) {
 			return key, true
 		}
 	}
-	return 0, false
+	return c.disk.key, c.disk.failure != nil
 }

@@ -103,11 +103,8 @@ func TestACopyOnADiskThatFailsOrHangsIsReplaced(t *testing.T) {
 			f.boot(site...)
 			f.mustPublish(site[2], "v1")
 			disk.dead.Store(true)
-			warned := false
-			for range 90 {
-				time.Sleep(time.Second)
-				warned = warned || strings.Contains(strings.Join(site[2].warnings(), "\n"), "this machine's disk")
-			}
+			time.Sleep(90 * time.Second)
+			warned := strings.Contains(strings.Join(site[2].warnings(), "\n"), "this machine's disk")
 			if others := keepersOf(site[:2]); len(others) != 2 || !warned {
 				t.Errorf("the other keepers are %v, and it has warned: %v", addrsOf(others), warned)
 			}

@@ -128,7 +128,7 @@ func (c *copies) endAbandoned() {
 	}
 }
 
-// lapse ends the proposals that have not been renewed for proposalLife, once no site can bind them any more. One that was bound
+// lapse ends the proposals that have not been renewed in time, once no site can bind them any more. One that was bound
 // after all is in the table by then. On a machine that is leaving it ends them all, and does not wait for a silent site.
 func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason string)) error {
 	s := c.service
@@ -171,10 +171,14 @@ func (c *copies) takeStale(all bool) map[wire.Binding]published.Proposal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	stale := map[wire.Binding]published.Proposal{}
-	for _, k := range c.byKey {
+	for key, k := range c.byKey {
+		life := proposalLife
+		if b, _ := c.service.binding(key); !b.Live() {
+			life = revivalLife
+		}
 		for p, open := range k.proposals {
 			switch {
-			case !all && time.Since(open.renewed) < proposalLife:
+			case !all && time.Since(open.renewed) < life:
 			case open.saved:
 				open.renewed = time.Now()
 				stale[k.proposed(p)] = p

@@ -189,3 +189,16 @@ func TestAPublishThatLosesARaceInAnotherSiteIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInterruptedPublishDoesNotLongKeepTheFilesOfAnUnpublishedTag(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.mustPublish(site[1], "v2")
+		f.interruptPublish(site[1], false)
+		if _, err := site[0].Unpublish(f.t.Context(), tagOf("v2"), ignore); err != nil {
+			f.t.Fatal(err)
+		}
+		if time.Sleep(20 * time.Second); len(keepersOfV2(site)) > 0 {
+			f.t.Errorf("%v still keep it", addrsOf(keepersOfV2(site)))
+		}
+	})
+}

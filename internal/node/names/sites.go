@@ -18,7 +18,9 @@ type poller struct {
 	site string
 	// seeds are where to call, and contacts where the other site has said to.
 	seeds, contacts []wire.Addr
-	wake            chan struct{}
+	// caller is the node of that site which last polled this one.
+	caller []wire.Addr
+	wake   chan struct{}
 	// next is closed when the poll that starts next has ended.
 	next chan struct{}
 	// introduced is set once the site has been asked what it knows of this one, and reached once it has said.
@@ -51,6 +53,15 @@ func (c *coordinator) enlist() (sites []*poller) {
 		sites = append(sites, c.sites[site])
 	}
 	return sites
+}
+
+// polledBy notes where another site can be found, even if all its seeds are gone.
+func (c *coordinator) polledBy(link wire.Link) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	if p := c.sites[link.Site()]; p != nil && link.Peer().IsValid() {
+		p.caller = []wire.Addr{link.Peer()}
+	}
 }
 
 // keepPolling polls a site now and then, and at once when the table has changed. It ends with the role.
@@ -214,7 +225,7 @@ func (c *coordinator) callSite(ctx context.Context, p *poller, call func(context
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
 	c.guard.Lock()
-	order := distinct(p.contacts, p.seeds)
+	order := distinct(p.contacts, p.seeds, p.caller)
 	c.guard.Unlock()
 	err = errSilent
 	for tries := len(order); tries > 0 && ctx.Err() == nil; tries-- {

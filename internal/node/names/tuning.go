@@ -37,6 +37,8 @@ const (
 	namespaceLife = time.Hour
 	// proposalLife is how long a keeper waits for a publisher that has fallen silent, before it has the proposal lapse.
 	proposalLife = time.Minute
+	// revivalLife is the same for a tag that has been unpublished, since somebody may be waiting for the room.
+	revivalLife = 2 * callTimeout
 	// partLife is how long a part of a release is taken to be waiting after its command was last heard.
 	partLife = 5 * beatPause
 	// stallTime is how long a copy may make no progress before another machine is asked as well.
