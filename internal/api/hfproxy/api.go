@@ -60,7 +60,7 @@ type lastCommit struct {
 // answered from the listing, so that many clients cost the hub no more requests than one.
 func (x *exchange) serveAPI(p place) error {
 	revision, _ := p.revision()
-	if x.unlistable.has(p.repo) && x.tryRelay(p) {
+	if x.isUnlistable(p.repo) && x.tryRelay(p) {
 		return nil
 	}
 	listing, err := x.lookUp(p.repo, revision)

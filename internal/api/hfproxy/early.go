@@ -49,7 +49,7 @@ func (t *transfer) awaitFile(loan *share[storage.Excerpt], deadline <-chan time.
 // watchInflow returns a function that reports whether the file is coming fast and in order, or nil if it is too small for that.
 func (t *transfer) watchInflow() func() bool {
 	layout := t.entry.Key.Layout()
-	if t.doubted || layout.Pieces() < 4*earlyPieces {
+	if t.doubted || t.owesDigest() || layout.Pieces() < 4*earlyPieces {
 		return nil
 	}
 	var before uint

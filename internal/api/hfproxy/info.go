@@ -67,6 +67,9 @@ func describe(listing source.Listing, blobs bool) (info map[string]any, complete
 			siblings[i] = sibling{Path: e.Path, BlobID: file.OID, Size: &file.Size, LFS: file.LFS}
 		}
 	}
+	for _, odd := range listing.Unfit {
+		siblings = append(siblings, sibling{Path: odd.Path})
+	}
 	info["siblings"] = siblings
 	info["sha"] = listing.Commit
 	return info, complete

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -222,7 +223,9 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	if !held.opensTo(x.token()) {
 		return false, nil
 	}
-	if p.api {
+	if p.api && len(held.Listing.Unfit) > 0 && x.needsUnfit(p, held.Listing) {
+		return false, nil
+	} else if p.api {
 		x.held = true
 		return true, x.serveListing(p, held.Listing)
 	}
@@ -238,6 +241,8 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	named := func(e source.Entry) bool { return e.Path == path }
 	i := slices.IndexFunc(held.Listing.Files, named)
 	switch {
+	case i < 0 && held.Listing.Refuse(source.Filter{Paths: []string{path}}) != nil:
+		return false, nil
 	case i < 0:
 		return true, x.absent(held.Listing.Commit, path)
 	case x.r.Method == http.MethodHead:
@@ -248,10 +253,28 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	return x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).sendHeld(held)
 }
 
+// needsUnfit reports whether the answer to a call would have to describe a path that the listing only names. Without that,
+// a part would pass for the whole.
+func (x *exchange) needsUnfit(p place, listing source.Listing) bool {
+	var asked source.Filter
+	switch _, folder := p.revision(); p.verb {
+	case "tree":
+		asked.Folder = strings.Join(folder, "/")
+	case "paths-info":
+		paths, _ := x.readPaths() // servePaths gives the error.
+		asked.Paths = paths.Paths
+	default:
+		if blobs, _ := strconv.ParseBool(x.r.URL.Query().Get("blobs")); !blobs {
+			return false
+		}
+	}
+	return listing.Refuse(asked) != nil
+}
+
 // sendHeld sends a file from a release's folder. The job may have saved over that, so each piece is checked first. If
 // one is bad and nothing has been sent, the request is left to the daemon or the hub.
 func (t *transfer) sendHeld(held Release) (answered bool, err error) {
-	if t.span.start >= t.span.size {
+	if t.span.start >= t.span.size || t.checkCondition() != nil {
 		return true, t.run() // There is nothing to read.
 	}
 	excerpt := storage.Excerpt{Layout: t.entry.Key.Layout(), Layer: held.Layers[t.entry.Key]}
@@ -263,13 +286,13 @@ func (t *transfer) sendHeld(held Release) (answered bool, err error) {
 	if excerpt.Data = file; len(excerpt.Layer) != excerpt.Layout.Pieces() {
 		return false, nil
 	}
-	if t.digest.IsZero() && !t.span.ranged && t.r.Header.Get("Want-Digest") != "" { // The hub lists no SHA-256 for this file.
+	if t.owesDigest() && !t.span.ranged {
 		sum := sha256.New()
 		if _, err := excerpt.Copy(sum, 0, t.span.size); err != nil {
 			return false, err
 		}
 		sum.Sum(t.digest[:0])
 	}
-	err = t.send(excerpt)
+	err = t.send(t, excerpt)
 	return t.begun, err
 }

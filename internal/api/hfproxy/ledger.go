@@ -19,7 +19,7 @@ import (
 const (
 	// sentMemory is how long a client may keep a part and still be protected.
 	sentMemory = 7 * 24 * time.Hour
-	// A version in steady use is saved again after sentRenewal. Saves are at least savePause apart.
+	// A version in steady use is saved again once in each sentRenewal. Saves are at least savePause apart.
 	sentRenewal = time.Hour
 	savePause   = time.Second
 	// maxSent bounds the ledger, to which any user can add. The names that were used longest ago go first.
@@ -30,10 +30,14 @@ const (
 type sending struct {
 	// Name stands for the repository, the branch and the path, and Version for the content.
 	Name, Version manifest.Hash
+	// Alias, if set, is another name for the same, which only one caller has. What was last sent under either counts.
+	Alias manifest.Hash `json:",omitzero"`
 	// Named is when the branch had this version. It is long ago for a job that still holds an old commit.
 	Named time.Time
 	// Begins is set if the client starts from nothing, and Exempt if it may not be refused.
 	Begins, Exempt bool
+	// Listed is set if Begins rests on a listing of the version, and is that listing's Named.
+	Listed time.Time `json:",omitzero"`
 }
 
 // sent is the version that was last sent by a name.
@@ -72,20 +76,36 @@ func openLedger(path string) *ledger {
 func (l *ledger) admit(_ context.Context, s sending) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var last sent
-	if item := l.last.Get(s.Name); item != nil {
-		last = item.Value()
+	last := l.lastSent(s.Name)
+	if other := l.lastSent(s.Alias); !s.Alias.IsZero() && other.At.After(last.At) {
+		last = other
 	}
-	age := time.Since(last.At)
-	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && age < sentMemory+sentRenewal
-	if olderWasSent && !s.Begins {
+	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && time.Since(last.At) < sentMemory+sentRenewal
+	if olderWasSent && (!s.Begins || !s.Listed.IsZero() && s.Listed.Before(last.Named)) {
 		return s.Exempt
 	}
-	if last.Version != s.Version || age >= sentRenewal {
-		l.last.Set(s.Name, sent{s.Version, s.Named, time.Now()}, ttlcache.NoTTL)
-		l.markUnsaved()
+	if l.record(s.Name, s); !s.Alias.IsZero() {
+		l.record(s.Alias, s)
 	}
 	return true
+}
+
+func (l *ledger) lastSent(name manifest.Hash) sent {
+	if item := l.last.Get(name); item != nil {
+		return item.Value()
+	}
+	return sent{}
+}
+
+func (l *ledger) record(name manifest.Hash, s sending) {
+	last, now := l.lastSent(name), time.Now()
+	if last.Version == s.Version && last.Named.After(s.Named) {
+		s.Named = last.Named
+	}
+	l.last.Set(name, sent{s.Version, s.Named, now}, ttlcache.NoTTL)
+	if last.Version != s.Version || last.At.Before(now.Truncate(sentRenewal)) {
+		l.markUnsaved()
+	}
 }
 
 // keepSaved saves each change, and tries again for as long as that fails.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api"
@@ -83,7 +84,7 @@ func (x *exchange) lookUp(repo, revision string) (source.Listing, error) {
 func (x *exchange) lookUpFile(target source.Target, path string) (source.Listing, error) {
 	all := question{target: target, token: x.token()}
 	one := question{target: target, token: x.token(), file: path}
-	if x.unlistable.has(target.Repo) {
+	if x.isUnlistable(target.Repo) {
 		if listing, err := x.ask(one); isFinal(err) {
 			return listing, err
 		}
@@ -129,11 +130,18 @@ func tooLong(err error) bool {
 }
 
 // noteUnlistable is called when the hub has answered a request for which the lookup failed. If the listing was too long,
-// as those of the largest datasets are, the next requests do not wait for it again.
+// as those of the largest datasets are, the caller's next requests do not wait for it again.
 func (x *exchange) noteUnlistable(repo string, lookupErr error) {
 	if tooLong(lookupErr) && !x.node.Throttled(repo, x.token()) {
-		x.unlistable.add(repo)
+		x.unlistable.add(x.asCaller(repo))
 	}
+}
+
+func (x *exchange) isUnlistable(repo string) bool { return x.unlistable.has(x.asCaller(repo)) }
+
+// asCaller names a repository as one token sees it. The token may be why a lookup fails.
+func (x *exchange) asCaller(repo string) string {
+	return fmt.Sprintf("%s %x", repo, listings.CredentialOf(x.token()))
 }
 
 // ask returns the node's answer to a question, which requests share for as long as it may be relied on.

@@ -7,13 +7,16 @@ import (
 	"github.com/jellydator/ttlcache/v3"
 )
 
+// maxRecent bounds a recentRepos, to which any caller can add.
+const maxRecent = 1 << 14
+
 // recentRepos is a set of repositories, each of which stays in it for a fixed time. Like the hub, it ignores case.
 type recentRepos struct {
 	set *ttlcache.Cache[string, struct{}]
 }
 
 func newRecentRepos(life time.Duration) *recentRepos {
-	return &recentRepos{ttlcache.New(ttlcache.WithTTL[string, struct{}](life))}
+	return &recentRepos{ttlcache.New(ttlcache.WithTTL[string, struct{}](life), ttlcache.WithCapacity[string, struct{}](maxRecent))}
 }
 
 func (s *recentRepos) add(repo string) {

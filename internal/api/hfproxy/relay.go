@@ -68,6 +68,9 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 		return err
 	}
 	listsFiles := p.api && (p.verb == "tree" || p.verb == "paths-info")
+	if listsFiles && x.node != nil {
+		hooks = append(hooks, func(resp *http.Response) error { return x.noteRelayed(p, resp) })
+	}
 	if listsFiles {
 		hooks = append(hooks, removeXetHashes)
 	}
@@ -141,7 +144,7 @@ func (x *exchange) noteRefusal(p place, resp *http.Response) {
 	code := resp.Header.Get("X-Error-Code")
 	refused := resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden ||
 		resp.StatusCode == http.StatusNotFound && (code == "" || code == "RepoNotFound")
-	if !refused || x.node == nil || !reads(x.r.Method) || p.verb == "" || p.asksListing(x.r.Method) && !x.unlistable.has(p.repo) {
+	if !refused || x.node == nil || !reads(x.r.Method) || p.verb == "" || p.asksListing(x.r.Method) && !x.isUnlistable(p.repo) {
 		return
 	}
 	if target, err := parseTarget(p.repo, source.DefaultRevision); err == nil {

@@ -18,15 +18,17 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // "wget -c" and "curl -C -" ask a branch for the rest of a file without saying which version they have, and check no hash.
-// One rule refuses them: a range by a branch that starts past 0, with no If-Range, gets 409 if this machine has sent an
+// One rule refuses them: a range by a branch that starts past 0, with no validator, gets 409 if this machine has sent an
 // older version by that branch within a week, and has not since sent the new version's start. The whole file would be no
 // answer, since wget skips as much of that as it has, and appends the rest.
 //
-// Listing the new version by the branch counts as its start. HfFileSystem lists a file and then reads its footer first.
+// Listing the new version by the branch counts as its start, unless the branch had the sent version after that.
+// HfFileSystem lists a file and then reads its footer first.
 //
 // journal/resumes-by-one-rule.md says what the rule lets through, and why.
 
@@ -45,14 +47,15 @@ const (
 // resumes is an endpoint's share of the rule.
 type resumes struct {
 	// admit is that of the machine's ledger.
-	admit  func(context.Context, sending) bool
-	listed *ttlcache.Cache[manifest.Hash, struct{}]
+	admit func(context.Context, sending) bool
+	// listed says when a branch had a version that was listed by its name. Its keys come from onBranch.
+	listed *ttlcache.Cache[manifest.Hash, time.Time]
 	// starting has, for each version, the sendings by name that count once its first byte has gone out.
 	starting *ttlcache.Cache[manifest.Hash, *sync.Map]
 }
 
 func newResumes(admit func(context.Context, sending) bool) resumes {
-	return resumes{admit, byVersion[struct{}](), byVersion[*sync.Map]()}
+	return resumes{admit, byVersion[time.Time](), byVersion[*sync.Map]()}
 }
 
 func byVersion[V any]() *ttlcache.Cache[manifest.Hash, V] {
@@ -60,46 +63,74 @@ func byVersion[V any]() *ttlcache.Cache[manifest.Hash, V] {
 }
 
 // versionOf names the content that a repository has at a path.
-func versionOf(listing source.Listing, path, blob string) manifest.Hash {
-	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", strings.ToLower(listing.Repo), path, blob))
+func versionOf(repo, path, blob string) manifest.Hash {
+	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", strings.ToLower(repo), path, blob))
+}
+
+func onBranch(revision string, version manifest.Hash) manifest.Hash {
+	return sha256.Sum256(append(version[:], source.ShortRevision(revision)...))
 }
 
 // noteListed records the files of an answer to tree or paths-info.
 func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
-	if revision, _ := p.revision(); revision == listing.Commit {
+	revision, _ := p.revision()
+	if source.IsCommit(revision) {
 		return
 	}
 	for _, it := range items {
 		blob := it.OID
 		if it.LFS != nil {
-			blob = it.LFS.OID
+			blob = cmp.Or(it.LFS.OID, blob)
 		}
-		x.resumes.listed.Set(versionOf(listing, it.Path, blob), struct{}{}, ttlcache.DefaultTTL)
+		x.resumes.listed.Set(onBranch(revision, versionOf(listing.Repo, it.Path, blob)), listing.Taken, ttlcache.DefaultTTL)
 	}
+}
+
+// noteRelayed is noteListed for the hub's own answer.
+func (x *exchange) noteRelayed(p place, resp *http.Response) error {
+	return editBody(resp, func(body []byte) ([]byte, error) {
+		var listed []struct {
+			item
+			XetHash string
+		}
+		_ = json.Unmarshal(body, &listed) // What cannot be read frees no resume.
+		items := make([]item, len(listed))
+		for i, it := range listed {
+			items[i] = it.item
+			items[i].OID = cmp.Or(it.XetHash, it.OID)
+		}
+		x.noteListed(p, source.Listing{Repo: p.repo, Taken: httpclient.OriginTime(resp.Header, time.Now())}, items)
+		return body, nil
+	})
 }
 
 // sending describes a GET by the name of a branch.
 func (t *transfer) sending() sending {
-	var secret string
-	if t.listing.Private { // Any user can ask the ledger about a name, and must not learn which private files were sent.
-		secret = cmp.Or(t.listing.Realm, t.token())
+	name := func(secret string) manifest.Hash {
+		branch := source.ShortRevision(t.target.Revision)
+		return sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret))
 	}
-	branch := source.ShortRevision(t.target.Revision)
-	return sending{
-		Name:    sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret)),
-		Version: t.version(),
-		Named:   t.listing.Taken,
-		// The trees of a repository that cannot be listed are relayed, so nothing shows which version its reader has seen.
-		Exempt: t.r.Header.Get("If-Range") != "" || t.listing.Partial && t.unlistable.has(t.target.Repo),
+	s := sending{Name: name(""), Version: t.version(), Named: t.listing.Taken, Exempt: namesVersion(t.r, etagOf(t.entry))}
+	// Any user can ask the ledger about a name, and must not learn which private files were sent. The realm is a secret that
+	// all readers share, but only the hub's API tells it.
+	if t.listing.Private {
+		s.Name = name(t.token())
+		if t.listing.Realm != "" && !t.listing.Partial {
+			s.Name, s.Alias = name(t.listing.Realm), s.Name
+		}
 	}
+	return s
 }
 
 func (t *transfer) version() manifest.Hash {
-	return versionOf(t.listing, t.entry.Path, hfcache.BlobName(t.entry))
+	return versionOf(t.listing.Repo, t.entry.Path, hfcache.BlobName(t.entry))
 }
 
 // admitAhead is admit for a response that may yet fail. A start that was never sent must not let an old part be resumed.
 func (t *transfer) admitAhead() error {
+	if err := t.checkCondition(); err != nil {
+		return err
+	}
 	if t.span.start > 0 {
 		return t.admit()
 	}
@@ -127,7 +158,10 @@ func (t *transfer) noteStart() {
 // admit records a GET by the name of a branch, or refuses it.
 func (t *transfer) admit() error {
 	s := t.sending()
-	s.Begins = t.span.start == 0 || t.resumes.listed.Has(s.Version)
+	s.Begins = t.span.start == 0
+	if listed := t.resumes.listed.Get(onBranch(t.target.Revision, s.Version)); listed != nil && !s.Begins {
+		s.Begins, s.Listed = true, listed.Value()
+	}
 	if t.resumes.admit(t.r.Context(), s) {
 		return nil
 	}

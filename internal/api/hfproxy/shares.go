@@ -33,6 +33,7 @@ type abandonment[K comparable, V any] struct {
 // share is one piece of work.
 type share[V any] struct {
 	ready chan struct{} // closed once value or err is set
+	ended chan struct{} // closed once the work has returned
 	value V
 	err   error
 	// retire makes later requests start afresh. Those that have joined go on.
@@ -61,7 +62,7 @@ func newShares[K comparable, V any](ctx context.Context, workers *sync.WaitGroup
 }
 
 // join returns the share of a key, starting do if there is none. The caller must
-// call leave, which says how long the share should outlive it.
+// call leave, which says how long the share should outlive it. For zero, the last user waits for its end.
 func (s *shares[K, V]) join(key K, do work[V]) (sh *share[V], leave func(linger time.Duration)) {
 	return s.joinAs(nil, key, do)
 }
@@ -77,16 +78,29 @@ func (s *shares[K, V]) joinAs(caller any, key K, do work[V]) (sh *share[V], leav
 		sh.idle.Stop()
 	}
 	return sh, func(linger time.Duration) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if sh.users--; sh.users > 0 {
-			return
-		}
-		sh.idle = time.AfterFunc(linger, func() { s.endIfIdle(key, sh) })
-		if !sh.isReady() {
-			s.abandon(abandonment[K, V]{caller, key, sh})
+		if s.leave(abandonment[K, V]{caller, key, sh}, linger) {
+			<-sh.ended
 		}
 	}
+}
+
+// leave reports whether it has ended the share.
+func (s *shares[K, V]) leave(a abandonment[K, V], linger time.Duration) (ended bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a.users--; a.users > 0 {
+		return false
+	}
+	if linger == 0 {
+		s.remove(a.key, a.share)
+		a.cancel()
+		return true
+	}
+	a.idle = time.AfterFunc(linger, func() { s.endIfIdle(a.key, a.share) })
+	if !a.isReady() {
+		s.abandon(a)
+	}
+	return false
 }
 
 // abandon lets a share go on with nobody waiting for it. If its last caller has left too many, the oldest of those ends.
@@ -110,7 +124,7 @@ func (s *shares[K, V]) abandon(latest abandonment[K, V]) {
 
 func (s *shares[K, V]) start(key K, do work[V]) *share[V] {
 	ctx, cancel := context.WithCancel(s.ctx)
-	sh := &share[V]{ready: make(chan struct{}), cancel: cancel}
+	sh := &share[V]{ready: make(chan struct{}), ended: make(chan struct{}), cancel: cancel}
 	sh.retire = func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -118,6 +132,7 @@ func (s *shares[K, V]) start(key K, do work[V]) *share[V] {
 	}
 	s.open[key] = sh
 	s.workers.Go(func() {
+		defer close(sh.ended)
 		defer cancel()
 		offered := false
 		err := do(ctx, func(value V) {

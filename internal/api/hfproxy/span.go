@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -40,4 +41,24 @@ func spanOf(r *http.Request, etag string, size int64) span {
 		return whole(size)
 	}
 	return s
+}
+
+// requiredETags returns the items of a request's If-Match.
+func requiredETags(r *http.Request) []string {
+	return strings.FieldsFunc(strings.Join(r.Header.Values("If-Match"), ","), func(r rune) bool { return r == ',' || r == ' ' || r == '\t' })
+}
+
+// namesVersion reports whether a request says of which version it wants a part.
+func namesVersion(r *http.Request, etag string) bool {
+	return r.Header.Get("If-Range") != "" || slices.Contains(requiredETags(r), etag)
+}
+
+// checkCondition refuses a request whose If-Match the file does not meet.
+func (t *transfer) checkCondition() error {
+	required := requiredETags(t.r)
+	if len(required) == 0 || slices.Contains(required, "*") || slices.Contains(required, etagOf(t.entry)) {
+		return nil
+	}
+	return refusal{status: http.StatusPreconditionFailed, message: "the file's ETag is " + etagOf(t.entry) +
+		", and not the one in If-Match; download it from its first byte"}
 }

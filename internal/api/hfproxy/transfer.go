@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -64,6 +65,9 @@ func (x *exchange) newTransfer(target source.Target, listing source.Listing, e s
 }
 
 func (t *transfer) run() error {
+	if err := t.checkCondition(); err != nil {
+		return err
+	}
 	switch {
 	case t.r.Method == http.MethodHead || t.span.size == 0:
 		t.span = whole(t.span.size)
@@ -90,7 +94,7 @@ func (t *transfer) run() error {
 // attempt sends the rest of the response. A part of a file that this node lacks comes straight from its holders, and so
 // does any file for which there is no room.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
-	if !t.doubted && !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
+	if !t.doubted && !t.owesDigest() && !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
 		if err := t.fromHolders(deadline, false); !errors.Is(err, ranges.ErrNoHolder) && !errors.Is(err, errBetterWhole) {
 			return err
 		}
@@ -108,6 +112,9 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 		return other
 	}
 }
+
+// owesDigest reports whether the client would check the whole file against a SHA-256 that only all its bytes can give.
+func (t *transfer) owesDigest() bool { return t.digest.IsZero() && t.r.Header.Get("Want-Digest") != "" }
 
 // fromHolders sends the rest of the response from other machines. Unless it must, it leaves a range to fromStore if the
 // whole file is worth fetching.
@@ -157,10 +164,36 @@ func (t *transfer) awaitPart(ready <-chan struct{}) error {
 // bad on disk, and fetching it again will repair it.
 func (t *transfer) fromStore(deadline <-chan time.Time) error {
 	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token(), t.doubted}, t.borrow())
-	defer leave(linger)
 	if err := t.awaitFile(loan, deadline); err != nil {
+		leave(linger)
 		return err
 	}
+	// The file is given back before the last byte goes, since the client may then at once need its room for the next.
+	body := &allButLast{to: t, left: t.span.end - t.span.start - t.sent}
+	err := t.sendLoan(loan, body)
+	if leave(0); err == nil {
+		_, err = t.Write(body.last)
+	}
+	return err
+}
+
+// allButLast passes on a known number of bytes, except the last.
+type allButLast struct {
+	to   io.Writer
+	left int64
+	last []byte
+}
+
+func (w *allButLast) Write(p []byte) (int, error) {
+	if w.left -= int64(len(p)); w.left > 0 || len(p) == 0 {
+		return w.to.Write(p)
+	}
+	w.last = []byte{p[len(p)-1]}
+	n, err := w.to.Write(p[:len(p)-1])
+	return n + 1, err
+}
+
+func (t *transfer) sendLoan(loan *share[storage.Excerpt], body io.Writer) error {
 	if loan.err != nil {
 		return loan.err
 	} else if t.begun && t.early != nil && !slices.Equal(t.early, loan.value.Layer) {
@@ -168,7 +201,7 @@ func (t *transfer) fromStore(deadline <-chan time.Time) error {
 	}
 	t.saveNames()
 	t.digest = t.node.Digest(t.entry.Key)
-	err := t.send(loan.value)
+	err := t.send(body, loan.value)
 	if bad, ok := errors.AsType[*storage.BadPieceError](err); ok {
 		t.node.Doubt(t.entry.Key, bad.Piece)
 		loan.retire()
@@ -178,8 +211,8 @@ func (t *transfer) fromStore(deadline <-chan time.Time) error {
 }
 
 // send sends the rest of the response from a file.
-func (t *transfer) send(file storage.Excerpt) error {
-	n, err := copyAhead(t, file, t.span.start+t.sent, t.span.end)
+func (t *transfer) send(body io.Writer, file storage.Excerpt) error {
+	n, err := copyAhead(body, file, t.span.start+t.sent, t.span.end)
 	t.sent += n
 	return err
 }
