@@ -3,6 +3,16 @@
 Each describes the code as it was. [The journal](../README.md) has the decisions.
 [One list](before-the-first-release.md) has every change before the first release.
 
+## Found after 0.2.0
+
+- [Removing a file ended the addition of a folder](a-file-and-a-folder-of-it.md)
+- [Any user could end lost-pins](a-user-ended-lost-pins.md)
+- [An addition passed for a repository](an-addition-that-passed-for-a-repository.md)
+- [An ambiguous start removed two additions](an-ambiguous-start.md)
+- [An empty selector chose every machine](an-empty-selector.md)
+- [A cache that kept an older main](a-cache-that-kept-an-older-main.md)
+- [A delivered file that decayed](a-delivered-file-that-decayed.md)
+
 ## storage and delivery
 
 - [Unreadable is not wrong](unreadable-is-not-wrong.md): a few seconds of read errors erased the last copy of a release.
