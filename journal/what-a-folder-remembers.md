@@ -15,7 +15,7 @@ safely, a pull must know which files earlier pulls put there.
 | **An extended attribute of the folder** | Chosen. It is invisible, follows the folder, is replaced atomically, and is made durable by a sync that the pull does anyway. |
 
 ext4 has 4 KiB for a folder's attributes, which holds about 70 files after compression, and some filesystems have no
-attributes. Then the record goes to the user's home, with that option's weakness.
+attributes. The record then went to the user's home, and [now goes to a file in the folder](bugs/a-record-that-another-user-could-not-see.md).
 
 The record is written before the first file, so a killed pull is covered. It is named for its content, so pulls of
 different files into one folder need no lock. It holds each file's key, so a later pull can also learn from it what a
@@ -27,12 +27,3 @@ else links it, a modification time can be put back, and the mistake would delete
 The hub's cache needs no record: a blob is named for its digest, and revisions do not mix. There the danger was that a
 snapshot still being filled has no ref yet, and looks like an old one. Pulls hold a shared lock, and pruning steps aside
 unless it gets an exclusive one. The hub's own clients do not take that lock.
-
-## A record that another user cannot see
-
-Found by: a tester of the fixes to delivery, on real daemons
-
-A record that does not fit in the folder's attributes goes to its user's state folder. Another user's `--prune` then names the old files, and leaves them. With S3 that
-begins at fewer files, since the record has each one's identifier as well. No fix is known. A smaller record only moves the limit, since a digest does not compress. A file in
-the folder would change its identifier. An attribute on each file would reach the store through a hard link, which its user may not write to. And the daemon does not know
-a shared folder's other machines, or outlast an embedded node. `TestAnotherHomePrunesAFolderOfManyFiles` is expected to fail.

@@ -97,8 +97,8 @@ from HF_TOKEN or from "hf auth login".
 	// Keeps a loader from taking an earlier revision's file; the space that it frees was not measured. Off because a pull deletes
 	// nothing unasked. Use it for a folder that follows a branch. See journal/what-a-folder-remembers.md.
 	f.BoolVar(&opts.request.Prune, "prune", false, "remove the unmodified files that earlier revisions left")
-	// Finds decay in files that look unchanged. Off because comparing 2 GiB took 465 ms in place of 26 ms, from the page cache.
-	// Use it for old copies, or on a doubtful disk. See journal/leaving-files-alone.md.
+	// Has the node check its own copies too, and fetch those that it lacks; there is no gain to measure. Off because files that are
+	// right need no node. Use it to repair or refill the store. See journal/bugs/a-delivered-file-that-decayed.md.
 	f.BoolVar(&opts.request.Force, "force-download", false, "get every file from the node, even one that is there already")
 	// For seeing what a pull would cost; off because it delivers nothing. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&dryRun, "dry-run", false, "only list the files, and say which are there already")

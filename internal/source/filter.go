@@ -20,6 +20,9 @@ func (f Filter) Match(path string) bool {
 	if f.Folder != "" && !strings.HasPrefix(path, f.Folder+"/") {
 		return false
 	}
+	if slices.Contains(f.Paths, path) { // A file that is named outranks the patterns, as in the hub's client.
+		return true
+	}
 	names := func(p string) bool { return path == p || strings.HasPrefix(path, strings.TrimSuffix(p, "/")+"/") }
 	if len(f.Paths) > 0 && !slices.ContainsFunc(f.Paths, names) {
 		return false

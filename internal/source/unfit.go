@@ -17,6 +17,9 @@ type Unfit struct {
 	Path string `json:"path"`
 	// Rule is the one that it breaks. It is empty for an object that changed between the last two lists.
 	Rule string `json:"rule,omitempty"`
+	// Key and GitOID are as in Entry. They are set for a file of which only the path is at fault.
+	Key    Key    `json:"key,omitzero"`
+	GitOID string `json:"git_oid,omitempty"`
 }
 
 // NewUnfit returns an Unfit that peers accept, whatever its path.
@@ -36,7 +39,11 @@ func Fit(listed []Entry) (files []Entry, unfit []Unfit) {
 			}
 		}
 		if bad, isBad := errors.AsType[*manifest.PathError](err); isBad {
-			unfit = append(unfit, NewUnfit(e.Path, bad.Rule))
+			odd := NewUnfit(e.Path, bad.Rule)
+			if odd.Path == e.Path {
+				odd.Key, odd.GitOID = e.Key, e.GitOID
+			}
+			unfit = append(unfit, odd)
 		} else {
 			files = append(files, e)
 		}

@@ -20,6 +20,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,8 +86,16 @@ type tree struct {
 	Format int                 `json:"format_version"`
 }
 
-// WriteTree records every file of the commit, whether or not it will be pulled.
-func (s Snapshot) WriteTree(files []source.Entry) error {
+// WriteTree records every file of the commit, whether or not it will be pulled. Clients believe that for good, so it
+// writes nothing if the listing does not describe them all.
+func (s Snapshot) WriteTree(listing source.Listing) error {
+	files := slices.Clip(listing.Files)
+	for _, odd := range listing.Unfit {
+		if !odd.Key.Valid() {
+			return nil
+		}
+		files = append(files, source.Entry{Path: odd.Path, Key: odd.Key, GitOID: odd.GitOID})
+	}
 	t := tree{Files: make(map[string]treeFile, len(files)), Format: 1}
 	for _, e := range files {
 		f := treeFile{Size: e.Key.Size, BlobID: BlobName(e)}

@@ -63,6 +63,24 @@ type Judge interface {
 	Prune(dir string, files map[string][]source.Key) (kept []string, err error)
 }
 
+// HasBlob reports whether the repository has a file's blob, unmodified.
+func (s Snapshot) HasBlob(e source.Entry, judge Judge) bool {
+	if cache, err := vfs.OpenFolder(s.root); err == nil {
+		defer func() { _ = cache.Close() }()
+		if shared, _ := sharedTarget(cache, path.Join(s.repo, "blobs", BlobName(e))); shared != "" {
+			return judge.Has(s.root, shared, []source.Key{e.Key})
+		}
+	}
+	return judge.Has(s.BlobDir(), BlobName(e), []source.Key{e.Key})
+}
+
+// Take moves a file that is no link from another commit's snapshot to this one.
+func (s Snapshot) Take(e source.Entry, commit string) error {
+	return s.put(path.Join("snapshots", s.commit, e.Path), func(*os.Root) bool { return false }, func(repo *os.Root, temp string) error {
+		return repo.Rename(path.Join("snapshots", commit, e.Path), temp)
+	})
+}
+
 // Remove deletes the snapshots of some other commits, and the blobs that no other snapshot uses. A file that has been
 // modified stays, with its links, and so does anything in a snapshot that its commit lacks. It returns the commits that
 // are wholly gone, and the paths that stayed.

@@ -116,7 +116,7 @@ func addSnapshot(cache string, held hfproxy.Release) error {
 		return err
 	}
 	snapshot.Temporary = true
-	if err := snapshot.WriteTree(held.Listing.Files); err != nil {
+	if err := snapshot.WriteTree(held.Listing); err != nil {
 		return err
 	}
 	for _, e := range held.Files {
@@ -143,14 +143,38 @@ func addUsersRepos(cache string) {
 	}
 	for _, root := range roots {
 		entries, _ := os.ReadDir(root)
+		root, err := vfs.Abs(root)
 		for _, e := range entries {
-			target, err := filepath.Abs(filepath.Join(root, e.Name()))
+			if err != nil || !strings.Contains(e.Name(), "--") {
+				continue
+			}
+			link := filepath.Join(cache, e.Name())
 			// The hub ignores the case of a name, so another spelling of a held one must mean the same.
 			if i := slices.IndexFunc(held, func(h os.DirEntry) bool { return strings.EqualFold(h.Name(), e.Name()) }); i >= 0 {
-				target = held[i].Name()
+				_ = os.Symlink(held[i].Name(), link) // A held repository keeps its name.
+			} else if os.Symlink(filepath.Join(root, e.Name()), link) == nil {
+				shareLocks(cache, root, e.Name())
 			}
-			if err == nil && strings.Contains(e.Name(), "--") {
-				_ = os.Symlink(target, filepath.Join(cache, e.Name())) // A held repository keeps its name.
+		}
+	}
+}
+
+// shareLocks has the job's clients take the user's own locks for a repository, since some append to one partial file in its
+// folder. If those cannot be made, the link leads nowhere, and the job can only read the repository.
+func shareLocks(cache, root, repo string) {
+	const locks = ".locks"
+	_ = os.Mkdir(filepath.Join(cache, locks), 0o777) // An earlier repository may have made it.
+	_ = os.Symlink(filepath.Join(root, locks, repo), filepath.Join(cache, locks, repo))
+	users, err := vfs.OpenFolder(root)
+	if err != nil {
+		return
+	}
+	defer func() { _ = users.Close() }()
+	// Whoever may write to the repository must be able to take its locks.
+	if like, err := os.Stat(filepath.Join(root, repo)); err == nil && (vfs.Ours(like) || like.Mode()&0o022 != 0) {
+		for _, dir := range []string{locks, filepath.Join(locks, repo)} {
+			if users.Mkdir(dir, 0o777) == nil && os.Geteuid() != 0 {
+				_ = users.Chmod(dir, like.Mode()) // Not every filesystem has modes.
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package pull
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -141,7 +140,7 @@ func (r Request) mayGoToCache() bool { return r.To == "" && r.Target.Origin() ==
 
 func (r Request) cacheRoot() (string, error) {
 	if r.Cache != "" {
-		return filepath.Abs(r.Cache)
+		return vfs.Abs(r.Cache)
 	}
 	return hfcache.Root()
 }

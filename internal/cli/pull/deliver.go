@@ -61,6 +61,8 @@ type Source struct {
 	Taken bool
 	// Linkable allows the delivery to be a hard link. Otherwise it gets an inode of its own.
 	Linkable bool
+	// Own is set if the user has asked for a file that they can write to.
+	Own bool
 	// Private closes the delivery to other users, whatever the umask.
 	Private bool
 
@@ -176,6 +178,8 @@ func (f parent) place(ctx context.Context, src Source, name string) (Method, err
 	case existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info):
 		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
 		err = f.keepLink(ctx, src, name)
+	case existing != nil && !src.Own && isReadOnly(f.path) && f.holds(ctx, src, name):
+		return Present, nil // Its owner and mode are not ours to change.
 	case existing == nil && f.needsNoClaim(src, info):
 		method, err = f.cloneOrCopy(ctx, src, name)
 	default:
@@ -188,6 +192,22 @@ func (f parent) place(ctx context.Context, src Source, name string) (Method, err
 		return method, err
 	}
 	return method, cmp.Or(err, f.file.Sync())
+}
+
+// isReadOnly reports whether this user may not write to a folder.
+func isReadOnly(dir string) bool {
+	err := unix.Access(dir, unix.W_OK)
+	return errors.Is(err, unix.EROFS) || errors.Is(err, fs.ErrPermission)
+}
+
+// holds reports whether a name leads to src's content on the disk.
+func (f parent) holds(ctx context.Context, src Source, name string) bool {
+	file, info, err := f.openRegular(name)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	return info.Size() == src.Size && file.Sync() == nil && src.checkCopy(ctx, file) == nil
 }
 
 // keepLink checks and stamps a hard link to src that is there already. Its user may have written to it since the node's

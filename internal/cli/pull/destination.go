@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -35,7 +36,7 @@ type destination interface {
 // newDestination chooses where a pull's files go. It writes nothing.
 func newDestination(r Request, listing source.Listing, files []source.Entry, o Observer) (destination, error) {
 	if !r.goesToCache() {
-		dir, err := filepath.Abs(cmp.Or(r.To, "."))
+		dir, err := vfs.Abs(cmp.Or(r.To, "."))
 		if err != nil {
 			return nil, vfs.Problem(err)
 		}
@@ -71,11 +72,15 @@ func sameFilesystem(dir, data string) bool {
 	return unix.Stat(nearestExisting(dir), &ours) == nil && unix.Stat(data, &nodes) == nil && ours.Dev == nodes.Dev
 }
 
-// checkFolder fails if a destination cannot be written, or has no room for the copies
+// checkFolder fails if a destination lacks files and cannot be written, or has no room for the copies
 // that another filesystem than the node's needs. The node watches its own.
 func checkFolder(d destination, files []source.Entry, data string) error {
 	dir := d.contentDir()
-	if err := CheckPaths(dir); err != nil {
+	missing := func(e source.Entry) bool {
+		_, err := os.Lstat(filepath.Join(dir, d.contentPath(e)))
+		return err != nil
+	}
+	if err := CheckPaths(dir); err != nil && slices.ContainsFunc(files, missing) {
 		return err
 	}
 	if sameFilesystem(dir, data) {

@@ -1,7 +1,6 @@
 package pull_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 var nextCommit = strings.Repeat("c1", 20)
@@ -94,7 +92,7 @@ func TestPruneClearsTheWayAndFollowsNoLink(t *testing.T) {
 }
 
 // The record of so many files fits in no extended attribute.
-func TestALargeRecordGoesToTheStateFolder(t *testing.T) {
+func TestALargeRecordLeavesNothingBehind(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
 	many := map[string]string{}
@@ -265,14 +263,9 @@ func TestAnotherHomePrunesAFolderOfManyFiles(t *testing.T) {
 	heard := new(notes)
 	_, err := run(t, pull.New(r, heard), &localtest.Node{Commit: nextCommit, Files: many})
 	must(t, err)
-	var bug error
 	if _, err := os.Stat(filepath.Join(r.To, "file-000")); err == nil {
-		bug = errors.New("a file of the earlier revision is left")
-		if !strings.Contains(heard.text, "file-000") {
-			t.Errorf("it is not even named: %s", heard.text)
-		}
+		t.Errorf("a file of the earlier revision is left: %s", heard.text)
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestPruneLeavesAFileThatWasPulledSinglyBeforeTheRelease(t *testing.T) {

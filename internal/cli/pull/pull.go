@@ -327,7 +327,7 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 	weights := local.IsWeights(e)
 	return Source{
 		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
-		Distrust: p.request.Force, path: e.Path, oneOfMany: len(p.plan.Files) > maxPlacingSmall,
+		Own: p.request.Copy, Distrust: p.request.Force, path: e.Path, oneOfMany: len(p.plan.Files) > maxPlacingSmall,
 		folders: p.folders, custody: &p.custody, hashers: p.hashers,
 	}
 }

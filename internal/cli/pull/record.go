@@ -22,12 +22,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// This file remembers what pulls have put in a folder, without adding a file to it: scripts expect exactly the
-// repository's files there, and the hub's client refuses to upload a folder with anything else in .cache.
+// This file remembers what pulls have put in a folder.
 //
-// A record is an extended attribute of the folder, so it follows the folder to other users, containers and
-// machines. If the filesystem has no room for that, it is a file in the user's state folder. Each choice of
-// files has a record of its own, named for its content, so concurrent pulls need no lock.
+// A record follows the folder to other users, containers and machines. It is an extended attribute of the folder, so that
+// scripts find only the repository's files there. If the filesystem has no room for that, it is a file in the folder, or
+// failing that in the user's state folder. Each choice of files has a record of its own, named for its content, so
+// concurrent pulls need no lock.
 
 const (
 	attributePrefix = "user.kettle.pull."
@@ -41,7 +41,9 @@ const (
 // covers a pull that was killed. It says what to compare a file with, never that the file is right.
 type record struct {
 	// Repo is a hash of the repository's name, which may be private. All pulls by identifier have the same.
-	Repo  string         `json:"repo"`
+	Repo string `json:"repo"`
+	// Store stands for the object store, since two may have buckets of one name.
+	Store string         `json:"store,omitempty"`
 	Files []recordedFile `json:"files"`
 
 	name  string
@@ -63,6 +65,11 @@ func newRecord(repo string, files []source.Entry) record {
 		r.Files = append(r.Files, recordedFile{Path: e.Path, Key: e.Key})
 	}
 	return r
+}
+
+// isLike reports whether two records are of revisions of one source.
+func (r record) isLike(other record) bool {
+	return r.Repo == other.Repo && (r.Store == other.Store || r.Store == "" || other.Store == "")
 }
 
 // learn takes what another account of the same files knows: the IDs of those that have no digest, and which a pull has written.
@@ -158,7 +165,7 @@ type recordStore interface {
 
 // recordStores returns the places for the folder's records, the best first.
 func (f parent) recordStores() []recordStore {
-	return append([]recordStore{attributes{f.file}}, f.stateStores()...)
+	return append([]recordStore{attributes{f.file}, recordFiles(f.path)}, f.stateStores()...)
 }
 
 // stateStores returns the folder's place in the user's state folder, unless that is missing or is another user's, as

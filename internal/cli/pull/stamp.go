@@ -41,7 +41,7 @@ func stampName(name string) string {
 // stampStores returns the places for the folder's stamps. Whoever can write to a folder can write its attributes.
 func (f parent) stampStores() []recordStore {
 	if info, err := f.file.Stat(); err == nil && vfs.OnlyOurs(info) {
-		return f.recordStores()
+		return append([]recordStore{attributes{f.file}}, f.stateStores()...)
 	}
 	return f.stateStores()
 }

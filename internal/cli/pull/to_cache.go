@@ -1,9 +1,11 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"time"
@@ -36,6 +38,7 @@ type cache struct {
 	// one, because a snapshot that is still being filled has no ref and would pass for an earlier revision.
 	lock parent
 
+	listed []source.Entry // every file of the commit
 	before cacheBefore
 	answer *answer
 }
@@ -57,7 +60,11 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 		return err
 	}
 	c.sweep()
-	return c.snapshot.WriteTree(listing.Files)
+	c.listed = listing.Files
+	if err := c.snapshot.WriteTree(listing); err != nil && !isReadOnly(c.snapshot.RepoDir()) { // That cache can gain no file either.
+		return err
+	}
+	return nil
 }
 
 // lacksSymlinks reports whether a folder, which need not exist yet, is on a filesystem such as SMB or exFAT.
@@ -160,10 +167,35 @@ func (c *cache) finish(ctx context.Context) error {
 	if err != nil || len(detached) == 0 {
 		return err
 	}
+	if err := c.inherit(ctx, detached); err != nil {
+		return err
+	}
 	removed, modified, err := c.snapshot.Remove(detached, judge{ctx})
 	noteAbout(c.observer, removed, "Removed earlier revisions from the cache")
 	noteAbout(c.observer, modified, "Kept files of earlier revisions, because they have been modified")
 	return err
+}
+
+// inherit gives the snapshot those of its files that this pull has not chosen, and that would go with some other snapshots.
+func (c *cache) inherit(ctx context.Context, commits []string) error {
+	for _, e := range c.listed {
+		if _, err := os.Lstat(filepath.Join(c.dir(), e.Path)); err == nil {
+			continue
+		}
+		hasPlain := func(commit string) bool {
+			return hasFile(ctx, c.snapshot.RepoDir(), path.Join("snapshots", commit, e.Path), e.Key)
+		}
+		var err error
+		if !c.noLinks && c.snapshot.HasBlob(e, judge{ctx}) {
+			err = c.snapshot.Link(e)
+		} else if i := slices.IndexFunc(commits, hasPlain); i >= 0 {
+			err = c.snapshot.Take(e, commits[i])
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // judge implements hfcache.Judge for the length of one call.

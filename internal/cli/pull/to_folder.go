@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -37,6 +38,8 @@ type folder struct {
 	packedFiles []recordedFile
 	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
 	inherited bool
+	// hasHubNotes is set if the hub's client has downloaded to the folder.
+	hasHubNotes bool
 	// prepare makes the folder and records the pull in it, once.
 	prepare func() error
 	unsaved sync.Once // for the note that it could not be recorded
@@ -64,6 +67,11 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	} else {
 		f.own, f.recorded = newRecord(sourceName(r.Target), files), true
 	}
+	if !f.single && r.Target.Origin().HasPrefixes() {
+		f.own.Store = listing.Realm
+	}
+	_, err := os.Lstat(filepath.Join(dir, hubNotes, "download"))
+	f.hasHubNotes = err == nil
 	f.own.name = shortHash(f.encodeOwn())
 	for _, e := range listing.Files {
 		f.listed[e.Path] = e.Key
@@ -121,9 +129,9 @@ func (f *folder) markFound(ctx context.Context) error {
 	written, found := map[string]bool{}, map[string]source.Key{}
 	for _, r := range f.records() {
 		for _, file := range r.Files {
-			if r.Repo == f.own.Repo && file.Found {
+			if r.isLike(f.own) && file.Found {
 				found[file.Path] = file.Key
-			} else if r.Repo == f.own.Repo {
+			} else if r.isLike(f.own) {
 				written[file.Path] = true
 			}
 		}
@@ -236,7 +244,11 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 		}
 	}
 	isNew := !f.has(e.Path) // A file that is right already may be replaced too, by a link.
+	staleNote := f.dropHubNote(e.Path)
 	method, err := put()
+	if err == nil && method != Present {
+		err = vfs.Problem(staleNote)
+	}
 	if err == nil && isNew && method != Present {
 		f.written.Store(e.Path, nil)
 	}
@@ -346,9 +358,9 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 		for _, file := range r.Files {
 			switch {
 			case f.chosen[file.Path] || f.listed[file.Path] == file.Key || !f.has(file.Path):
-			case r.Repo == f.own.Repo && file.Found:
+			case r.isLike(f.own) && file.Found:
 				found[file.Path] = true
-			case r.Repo == f.own.Repo:
+			case r.isLike(f.own):
 				ours[file.Path] = ours[file.Path].or(file)
 			default:
 				others[file.Path] = true
@@ -374,7 +386,7 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 func (f *folder) mayBeLater(leftovers []leftover, records []record) bool {
 	since := map[string]bool{}
 	for _, r := range records {
-		if f.prune && r.Repo == f.own.Repo && r.name != f.own.name && !slices.Contains(f.before, r.name) {
+		if f.prune && r.isLike(f.own) && r.name != f.own.name && !slices.Contains(f.before, r.name) {
 			for _, file := range r.Files {
 				since[file.Path] = true
 			}
@@ -385,7 +397,7 @@ func (f *folder) mayBeLater(leftovers []leftover, records []record) bool {
 
 // lookAtFolder returns the names of the records in the folder that a pull may go to. It must be called before the lookup.
 func (r Request) lookAtFolder() (names []string) {
-	if dir, err := filepath.Abs(cmp.Or(r.To, ".")); err == nil && r.Prune && r.Hold == nil {
+	if dir, err := vfs.Abs(cmp.Or(r.To, ".")); err == nil && r.Prune && r.Hold == nil {
 		for _, record := range (&folder{path: dir}).records() {
 			names = append(names, record.name)
 		}
@@ -429,9 +441,9 @@ func (f *folder) tidy(ctx context.Context, records []record) {
 		}
 		r.shrink(func(file recordedFile) bool {
 			if f.chosen[file.Path] {
-				return r.Repo == f.own.Repo || !f.isAlso(ctx, file)
+				return r.isLike(f.own) || !f.isAlso(ctx, file)
 			}
-			return r.Repo == f.own.Repo && f.listed[file.Path] != file.Key && !f.has(file.Path)
+			return r.isLike(f.own) && f.listed[file.Path] != file.Key && !f.has(file.Path)
 		})
 	}
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"os"
 	"os/user"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // This file reads the variables of huggingface_hub as its constants.py does, so that both find the same cache and
@@ -23,7 +23,7 @@ func CacheDir() (string, error) {
 		return "", errcode.New(errcode.Invalid,
 			"cannot find the Hugging Face cache %s, since that user has no known home; set HF_HOME to a whole path, or use --to", dir)
 	}
-	return filepath.Abs(dir)
+	return vfs.Abs(dir)
 }
 
 // Home returns the folder in which the calling user's clients keep their cache and token, unless told otherwise.
