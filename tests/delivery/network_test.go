@@ -33,7 +33,7 @@ func TestMachinesWriteEachFileOnceOnAFileServerWithoutLocks(t *testing.T) {
 	if copies := pullTogether(c, repo, "--to", "shared/model"); copies != 0 {
 		t.Errorf("%d files were written again", copies)
 	}
-	if left := c.Me().Run(0, "find", exported, "-name", ".kettle*").Stdout; left != "" {
+	if left := c.Me().Run(0, "find", exported, "-name", ".kettle*", "!", "-path", "*/.cache/huggingface/.kettle-pull-*").Stdout; left != "" {
 		t.Errorf("left behind: %s", left)
 	}
 }

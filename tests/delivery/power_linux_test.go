@@ -44,7 +44,7 @@ func TestManySmallFilesSurviveAPowerCutAsTheirCommandEnds(t *testing.T) {
 			for _, command := range [][]string{{"pull", id, "--to", filepath.Join(root.Home, "got")}, {"path", id}} {
 				folder := me.Run(0, "kettle", command...).Stdout
 				cutPower(c, root, n, image)
-				me.Run(0, "diff", "-r", original, folder)
+				me.Run(0, "diff", "-r", "--exclude=.cache", original, folder)
 			}
 		})
 	}

@@ -250,7 +250,8 @@ func merge(given *pflag.FlagSet, defaultData func(*pflag.FlagSet) (string, error
 			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %w; give one with --data", err)
 		}
 	}
-	return s, nil
+	s.Data, err = vfs.WithoutDots(s.Data)
+	return s, err
 }
 
 // hubFromEnvironment returns HF_ENDPOINT, unless that is this node's own endpoint, as it is where the variable has been
@@ -297,7 +298,7 @@ func besideHubCache(given *pflag.FlagSet, shunned ...string) (_ string, found bo
 	hubCache, _ := hf.CacheDir()
 	places := []string{hf.Home(), hubCache}
 	if dir, _ := given.GetString("cache-dir"); dir != "" {
-		dir, _ = filepath.Abs(hf.ExpandHome(dir))
+		dir, _ = vfs.Abs(hf.ExpandHome(dir))
 		places = append(places, dir)
 	}
 	for _, dir := range places {

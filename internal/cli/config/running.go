@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // runningName is the file in which a daemon leaves its settings for `kettle doctor`.
@@ -12,7 +14,7 @@ const runningName = "settings.json"
 // Record leaves the settings in the data folder, for the daemon's user alone: the
 // hub's URL may hold a password.
 func (s Settings) Record() (err error) {
-	if s.KeyFile, err = filepath.Abs(s.KeyFile); err != nil {
+	if s.KeyFile, err = vfs.Abs(s.KeyFile); err != nil {
 		return err
 	}
 	text, err := json.Marshal(s)

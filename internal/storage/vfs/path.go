@@ -7,11 +7,20 @@ import (
 	"strings"
 )
 
-// Abs is filepath.Abs for a path that a user has given. That takes ".." as text, whereas the system goes up from where a
-// symbolic link leads, also one by which the current folder was entered.
+// Abs is filepath.Abs for a path that a user has given; see [WithoutDots].
 func Abs(path string) (string, error) {
+	path, err := WithoutDots(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+// WithoutDots returns a path to the same place that has no "..". Package filepath takes those as text, whereas the system
+// goes up from where a symbolic link leads, also one by which the current folder was entered.
+func WithoutDots(path string) (string, error) {
 	if !slices.Contains(strings.Split(path, "/"), "..") {
-		return filepath.Abs(path)
+		return path, nil
 	}
 	if !filepath.IsAbs(path) {
 		current, err := os.Getwd()
