@@ -59,7 +59,7 @@ func describe(listing source.Listing, blobs bool) (info map[string]any, complete
 		info[field] = value
 	}
 
-	siblings := make([]sibling, len(listing.Files))
+	siblings := make([]sibling, len(listing.Files)+len(listing.Unfit))
 	for i, e := range listing.Files {
 		siblings[i] = sibling{Path: e.Path}
 		if blobs {
@@ -67,8 +67,8 @@ func describe(listing source.Listing, blobs bool) (info map[string]any, complete
 			siblings[i] = sibling{Path: e.Path, BlobID: file.OID, Size: &file.Size, LFS: file.LFS}
 		}
 	}
-	for _, odd := range listing.Unfit {
-		siblings = append(siblings, sibling{Path: odd.Path})
+	for i, odd := range listing.Unfit {
+		siblings[len(listing.Files)+i] = sibling{Path: odd.Path}
 	}
 	info["siblings"] = siblings
 	info["sha"] = listing.Commit
