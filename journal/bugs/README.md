@@ -33,6 +33,20 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An audit that was red](an-audit-that-was-red.md)
 - [Numbers that changed in the settings](numbers-that-changed-in-the-settings.md)
 - [Tests that shared a client](tests-that-shared-a-client.md)
+- [A complete cache that was read-only](a-complete-cache-that-was-read-only.md)
+- [A named file was dropped](a-named-file-was-dropped.md)
+- [A private resume under a spent quota](a-private-resume-under-a-spent-quota.md)
+- [A record that another user could not see](a-record-that-another-user-could-not-see.md)
+- [A resume that an old listing freed](a-resume-freed-by-an-old-listing.md)
+- [A sent shard blocked the next](a-sent-shard-blocked-the-next.md)
+- [An odd path vanished from the tree](an-odd-path-vanished-from-the-tree.md)
+- [An old time fooled the hub's client](an-old-time-fooled-the-hubs-client.md)
+- [If-Match was ignored](if-match-was-ignored.md)
+- [Jobs corrupted the user's cache](jobs-corrupted-the-users-cache.md)
+- [One bad token changed a repository for all](one-bad-token-changed-a-repository-for-all.md)
+- [Pruning mixed two stores](prune-mixed-two-stores.md)
+- [Pruning the cache took current weights](pruning-the-cache-took-current-weights.md)
+- [Two dots led to another folder](two-dots-led-to-another-folder.md)
 
 ## storage and delivery
 
