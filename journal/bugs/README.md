@@ -47,6 +47,15 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Pruning mixed two stores](prune-mixed-two-stores.md)
 - [Pruning the cache took current weights](pruning-the-cache-took-current-weights.md)
 - [Two dots led to another folder](two-dots-led-to-another-folder.md)
+- [A bound tag that passed for refused](a-bound-tag-that-passed-for-refused.md)
+- [A Ctrl-C that let a tag be bound twice](a-ctrl-c-that-bound-a-tag-twice.md)
+- [A cut that moved both copies to the spare's site](a-cut-that-moved-both-copies.md)
+- [A dead disk that counted as a copy](a-dead-disk-that-counted-as-a-copy.md)
+- [A publish that failed on what it excluded](a-publish-that-failed-on-what-it-excluded.md)
+- [A record on one disk that spoilt a confirmed tag](a-record-on-one-disk-that-spoilt-a-tag.md)
+- [A tag that was bound to cache](a-tag-bound-to-cache.md)
+- [Parts that succeeded on an old publish](parts-that-succeeded-on-an-old-publish.md)
+- [Two keepers in one rack](two-keepers-in-one-rack.md)
 
 ## storage and delivery
 
