@@ -13,13 +13,22 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// OpenFolder opens the folder at a clean, absolute path. For root, it follows no link out of a folder in which another
-// user could have put that link. Otherwise that user could send root's writes anywhere.
-func OpenFolder(path string) (*os.Root, error) {
-	if os.Geteuid() != 0 {
-		return os.OpenRoot(path + "/.") // as in OpenSubfolder
+// OpenFolder opens the folder at a clean, absolute path. It follows another user's link only where that user could go. For root,
+// it follows no link out of a folder in which another user could have put that link. Otherwise that user could send root's writes anywhere.
+func OpenFolder(path string) (folder *os.Root, err error) {
+	if os.Geteuid() == 0 {
+		folder, err = openFolderAsRoot(path, maxLinks)
+	} else {
+		folder, err = os.OpenRoot(path + "/.") // as in OpenSubfolder
 	}
-	return openFolderAsRoot(path, maxLinks)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkLinksTo(folder, path); err != nil {
+		_ = folder.Close()
+		return nil, err
+	}
+	return folder, nil
 }
 
 func openFolderAsRoot(path string, links int) (*os.Root, error) {
