@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/redact"
 )
 
 const (
@@ -94,7 +95,7 @@ func newLogger(settings config.Settings, level *slog.LevelVar, q *logQueue) (*sl
 		return nil, err
 	}
 	level.Set(first)
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: redact.Attr}
 	switch settings.LogFormat {
 	case "text":
 		return slog.New(slog.NewTextHandler(q, options)), nil

@@ -24,6 +24,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/build"
+	"github.com/kettle-swarm/kettle/internal/redact"
 )
 
 // Name is what a pod gives as its volume's driver.
@@ -49,7 +50,7 @@ func Main(args []string, stderr io.Writer) int {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	log := slog.New(slog.NewJSONHandler(stderr, nil))
+	log := slog.New(slog.NewJSONHandler(stderr, &slog.HandlerOptions{ReplaceAttr: redact.Attr}))
 	d := newDriver(local.Client{Data: *data}, *nodeID, log)
 	if err := serve(ctx, d, strings.TrimPrefix(*socket, "unix://")); err != nil {
 		log.Error("cannot serve", "error", err)
