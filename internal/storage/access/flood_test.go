@@ -28,7 +28,28 @@ func TestAFloodOfRefusalsIsBoundedAndEndsNothingElse(t *testing.T) {
 	if l, err = Open(cfg); err != nil {
 		t.Fatal(err)
 	}
-	if at, _ := l.Standing(reader).Granted(name); !l.Standing(guarding).Refused || l.Standing(heard).Refused || at.IsZero() {
+	if at, _ := l.Standing(reader).Granted(name); !l.Standing(guarding).Refused || !l.Standing(heard).Refused || at.IsZero() {
 		t.Errorf("left are %+v, %+v and %+v", l.Standing(guarding), l.Standing(heard), l.Standing(reader))
+	}
+}
+
+func TestRefusalsThatLeaveNoTraceLeaveAHorizon(t *testing.T) {
+	cfg := Config{Data: t.TempDir(), Remembers: func() bool { return false }}
+	l, err := Open(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := time.Unix(1e9, 0)
+	for i := range maxTraces + 1 {
+		l.traces.add(Caller{Name: Owner{byte(i), byte(i >> 8), byte(i >> 16)}}, start.Add(time.Duration(i)*time.Second))
+	}
+	if err := l.rewrite(); err != nil {
+		t.Fatal(err)
+	}
+	if l, err = Open(cfg); err != nil {
+		t.Fatal(err)
+	}
+	if left := len(l.traces.refused); left != maxTraces/2 || !l.Horizon().After(start.Add(maxTraces/2*time.Second)) {
+		t.Errorf("%d traces are left, and the horizon is %v", left, l.Horizon())
 	}
 }

@@ -47,7 +47,7 @@ type Grant struct {
 type Standing struct {
 	Refused bool
 	At      time.Time
-	// Kept is set for a refusal that is never forgotten to make room.
+	// Kept is set for a refusal that never shrinks to make room.
 	Kept bool
 	// Grants have the newest last.
 	Grants []Grant
@@ -76,7 +76,7 @@ func (l *Ledger) Standing(caller Caller) Standing {
 }
 
 func (l *Ledger) standing(caller Caller) Standing {
-	s, invalid := l.standings[caller].Standing, l.standings[Caller{Credential: caller.Credential}]
+	s, invalid := l.recorded(caller).Standing, l.recorded(Caller{Credential: caller.Credential})
 	if invalid.Refused && invalid.At.After(s.At) {
 		s.Refused, s.At = true, invalid.At
 	}
@@ -93,7 +93,7 @@ func (l *Ledger) overruled(caller Caller, yes time.Time) bool {
 // Grant durably records the origin's yes, unless a later word is known.
 func (l *Ledger) Grant(caller Caller, g Grant) error {
 	return l.change(func() {
-		old := l.standings[caller]
+		old := l.recorded(caller)
 		last, ever := old.Granted(g.Scope)
 		if l.overruled(caller, g.At) {
 			g.At = time.Time{}
@@ -110,7 +110,7 @@ func (l *Ledger) Grant(caller Caller, g Grant) error {
 // Allow durably records that the origin has taken back its refusal of a caller, unless that is the later word.
 func (l *Ledger) Allow(caller Caller, at time.Time) error {
 	return l.change(func() {
-		old := l.standings[caller]
+		old := l.recorded(caller)
 		if l.overruled(caller, at) {
 			return
 		}
@@ -121,10 +121,10 @@ func (l *Ledger) Allow(caller Caller, at time.Time) error {
 }
 
 // Refuse durably records the origin's refusal, and ends the caller's grants whatever the clock says. A caller with the
-// zero name loses all that its credential has. Refusals are forgotten in the end, oldest first, unless keep is set.
+// zero name loses all that its credential has. Old refusals shrink to traces, unless keep is set.
 func (l *Ledger) Refuse(caller Caller, at time.Time, keep bool) error {
 	return l.change(func() {
-		old := l.standings[caller]
+		old := l.recorded(caller)
 		ended := l.refuse(caller, at, keep || old.Kept)
 		l.advance = l.advance || ended || !old.Refused
 		if ended || !old.Refused || keep && !old.Kept || at.Sub(old.saved).Abs() >= resaveAfter {
@@ -134,7 +134,7 @@ func (l *Ledger) Refuse(caller Caller, at time.Time, keep bool) error {
 }
 
 func (l *Ledger) grant(caller Caller, g Grant) {
-	s := l.standings[caller]
+	s := l.recorded(caller)
 	s.Grants = append(slices.DeleteFunc(slices.Clone(s.Grants), func(other Grant) bool { return other.Scope == g.Scope }), g)
 	s.Grants = s.Grants[max(len(s.Grants)-MaxGrants, 0):]
 	if !g.At.IsZero() && (s.Refused || g.At.After(s.At)) {
@@ -144,7 +144,7 @@ func (l *Ledger) grant(caller Caller, g Grant) {
 }
 
 func (l *Ledger) allow(caller Caller, at time.Time) {
-	s := l.standings[caller]
+	s := l.recorded(caller)
 	s.Refused, s.At, s.Kept = false, at, false
 	l.set(caller, s)
 }
@@ -154,7 +154,7 @@ func (l *Ledger) refuse(caller Caller, at time.Time, keep bool) (ended bool) {
 	if caller.Name == (Owner{}) {
 		ended = l.endGrants(func(c Caller) bool { return c.Credential == caller.Credential })
 	}
-	s := l.standings[caller]
+	s := l.recorded(caller)
 	ended = s.endGrants() || ended
 	s.Refused, s.At, s.Kept = true, at, keep
 	l.set(caller, s)
@@ -189,8 +189,8 @@ func (l *Ledger) useHub(hub Owner) {
 	l.hub = hub
 }
 
-// set stores a standing. When there are too many, it first forgets the older half of those that need not be kept. Callers
-// with grants and without are halved apart, so that a flood of refusals takes nobody's grant.
+// set stores a standing. When there are too many, it first drops the older half of those that need not be kept, and a refusal
+// leaves a trace. Callers with grants and without are halved apart, so that a flood of refusals takes nobody's grant.
 func (l *Ledger) set(caller Caller, news standing) {
 	if _, known := l.standings[caller]; !known && len(l.standings) > 0 && len(l.standings)%maxStandings == 0 {
 		times := map[bool][]time.Time{} // by whether they have grants
@@ -200,16 +200,21 @@ func (l *Ledger) set(caller Caller, news standing) {
 		granted := len(times[true]) > len(times[false])
 		slices.SortFunc(times[granted], time.Time.Compare)
 		median := times[granted][len(times[granted])/2]
-		maps.DeleteFunc(l.standings, func(_ Caller, s standing) bool {
-			return len(s.Grants) > 0 == granted && !s.Kept && !s.At.After(median)
+		maps.DeleteFunc(l.standings, func(c Caller, s standing) bool {
+			old := len(s.Grants) > 0 == granted && !s.Kept && !s.At.After(median)
+			if old && s.Refused {
+				l.traces.add(c, s.At)
+			}
+			return old
 		})
 	}
+	delete(l.traces.refused, fingerprint(caller))
 	l.standings[caller] = news
 }
 
 // save has a caller's standing written to the log.
 func (l *Ledger) save(caller Caller) {
-	s := l.standings[caller]
+	s := l.recorded(caller)
 	s.saved = s.At
 	l.standings[caller] = s
 	l.unwritten = appendStanding(l.unwritten, caller, s)

@@ -49,6 +49,7 @@ type Ledger struct {
 	owners    map[source.Key][]Owner
 	belongs   map[source.Key][]Owner
 	standings map[Caller]standing
+	traces    traces
 	pinned    map[Owner]bool
 	hub       Owner // that gave the grants
 	doubted   bool
@@ -63,6 +64,7 @@ func (l *Ledger) encode() (text []byte) {
 		text = appendOwners(text, privateLine, key, owners...)
 		text = appendOwners(text, belongsLine, key, l.belongs[key]...)
 	}
+	text = l.traces.appendLines(text)
 	for _, everyName := range []bool{true, false} { // An invalid credential's line ends the grants that come before it.
 		for caller, s := range l.standings {
 			if everyName == (caller.Name == Owner{}) {

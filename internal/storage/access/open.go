@@ -36,7 +36,7 @@ func Open(cfg Config) (*Ledger, error) {
 	l := &Ledger{
 		path: filepath.Join(cfg.Data, "access"), marks: marks{filepath.Join(cfg.Data, "marks")}, stored: cfg.Stored,
 		owners: map[source.Key][]Owner{}, belongs: map[source.Key][]Owner{}, stale: map[source.Key]string{},
-		standings: map[Caller]standing{}, pinned: map[Owner]bool{},
+		standings: map[Caller]standing{}, pinned: map[Owner]bool{}, traces: traces{refused: map[uint64]uint32{}},
 	}
 	text, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -121,6 +121,8 @@ const (
 	allowedLine = "allowed"       // NAME CREDENTIAL TIME
 	refusedLine = "refused"       // NAME CREDENTIAL TIME, never to be forgotten
 	heardLine   = "heard-refused" // NAME CREDENTIAL TIME
+	tracesLine  = "traces"        // base64 of FINGERPRINT TIME pairs; see traces.go
+	horizonLine = "horizon"       // TIME
 	pinnedLine  = "pinned"        // NAME
 	hubLine     = "hub"           // ADDRESS
 	doubtLine   = "doubt"         // Refusals may have been lost before this line.
@@ -155,6 +157,9 @@ func (l *Ledger) replay(text string) {
 	intact := "\n"+text == string(appendLine(nil, line))
 	if fields := strings.Fields(line); len(fields) >= 2 {
 		l.replayFact(fields[0], fields[1], append(fields[2:], "", "", ""), intact)
+		if intact {
+			l.traces.replay(fields[0], fields[1])
+		}
 	}
 	if serial, ok := parseSerial(line); ok && intact {
 		l.serial = serial
