@@ -83,7 +83,8 @@ func TestA404ToOneTokenLeavesAPublicRepositoryInMemory(t *testing.T) {
 			}
 			return true
 		})
-		if _, err := n.tryPull(t.Context(), model, "stranger"); !errcode.Is(err, errcode.RepoNotFound) || n.Recalls(target, "") {
+		if _, err := n.tryPull(t.Context(), model, "stranger"); !errcode.Is(err, errcode.RepoNotFound) ||
+			n.Recalls(target, "") != (status == http.StatusServiceUnavailable) {
 			t.Errorf("with %d for no token, the pull ended with %v, and memory offers it: %v", status, err, n.Recalls(target, ""))
 		}
 	}

@@ -141,7 +141,7 @@ func TestAnEvictedFileOfAPresignedURLCannotBeAddedForAll(t *testing.T) {
 	must(n.tryPull(t.Context(), url, url))
 	n.StallCatalog()() // The listing is saved.
 	n.stop()
-	for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Data, "*", fmt.Sprint("*-", mib, "*")))) {
+	for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Data, "store", "content", fmt.Sprint("*-", mib, "*")))) {
 		os.Remove(path)
 	}
 	n.start()

@@ -25,7 +25,7 @@ func scriptedHub(t *testing.T, tree, resolve http.HandlerFunc) *Client {
 	mux := http.NewServeMux()
 	mux.Handle("/mirror/api/models/org/model/revision/main", answer(200, `{"sha":"`+commit+`","siblings":[{"rfilename":"a"}]}`))
 	mux.Handle("/mirror/api/models/org/model/tree/"+commit, tree)
-	mux.Handle("/mirror/org/model/resolve/"+commit+"/a", resolve)
+	mux.Handle("/mirror/org/model/resolve/"+commit+"/", resolve)
 	return newClient(t, serve(t, mux.ServeHTTP)+"/mirror/")
 }
 
@@ -58,7 +58,7 @@ func TestHostileListings(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			listing, err := scriptedHub(t, test.tree, serveContent).Lookup(t.Context(), repo, token, nil)
+			listing, err := scriptedHub(t, test.tree, answer(200, "a")).Lookup(t.Context(), repo, token, nil)
 			if err == nil && source.CheckPaths(listing.Files) == nil { // An odd path is set aside, and refuses whoever chooses it.
 				err = listing.Refuse(source.Filter{})
 			}
@@ -79,9 +79,10 @@ func TestSilentMirrorIsPrivateUnlessItServesAnyone(t *testing.T) {
 			if r.Header.Get("Authorization") == "" {
 				w.WriteHeader(status)
 			}
+			fmt.Fprint(w, "a")
 		})
-		if l := lookup(t, c, repo); l.Private != private {
-			t.Errorf("status %d to strangers: Private = %v", status, l.Private)
+		if l := lookup(t, c, repo); l.Private != private || l.Unsure != (status == 503) {
+			t.Errorf("status %d to strangers: Private = %v, Unsure = %v", status, l.Private, l.Unsure)
 		}
 	}
 }
@@ -110,7 +111,7 @@ func TestPagesAreAskedOfTheMirrorWhateverItsLinksName(t *testing.T) {
 			next := base + "/api/models/org/model/tree/" + commit + "?recursive=true&cursor=a%2Bb"
 			answer(200, page(plainFile("a", 1)), "Link", "<"+next+`>; rel="next"`)(w, r)
 		}
-		listing, err := scriptedHub(t, tree, serveContent).Lookup(t.Context(), repo, token, nil)
+		listing, err := scriptedHub(t, tree, answer(200, "a")).Lookup(t.Context(), repo, token, nil)
 		if err != nil || len(listing.Files) != 2 {
 			t.Errorf("with links under %q, the listing has %d files (%v)", base, len(listing.Files), err)
 		}
@@ -127,6 +128,10 @@ func TestAGatedRepositorysCardProvesNoAccess(t *testing.T) {
 				fmt.Fprint(w, page(plainFile(card, 9000), plainFile("config.yaml", 10)))
 			case !strings.HasSuffix(r.URL.Path, card) && r.Header.Get("Authorization") == "":
 				answer(403, "", "X-Error-Code", "GatedRepo")(w, r)
+			case strings.HasSuffix(r.URL.Path, card):
+				fmt.Fprintf(w, "%9000s", "")
+			default:
+				fmt.Fprintf(w, "%10s", "")
 			}
 		})
 		_, err := newClient(t, server).Lookup(t.Context(), repo, "", nil)

@@ -36,7 +36,7 @@ func (l Listing) Owner() Owner {
 	case repo != "" && l.Realm != "":
 		return OwnerOf(strings.ToLower(repo) + l.Realm)
 	case repo != "":
-		return OwnerOf(fmt.Sprintf("%s@%s %t", strings.ToLower(repo), commit, l.Private))
+		return OwnerOf(fmt.Sprintf("%s@%s %t", strings.ToLower(repo), commit, l.Private && !l.Unsure))
 	case l.Realm != "":
 		return OwnerOf("store " + l.Realm)
 	default:
@@ -46,7 +46,13 @@ func (l Listing) Owner() Owner {
 
 // PrivateOwner returns the listing's Owner for as long as that is private.
 func (l Listing) PrivateOwner() Owner {
-	l.Private = true
+	l.Private, l.Unsure = true, false
+	return l.Owner()
+}
+
+// PublicOwner returns the listing's Owner unless that is known to be private.
+func (l Listing) PublicOwner() Owner {
+	l.Private = false
 	return l.Owner()
 }
 
@@ -54,6 +60,7 @@ func (l Listing) PrivateOwner() Owner {
 // repository. A store may show one caller objects that it hides from another, so there it is these very files.
 func (l Listing) Scope() Owner {
 	if l.URL == "" {
+		l.Unsure = false // It is not remembered.
 		return l.Owner()
 	}
 	return OwnerOf(fmt.Sprintf("%s %s %s", l.URL, l.Realm, l.Sum()))
@@ -82,6 +89,16 @@ func RestrictedRealm(sources []Listing) string {
 	}
 	return restricted + RealmOf(realms)
 }
+
+// unproven begins the Realm of a listing that is [Listing.Unproven].
+const unproven = "?"
+
+// UnprovenRealm returns the Realm of a repository whose hub serves a token some files, and says that it lacks the weights. It may
+// only be hiding them, so the token gets no file but what the hub serves to that very token.
+func UnprovenRealm(token string) string { return unproven + RealmOf("token "+token) }
+
+// Unproven reports whether the listing has an [UnprovenRealm].
+func (l Listing) Unproven() bool { return strings.HasPrefix(l.Realm, unproven) }
 
 // RealmOf returns the Listing.Realm for what an origin calls itself. It is short, and does not show the name.
 func RealmOf(name string) string {

@@ -188,6 +188,9 @@ func parseTarget(name, revision string) (source.Target, error) {
 	if revision == "HEAD" {
 		revision = source.DefaultRevision
 	}
+	if (source.Target{Repo: name}).Origin() != source.HubOrigin { // Any other would have to be confined.
+		return source.Target{}, errcode.New(errcode.RepoNotFound, "%q cannot be a repository", name)
+	}
 	target, err := source.ParseTarget(name + "@" + revision)
 	if err == nil && target.Repo == name {
 		return target, nil

@@ -48,7 +48,7 @@ func (x *exchange) serveWebseed(name string, rest []string) error {
 	if err := x.confirmPublic(id, listing); err != nil {
 		return err
 	}
-	return x.newTransfer(source.Target{ID: id}, listing, entry).run()
+	return x.newTransfer(source.Target{ID: id, Confined: true}, listing, entry).run()
 }
 
 // confirmPublic checks that an anonymous caller could still pull an identifier. Files that did not come from the hub
@@ -57,7 +57,7 @@ func (x *exchange) confirmPublic(id manifest.Hash, listing source.Listing) error
 	if len(listing.Commits()) == 0 {
 		return nil
 	}
-	_, err := x.ask(question{target: source.Target{ID: id}})
+	_, err := x.ask(question{target: source.Target{ID: id, Confined: true}})
 	if err != nil && !errcode.From(err).Passing() {
 		return errNotSeeded
 	}

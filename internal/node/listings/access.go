@@ -95,7 +95,10 @@ func (s *Service) resolveURL(ctx context.Context, target source.Target, token st
 }
 
 // unusable reports whether the origin's answer was of no use, and said nothing about access. A pin may stand in for it.
-func unusable(q wire.Question, err error) bool { return errcode.Is(err, errcode.Invalid) && q.Valid() }
+func unusable(q wire.Question, err error) bool {
+	why := errcode.From(err)
+	return why != nil && (why.Kind == errcode.Invalid || why.Local || why.OverAllowance) && q.Valid()
+}
 
 // resolveRepo asks the hub about a repository, unless the name is in one of the fleet's own namespaces. If the hub
 // refuses, it succeeds only for a release that an operator has pinned.
@@ -225,26 +228,30 @@ func (s *Service) noteUnheard(answer *wire.Answer, token string) {
 	}
 }
 
-// extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is hidden from one token
-// counts as closed to all, unless the hub then shows it to a caller with none.
+// extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is refused to one token is closed to
+// all only if the hub calls it gated, or the origin refuses a caller with no token too.
 func (s *Service) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
-	if errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && s.isPublicNow(ctx, target) {
-		return wire.TokenRefused
+	refusal, why := refusalIn(err, token), errcode.From(err)
+	switch {
+	case refusal == 0 || why.Local || why.OverAllowance && token == "":
+		return 0
+	case refusal != wire.RepoRefused, token == "", why.Gated && target.Origin() == source.HubOrigin, s.isClosedNow(ctx, target):
+		return refusal
 	}
-	return refusalIn(err, token)
+	return wire.TokenRefused
 }
 
-// isPublicNow reports whether the hub, asked after this call began, shows a target to everyone.
-func (s *Service) isPublicNow(ctx context.Context, target source.Target) bool {
+// isClosedNow reports whether the origin, asked after this call began, keeps a target from callers with no token.
+func (s *Service) isClosedNow(ctx context.Context, target source.Target) bool {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, anonymousTime)
+	ctx, cancel := context.WithTimeout(ctx, anonymousTime) // A later refusal is taken up by noteUnheard.
 	defer cancel()
 	for {
 		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
-		if err != nil || remembered || listing.Private {
-			return false
-		} else if !listing.Allowed.Before(began) {
-			return true
+		if err != nil {
+			return s.extentOf(ctx, target, "", err) != 0
+		} else if remembered || listing.Private || !listing.Allowed.Before(began) {
+			return listing.Private
 		}
 	}
 }
@@ -322,7 +329,9 @@ func (s *Service) resolveID(ctx context.Context, target source.Target, token str
 			break
 		}
 		commits := fmt.Sprint(listing.Commits(), listing.Realm)
-		listing, remembered, err = s.confirm(ctx, listing, stranger, token, waiting)
+		if err = s.checkAllowedCommits(listing, target.Confined); err == nil {
+			listing, remembered, err = s.confirm(ctx, listing, stranger, token, waiting)
+		}
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
 		}
@@ -351,7 +360,7 @@ func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger 
 		if err != nil {
 			return source.Listing{}, false, err
 		}
-		if listing.Private && otherRealms(listing, current) {
+		if (listing.Private || current.Unproven()) && otherRealms(listing, current) {
 			return source.Listing{}, false, errOtherRepository(commit.Repo)
 		}
 		remembered = remembered || fromMemory

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // This file has the two lookups that a node sends to the hub directly, because the site's shared lookup cannot answer
@@ -26,7 +27,7 @@ func (s *Service) ResolveAfresh(ctx context.Context, target source.Target, token
 	listing, err = s.cfg.Origin.Lookup(ctx, target, token, nil)
 	listing.Asked = cmp.Or(listing.Asked, began)
 	listing.Allowed = listing.Asked
-	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, err)
+	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, s.doubt(ctx, target, token, err))
 }
 
 // ResolveFile returns a listing that says whether a revision has a file, without using the hub's API. The listing is
@@ -45,7 +46,16 @@ func (s *Service) ResolveFile(ctx context.Context, target source.Target, path, t
 		// of a name would be given those of the repository that had it before.
 		listing.Realm = resolverRealm(q.Credential)
 	}
-	return s.applyAnswer(ctx, q, token, listing, false, err)
+	return s.applyAnswer(ctx, q, token, listing, false, s.doubt(ctx, target, token, err))
+}
+
+// doubt marks an anonymous refusal that a proxy could have given as this machine's own, unless the site's lookup bears it out.
+func (s *Service) doubt(ctx context.Context, target source.Target, token string, err error) error {
+	if why := errcode.From(err); token == "" && refusalIn(err, token) == wire.RepoRefused && why.MayBeLocal && !s.isClosedNow(ctx, target) {
+		why.Local = true
+		return why
+	}
+	return err
 }
 
 func resolverRealm(credential Credential) string {

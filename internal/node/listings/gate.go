@@ -94,12 +94,16 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 	caller, anyone := callerOf(l.Target(), credential), anyoneAt(l.Target())
 	switch {
 	case l.Partial:
+	case l.Unproven():
+		if g.warn(g.ledger.Refuse(caller, l.Allowed, false)); !l.Unsure {
+			g.closeToAll(l.Target(), l.Allowed)
+		}
 	case remembered && l.Private: // The grant outlives the machine that had it, and is no younger for that.
 		g.warn(g.ledger.Grant(caller, access.Grant{Scope: l.Scope(), At: l.Granted}))
 	case remembered:
 	case l.Private:
 		g.warn(g.ledger.Grant(caller, access.Grant{Scope: l.Scope(), At: l.Allowed}))
-		if l.Origin().HasRevisions() { // A signed URL does not imply that the file is closed to others.
+		if l.Origin().HasRevisions() && !l.Unsure { // A signed URL does not imply that the file is closed to others.
 			g.closeToAll(l.Target(), l.Allowed)
 		}
 	default:
@@ -152,6 +156,9 @@ func (g *gate) access(q wire.Question) wire.Access {
 	now := time.Now()
 	word := func(caller access.Caller) *wire.Word {
 		s := g.ledger.Standing(caller)
+		if s.At.IsZero() && caller != revisionOf(q) {
+			s.Refused, s.At = true, g.ledger.Horizon()
+		}
 		if age, known := ageOf(s.At, now); known {
 			return &wire.Word{Refused: s.Refused, Age: age}
 		}

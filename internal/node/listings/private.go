@@ -214,11 +214,14 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 			options = append(options, []access.Owner{s.Owner})
 		}
 	}
-	// What the resolver has listed for this credential under this name is that credential's alone.
-	resolved := source.Listing{Repo: p.listing.Repo, Realm: resolverRealm(p.question.Credential)}.Owner()
+	// What the resolver has listed for this credential under this name is that credential's alone. The other two differ if one
+	// listing of this commit was unsure whether it is private.
+	read := []access.Owner{
+		source.Listing{Repo: p.listing.Repo, Realm: resolverRealm(p.question.Credential)}.Owner(), p.listing.PrivateOwner(), p.listing.PublicOwner(),
+	}
 	unread := func(owner access.Owner) bool {
 		l := p.lenders[owner]
-		return owner != p.source && owner != resolved && (!l.files[key] || age(l.asked) > AccessLife)
+		return !slices.Contains(read, owner) && (!l.files[key] || age(l.asked) > AccessLife)
 	}
 	other := func(owner access.Owner) bool { return !p.isOwn(owner) }
 	for _, owners := range options {

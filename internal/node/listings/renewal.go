@@ -122,7 +122,7 @@ func errOtherRepository(name string) error {
 }
 
 func otherRealms(a, b source.Listing) bool {
-	return a.Realm != "" && b.Realm != "" && a.Realm != b.Realm
+	return a.Realm != b.Realm && (a.Realm != "" && b.Realm != "" || b.Unproven())
 }
 
 // resolveAgain asks for one of a listing's permissions in the way that the listing was got.
@@ -178,6 +178,8 @@ func (p *Permit) NoteRefusal(ctx context.Context, own *errcode.Error) {
 		return
 	}
 	q := p.service.question(p.listing.Target(), p.token)
-	q.Refusal = refusalIn(own, p.token)
+	if q.Refusal = refusalIn(own, p.token); q.Refusal == wire.RepoRefused && p.listing.Unsure {
+		q.Refusal = wire.TokenRefused
+	}
 	_, _, _ = p.service.reportRefusal(ctx, q, own)
 }

@@ -102,6 +102,17 @@ func (s *Service) checkAllowed(target source.Target, token string) error {
 	return nil
 }
 
+// checkAllowedCommits is checkAllowed for the origins that must confirm a listing which was found by its identifier.
+func (s *Service) checkAllowedCommits(l source.Listing, confined bool) error {
+	for _, commit := range l.Commits() {
+		commit.Confined = confined
+		if err := s.checkAllowed(commit, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // awaitAnswer asks the coordinator a question, and returns its final answer.
 func (s *Service) awaitAnswer(ctx context.Context, q wire.Question, token string, waiting func(reason string),
 ) (*wire.Answer, error) {

@@ -3,6 +3,7 @@ package hf
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -22,11 +23,28 @@ func (c *Client) LookupFile(ctx context.Context, target source.Target, path, tok
 	if err != nil || token == "" || len(listing.Files) == 0 {
 		return listing, err
 	}
-	// The resolver does not say whether a file is public, so it counts as private until shown otherwise.
+	// The resolver does not say whether a file is public. To guess that it is not would cost the site another copy.
 	target.Revision = listing.Commit
-	open, err := c.describeFile(ctx, target, path, "")
-	listing.Private = err != nil || len(open.Files) == 0
-	return listing, ctx.Err()
+	var open source.Listing
+	if httpclient.Probe(ctx, func() error {
+		if open, err = c.describeFile(ctx, target, path, ""); errors.Is(err, errUndescribed) {
+			return nil
+		}
+		return err
+	}) == httpclient.Unknown {
+		return source.Listing{}, err
+	}
+	listing.Private = len(open.Files) == 0
+	return listing, nil
+}
+
+// errUndescribed is the cause of a failure in which the resolver has answered, as it may a caller whom it sends to log in.
+var errUndescribed = errors.New("the resolver does not describe the file")
+
+func undescribed(r httpclient.Request, answer string) error {
+	why := r.Garbled("%s", answer)
+	why.Cause = errUndescribed
+	return why
 }
 
 func (c *Client) describeFile(ctx context.Context, target source.Target, path, token string) (source.Listing, error) {
@@ -53,11 +71,11 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 	absent := resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "EntryNotFound"
 	switch {
 	case resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "":
-		return source.Listing{}, r.Garbled("a 404 that does not say what is missing")
+		return source.Listing{}, undescribed(r, "a 404 that does not say what is missing")
 	case !absent && resp.StatusCode != http.StatusOK && !httpclient.IsRedirect(resp):
 		return source.Listing{}, r.Refused(resp)
 	case !isObjectName(said.commit) || target.NamesCommit() && said.commit != target.Revision:
-		return source.Listing{}, r.Garbled("an answer that names no commit, or another")
+		return source.Listing{}, undescribed(r, "an answer that names no commit, or another")
 	}
 	listing := source.Listing{
 		Repo: target.Repo, Commit: said.commit, Taken: httpclient.OriginTime(resp.Header, time.Now()), Partial: true,
@@ -68,7 +86,7 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 	file, err := said.entry(path)
 	listing.Files = []source.Entry{file}
 	if err != nil || source.CheckPaths(listing.Files) != nil {
-		return source.Listing{}, r.Garbled("no usable digest and size for the file")
+		return source.Listing{}, undescribed(r, "no usable digest and size for the file")
 	}
 	return listing, nil
 }

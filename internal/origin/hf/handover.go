@@ -3,6 +3,7 @@ package hf
 import (
 	"context"
 	"crypto/sha256"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -26,6 +27,11 @@ func (c *Client) SignedLink(ctx context.Context, loc source.Location, token stri
 	}
 	// The next call comes because this link is ageing or has been refused, so it must get a new one.
 	c.links.drop(name, to)
+	if !to.direct && !to.described { // A mirror may sign it for the method that got it, and a helper cannot renew it.
+		if to, err = c.resolveBy(ctx, r, loc.Key, http.MethodGet); err != nil {
+			return "", 0, err
+		}
+	}
 	if to.direct || to.url.User != nil || revealsToken(to.url, token) {
 		return "", 0, nil
 	}

@@ -3,12 +3,14 @@ package hf
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -20,8 +22,10 @@ const maxLinkLife = time.Hour
 type link struct {
 	url *url.URL
 	// direct is set when the hub serves the file itself instead of redirecting.
-	direct  bool
-	expires time.Time
+	direct bool
+	// described is set if the hub gave the file's own digest or size with it.
+	described bool
+	expires   time.Time
 }
 
 // sendByLink sends a request for an LFS file to the file's signed link. Only
@@ -31,7 +35,12 @@ func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key sourc
 	name := linkName{url: r.URL.String(), token: sha256.Sum256([]byte(r.Token))}
 	var status int
 	for range 2 {
-		to, err := c.links.get(ctx, name, func() (*link, error) { return c.resolve(ctx, r, key) })
+		to, err := c.links.get(ctx, name, func() (*link, error) {
+			if status != 0 { // The link may have been signed for the method or the range that got it.
+				return c.resolveBy(ctx, withoutRange(r), key, http.MethodGet)
+			}
+			return c.resolve(ctx, r, key)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -59,37 +68,63 @@ func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key sourc
 	return nil, r.Garbled("a fresh link that is refused with status %d", status)
 }
 
-// resolve asks the hub where a file is. It sends no Range, which would bind the
-// signature to that range, and uses HEAD, so that a hub that serves the file
-// itself sends no bytes outside a lease. A hub without HEAD is asked for one byte.
+// resolve asks the hub where a file is. It uses HEAD, so that a hub that serves the file itself sends no bytes outside a lease.
+// A hub without HEAD is asked for one byte.
 func (c *Client) resolve(ctx context.Context, r httpclient.Request, key source.Key) (*link, error) {
-	r.Method, r.Range = http.MethodHead, ""
+	to, err := c.resolveBy(ctx, withoutRange(r), key, http.MethodHead)
+	if mayLackHEAD(err) {
+		return c.resolveBy(ctx, r.ForRange(0, 1), key, http.MethodGet)
+	}
+	return to, err
+}
+
+// withoutRange keeps a link's signature from being bound to one range.
+func withoutRange(r httpclient.Request) httpclient.Request {
+	r.Range = ""
+	return r
+}
+
+var errNotImplemented = errors.New("the server does not know the method")
+
+// mayLackHEAD reports whether a refusal may be only of that method. Servers with no route for it give all kinds of status.
+func mayLackHEAD(err error) bool {
+	return err != nil && (errcode.From(err).MayBeLocal || errors.Is(err, errNotImplemented))
+}
+
+func (c *Client) resolveBy(ctx context.Context, r httpclient.Request, key source.Key, method string) (*link, error) {
+	r.Method = method
 	r.StopAt = func(redirect *http.Response, to *url.URL) bool {
 		return !c.http.OnHub(to) || redirect.Header.Get("X-Linked-Etag") != ""
 	}
 	resp, err := c.http.Send(ctx, r)
-	if err == nil && (resp.StatusCode == http.StatusMethodNotAllowed || resp.StatusCode == http.StatusNotImplemented) {
-		httpclient.Discard(resp)
-		r.Method, r.Range = http.MethodGet, httpclient.FirstByte
-		resp, err = c.http.Send(ctx, r)
-	}
 	if err != nil {
 		return nil, err
 	}
 	httpclient.Discard(resp)
 	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent && !httpclient.IsRedirect(resp) {
-		return nil, r.Refused(resp)
+		why := r.Refused(resp)
+		if resp.StatusCode == http.StatusNotImplemented {
+			why.Cause = errNotImplemented
+		}
+		return nil, why
 	}
 	if !describes(resp.Header, key) {
 		return nil, r.Changed()
 	}
 	if to, err := resp.Location(); err == nil && httpclient.IsRedirect(resp) {
-		return &link{url: to, expires: time.Now().Add(linkLife(to, httpclient.ServerTime(resp.Header)))}, nil
+		return &link{url: to, described: states(resp, key), expires: time.Now().Add(linkLife(to, httpclient.ServerTime(resp.Header)))}, nil
 	}
 	if resp.StatusCode == http.StatusOK && httpclient.IsHTML(resp.Header) && resp.ContentLength != key.Size {
-		return nil, r.Garbled(httpclient.ErrorPage)
+		return nil, undescribed(r, httpclient.ErrorPage)
 	}
-	return &link{url: r.URL, direct: true, expires: time.Now().Add(maxLinkLife)}, nil
+	return &link{url: r.URL, direct: true, described: states(resp, key), expires: time.Now().Add(maxLinkLife)}, nil
+}
+
+// states reports whether a response has a file's own digest or size.
+func states(resp *http.Response, key source.Key) bool {
+	var said fileHeaders
+	said.add(resp)
+	return said.size == strconv.FormatInt(key.Size, 10) || isObjectName(said.digest) && strings.HasPrefix(key.Digest.String(), said.digest)
 }
 
 // describes reports whether what the hub says of an LFS file fits its key. The

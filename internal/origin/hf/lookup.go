@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -112,7 +110,7 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 	case !rev.within(listing):
 		return source.Listing{}, r.Garbled("a listing that lacks some of the commit's files")
 	}
-	if listing.Private, err = c.restricted(ctx, listing, rev, token); err != nil {
+	if err := c.judgeAccess(ctx, &listing, rev, token); err != nil {
 		return source.Listing{}, err
 	}
 	return listing, nil
@@ -179,71 +177,6 @@ func (rev revision) within(l source.Listing) bool {
 		}
 	}
 	return true
-}
-
-// restricted reports whether only some callers may read the listing's files,
-// and fails if token's holder is not one of them.
-func (c *Client) restricted(ctx context.Context, listing source.Listing, rev revision, token string) (bool, error) {
-	switch {
-	case rev.Disabled || rev.Gated != nil && rev.Gated != false:
-		// Anyone may list a repository that is gated, or that the hub has taken down.
-		return true, c.proveAccess(ctx, listing, token)
-	case rev.Private != nil:
-		return *rev.Private, nil
-	}
-	// A mirror that does not say has to serve a file, since its listing may be open to more callers than its files are.
-	err := c.proveAccess(ctx, listing, "")
-	if token == "" && errcode.Is(err, errcode.FileNotFound) {
-		return false, nil // A file that is missing keeps nobody from the others.
-	}
-	if err == nil || token == "" {
-		return false, err
-	}
-	if err = c.proveAccess(ctx, listing, token); errcode.Is(err, errcode.FileNotFound) {
-		return true, nil
-	}
-	return true, err
-}
-
-// proveAccess resolves the largest file. A gated repository leaves its card open to all, and that may be the largest, so
-// it also resolves the file that is least likely to be open.
-func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token string) error {
-	if len(listing.Files) == 0 {
-		return nil
-	}
-	bySize := func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) }
-	guarded := slices.MaxFunc(listing.Files, func(a, b source.Entry) int { return cmp.Or(openness(b)-openness(a), bySize(a, b)) })
-	for _, e := range slices.Compact([]source.Entry{guarded, slices.MaxFunc(listing.Files, bySize)}) {
-		if err := c.proveFile(ctx, listing.Locate(e), token); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// openness ranks a file by how likely a hub is to show it to callers whom it has not let in.
-func openness(e source.Entry) int {
-	name := strings.ToLower(e.Path)
-	starts := func(prefix string) bool { return strings.HasPrefix(path.Base(name), prefix) }
-	switch {
-	case slices.ContainsFunc([]string{"readme", "licen", "notice", "use_policy"}, starts):
-		return 3
-	case strings.HasPrefix(name, "."), slices.Contains([]string{".md", ".pdf", ".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp", ".mp4"}, path.Ext(name)):
-		return 2
-	case source.IsDataFile(name):
-		return 0
-	}
-	return 1
-}
-
-func (c *Client) proveFile(ctx context.Context, loc source.Location, token string) error {
-	r, err := c.fileRequest(loc, token)
-	if err != nil {
-		return err
-	}
-	// A cached link would prove only that the token used to work.
-	_, err = c.resolve(ctx, r, loc.Key)
-	return err
 }
 
 // getJSON decodes one answer of the hub's API into value.

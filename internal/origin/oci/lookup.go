@@ -67,12 +67,11 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		return source.Listing{}, err
 	}
 	if s.login != auth.EmptyCredential {
-		if listing.Private, err = c.isPrivate(ctx, s, r, target, largest); err != nil {
-			return source.Listing{}, err
-		}
+		public := httpclient.Probe(ctx, func() error { return c.proveAnonymously(ctx, s, r, target, largest) })
+		listing.Private, listing.Unsure = public != httpclient.Yes, public == httpclient.Unknown
 	}
 	c.sessions.Set(holdingOf(target.Repo, token), s, reuseFor)
-	return listing, nil
+	return listing, ctx.Err()
 }
 
 // find returns what a target means now. Some registries count each GET of a manifest against a quota, but no HEAD.
@@ -107,18 +106,14 @@ func settles(err error) bool {
 	return err != nil && (errcode.From(err).Passing() || errcode.Is(err, errcode.Denied))
 }
 
-// isPrivate reports whether a caller with no login is kept from a manifest or a file that a session has just read.
-func (c *Client) isPrivate(ctx context.Context, s *session, r httpclient.Request, target source.Target, file source.Entry) (bool, error) {
+// proveAnonymously returns nil if a caller with no login may have a manifest and a file that a session has just read.
+func (c *Client) proveAnonymously(ctx context.Context, s *session, r httpclient.Request, target source.Target, file source.Entry) error {
 	anonymous := c.newSession(target.Repo, "")
 	anonymous.plain.Store(s.plain.Load())
-	_, _, err := c.find(ctx, anonymous, r, target)
-	if err == nil {
-		err = anonymous.prove(ctx, r, file)
+	if _, _, err := c.find(ctx, anonymous, r, target); err != nil {
+		return err
 	}
-	if errcode.Is(err, errcode.Unavailable) { // To call it private would close it to the whole fleet.
-		return true, err
-	}
-	return err != nil, ctx.Err()
+	return anonymous.prove(ctx, r, file)
 }
 
 // prove returns nil if the session may read a file. A store's link may be signed for GET alone, and is then asked for one byte.
@@ -134,11 +129,7 @@ func (s *session) prove(ctx context.Context, r httpclient.Request, file source.E
 	} else if err != nil {
 		return err
 	}
-	if _, err = r.ReadRange(resp, file, 0, 1); errcode.Is(err, errcode.Unranged) {
-		return nil
-	}
-	httpclient.Discard(resp)
-	return err
+	return r.Prove(resp, file, resp.Request.Response != nil)
 }
 
 func (s *session) head(ctx context.Context, r httpclient.Request, path string) (http.Header, error) {

@@ -451,7 +451,7 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
-		informed := b.history.record(now, q.hub, agent, correction, answer.Listing.Private, b.hubs.arrivals)
+		informed := b.history.record(now, q.hub, agent, correction, answer.Listing.Private && !answer.Listing.Unsure, b.hubs.arrivals)
 		for _, member := range b.hubs.users(q.hub, informed) {
 			b.site.Send(member, correction)
 		}

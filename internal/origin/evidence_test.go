@@ -1,0 +1,123 @@
+package origin
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// mirrorOf lists two shards, a configuration and a card, each of the size of content. Said is what it says of privacy.
+func mirrorOf(t *testing.T, said string, resolve http.HandlerFunc) *Client {
+	size := int64(len(content))
+	return newClient(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.Contains(r.URL.Path, "/revision/"):
+			fmt.Fprintf(w, `{"sha":%q%s}`, commit, said)
+		case strings.Contains(r.URL.Path, "/tree/"):
+			fmt.Fprint(w, page(plainFile("1.bin", size), plainFile("2.bin", size), plainFile("README.md", size), plainFile("config.json", size)))
+		case r.URL.Path == "/login":
+			fmt.Fprint(w, "<html>Sign in</html>")
+		default:
+			resolve(w, r)
+		}
+	}))
+}
+
+func servesOnly(names string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(names, path.Base(r.URL.Path)) {
+			serveContent(w, r)
+		} else {
+			http.NotFound(w, r)
+		}
+	}
+}
+
+func TestOnlyTheFileItselfProvesAccess(t *testing.T) {
+	to := func(url string) http.HandlerFunc { return answer(302, "", "Location", url) }
+	for name, test := range map[string]struct {
+		resolve  http.HandlerFunc
+		want     errcode.Kind
+		unproven bool
+	}{
+		"the file":             {resolve: serveContent},
+		"a link to the file":   {resolve: to(serve(t, serveContent))},
+		"a login elsewhere":    {resolve: to(serve(t, answer(200, "<html>Sign in</html>"))), want: errcode.Denied},
+		"a login here":         {resolve: to("/login"), want: errcode.Denied},
+		"a link that refuses":  {resolve: to(serve(t, answer(401, ""))), want: errcode.Denied},
+		"an error with 200":    {resolve: answer(200, `{"error":"log in"}`), want: errcode.Unavailable},
+		"nothing with 200":     {resolve: answer(200, ""), want: errcode.Unavailable},
+		"404 for all":          {resolve: http.NotFound, want: errcode.Denied},
+		"404 but for the card": {resolve: servesOnly("README.md"), want: errcode.Denied},
+		"404 for the weights":  {resolve: servesOnly("README.md config.json"), unproven: true},
+		"404 for one shard":    {resolve: servesOnly("README.md config.json 2.bin")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, said := range []string{"", `,"gated":"manual"`} {
+				for _, token := range []string{"", token} {
+					l, err := mirrorOf(t, said, test.resolve).Lookup(t.Context(), repo, token, nil)
+					if wantKind(t, err, test.want); l.Unproven() != test.unproven || err != nil && errcode.From(err).BadToken {
+						t.Errorf("got %+v, %+v", l, errcode.From(err))
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAFailedAnonymousProbeDoesNotMakeAFilePrivate(t *testing.T) {
+	var failures atomic.Int32
+	c := mirrorOf(t, "", func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "" && failures.Add(-1) >= 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		answer(200, "", "X-Repo-Commit", commit, "X-Linked-Etag", commit, "X-Linked-Size", fmt.Sprint(len(content)))(w, r)
+	})
+	failures.Store(1)
+	public := lookup(t, c, repo)
+	failures.Store(100)
+	if unsure := lookup(t, c, repo); public.Private || !unsure.Private || unsure.Owner() != public.Owner() {
+		t.Errorf("one failure gave %+v, and many %+v", public, unsure)
+	}
+	_, err := c.Hub.LookupFile(t.Context(), source.Target{Repo: repo.Repo, Revision: "main"}, "1.bin", token)
+	wantKind(t, err, errcode.Unavailable)
+}
+
+func TestAMirrorNeedOnlyAnswerAPlainGET(t *testing.T) {
+	store := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if signed := r.URL.Query(); signed.Get("method") != r.Method || signed.Get("range") != "" {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			serveContent(w, r)
+		}
+	})
+	signing := func(headers ...string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			answer(302, "", append(headers, "Location", store+"?method="+r.Method+"&range="+r.Header.Get("Range"))...)(w, r)
+		}
+	}
+	for name, file := range map[string]http.HandlerFunc{
+		"direct": serveContent, "signed": signing(), "signed and described": signing("X-Linked-Size", fmt.Sprint(len(content))),
+	} {
+		for _, forHEAD := range []int{0, http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound} {
+			server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodHead && forHEAD != 0 {
+					w.WriteHeader(forHEAD)
+				} else {
+					file(w, r)
+				}
+			})
+			if got, err := read(t.Context(), newClient(t, server), locate(source.SHA256, server), "", 10, 10); !bytes.Equal(got, content[10:20]) {
+				t.Errorf("%s, with %d for a HEAD: %v", name, forHEAD, err)
+			}
+		}
+	}
+}

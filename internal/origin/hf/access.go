@@ -1,0 +1,136 @@
+package hf
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// A listing may be open to more callers than its files are. This file has the hub show that it serves those.
+
+// maxSubstitutes bounds the files that are tried in place of one that the hub says it lacks.
+const maxSubstitutes = 8
+
+// judgeAccess sets who may read a listing's files, and fails if token's holder is not among them.
+func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev revision, token string) error {
+	switch {
+	case rev.Disabled || rev.Gated != nil && rev.Gated != false:
+		// Anyone may list a repository that is gated, or that the hub has taken down.
+		listing.Private = true
+	case rev.Private != nil:
+		listing.Private = *rev.Private
+		return nil
+	case token != "": // It is a mirror that does not say.
+		var proven bool
+		verdict := httpclient.Probe(ctx, func() (err error) {
+			proven, err = c.proveAccess(ctx, *listing, "")
+			return err
+		})
+		if proven {
+			return nil
+		}
+		listing.Private, listing.Unsure = true, verdict == httpclient.Unknown
+	}
+	proven, err := c.proveAccess(ctx, *listing, token)
+	if err == nil && !proven {
+		listing.Private, listing.Realm = true, source.UnprovenRealm(token)
+	}
+	return err
+}
+
+// proveAccess has the hub agree to serve the largest file. A gated repository leaves its card open to all, and that may be the
+// largest, so it first asks for the file that is least likely to be open. With no error and no proof, the hub serves only lesser files.
+func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token string) (proven bool, _ error) {
+	files := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return e.Key.Size == 0 })
+	if len(files) == 0 {
+		return true, nil
+	}
+	bySize := func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) }
+	slices.SortStableFunc(files, func(a, b source.Entry) int { return cmp.Or(openness(a)-openness(b), bySize(b, a)) })
+	guarded, largest := files[0], slices.MaxFunc(files, bySize)
+	err := c.proveFile(ctx, listing.Locate(guarded), token)
+	if errcode.Is(err, errcode.FileNotFound) {
+		return c.proveWithout(ctx, listing, guarded, files, token)
+	} else if err != nil || largest == guarded {
+		return err == nil, err
+	}
+	if err = c.proveFile(ctx, listing.Locate(largest), token); errcode.Is(err, errcode.FileNotFound) {
+		return speaksFor(guarded, largest), nil
+	}
+	return err == nil, err
+}
+
+// proveWithout is proveAccess once the hub has said that it lacks a file. A mirror may really lack one, which keeps nobody from the
+// others, or may hide all that way from a caller without access.
+func (c *Client) proveWithout(ctx context.Context, listing source.Listing, missing source.Entry, files []source.Entry, token string,
+) (proven bool, _ error) {
+	tried, ofType := 0, map[string]int{}
+	for _, e := range files {
+		if e == missing || ofType[path.Ext(e.Path)] == 2 || tried == maxSubstitutes || openness(e) > max(openness(missing), 1) {
+			continue
+		}
+		tried++
+		ofType[path.Ext(e.Path)]++
+		if err := c.proveFile(ctx, listing.Locate(e), token); !errcode.Is(err, errcode.FileNotFound) {
+			return err == nil && speaksFor(e, missing), err
+		}
+	}
+	why := httpclient.Request{Subject: listing.Repo}.Fail(errcode.Denied, "the hub lists its files, but does not serve them (status 404); "+
+		"set HF_TOKEN to a token that may read them, or check the mirror")
+	why.MayBeLocal = true
+	return false, why
+}
+
+// speaksFor reports whether a hub that serves one file can be taken not to hide another.
+func speaksFor(served, other source.Entry) bool {
+	const lesser = 100 // Such a file may be the settings of a run.
+	alike := isLinked(served.Key.Kind) || !isLinked(other.Key.Kind) && path.Ext(served.Path) == path.Ext(other.Path)
+	if openness(served) != openness(other) && max(openness(served), openness(other)) > 1 { // One is a card or a picture.
+		return openness(served) < openness(other)
+	}
+	return alike && served.Key.Size >= other.Key.Size/lesser
+}
+
+// openness ranks a file by how likely a hub is to show it to callers whom it has not let in.
+func openness(e source.Entry) int {
+	name := strings.ToLower(e.Path)
+	starts := func(prefix string) bool { return strings.HasPrefix(path.Base(name), prefix) }
+	switch {
+	case slices.ContainsFunc([]string{"readme", "licen", "notice", "use_policy"}, starts):
+		return 3
+	case strings.HasPrefix(name, "."), slices.Contains([]string{".md", ".pdf", ".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp", ".mp4"}, path.Ext(name)):
+		return 2
+	case source.IsDataFile(name):
+		return 0
+	}
+	return 1
+}
+
+// proveFile returns nil if the hub gives a token a file's digest, size or first byte. A cached link would prove only that the token used to work.
+func (c *Client) proveFile(ctx context.Context, loc source.Location, token string) error {
+	r, err := c.fileRequest(loc, token)
+	if err != nil {
+		return err
+	}
+	to, err := c.resolveBy(ctx, r, loc.Key, http.MethodHead)
+	if err == nil && to.described || err != nil && !mayLackHEAD(err) && !errors.Is(err, errUndescribed) {
+		return err
+	}
+	r = r.ForRange(0, 1)
+	resp, err := c.http.Send(ctx, r)
+	if err != nil {
+		return err
+	}
+	if !c.http.OnHub(resp.Request.URL) {
+		r.Token = "" // It was not sent there, so no refusal is of the token itself.
+	}
+	return r.Prove(resp, loc.Entry, resp.Request.URL != r.URL)
+}
