@@ -24,7 +24,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/build"
-	"github.com/kettle-swarm/kettle/internal/redact"
+	"github.com/kettle-swarm/kettle/internal/cli/redact"
 )
 
 // Name is what a pod gives as its volume's driver.
