@@ -250,8 +250,10 @@ func (s *Service) isClosedNow(ctx context.Context, target source.Target) bool {
 		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
 		if err != nil {
 			return s.extentOf(ctx, target, "", err) != 0
-		} else if remembered || listing.Private || !listing.Allowed.Before(began) {
+		} else if !remembered && (listing.Private || !listing.Allowed.Before(began)) {
 			return listing.Private
+		} else if remembered && loop.Sleep(ctx, progressPause) != nil { // Memory may be standing in for a failure that is over.
+			return false
 		}
 	}
 }
