@@ -56,6 +56,16 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A tag that was bound to cache](a-tag-bound-to-cache.md)
 - [Parts that succeeded on an old publish](parts-that-succeeded-on-an-old-publish.md)
 - [Two keepers in one rack](two-keepers-in-one-rack.md)
+- [One 429 closed a public artifact](a-429-closed-a-public-artifact.md)
+- [A redirect to a login page counted as access](a-login-page-counted-as-access.md)
+- [A mirror without HEAD gave no weights](a-mirror-without-head-gave-no-weights.md)
+- [A mirror's 404 counted as access](a-mirrors-404-counted-as-access.md)
+- [A pull into a shared cache followed another user's link](a-shared-cache-followed-a-strangers-link.md)
+- [An expired login closed a public artifact](an-expired-login-closed-a-public-artifact.md)
+- [Many refusals undid a refusal](many-refusals-undid-a-refusal.md)
+- [One failed probe cost a copy](one-failed-probe-cost-a-copy.md)
+- [The endpoint fetched from any registry](the-endpoint-fetched-from-any-registry.md)
+- [The log had a URL's query](the-log-had-a-urls-query.md)
 
 ## storage and delivery
 
