@@ -66,6 +66,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One failed probe cost a copy](one-failed-probe-cost-a-copy.md)
 - [The endpoint fetched from any registry](the-endpoint-fetched-from-any-registry.md)
 - [The log had a URL's query](the-log-had-a-urls-query.md)
+- [A command to the fleet that acted after Ctrl-C](a-fleet-command-after-ctrl-c.md)
+- [A long list or table that never reached another site](a-long-message-that-never-arrived.md)
 
 ## storage and delivery
 
