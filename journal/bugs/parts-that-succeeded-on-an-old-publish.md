@@ -15,7 +15,7 @@ A part now needs a publish that was bound after it had met the others, and then 
 The first idea was that repeated parts always meet again. But the guide lets one rank repeat its part alone, and that would then wait for ever. So a publish records six bytes of each part's
 sum. A part that matches publishes the whole again by itself. One that does not must meet the others, and exits 2 if they have not come in 20 s, since they may have matched and gone.
 
-It costs each part two calls to the keepers, and a repeated one a hash of both copies. The parts of a tag from 0.2.0 must be repeated together.
+It costs each part two calls to the keepers, and a repeated one a hash of both copies. A tag from 0.2.0 has no such record. Its parts are compared as a whole if they meet within 20 s, and a part that stays alone need only be in the release.
 
 A part also used to exit 3 for an `unpublish` that had ended before it began, if its machine heard of that late. Now only a publish since the parts met can end it.
 

@@ -315,14 +315,11 @@ func withPinAdvice(err error, target source.Target) error {
 	return why
 }
 
-// resolveID turns an identifier into files, and has the hub confirm the caller's access to them. The same content may
+// searchID finds an identifier's files in the nodes' catalogs, and has the hub confirm the caller's access to them. The same content may
 // be in several repositories. After a refusal, nodes briefly skip the repository that refused, so asking again finds
 // the next one, however many there are.
-func (s *Service) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (s *Service) searchID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if files, err := s.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
-		return source.Listing{Files: files, Taken: time.Now()}, false, err
-	}
 	var refusal error
 	refused := map[string]bool{}
 	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {

@@ -89,12 +89,13 @@ func (p *participant) pause() time.Duration {
 func (p *participant) advance(ctx context.Context) (Outcome, error) {
 	var b wire.Binding
 	var later []wire.Binding // the tag's publishes since the parts met
-	var had, divided bool
+	var had, divided, unrecorded bool
 	var err error
 	p.read(func(t *registry.Table) {
 		if tagged := t.Tagged(p.target.Repo, p.target.Revision); slices.ContainsFunc(tagged, wire.Binding.Live) {
 			b, err = t.Resolve(p.target)
 			had, divided = t.HadPart(registry.Key(b), p.call.Part, p.call.Sum)
+			unrecorded = len(t.Homes(registry.Key(b))) == 0
 		}
 		later = p.laterPublishes(t, plan.Of(ctx))
 	})
@@ -114,15 +115,16 @@ func (p *participant) advance(ctx context.Context) (Outcome, error) {
 		return p.meet(ctx)
 	}
 	whole, err := p.wholeOf(ctx, b)
+	alone := time.Since(p.accompanied) > 2*partLife
 	switch {
 	case err != nil:
 		return Outcome{}, err
 	case ours >= 0 && (had || !divided):
 		return p.confirm(ctx, later[ours], keepers)
-	case had && p.call.Company == 0:
+	case had && p.call.Company == 0, unrecorded && alone:
 		others := len(keepers) >= registry.Copies && !hasNode(keepers, p.asKeeper())
-		return p.PublishDraft(ctx, Draft{Target: p.target, ID: b.ID, Files: whole, onlyChecks: others}, p.waiting)
-	case divided && !had && time.Since(p.accompanied) > 2*partLife: // The others may have been repeated exactly, and be gone.
+		return p.PublishDraft(ctx, Draft{Target: p.target, ID: b.ID, Files: whole, inParts: true, onlyChecks: others}, p.waiting)
+	case divided && !had && alone: // The others may have been repeated exactly, and be gone.
 		return Outcome{}, errcode.New(errcode.Invalid, "%s is bound to %s for good, whose part %s had other files; "+
 			"publish every part under a new tag", b, b.ID, p.call.Part)
 	}
@@ -257,7 +259,7 @@ func (p *participant) join(ctx context.Context, whole source.Listing, marks []by
 		}
 		cancel(errPartsChanged)
 	})
-	outcome, err := p.PublishDraft(ctx, Draft{Target: p.target, ID: id, Files: whole.Files, marks: marks}, p.waiting)
+	outcome, err := p.PublishDraft(ctx, Draft{Target: p.target, ID: id, Files: whole.Files, inParts: true, marks: marks}, p.waiting)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

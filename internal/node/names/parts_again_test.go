@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // inTwoParts publishes v2 from two machines, and returns once both commands have ended.
@@ -110,5 +111,19 @@ func TestAPartIsNotEndedByAnEarlierUnpublishThatItsMachineHearsOfLate(t *testing
 		time.Sleep(time.Minute)
 		f.startPart(here[1], 1, 2, shards[:2]...)
 		early.wantWhole(shards...)
+	})
+}
+
+func TestAPartOfATagFromAnEarlierReleaseMayBeRepeatedAlone(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		whole := source.Listing{Files: shards}
+		old := wire.Binding{Name: target.Repo, Tag: "v2", Sum: whole.Sum(), Sequence: 1, Generation: 2}
+		old.ID, _ = whole.ReleaseID()
+		for _, m := range site[:2] {
+			_, _ = m.copies.keep(wire.KeepCopy{Binding: old, Files: shards})
+		}
+		for _, m := range site[1:] {
+			f.startPart(m, 2, 2, shards[2:]...).wantWhole(shards...)
+		}
 	})
 }

@@ -179,7 +179,7 @@ func (c *copies) takeStale(all bool) map[wire.Binding]published.Proposal {
 		for p, open := range k.proposals {
 			switch {
 			case !all && time.Since(open.renewed) < life:
-			case open.saved:
+			case open.saved && p.Attempt != 0: // The voters could not refuse a publisher of 0.2.0, which names no attempt.
 				open.renewed = time.Now()
 				stale[k.proposed(p)] = p
 			default:

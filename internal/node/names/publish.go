@@ -67,8 +67,9 @@ type Draft struct {
 	Files  []source.Entry
 	// Final, if set, reports whether the tag may be bound by now.
 	Final func() bool
-	// marks are those of its parts, if it has any.
-	marks []byte
+	// marks are those of its parts, if it is in parts and they are known.
+	inParts bool
+	marks   []byte
 	// onlyChecks is set if two other machines keep it already, so that this one need not.
 	onlyChecks bool
 }
@@ -269,7 +270,9 @@ func (p *publication) askVoters(ctx context.Context) error {
 	case !bound.Tentative:
 		p.binding, p.referred = bound, referred
 	}
-	p.replica.Learn(registry.Home{Key: registry.Key(p.binding), Site: p.cfg.Site, Parts: p.draft.marks}.Record())
+	if !p.draft.inParts || p.draft.marks != nil { // Otherwise the record would say that it was published whole.
+		p.replica.Learn(registry.Home{Key: registry.Key(p.binding), Site: p.cfg.Site, Parts: p.draft.marks}.Record())
+	}
 	return nil
 }
 

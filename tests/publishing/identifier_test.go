@@ -1,0 +1,28 @@
+package publishing
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func TestAModelFromTheHubPullsByIdentifierThoughTheKeepersOfItsPublishedCopyAreOff(t *testing.T) {
+	model := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 3 << 20}, {Path: "config.json", Size: 10}}}
+	f := &fleet{Cluster: cluster.New(t, 0, model)}
+	for range 5 {
+		f.here = append(f.here, f.Me().Serve("--namespace", "team", "--restart-grace", "1h"))
+	}
+	f.Settle()
+	dir := f.Me().Home
+	f.kettle(0, f.here[0], "pull", model.Name, "--to", dir)
+	id := strings.TrimSpace(f.kettle(0, f.here[0], "publish", dir, "team/base@v0").Stdout)
+	keepers := f.awaitTwo(id, f.here)
+	user := without(f.here, keepers...)[0]
+	f.kettle(0, user, "pull", model.Name, "--to", f.Me().Home)
+	for _, n := range keepers {
+		n.Kill()
+	}
+	f.kettle(0, user, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
+}
