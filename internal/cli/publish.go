@@ -119,11 +119,11 @@ func newDrainCommand() *cobra.Command {
 Exit 0 means that this machine may be switched off and wiped. If too few others
 answer, the command waits and says so. It is safe to run on many machines at once.
 
-Pins and additions are not handed over. While there are any that are not
-published, the command names them and exits 2: pin them elsewhere, and unpin or
-remove them here.
+Pins, additions and what is ordered by identifier are not handed over. While
+there are any, the command names them and exits 2: pin them elsewhere, and end
+them here.
 
-The machine goes on pulling and serving. It keeps and publishes no release from
+The machine goes on pulling and serving. It adds, pins and publishes nothing from
 now on, even after a restart, until "kettle drain --undo". Only root and the
 daemon's own user may run this.
 ` + exitHelp,
@@ -229,6 +229,12 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 	outcome, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
+		if own, err := node.Status(ctx); err != nil {
+			return local.Publication{}, err
+		} else if own.Protocol == 0 && !undo {
+			return local.Publication{}, errcode.New(errcode.Invalid,
+				"the daemon is too old to say whether an addition depends on this machine; restart it with this kettle, and drain again")
+		}
 		return node.Drain(ctx, undo, waiting)
 	})
 	if err != nil {

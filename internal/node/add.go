@@ -48,6 +48,9 @@ func (f Addition) use(read func(open Addition) error) (err error) {
 // Add stores a file, or the files of a folder, keeps them until `kettle rm`, and offers them to the swarm. It returns the
 // identifier. The caller's Confirm is called once the files are stored, and nothing is kept if that fails.
 func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by inventory.Caller) (manifest.Hash, error) {
+	if err := n.collector.MayKeep(); err != nil {
+		return manifest.Hash{}, err
+	}
 	var private *listings.PrivateAddition
 	if i := slices.IndexFunc(files, func(f Addition) bool { return f.Private }); i >= 0 {
 		var err error

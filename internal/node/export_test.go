@@ -88,3 +88,6 @@ func (n *Node) FileState(key source.Key) (open, retrying bool) {
 func (n *Node) SetDiskPatience(patience time.Duration) {
 	_ = n.loop.Call(func() { n.openFiles.recovery.patience = patience })
 }
+
+// KeptDigest returns what the site is told that the node keeps.
+func (n *Node) KeptDigest() uint64 { return n.keptDigest() }

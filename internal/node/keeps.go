@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -16,17 +23,65 @@ import (
 // keepsPause is the longest that the site goes without hearing of a change that nothing has noted.
 const keepsPause = 30 * time.Second
 
-// keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
-func (n *Node) keptDigest() (digest uint64) {
+// keptHere returns the releases that only this machine answers for, unlike the published ones. Nobody can know that another copy
+// of those will last.
+func (n *Node) keptHere() ([]inventory.Release, error) {
 	pins, pinErr := n.collector.Pins()
 	added, addErr := n.collector.Additions()
+	ordered := slices.DeleteFunc(n.orders.Kept(), func(r inventory.Release) bool { return !r.ByIdentifier })
+	return slices.Concat(pins, added, ordered), cmp.Or(pinErr, addErr)
+}
+
+// Drain is [names.Service.Drain], and then fails if the node keeps anything else, since only the operator can say that this may go.
+// The keepers of the same files do not stand in for it: their copies end with the tag.
+func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
+	outcome, err := n.names.Drain(ctx, undo, waiting)
+	if err != nil || undo {
+		return outcome, err
+	}
+	if err := n.collector.Await(ctx); err != nil { // for a record that is being written
+		return outcome, err
+	}
+	kept, err := n.keptHere()
+	if err != nil || len(kept) == 0 {
+		return outcome, err
+	}
+	var left []string
+	for _, r := range new(inventory.Snapshot).Summarise(kept) {
+		left = append(left, fmt.Sprintf("%s (%.12s)", r.Name, r.Version))
+	}
+	const maxNamed = 20
+	left = slices.Compact(slices.Sorted(slices.Values(left)))
+	if more := len(left) - maxNamed; more > 0 {
+		left = append(left[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
+	}
+	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned, added or ordered by identifier on it: %s; "+
+		"pull and pin on another machine what you still need, `kettle unpin`, `kettle rm` or `kettle unkeep` it here, and drain again",
+		english.WordSeries(left, "and"))
+}
+
+// relistOrdered gives the catalog those listings of ordered identifiers that it has lost. The files cannot be pulled without them.
+func (n *Node) relistOrdered() {
+	for id, listing := range n.orders.Listings() {
+		if _, known := n.catalog.Search(source.Target{ID: id}, func(catalog.Item) bool { return true }); known {
+			continue
+		}
+		if err := n.catalog.Save(source.Target{}, listing, nil); err != nil {
+			n.cfg.Log.Warn("cannot save the list of an ordered release's files", "error", err)
+		}
+	}
+}
+
+// keptDigest returns the value for [wire.Report.Keeps]. If the records cannot be read, it is like no other machine's.
+func (n *Node) keptDigest() (digest uint64) {
+	kept, unread := n.keptHere()
 	published, err := n.names.Kept()
-	if errors.Join(pinErr, addErr, err) != nil {
+	if errors.Join(unread, err) != nil {
 		return rand.Uint64()
 	}
 	// A copy for a publish that is under way would not outlast a restart.
 	published = slices.DeleteFunc(published, func(r inventory.Release) bool { return !r.Promised })
-	for _, release := range slices.Concat(pins, added, published) {
+	for _, release := range slices.Concat(kept, published) {
 		title := fnv.New64a()
 		_, _ = fmt.Fprintf(title, "%q %q", release.Name, release.Version)
 		digest += title.Sum64()
@@ -53,6 +108,7 @@ func (n *Node) watchKeeps(ctx context.Context) {
 			return
 		case <-n.keptChanged:
 		case <-time.After(keepsPause):
+			n.relistOrdered()
 		}
 		n.tellKept()
 	}

@@ -256,6 +256,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.orders = openOrders(n)
 	n.openCollector(files)
+	n.relistOrdered()
 	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
@@ -313,9 +314,8 @@ func (n *Node) openCollector(files *storage.Store) {
 	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
-		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning,
+		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Drained: n.names.Drained,
 	}, collectorHost{n})
-	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
 	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
@@ -382,6 +382,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	if !n.cfg.embedded() {
 		n.loop.Work(func() { n.orders.Run(n.loop.Context()) })
+		n.loop.Work(func() { n.collector.Scrub(n.loop.Context()) })
 	}
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

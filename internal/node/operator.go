@@ -57,7 +57,9 @@ func (n *Node) Root(key source.Key) manifest.Hash {
 }
 
 // WillCopy is [storage.Store.WillCopy].
-func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }
+func (n *Node) WillCopy(key source.Key) bool {
+	return n.openFiles.store.WillCopy(key, storage.Recipient{})
+}
 
 // ReserveDelivery is [gc.Collector.ReserveDelivery].
 func (n *Node) ReserveDelivery(ctx context.Context, files, placed, copies []source.Entry) error {

@@ -75,6 +75,9 @@ func (k keptForFleet) Kept() ([]inventory.Release, error) {
 	return append(published, k.orders.Kept()...), err
 }
 
+// Keeps implements gc.Publications.
+func (k keptForFleet) Keeps(key source.Key) bool { return k.Service.Keeps(key) || k.orders.Keeps(key) }
+
 // ordersHost implements orders.Host.
 type ordersHost struct{ *Node }
 
@@ -111,7 +114,17 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			return err
 		}
 		waiting("")
-		observer.Listed(listing, files)
+		if task.Outlasts(listing) {
+			if err := n.collector.MayKeep(); err != nil {
+				return err
+			}
+			defer n.noteKept()
+		}
+		room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)}, observer.Listed(listing, files)...)
+		if err != nil {
+			return err
+		}
+		defer room.Release()
 		return n.stock(ctx, order.Named(), listing, files, token, func(f status.File) {
 			from.Holds(f.Key, f.Held)
 			observer.Progress(f)
@@ -119,16 +132,11 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 	})
 }
 
-// stock gets files into the store. If they cannot all fit, it evicts nothing.
+// stock gets files into the store, with inodes of their own.
 func (n ordersHost) stock(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string,
 	progress func(status.File),
 ) error {
-	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)})
-	if err != nil {
-		return err
-	}
-	defer room.Release()
-	sealed := func(source.Entry, storage.Record, string) error { return nil }
+	sealed := func(e source.Entry, _ storage.Record, _ string) error { return n.collector.Unshare(ctx, e.Key) }
 	if !target.ID.IsZero() { // Fetch finds its way to the hub.
 		return n.Fetch(ctx, target, listing, files, token, progress, sealed)
 	}

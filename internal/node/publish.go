@@ -11,12 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
@@ -178,45 +176,6 @@ func (n *Node) Tags(ctx context.Context, name string, waiting func(reason string
 	return n.names.Tags(ctx, name)
 }
 
-// Drain is [names.Service.Drain], and then fails if the node has pins or additions that no keeper answers for. Nobody can know
-// that another copy of those will last, so only the operator can say that this one may go.
-func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
-	outcome, err := n.names.Drain(ctx, undo, waiting)
-	if err != nil || undo {
-		return outcome, err
-	}
-	pins, err := n.collector.Pins()
-	if err != nil {
-		return outcome, err
-	}
-	additions, err := n.collector.Additions()
-	if err != nil {
-		return outcome, err
-	}
-	handedOver := map[manifest.Hash]bool{}
-	for _, b := range outcome.Bindings {
-		handedOver[b.ID], handedOver[cmp.Or(b.Folder, b.ID)] = true, true
-	}
-	var left []string
-	for _, r := range slices.Concat(pins, additions) {
-		// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
-		keepable := n.names.Owns(r.Name) || r.Version == r.ID.String()
-		if name := fmt.Sprintf("%s (%.12s)", r.Name, r.Version); (!keepable || !handedOver[r.ID]) && !slices.Contains(left, name) {
-			left = append(left, name)
-		}
-	}
-	if len(left) == 0 {
-		return outcome, nil
-	}
-	const maxNamed = 20
-	if more := len(left) - maxNamed; more > 0 {
-		left = append(left[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
-	}
-	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned or added on it: %s; "+
-		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again",
-		english.WordSeries(left, "and"))
-}
-
 // Drained is [names.Service.Drained].
 func (n *Node) Drained() bool { return n.names.Drained() }
 
@@ -266,6 +225,11 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 		},
 		func(e source.Entry, record storage.Record, path string) error {
 			defer moved()
+			if !record.Unshared || len(n.openFiles.store.Alike(e.Key)) > 1 {
+				if err := n.collector.Unshare(ctx, e.Key); err != nil {
+					return err
+				}
+			}
 			if record.Unshared {
 				sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
 				return nil

@@ -47,7 +47,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	if err != nil {
 		return status.Node{}, err
 	}
-	s.Warnings = append(s.Warnings, n.collector.DamagedAdditions()...)
+	s.Warnings = append(s.Warnings, n.collector.Damages()...)
 	s.Kept = map[string]int64{}
 	for why, bytes := range n.collector.KeptBytes() {
 		s.Kept[string(why)] = bytes

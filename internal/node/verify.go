@@ -96,6 +96,8 @@ func (s *openFiles) useClosed(ctx context.Context, key source.Key, op func(conte
 			s.loop.Post(func() { s.retryLater(key, fault) })
 		}
 		_ = file.Close() // If that fails, it is hashed again.
+	} else if ctx.Err() == nil && s.store.Has(key) {
+		s.loop.Post(func() { s.retryLater(key, err) })
 	}
 	s.loop.Post(func() {
 		if record, stored := s.store.Record(key); !stored && s.slots[key] == nil {

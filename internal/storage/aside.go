@@ -18,13 +18,10 @@ import (
 
 // Invariant: an error of the disk is no verdict on the bytes. A piece that cannot be read is put aside: it is not held,
 // so it is neither counted nor offered, and it may be fetched again. But its claim and its bytes stay on the disk until
-// they have been read and found wrong, or a replacement has been verified. In an irreplaceable file even a piece that
+// they have been read and found wrong, or a replacement has been verified. In a kept file even a piece that
 // reads wrong is only put aside, since a failing disk can return wrong bytes for a while too.
 //
 // The bytes stay where they are or, if a thaw has moved the other pieces to a new inode, in the spare.
-
-// irreplaceable reports whether the node has promised to keep a file.
-func (s *Store) irreplaceable(key source.Key) bool { return s.Published(key) || s.Pinned(key) }
 
 // MayBeWhole reports whether a file that is not sealed may have all its bytes nonetheless, so that it is no abandoned download.
 func (s *Store) MayBeWhole(key source.Key) bool {
@@ -59,7 +56,7 @@ func (failed faults) readError() error {
 // worthKeeping returns the faults whose pieces are to be put aside.
 func (f *File) worthKeeping(failed faults) faults {
 	aside := maps.Clone(failed)
-	if len(aside) > 0 && !f.store.irreplaceable(f.key) {
+	if len(aside) > 0 && !f.store.Kept(f.key) {
 		maps.DeleteFunc(aside, func(_ int, err error) bool { return errors.Is(err, ErrChanged) })
 	}
 	return aside
@@ -118,7 +115,7 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 // They do as soon as the bad ones among them have been fetched again. The caller holds changing.
 func (f *File) recoverClaims(ctx context.Context, pieces []int, claims []Claim) error {
 	pieces = slices.DeleteFunc(slices.Clone(pieces), func(piece int) bool { return !claims[piece].Hash.IsZero() })
-	if len(pieces) == 0 || !indexed(f.key) && !f.store.irreplaceable(f.key) { // An indexed file's claim is never on the disk.
+	if len(pieces) == 0 || !indexed(f.key) && !f.store.Kept(f.key) { // An indexed file's claim is never on the disk.
 		return nil
 	}
 	whole := patchwork{f.layout, f.Held(), f.data, f.data}

@@ -120,7 +120,7 @@ func TestNoFailedReadOrOpenLosesAPiece(t *testing.T) {
 					disk := newAiling()
 					store := openStore(t, disk, dataDir)
 					store.Published = func(source.Key) bool { return kind == "kept" }
-					store.Pinned = func(source.Key) bool { return strings.HasPrefix(kind, "pinned") }
+					store.Keeps = func(source.Key) bool { return strings.HasPrefix(kind, "pinned") }
 					f := openFile(t, store, key)
 					small.finish(t, f)
 					if check(t, f.Close()); strings.HasSuffix(kind, "delivered") {
@@ -185,7 +185,7 @@ func TestAnIrreplaceableFileOutlivesWrongReads(t *testing.T) {
 	for _, delivered := range []bool{false, true} {
 		fake := vfstest.New()
 		store := openStore(t, fake, dataDir)
-		store.Pinned = func(source.Key) bool { return true }
+		store.Keeps = func(source.Key) bool { return true }
 		f := openFile(t, store, small.key)
 		small.finish(t, f)
 		check(t, fake.Link(f.Path(), "/var/link"))

@@ -263,7 +263,7 @@ func (f *File) close() error {
 	f.writing.Unlock()
 
 	var err error
-	if empty && (f.stamp.Allocated == 0 || !f.store.irreplaceable(f.key)) {
+	if empty && (f.stamp.Allocated == 0 || !f.store.Kept(f.key)) {
 		err = f.store.giveUp(f.key)
 	} else if errors.Is(f.Err(), ErrClosed) {
 		err = f.flush()

@@ -82,7 +82,7 @@ func TestHugePagesThatWereNeverWrittenAreNotTakenForLostPieces(t *testing.T) {
 	f := openHuge(t, s)
 	_, err := f.data.WriteAt(make([]byte, s.key.Size-s.layout.PieceLength), s.layout.PieceLength) // in case the kernel gave none
 	check(t, err)
-	f.store.Pinned = func(source.Key) bool { return true }
+	f.store.Keeps = func(source.Key) bool { return true }
 	check(t, f.Close())
 	f = openFile(t, f.store, s.key)
 	if aside, _ := f.Aside(); aside > 0 {

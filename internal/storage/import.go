@@ -42,23 +42,18 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 	if err := checkEnd(src, in.Size); err != nil {
 		return nil, err
 	}
-	unshared := func(twin source.Key) bool { return !s.Overwritable(twin) }
 	body := &spending{ReaderAt: src, from: r, left: in.cost()}
 	defer func() { r.stored.Add(-body.read) }()
-	temp, how, err := s.stage(ctx, src, in, unshared)
+	temp, how, err := s.stage(ctx, src, in)
 	defer func() { _ = s.unlink(temp) }()
 	if err != nil {
 		return nil, err
 	}
 	var copyFrom *io.SectionReader
-	switch how {
-	case asTwin:
-		unshared = nil
-	case byCopy:
+	if how == byCopy {
 		copyFrom = io.NewSectionReader(body, 0, in.Size)
-	case asClone:
 	}
-	records, err := s.ingest(ctx, temp, copyFrom, unshared, extra, func(keys []source.Key) error {
+	records, err := s.ingest(ctx, temp, copyFrom, how == asTwin, extra, func(keys []source.Key) error {
 		if after, err := src.Stat(); err != nil || after.Size() != in.Size || !after.ModTime().Equal(before.ModTime()) {
 			return errUnsteady
 		}
@@ -93,7 +88,7 @@ const (
 
 // stage finds the cheapest way that works to give a temporary name the bytes of src: as a reflink, as a link to a stored
 // twin if no room was reserved for a copy, or by a copy.
-func (s *Store) stage(ctx context.Context, src *os.File, in Import, usable func(source.Key) bool) (path string, _ staging, _ error) {
+func (s *Store) stage(ctx context.Context, src *os.File, in Import) (path string, _ staging, _ error) {
 	path = s.tempPath()
 	if in.Copy {
 		return path, byCopy, nil
@@ -105,7 +100,7 @@ func (s *Store) stage(ctx context.Context, src *os.File, in Import, usable func(
 	if err != nil {
 		return path, byCopy, err
 	}
-	if twin, _ := s.linkTwin(ctx, key.Digest, src, in.Size, usable); twin != "" {
+	if twin, _ := s.linkTwin(ctx, key.Digest, src, in.Size, func() bool { return true }); twin != "" {
 		return twin, asTwin, nil
 	}
 	return path, byCopy, s.Spare(in.Size)
@@ -182,7 +177,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	if err := s.spool(ctx, temp, r); err != nil {
 		return Record{}, err
 	}
-	records, err := s.ingest(ctx, temp, nil, func(source.Key) bool { return true }, nil, func([]source.Key) error { return nil })
+	records, err := s.ingest(ctx, temp, nil, false, nil, func([]source.Key) error { return nil })
 	if err != nil {
 		return Record{}, classify(err)
 	}
@@ -261,9 +256,9 @@ func (in staged) record(key source.Key) Record {
 }
 
 // ingest hashes the data at path and seals it under all its keys, provided that accept takes those. If copyFrom is set,
-// the data is copied from there in the same pass. The inode of a usable twin takes its place. Usable is nil if linkTwin
+// the data is copied from there in the same pass. The inode of a twin may take its place, unless linkTwin
 // has made the path.
-func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionReader, usable func(source.Key) bool,
+func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionReader, isTwin bool,
 	extra []source.Key, accept func([]source.Key) error,
 ) ([]Record, error) {
 	sv := surveyor{store: s}
@@ -304,8 +299,8 @@ func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionRea
 	}
 	in := staged{path, data, t, sv.annex, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}, nil}
 	twin, mark := path, in.header.closed
-	if usable != nil {
-		twin, mark = s.linkTwin(ctx, sum, data, info.Size, usable)
+	if !isTwin {
+		twin, mark = s.linkTwin(ctx, sum, data, info.Size, func() bool { return s.exclusive(keys[0]) })
 	}
 	if twin != "" {
 		defer func() { _ = s.unlink(twin) }()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -27,8 +28,19 @@ func (s *Store) installAll(ctx context.Context, keys []source.Key, in staged) (r
 		if err := s.install(ctx, key, in); err != nil {
 			return nil, err
 		}
+		in.path = s.supersede(in.path, key)
 	}
 	return records, nil
+}
+
+// supersede removes a temporary name once a key has its inode, and returns a name that is left. The other keys would take
+// that link for one outside the store, and not share the inode.
+func (s *Store) supersede(path string, key source.Key) string {
+	info, err := s.fs.Stat(path)
+	if err != nil || !strings.HasSuffix(path, tempSuffix) || !slices.Contains(s.namesOf(key, info), key) || s.unlink(path) != nil {
+		return path
+	}
+	return s.Path(key)
 }
 
 // acquireNew acquires all of some keys at once, so that they can share their syncs. It does nothing if any is stored or in use.

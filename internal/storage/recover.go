@@ -84,8 +84,8 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 		return h, f.ledger.putClaims(f.table.claims())
 	}
 	t, failed, err := f.proveClaims(ctx, h, claims)
-	// The bytes of an irreplaceable file may be good although their claims are lost; see recoverClaims.
-	unproven := unclaimed && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
+	// The bytes of a kept file may be good although their claims are lost; see recoverClaims.
+	unproven := unclaimed && f.key.Kind != source.URL && f.store.Kept(f.key) &&
 		(f.frozen || f.looksWhole() && !f.hasBlank(claims) || f.mayHaveSpare())
 	for piece, claim := range claims {
 		if claim.Hash.IsZero() && (claimsErr != nil || unproven) {

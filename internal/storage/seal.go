@@ -76,7 +76,7 @@ func (f *File) seal(ctx context.Context) error {
 		if err := f.leaveReadOnly(); err != nil {
 			return SealWriteError{err}
 		}
-		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, f.mayTakeInodeOf); twin != "" {
+		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, func() bool { return f.store.exclusive(f.key) }); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // Links share both content and permissions, and root can write through anybody's, as from a container. So all the links
 // to an inode outside the store must belong to one audience, which is either public or private:
 //
-//   - read-only mounts, which bind root too. Only they may share a pinned or added file;
+//   - read-only mounts, which bind root too. Only they may share a kept file;
 //   - a single delivery, which any users who cannot write to it may have in common, as in a team's folder;
 //   - a single hold, or a single delivery to a user who can write to it.
 //
@@ -32,9 +32,6 @@ var ErrShared = errors.New("the node's copy is linked to a hold or another deliv
 
 // ErrTaken is ErrShared if the only outside link is an earlier one of the same audience, which must stay the only one.
 var ErrTaken = errors.New("an earlier delivery or hold shares the node's copy, and saving over one would change the other")
-
-// ErrPinned reports that a file may not be linked, because it is pinned or was added.
-var ErrPinned = errors.New("it is pinned or was added, and saving over a link would destroy the node's copy")
 
 // Recipient is the user to whom a file is delivered.
 type Recipient struct {
@@ -86,13 +83,10 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	if after, err := vfs.Describe(data); err != nil || after.Links != info.Links || len(names) == 0 {
 		return ErrChanged
 	}
-	if slices.ContainsFunc(names, s.Published) {
-		return ErrKept
-	}
 	record := to.record(info)
 	switch {
-	case !to.ReadOnlyMount && slices.ContainsFunc(names, s.exclusive):
-		err = ErrPinned
+	case s.keptFrom(to, key):
+		err = ErrKept
 	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || vfs.HasWriter(data)):
 		err = ErrShared // by a link that has been deleted
 	case info.Links <= len(names):
@@ -113,31 +107,25 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	return link()
 }
 
-// WillCopy reports whether Share is sure to refuse a delivery's link, as things stand.
-func (s *Store) WillCopy(key source.Key) bool {
+// keptFrom reports whether a recipient may have no link to a file, because it is kept.
+func (s *Store) keptFrom(to Recipient, key source.Key) bool {
+	return slices.ContainsFunc(s.Alike(key), func(twin source.Key) bool { return s.Published(twin) || !to.ReadOnlyMount && s.exclusive(twin) })
+}
+
+// WillCopy reports whether Share is sure to refuse a recipient's link, as things stand.
+func (s *Store) WillCopy(key source.Key, to Recipient) bool {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	names := []source.Key{key}
-	info, err := s.fs.Stat(s.path(key, sealedSuffix))
-	if err == nil {
-		names = s.namesOf(key, info)
-	}
-	return info.Links > len(names) || slices.ContainsFunc(names, s.Published) || slices.ContainsFunc(names, s.exclusive)
+	info, _ := s.fs.Stat(s.path(key, sealedSuffix)) // One that is missing has no links.
+	names := s.namesOf(key, info)
+	return s.keptFrom(to, key) || info.Links > len(names) && (!to.ReadOnlyMount || !s.hasAudience(names, to.record(info)))
 }
 
 // namesOf returns the keys whose sealed data is the given inode, which is that of key.
 func (s *Store) namesOf(key source.Key, inode vfs.Info) (names []source.Key) {
 	candidates := []source.Key{key}
 	if inode.Links > 1 {
-		s.mu.Lock()
-		sum := s.records.byKey[key].sum
-		s.mu.Unlock()
-		if key.Kind == source.SHA256 { // Its record has no digest while it is damaged.
-			sum = key.Digest
-		}
-		if candidates = s.twins(sum, key.Size); !slices.Contains(candidates, key) {
-			candidates = append(candidates, key)
-		}
+		candidates = s.Alike(key)
 	}
 	for _, twin := range candidates {
 		if info, err := s.fs.Stat(s.path(twin, sealedSuffix)); err == nil && info.Inode == inode.Inode {

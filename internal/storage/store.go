@@ -92,12 +92,9 @@ type Store struct {
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin func(key, twin source.Key) error
-	// Published reports whether a SHA-256 key is part of a published release that this machine keeps; see kept.go. Set it
-	// before any file is opened. It must not block.
-	Published func(source.Key) bool
-	// Pinned reports whether a key is pinned or was added, or may be so. Set it before any file is opened. It must not
-	// call the store.
-	Pinned func(source.Key) bool
+	// Keeps reports whether the node keeps a key, or may do so: it is pinned, added, published or ordered. Published reports
+	// whether that is for a published release; see kept.go. Set them before any file is opened. They must not call the store.
+	Keeps, Published func(source.Key) bool
 
 	// minDirectPiece is the constant of that name, except in tests.
 	minDirectPiece int64
@@ -141,7 +138,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		firstReaders:   semaphore.NewWeighted(firstReaders),
 		nameSyncs:      nameSyncs{turn: make(chan struct{}, 1)},
 		Published:      func(source.Key) bool { return false },
-		Pinned:         func(source.Key) bool { return false },
+		Keeps:          func(source.Key) bool { return false },
 		needsCopy:      map[source.Key]bool{},
 		records:        newRecords(),
 		open:           map[source.Key]*File{},

@@ -96,8 +96,7 @@ func (f *File) thaw(ctx context.Context) error {
 // chooseInode either turns the sealed data into the part, or makes room for a copy.
 func (f *File) chooseInode() (inPlace bool, err error) {
 	s := f.store
-	irreplaceable := s.irreplaceable(f.key)
-	if irreplaceable {
+	if s.Kept(f.key) {
 		if inPlace, err = f.reclaim(); inPlace || err != nil {
 			return inPlace, err
 		}
@@ -169,7 +168,7 @@ func (f *File) retireSealed(copied bool) (err error) {
 	if err := f.syncAll(); err != nil {
 		return err
 	}
-	if copied && (len(f.aside) > 0 || s.irreplaceable(f.key)) {
+	if copied && (len(f.aside) > 0 || s.Kept(f.key)) {
 		if err := s.fs.Rename(f.Path(), s.path(f.key, spareSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

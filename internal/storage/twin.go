@@ -21,6 +21,17 @@ func (s *Store) twins(sum manifest.Hash, size int64) []source.Key {
 // Twins returns the keys that were sealed with the content of a SHA-256 key.
 func (s *Store) Twins(key source.Key) []source.Key { return s.twins(key.Digest, key.Size) }
 
+// Alike returns a key, and then the others that were sealed with its content. It does no I/O.
+func (s *Store) Alike(key source.Key) []source.Key {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	content := contentKey(s.records.byKey[key].sum, key.Size)
+	if key.Kind == source.SHA256 { // Its record has no digest while it is damaged.
+		content = key
+	}
+	return append([]source.Key{key}, slices.DeleteFunc(s.records.twins(content), func(twin source.Key) bool { return twin == key })...)
+}
+
 // StoredAs returns a key under which the content of a SHA-256 key is sealed, if there is one. It prefers the key itself.
 func (s *Store) StoredAs(key source.Key) (_ source.Key, stored bool) {
 	twins := s.twins(key.Digest, key.Size)
@@ -70,20 +81,22 @@ func (s *Store) borrow(key source.Key) bool {
 
 // linkTwin looks for a sealed file with exactly the bytes of data. It returns a temporary link to that file and its
 // mark from before the comparison, or "" if there is none. Reusing the older inode saves space, since its deliveries
-// keep it on the disk anyway. Only the twins that usable accepts are tried.
-func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64, usable func(source.Key) bool) (string, mark) {
+// keep it on the disk anyway. But an overwritable one will not do if the data is kept, which may change during the comparison.
+func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64, kept func() bool) (string, mark) {
 	twins := s.twins(sum, size)
-	if own := contentKey(sum, size); s.Published(own) { // The other twins may still have the inode of a delivery.
+	if own := contentKey(sum, size); s.Published(own) && slices.Contains(twins, own) { // Its keeper is watching that inode.
 		twins = []source.Key{own}
-	} else {
-		twins = slices.DeleteFunc(twins, func(twin source.Key) bool { return !usable(twin) })
 	}
 	for _, twin := range twins {
+		overwritable := s.Overwritable(twin)
+		if overwritable && kept() {
+			continue
+		}
 		temp := s.tempPath()
 		if s.fs.Link(s.path(twin, sealedSuffix), temp) != nil {
 			continue
 		}
-		if info, err := s.fs.Stat(temp); err == nil && info.Size == size && s.equal(ctx, temp, data, size) {
+		if info, err := s.fs.Stat(temp); err == nil && info.Size == size && s.equal(ctx, temp, data, size) && (!overwritable || !kept()) {
 			return temp, markOf(info)
 		}
 		_ = s.unlink(temp)

@@ -112,7 +112,7 @@ func TestStatusWarnsBeforeAKeeperIsReplaced(t *testing.T) {
 	}
 }
 
-func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinnedOrAdded(t *testing.T) {
+func TestADrainFailsWhileAnythingIsPinnedOrAdded(t *testing.T) {
 	f := start(t, 3, 0, patient...)
 	leaving := f.here[2]
 	f.publish(leaving, "one", "team/policy@v1")
@@ -127,7 +127,12 @@ func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinnedOrAdded(t *testing.
 	f.kettle(0, leaving, "unpin", added)
 	f.refused(invalid, leaving, "drain", added[:12], "kettle rm")
 	f.kettle(0, leaving, "rm", added)
-	f.kettle(0, leaving, "add", f.write(checkpoint("one"))) // Its keepers answer for that.
+	f.refused(invalid, leaving, "drain", "team/policy") // Its keepers last only as long as its tag.
+	f.kettle(0, leaving, "unpin", "team/policy")
+	f.kettle(0, leaving, "drain", "--undo")
+	added = f.kettle(0, leaving, "add", f.write(checkpoint("one"))).Stdout
+	f.refused(invalid, leaving, "drain", added[:12])
+	f.kettle(0, leaving, "rm", added)
 	f.kettle(0, leaving, "drain")
 }
 
@@ -174,12 +179,16 @@ func drainBesideRot(t *testing.T, pinned bool) {
 		stored, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*-2097152.sealed"))
 		vfstest.Forge(t, stored[0])
 	}
-	f.kettle(0, leaving, "drain")
+	if pinned {
+		f.refused(invalid, leaving, "drain", "team/policy")
+	} else {
+		f.kettle(0, leaving, "drain")
+	}
 	leaving.Stop()
 	f.expect(keepers[0], "team/policy", "one")
 }
 
-func TestADrainPassesAPinnedFileThatOthersKeep(t *testing.T) {
+func TestADrainFailsForAPinnedFileThatOthersKeep(t *testing.T) {
 	f := start(t, 3, 0, patient...)
 	f.kettle(0, f.here[2], "publish", filepath.Join(f.write(checkpoint("one")), "shards", "model.safetensors"), "team/file@v1")
 	for _, n := range f.here {
@@ -188,6 +197,8 @@ func TestADrainPassesAPinnedFileThatOthersKeep(t *testing.T) {
 	}
 	for _, n := range f.here {
 		if !f.releases(n)[0].Published {
+			f.refused(invalid, n, "drain", "team/file")
+			f.kettle(0, n, "unpin", "team/file")
 			f.kettle(0, n, "drain")
 		}
 	}

@@ -227,3 +227,11 @@ func TestAFolderOnAFullDiskIsConverted(t *testing.T) {
 		me.Run(0, "cmp", "own", "got/own")
 	})
 }
+
+func TestADrainDoesNotVouchForAnEarlierDaemon(t *testing.T) {
+	c := cluster.New(t, 0)
+	n, _ := c.Me().Running(cluster.Format2).Serve(), c.Me().Running(cluster.Format2).Serve()
+	c.Settle()
+	kettle(n, 0, "add", "key")
+	c.Me().Run(2, "kettle", "drain", "--data", n.Data)
+}

@@ -166,7 +166,7 @@ func (g *gate) pinnedAddition(q wire.Question) (source.Listing, bool) {
 	}
 	lacking := func(e source.Entry) bool {
 		record, _ := g.store.Record(e.Key)
-		return !g.store.Pinned(e.Key) || !record.Sealed
+		return !g.store.Keeps(e.Key) || !record.Sealed
 	}
 	return g.catalog.Search(q.Target, func(item catalog.Item) bool {
 		return item.Origin() == source.NoOrigin && !item.Private && g.offersByID(item, q) && !slices.ContainsFunc(item.Files, lacking)

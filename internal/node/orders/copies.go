@@ -1,7 +1,6 @@
 package orders
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -54,10 +54,9 @@ type orderedCopy struct {
 	// older has the IDs of the copies whose room it may take, oldest first. The first standIns of them are no longer wanted.
 	older    []uint64
 	standIns int
-	// pressed is how many of those it has turned out to need, at least. Pressing is set while it asks for room again. They
-	// are cache for that moment, and are evicted only if that makes it fit.
-	pressed  int
-	pressing bool
+	// pressed is how many of those it has turned out to need, at least. They are evicted only if that makes it fit.
+	pressed int
+	keys    map[source.Key]bool // an index of Files, made on first use
 
 	held    map[string]int64 // by path
 	waiting map[string]string
@@ -71,6 +70,19 @@ type orderedCopy struct {
 // lacksRoom reports whether the version has turned out not to fit, and is not being tried again just now.
 func (k *orderedCopy) lacksRoom() bool {
 	return k.cancel == nil && !k.whole && errcode.Is(k.problem, errcode.NoSpace)
+}
+
+// protects reports whether the copy's files are kept.
+func (k *orderedCopy) protects() bool { return k.Files != nil && (k.saved || !k.lacksRoom()) }
+
+func (k *orderedCopy) has(key source.Key) bool {
+	if k.keys == nil {
+		k.keys = make(map[source.Key]bool, len(k.Files))
+		for _, e := range k.Files {
+			k.keys[e.Key] = true
+		}
+	}
+	return k.keys[key]
 }
 
 // rivals returns the IDs of the copies that have to give up their room when this one is next tried.
@@ -206,6 +218,11 @@ func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
 		}
 		busy = busy || k.cancel != nil && time.Since(k.moved) < stallTime
 	}
+	for id, k := range c.byID {
+		if k.Order == key && k.saved && !g.looked(k.Title.Name) { // The site may have a new name.
+			needed = append(needed, id)
+		}
+	}
 	return append(needed, standIns...)
 }
 
@@ -258,7 +275,7 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 			k.retryAt = time.Now().Add(k.backoff/2 + rand.N(k.backoff/2))
 		}
 		k.whole, k.problem = err == nil, err
-		k.cancel, k.pressing, k.held, k.waiting = nil, false, nil, nil
+		k.cancel, k.held, k.waiting = nil, nil, nil
 	})
 }
 
@@ -269,17 +286,18 @@ type observer struct {
 	task Task
 }
 
-func (o observer) Listed(listing source.Listing, files []source.Entry) {
-	var revisions []string
-	if tag := o.task.Binding.Tag; tag != "" {
-		revisions = []string{tag}
-	}
-	id := cmp.Or(o.task.Binding.ID, o.task.Target.ID)
-	title := inventory.NewRelease(listing, revisions, id).Title
+func (o observer) Listed(listing source.Listing, files []source.Entry) (yielding []inventory.Release) {
+	listed := o.task.record(listing, files)
 	o.guard.Lock()
 	defer o.guard.Unlock()
-	o.copy.Title, o.copy.ID, o.copy.Files = title, id, files
-	o.copy.pressing = errcode.Is(o.copy.problem, errcode.NoSpace)
+	k := o.copy
+	k.Title, k.ID, k.Files, k.keys = listed.Title, listed.ID, listed.Files, nil
+	for _, id := range k.rivals() {
+		if rival := o.byID[id]; rival != nil && rival.protects() && errcode.Is(k.problem, errcode.NoSpace) {
+			yielding = append(yielding, rival.release())
+		}
+	}
+	return yielding
 }
 
 func (o observer) Progress(f status.File) {
@@ -289,7 +307,6 @@ func (o observer) Progress(f status.File) {
 	if k.cancel == nil {
 		return
 	}
-	k.pressing = false // It has its room.
 	if f.Held > k.held[f.Path] {
 		k.held[f.Path], k.moved, k.problem = f.Held, time.Now(), nil
 	}
@@ -342,26 +359,28 @@ func (k *orderedCopy) addTo(p *wire.Progress) {
 
 // Kept returns the releases that the orders have this node keep. It does no I/O.
 func (s *Service) Kept() (releases []inventory.Release) {
-	kept := s.copies.where(func(k *orderedCopy) bool { return k.Files != nil && (k.saved || !k.lacksRoom()) })
-	for _, id := range s.copies.yielding() {
-		delete(kept, id)
-	}
-	for _, record := range kept {
+	for _, record := range s.copies.where((*orderedCopy).protects) {
 		releases = append(releases, record.release())
 	}
 	return releases
 }
 
-// yielding returns the IDs of the copies that are cache just now, since a newer one is asking for their room.
-func (c *copies) yielding() (ids []uint64) {
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	for _, k := range c.byID {
-		if k.pressing {
-			ids = append(ids, k.rivals()...)
+// Keeps reports whether one of those has a file. It does no I/O.
+func (s *Service) Keeps(key source.Key) bool {
+	return len(s.copies.where(func(k *orderedCopy) bool { return k.protects() && k.has(key) })) > 0
+}
+
+// Listings returns the public listings of the whole releases that are kept by identifier. It does no I/O.
+func (s *Service) Listings() map[manifest.Hash]source.Listing {
+	listings := map[manifest.Hash]source.Listing{}
+	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.saved && k.byIdentifier() && !k.Title.Private }) {
+		l := source.Listing{Files: record.Files, Taken: record.Arrived}
+		id, _ := l.ReleaseID()
+		if id == record.ID || len(l.Files) == 1 && manifest.FileID(l.Files[0].Key.Size, l.Files[0].Key.Digest, l.Files[0].Root) == record.ID {
+			listings[record.ID] = l
 		}
 	}
-	return ids
+	return listings
 }
 
 // Status counts the orders that select this node, and warns of those that it has failed. Any user may read both.

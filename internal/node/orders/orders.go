@@ -25,6 +25,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -70,10 +71,13 @@ type Task struct {
 	Filter source.Filter
 }
 
+// Outlasts reports whether the task's copy of a listing may come to be the last one; see [inventory.Release.ByIdentifier].
+func (t Task) Outlasts(listing source.Listing) bool { return t.record(listing, nil).byIdentifier() }
+
 // Observer follows a call of [Host.Get].
 type Observer interface {
-	// Listed comes before any room is taken for the files.
-	Listed(listing source.Listing, files []source.Entry)
+	// Listed comes before any room is taken for the files. It returns the older versions that may be evicted, if that makes them fit.
+	Listed(listing source.Listing, files []source.Entry) (yielding []inventory.Release)
 	// Progress also says what the listing is waiting for, under an empty path.
 	Progress(status.File)
 }
@@ -161,6 +165,8 @@ func (s *Service) standing() (orders []registry.Order, changed <-chan struct{}) 
 type goal struct {
 	order registry.Order
 	tasks []Task
+	// looked is [registry.Table.Looked].
+	looked func(name string) bool
 }
 
 // goals returns those of the orders that pass a test.
@@ -170,7 +176,7 @@ func (s *Service) goals(test func(registry.Order) bool) (goals []goal, changed <
 			if !test(o) {
 				continue
 			}
-			g := goal{order: o}
+			g := goal{order: o, looked: t.Looked(s.cfg.Site, o)}
 			for _, w := range t.Wanted(s.cfg.Site, o) {
 				g.tasks = append(g.tasks, Task{w, source.Filter{Include: o.Include, Exclude: o.Exclude}})
 			}

@@ -192,9 +192,15 @@ func (s *testSite) Roster(context.Context) (members, present []wire.Addr, _ erro
 func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err error) {
 	listing := listingOf(task.Target.Repo, task.Commit)
 	time.Sleep(time.Second) // The lookup takes time, and the search for room does not.
-	observer.Listed(listing, listing.Files)
+	yielding := observer.Listed(listing, listing.Files)
 	var stuck bool
 	kept := m.service.Kept()
+	for _, old := range yielding {
+		if !slices.ContainsFunc(kept, old.Same) {
+			m.t.Errorf("%s is cache for everybody, while only its successor may evict it", old.Version)
+		}
+		kept = slices.DeleteFunc(kept, old.Same)
+	}
 	m.locked(func() {
 		stuck, err = m.stuck[task.Commit], m.failures[task.Commit]
 		if m.room > 0 && len(kept) > m.room {

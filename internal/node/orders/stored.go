@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,9 +27,24 @@ type stored struct {
 	Arrived time.Time       `json:"arrived"`
 }
 
+// record describes the copy that a task makes of some files of a listing.
+func (t Task) record(listing source.Listing, files []source.Entry) stored {
+	var revisions []string
+	if tag := t.Binding.Tag; tag != "" {
+		revisions = []string{tag}
+	}
+	id := cmp.Or(t.Binding.ID, t.Target.ID)
+	if !t.Target.ID.IsZero() && listing.Published != nil { // The order does not end with that tag.
+		listing = source.Listing{Files: listing.Files}
+	}
+	return stored{Title: inventory.NewRelease(listing, revisions, id).Title, ID: id, Files: files}
+}
+
+func (s stored) byIdentifier() bool { return !s.ID.IsZero() && s.Title.Version == s.ID.String() }
+
 func (s stored) release() inventory.Release {
 	r := inventory.NewRelease(source.Listing{Files: s.Files}, nil, s.ID)
-	r.Title, r.Ordered = s.Title, true
+	r.Title, r.Ordered, r.ByIdentifier, r.Promised = s.Title, true, s.byIdentifier(), !s.Arrived.IsZero()
 	return r
 }
 

@@ -31,6 +31,12 @@ func (c *Catalog) MarkAdded(item Item) error {
 	return c.save(source.Target{}, item.record)
 }
 
+// Has reports whether an identifier is that of the listing, or of a part or a file of it.
+func (i Item) Has(id manifest.Hash) bool {
+	_, has := i.record.identify(id)
+	return has
+}
+
 // Parts returns the identifiers of the selections from the listing that were pulled alone.
 func (i Item) Parts() (ids []manifest.Hash) {
 	for _, part := range i.record.releases()[1:] {

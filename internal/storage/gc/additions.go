@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -171,7 +172,7 @@ func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, given ma
 		e.ID = given
 	}
 	return g.onDuty(ctx, func() error { // No `kettle rm` may forget the listing between the two steps.
-		if err := g.checkAlias(e); err != nil {
+		if err := cmp.Or(g.MayKeep(), g.checkAlias(e)); err != nil {
 			return err
 		}
 		return g.saveOnDuty(ctx, e.Files, func() error {
@@ -205,16 +206,22 @@ func (g *Collector) saveOnDuty(ctx context.Context, files []source.Key, save fun
 	})
 }
 
-// DamagedAdditions returns a warning if some added files are not whole. It does no I/O, but looks at each of them.
-func (g *Collector) DamagedAdditions() (warnings []string) {
-	damaged := func(key source.Key) bool {
-		record, _ := g.cfg.Store.Record(key)
-		return key.Size > 0 && !record.Sealed
+// Damages returns a warning if some added files are not whole, and one if some pinned ones are not. It does no I/O, but looks at
+// each of them.
+func (g *Collector) Damages() (warnings []string) {
+	damaged := func(key source.Key) bool { return key.Size > 0 && !g.cfg.Store.IsSealed(key) }
+	anyOf := func(reason inventory.Reason) bool {
+		return slices.ContainsFunc(g.kept.Known(), func(e kept.Entry) bool {
+			return e.Reason == reason && !e.Lost() && slices.ContainsFunc(e.Files, damaged)
+		})
 	}
-	if slices.ContainsFunc(g.kept.Known(), func(e kept.Entry) bool { return e.Reason == inventory.Added && slices.ContainsFunc(e.Files, damaged) }) {
-		return []string{"a file that was added here is no longer whole; `kettle verify` names it, and adding it again repairs it"}
+	if anyOf(inventory.Added) {
+		warnings = append(warnings, "a file that was added here is no longer whole; `kettle verify` names it, and adding it again repairs it")
 	}
-	return nil
+	if anyOf(inventory.Pinned) {
+		warnings = append(warnings, "a file that is pinned here is not whole; `kettle verify` names it, and `kettle pull --force-download` repairs it")
+	}
+	return warnings
 }
 
 // Additions returns the releases that were added on this machine. It does not wait for other work.

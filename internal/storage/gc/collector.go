@@ -42,6 +42,8 @@ type Config struct {
 	Published Publications
 	// Meaning, if set, says what else a name in a request may stand for.
 	Meaning func(name string) inventory.Meaning
+	// Drained, if set, reports whether the machine is being retired.
+	Drained func() bool
 	Log     *slog.Logger
 }
 
@@ -60,6 +62,7 @@ type Collector struct {
 	// keptChanged wakes guardKept, which sets atRisk while it cannot unshare some file.
 	keptChanged chan struct{}
 	atRisk      atomic.Bool
+	doubted     chan struct{} // wakes Scrub
 
 	holds      *hold.Set
 	deliveries deliveryNotes
@@ -77,9 +80,10 @@ func New(cfg Config, host Host) *Collector {
 		cfg: cfg, host: host, imports: imports{byUser: map[*storage.Need]bool{}},
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
-		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1),
+		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
 	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
+	cfg.Store.Keeps = g.keepsFile
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
 	}, cfg.Log)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
 // tidyCatalog calls forgetEvicted after evictions, at most once for each sweepPause, until ctx ends.
@@ -41,7 +43,7 @@ func (g *Collector) forgetEvicted() error {
 		for _, key := range left {
 			needed, named[key] = needed || !named[key], true
 		}
-		if needed {
+		if needed || g.isOrdered(item) {
 			continue
 		}
 		if err := g.cfg.Catalog.Forget(item); err != nil {
@@ -49,4 +51,10 @@ func (g *Collector) forgetEvicted() error {
 		}
 	}
 	return nil
+}
+
+// isOrdered reports whether a listing may be that by which an ordered identifier is pulled.
+func (g *Collector) isOrdered(item catalog.Item) bool {
+	releases, err := g.published()
+	return err != nil || slices.ContainsFunc(releases, func(r inventory.Release) bool { return r.ByIdentifier && item.Has(r.ID) })
 }

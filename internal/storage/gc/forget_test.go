@@ -49,3 +49,5 @@ func TestTheListingOfAPublishedVersionGoesWithItsLastOwnFile(t *testing.T) {
 		}
 	})
 }
+
+func (versions) Keeps(source.Key) bool { return false }

@@ -52,6 +52,8 @@ type Use struct {
 type Publications interface {
 	// Kept returns the published and the ordered releases that this node must keep. While it returns an error, nothing is removed.
 	Kept() ([]inventory.Release, error)
+	// Keeps reports whether one of those has a file, or may have. It does not block.
+	Keeps(key source.Key) bool
 	// Titles returns the published names of the files with a [source.Listing.Sum], if they have any.
 	Titles(sum manifest.Hash) []inventory.Title
 }

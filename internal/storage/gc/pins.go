@@ -37,9 +37,6 @@ func releaseOf(e kept.Entry) inventory.Release {
 	return r
 }
 
-// Pinned reports whether a file is pinned or was added. While that cannot be read, any file may be.
-func (g *Collector) Pinned(key source.Key) bool { return g.kept.Has(key) }
-
 // listingsOf returns copies of the catalog's listings of a release, and whether any of them is public.
 func (g *Collector) listingsOf(r inventory.Release) (copies []catalog.Copy, public bool) {
 	for item := range g.cfg.Catalog.All() {
@@ -54,6 +51,9 @@ func (g *Collector) listingsOf(r inventory.Release) (copies []catalog.Copy, publ
 // pin pins the chosen releases, and fails if one of them could not be pulled from this node. Even that one is pinned, so
 // that what is left of it stays, and the rest once it has been fetched.
 func (c *chore) pin(ctx context.Context) (lacks error) {
+	if err := c.MayKeep(); err != nil {
+		return err
+	}
 	var pins []kept.Entry
 	var files []source.Key
 	for _, r := range c.chosen {

@@ -157,7 +157,7 @@ func (c *chore) forget(match func(inventory.Release) bool) error {
 		return nil
 	}
 	for item := range c.cfg.Catalog.All() {
-		if !slices.ContainsFunc(c.releasesOf(item), func(r inventory.Release) bool { return !match(r) }) {
+		if !slices.ContainsFunc(c.releasesOf(item), func(r inventory.Release) bool { return !match(r) }) && !c.isOrdered(item) {
 			if err := c.cfg.Catalog.Forget(item); err != nil {
 				return err
 			}

@@ -32,12 +32,13 @@ const (
 // ErrUnwanted reports that no room was made for a file, because its pull had ended.
 var ErrUnwanted = errcode.New(errcode.NoSpace, "no pull wants the file any more")
 
-// Reserve is [storage.Store.Reserve], but evicts cache if it needs the room.
-func (g *Collector) Reserve(ctx context.Context, need storage.Need) (r *storage.Reservation, _ error) {
+// Reserve is [storage.Store.Reserve], but evicts cache if it needs the room. It may also evict the ordered releases that yield
+// to this need, and to no other.
+func (g *Collector) Reserve(ctx context.Context, need storage.Need, yielding ...inventory.Release) (r *storage.Reservation, _ error) {
 	err := g.withRoom(ctx, func() (err error) {
 		r, err = g.cfg.Store.Reserve(need)
 		return err
-	}, func() (storage.Need, []source.Key, error) { return need, nil, nil })
+	}, func() (storage.Need, []source.Key, error) { return need, nil, nil }, yielding...)
 	return r, err
 }
 
@@ -48,6 +49,9 @@ func (g *Collector) Open(ctx context.Context, key source.Key) (file *storage.Fil
 		file, err = g.cfg.Store.Open(ctx, key)
 		return err
 	}, g.needOfPull(key))
+	if err == nil && g.cfg.Store.Kept(key) && g.cfg.Store.Overwritable(key) { // It had lost its data, and has borrowed a twin's.
+		offer(g.keptChanged, struct{}{})
+	}
 	return file, err
 }
 
@@ -99,7 +103,7 @@ func (g *Collector) needOfPull(key source.Key) demand {
 }
 
 // withRoom calls take, which sets room aside, and again after making the room if there was none.
-func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand) error {
+func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand, yielding ...inventory.Release) error {
 	defer offer(g.nudge, struct{}{})
 	if err := take(); !errcode.Is(err, errcode.NoSpace) {
 		return err
@@ -111,7 +115,7 @@ func (g *Collector) withRoom(ctx context.Context, take func() error, wanted dema
 			if err = take(); !errcode.Is(err, errcode.NoSpace) {
 				return err
 			}
-			if soon, err = g.makeRoom(ctx, wanted, err); err == nil {
+			if soon, err = g.makeRoom(ctx, wanted, err, yielding...); err == nil {
 				err = take()
 				tries++
 				again = errcode.Is(err, errcode.NoSpace) && tries < roomTries
@@ -128,7 +132,7 @@ func (g *Collector) withRoom(ctx context.Context, take func() error, wanted dema
 
 // makeRoom evicts enough for a demand. If it cannot, it evicts nothing and returns refusal with the reason added. It
 // then sets soon if there will be room once peers have finished reading some files. The caller is on duty.
-func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error) (soon bool, _ error) {
+func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, yielding ...inventory.Release) (soon bool, _ error) {
 	need, next, err := wanted()
 	if err != nil {
 		return false, err
@@ -141,7 +145,7 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error) 
 	if err != nil || !short.Any() {
 		return false, err
 	}
-	files, err := g.survey()
+	files, err := g.survey(yielding...)
 	if err != nil {
 		return false, err
 	}

@@ -13,6 +13,11 @@ import (
 
 // This file decides which stored files are kept, and why. All others are cache.
 
+// keepsFile is [storage.Store.Keeps]. Holds do not count, since their own links are what the user has.
+func (g *Collector) keepsFile(key source.Key) bool {
+	return g.kept.Has(key) || g.cfg.Published != nil && g.cfg.Published.Keeps(key)
+}
+
 // reasons returns why each kept file is kept: for the first reason that applies. It does no I/O.
 func (g *Collector) reasons(entries []kept.Entry, published []inventory.Release) map[source.Key]inventory.Reason {
 	reasons := map[source.Key]inventory.Reason{}
@@ -47,19 +52,25 @@ func (g *Collector) KeptBytes() map[inventory.Reason]int64 {
 	return sizes
 }
 
-// survey describes every stored file. While it fails, nothing may be removed.
-func (g *Collector) survey() ([]inventory.File, error) {
+// survey describes every stored file. While it fails, nothing may be removed. One ordered copy of each release that
+// yields counts as cache.
+func (g *Collector) survey(yielding ...inventory.Release) ([]inventory.File, error) {
 	entries, err := g.kept.Entries()
 	if err != nil {
 		return nil, err
 	}
-	return g.surveyWith(entries)
+	return g.surveyWith(entries, yielding...)
 }
 
-func (g *Collector) surveyWith(entries []kept.Entry) ([]inventory.File, error) {
+func (g *Collector) surveyWith(entries []kept.Entry, yielding ...inventory.Release) ([]inventory.File, error) {
 	published, err := g.published()
 	if err != nil {
 		return nil, err
+	}
+	for _, old := range yielding {
+		if i := slices.IndexFunc(published, func(r inventory.Release) bool { return r.Ordered && r.Same(old) }); i >= 0 {
+			published = slices.Delete(published, i, i+1)
+		}
 	}
 	g.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
 	reasons, frees, records := g.reasons(entries, published), g.cfg.Store.Frees(), g.cfg.Store.Inventory()

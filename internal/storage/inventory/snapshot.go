@@ -50,8 +50,11 @@ type Release struct {
 	Published bool       `json:"-"`
 	Ordered   bool       `json:"-"`
 	Additions []Addition `json:"-"`
-	// Promised is set once the node's copy of a published release has been whole, so that others may count on it.
+	// Promised is set once the node's copy of a published or ordered release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
+	// ByIdentifier is set if it is ordered by its identifier, and no origin has it. Such a copy outlasts the addition or the tag
+	// that it came from, as a pin does.
+	ByIdentifier bool `json:"-"`
 	// Parts are the identifiers of the choices of its files that were pulled alone.
 	Parts []manifest.Hash `json:"-"`
 	// Asked are the files that have been asked for on this node, if that is known.

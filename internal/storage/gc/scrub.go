@@ -1,0 +1,55 @@
+package gc
+
+import (
+	"context"
+	"time"
+)
+
+// Decay changes nothing that a look at a file can see, so kept files are read again.
+
+const (
+	// After reading them all, the node rests for restPerScrub times as long as that took, within these bounds. The first
+	// reading comes minScrubRest after a start, or a machine that restarts often would never make one.
+	restPerScrub               = 1000
+	minScrubRest, maxScrubRest = time.Minute, 7 * 24 * time.Hour
+	// A disk that keeps failing is left alone for as long as the last reading took, and at least for doubtPause.
+	doubtPause = 10 * time.Second
+)
+
+// Doubt has the kept files read soon, since the disk has given an error. It does not block.
+func (g *Collector) Doubt() { offer(g.doubted, struct{}{}) }
+
+// Scrub hashes every kept file now and then, until ctx ends. One that has gone bad then no longer counts as whole, so it is
+// fetched again if it is published or ordered, and else warned of.
+func (g *Collector) Scrub(ctx context.Context) {
+	for rest := minScrubRest; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.doubted:
+		case <-time.After(rest):
+		}
+		began := time.Now()
+		g.scrub(ctx)
+		took := time.Since(began)
+		pause := max(took, doubtPause)
+		rest = min(max(restPerScrub*took, minScrubRest), maxScrubRest) - pause
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// scrub takes the files in no fixed order, so that readings which are cut short do not all miss the same ones.
+func (g *Collector) scrub(ctx context.Context) {
+	published, _ := g.published() // Warnings say what cannot be read.
+	for key := range g.reasons(g.kept.Known(), published) {
+		if ctx.Err() != nil || !g.cfg.Store.IsSealed(key) {
+			continue
+		}
+		if health, err := g.host.Verify(ctx, key); health != Whole && ctx.Err() == nil && g.cfg.Store.Kept(key) {
+			g.cfg.Log.Warn("a kept file has gone bad, or cannot be read", "key", key, "error", err)
+		}
+	}
+}
