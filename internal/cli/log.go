@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/redact"
 )
 
 const (
@@ -97,7 +98,7 @@ func newLogger(settings config.Settings, level *slog.LevelVar, q *logQueue) (*sl
 	if err != nil {
 		return nil, err
 	}
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: redact.Attr}
 	if !asJSON {
 		return slog.New(slog.NewTextHandler(q, options)), nil
 	}

@@ -33,6 +33,39 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An audit that was red](an-audit-that-was-red.md)
 - [Numbers that changed in the settings](numbers-that-changed-in-the-settings.md)
 - [Tests that shared a client](tests-that-shared-a-client.md)
+- [A complete cache that was read-only](a-complete-cache-that-was-read-only.md)
+- [A named file was dropped](a-named-file-was-dropped.md)
+- [A private resume under a spent quota](a-private-resume-under-a-spent-quota.md)
+- [A record that another user could not see](a-record-that-another-user-could-not-see.md)
+- [A resume that an old listing freed](a-resume-freed-by-an-old-listing.md)
+- [A sent shard blocked the next](a-sent-shard-blocked-the-next.md)
+- [An odd path vanished from the tree](an-odd-path-vanished-from-the-tree.md)
+- [An old time fooled the hub's client](an-old-time-fooled-the-hubs-client.md)
+- [If-Match was ignored](if-match-was-ignored.md)
+- [Jobs corrupted the user's cache](jobs-corrupted-the-users-cache.md)
+- [One bad token changed a repository for all](one-bad-token-changed-a-repository-for-all.md)
+- [Pruning mixed two stores](prune-mixed-two-stores.md)
+- [Pruning the cache took current weights](pruning-the-cache-took-current-weights.md)
+- [Two dots led to another folder](two-dots-led-to-another-folder.md)
+- [A bound tag that passed for refused](a-bound-tag-that-passed-for-refused.md)
+- [A Ctrl-C that let a tag be bound twice](a-ctrl-c-that-bound-a-tag-twice.md)
+- [A cut that moved both copies to the spare's site](a-cut-that-moved-both-copies.md)
+- [A dead disk that counted as a copy](a-dead-disk-that-counted-as-a-copy.md)
+- [A publish that failed on what it excluded](a-publish-that-failed-on-what-it-excluded.md)
+- [A record on one disk that spoilt a confirmed tag](a-record-on-one-disk-that-spoilt-a-tag.md)
+- [A tag that was bound to cache](a-tag-bound-to-cache.md)
+- [Parts that succeeded on an old publish](parts-that-succeeded-on-an-old-publish.md)
+- [Two keepers in one rack](two-keepers-in-one-rack.md)
+- [One 429 closed a public artifact](a-429-closed-a-public-artifact.md)
+- [A redirect to a login page counted as access](a-login-page-counted-as-access.md)
+- [A mirror without HEAD gave no weights](a-mirror-without-head-gave-no-weights.md)
+- [A mirror's 404 counted as access](a-mirrors-404-counted-as-access.md)
+- [A pull into a shared cache followed another user's link](a-shared-cache-followed-a-strangers-link.md)
+- [An expired login closed a public artifact](an-expired-login-closed-a-public-artifact.md)
+- [Many refusals undid a refusal](many-refusals-undid-a-refusal.md)
+- [One failed probe cost a copy](one-failed-probe-cost-a-copy.md)
+- [The endpoint fetched from any registry](the-endpoint-fetched-from-any-registry.md)
+- [The log had a URL's query](the-log-had-a-urls-query.md)
 
 ## storage and delivery
 
