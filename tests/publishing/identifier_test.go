@@ -9,7 +9,7 @@ import (
 )
 
 func TestAModelFromTheHubPullsByIdentifierThoughTheKeepersOfItsPublishedCopyAreOff(t *testing.T) {
-	model := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 3 << 20}, {Path: "config.json", Size: 10}}}
+	model := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 3 << 20}, {Path: "config.json", Size: 10, Plain: true}}}
 	f := &fleet{Cluster: cluster.New(t, 0, model)}
 	for range 5 {
 		f.here = append(f.here, f.Me().Serve("--namespace", "team", "--restart-grace", "1h"))
