@@ -76,8 +76,8 @@ crosses each site's link to the hub about once.`,
 		newAddCommand())
 	addGroup(root, "Getting files onto many machines:", newPrefetchCommand(), newKeepCommand(), newUnkeepCommand())
 	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newUnpublishCommand())
-	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newNodesCommand(),
-		newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
+	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
+		newNodesCommand(), newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
 	root.AddCommand(newVersionCommand(), newGuardCommand(), newEmbeddedCommand())

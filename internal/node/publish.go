@@ -387,7 +387,7 @@ func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
 	var absent bool
 	if err := n.loop.CallWithin(ctx, func() {
 		for _, m := range n.core.Lasting() {
-			machines = append(machines, wire.Keeper{Addr: m.Addr, Rack: m.Rack})
+			machines = append(machines, wire.Keeper{Addr: m.Addr, Rack: m.Rack, Spot: m.Spot})
 		}
 		absent = n.core.Absent() > 0
 	}); err != nil {

@@ -20,14 +20,17 @@ const probeFile = "probe"
 // fails for all machines at once while they can still serve each other. The error may be shown to anyone.
 func (n *Node) Ready(ctx context.Context) error {
 	var isolated string
-	if err := n.loop.CallWithin(ctx, func() { isolated = n.core.View().Isolated }); err != nil {
+	if err := n.loop.CallWithin(ctx, func() {
+		if view := n.core.View(); !n.awaitsRollout(view.Members) {
+			isolated = view.Isolated
+		}
+	}); err != nil {
 		return err
 	}
 	if err := cmp.Or(checkAddress(n.cfg.Listen.Addr()), n.fault()); err != nil {
 		return err
 	}
-	// The first machines with a new protocol have no majority, and get one only if the rollout goes on.
-	if isolated != "" && !n.transport.AheadOfSite() {
+	if isolated != "" {
 		return errors.New(isolated)
 	}
 	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.
@@ -38,6 +41,13 @@ func (n *Node) Ready(ctx context.Context) error {
 	case <-ctx.Done():
 		return errors.New("the disk of the data folder does not answer; check that it is not frozen or overloaded")
 	}
+}
+
+// awaitsRollout reports whether this node, with so many members in its reach, gets a majority only once others are upgraded to its
+// protocol. A few that were missed are no excuse in a site that has had one since. It runs on the loop.
+func (n *Node) awaitsRollout(members int) bool {
+	outdated := len(n.transport.Outdated())
+	return outdated > 0 && 2*(outdated+members) > n.roster.edition.Size.Machines // A converted roster has no size.
 }
 
 func (n *Node) fault() error {

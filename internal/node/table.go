@@ -43,13 +43,18 @@ func (n *Node) tellTable(node *core.Node) {
 	if coordinates {
 		site.Members = node.Present()
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
-		away := n.roster.edition.Away
-		site.Whole = site.Majority && node.Absent() == 0 && len(away.Keepers()) == 0 && !away.Unnamed
 		edition, lasting := n.roster.edition, len(node.Lasting())
 		site.Departed = max(edition.PeakVoters-lasting, 0)
-		site.Vanished = min(edition.Vanished+max(edition.Size.Voters-lasting, 0), site.Departed)
+		vanished := min(edition.Vanished+max(edition.Size.Voters-lasting, 0), site.Departed)
+		site.Divided = names.CouldGoOn(vanished, edition.PeakVoters)
+		site.Missing, site.Outdated = n.roster.missing(site.Members), n.transport.Outdated()
 	}
 	n.table.Observe(site)
+}
+
+// Init implements local.Founder.
+func (n *Node) Init(ctx context.Context, waiting func(reason string)) (founded bool, _ error) {
+	return n.table.Init(ctx, waiting)
 }
 
 // Present implements names.Host.

@@ -45,7 +45,13 @@ func (t *Transport) OtherProtocols() (peers []status.Peer) {
 	return peers
 }
 
-// AheadOfSite reports whether machines of the site have yet to be upgraded to this node's protocol.
-func (t *Transport) AheadOfSite() bool {
-	return slices.ContainsFunc(t.OtherProtocols(), func(p status.Peer) bool { return p.Protocol < wire.Version })
+// Outdated returns those of them that have yet to be upgraded to this node's protocol.
+func (t *Transport) Outdated() (addrs []wire.Addr) {
+	for addr, item := range t.others.Items() {
+		if item.Value().Protocol < wire.Version {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.SortFunc(addrs, wire.Addr.Compare)
+	return addrs
 }

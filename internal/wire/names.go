@@ -194,8 +194,8 @@ type NameReply struct {
 	// Unanswered are the sites within the request's reach that were not heard from, or not all who could say otherwise.
 	Unanswered []string `cbor:"4,keyasint,omitempty"`
 	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
-	// Seedless are those that lack most of their seeds, which may have lost their disks and begun another table.
-	Seedless []string `cbor:"23,keyasint,omitempty"`
+	// Divided are those that have lost so many machines that those may be going on with another table.
+	Divided []string `cbor:"23,keyasint,omitempty"`
 	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
 	Candidates []Keeper `cbor:"6,keyasint,omitempty"`
 	// Lasting says whether its Beside counts as a lasting machine.
@@ -299,7 +299,7 @@ func (r *NameRequest) valid() bool {
 func (r *NameReply) valid() bool {
 	switch {
 	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(), !r.Orders.valid(),
-		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Seedless, short), !upTo(maxSites, r.Contacts, validAddr),
+		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Divided, short), !upTo(maxSites, r.Contacts, validAddr),
 		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid), !validListing(&source.Listing{Files: r.Part.Whole}):
 		return false
 	}

@@ -21,13 +21,16 @@ const (
 // Epoch names one Raft group. A site starts the next when most of the last one's daemons have ended.
 type Epoch struct {
 	Number uint64 `cbor:"1,keyasint,omitzero" json:"number"`
-	// Founder is the run that started it.
+	// Founder is the run that started it, which is odd. It is one less in a site that has not been founded.
 	Founder uint64 `cbor:"2,keyasint,omitzero" json:"founder"`
 }
 
-// Compare orders epochs, the earlier first.
+// Founded reports whether an epoch descends from `kettle init`, or from a release that needed none. Only then does it keep names.
+func (e Epoch) Founded() bool { return e.Founder%2 == 1 }
+
+// Compare orders epochs, the earlier first. Those that are founded are later than all others.
 func (e Epoch) Compare(other Epoch) int {
-	return cmp.Or(cmp.Compare(e.Number, other.Number), cmp.Compare(e.Founder, other.Founder))
+	return cmp.Or(cmp.Compare(e.Founder%2, other.Founder%2), cmp.Compare(e.Number, other.Number), cmp.Compare(e.Founder, other.Founder))
 }
 
 // Incarnation is one run of a machine's daemon.
@@ -93,6 +96,10 @@ type Standing struct {
 	Provenance Provenance `cbor:"14,keyasint,omitzero"`
 	// Led is set if its daemon has known a leader since it started.
 	Led bool `cbor:"15,keyasint,omitzero"`
+	// Stayed is set if its disk has known a leader, and its machine has said no goodbye since.
+	Stayed bool `cbor:"16,keyasint,omitzero"`
+	// Inherited is set if its table is from a release that had no epochs, until it knows a founded one.
+	Inherited bool `cbor:"17,keyasint,omitzero"`
 }
 
 // TablePing gives the sender's standing.
@@ -156,6 +163,10 @@ type TableRequest struct {
 	Command []byte      `cbor:"4,keyasint,omitempty"`
 	// GiveUp is the operator's word that the machines which do not answer are lost.
 	GiveUp bool `cbor:"5,keyasint,omitzero"`
+	// Init is the operator's word that the site is new.
+	Init bool `cbor:"6,keyasint,omitzero"`
+	// Epoch is the asker's. The leader of an earlier one must not answer.
+	Epoch Epoch `cbor:"7,keyasint,omitzero"`
 }
 
 // TableAnswer answers a TableRequest. It holds once the asker's table has reached the entry with Epoch and Index.

@@ -65,7 +65,10 @@ func (t *trial) leaveForPair(ctx context.Context) error {
 	if err := t.startDaemons(ctx, len(pair), pair...); err != nil {
 		return err
 	}
-	// A site's first publication waits for its voters to be chosen.
+	if _, err := output(ctx, t.command("init")); err != nil {
+		return err
+	}
+	// A site's first publication waits for its coordinator to hear of the keepers.
 	_, err := output(ctx, t.command("publish", t.kettle.Binary, namespace+"/first@1"))
 	return err
 }

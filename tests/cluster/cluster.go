@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,12 +75,15 @@ type Cluster struct {
 	Key auth.Key
 
 	dir string
+	// named is set once a node of any site has been given a namespace, and founded once Settle has acted on that.
+	named   *atomic.Bool
+	founded bool
 }
 
 // New starts a hub with one site, and no nodes. The test runs in parallel.
 func New(t *testing.T, rate int64, repos ...hub.Repo) *Cluster {
 	t.Parallel()
-	c := &Cluster{T: t, Key: auth.NewKey()}
+	c := &Cluster{T: t, Key: auth.NewKey(), named: new(atomic.Bool)}
 	var err error
 	c.dir, err = os.MkdirTemp(filepath.Dir(binary), "")
 	c.Must(err)
@@ -92,7 +96,9 @@ func New(t *testing.T, rate int64, repos ...hub.Repo) *Cluster {
 }
 
 // NewSite returns a second site of the same fleet, with no nodes. Start them with the flag --site.
-func (c *Cluster) NewSite() *Cluster { return &Cluster{T: c.T, Hub: c.Hub, Key: c.Key, dir: c.dir} }
+func (c *Cluster) NewSite() *Cluster {
+	return &Cluster{T: c.T, Hub: c.Hub, Key: c.Key, dir: c.dir, named: c.named}
+}
 
 // Must ends the test on an error.
 func (c *Cluster) Must(err error) {

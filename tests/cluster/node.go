@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -38,6 +39,9 @@ func (u User) Serve(flags ...string) *Node {
 		"serve", "--data", n.Data, "--site", Site, "--listen", listen, "--join", c.Nodes[0].Listen, "--key-file", key,
 		"--hub", c.Hub.URL(Site), "--endpoint", endpoint, "--log-level", "debug",
 	}, flags...)
+	if slices.Contains(flags, "--namespace") {
+		c.named.Store(true)
+	}
 	c.Cleanup(func() {
 		if n.Kill(); c.Failed() {
 			log, _ := os.ReadFile(n.Log)
@@ -116,8 +120,20 @@ func (c *Cluster) Serve(count int) []*Node {
 	return c.Nodes
 }
 
-// Settle waits until every node counts all the others.
+// Settle is Gather. The first time in a fleet with a namespace, it also founds the site, as its operator would.
 func (c *Cluster) Settle() {
+	c.Helper()
+	if c.Gather(); c.founded || !c.named.Load() {
+		return
+	}
+	c.founded = true
+	if n := c.Nodes[0]; n.program == "" { // The earlier releases need no founding.
+		n.Run(0, "kettle", "init", "--data", n.Data)
+	}
+}
+
+// Gather waits until every node counts all the others.
+func (c *Cluster) Gather() {
 	for _, n := range c.Nodes {
 		c.Await("the site has formed", func() bool { return strings.Contains(n.Status(), fmt.Sprintf(`"members":%d,`, len(c.Nodes))) })
 	}

@@ -100,6 +100,8 @@ func describeChange(r request) (command, release string) {
 		return "add", ""
 	case r.Drain != nil:
 		return "drain", ""
+	case r.Init:
+		return "init", ""
 	case r.GiveUp:
 		return "give-up", ""
 	}

@@ -79,6 +79,7 @@ type request struct {
 	Retire       *retireRequest     `json:"retire,omitempty"`
 	Tags         string             `json:"tags,omitempty"`
 	Drain        *drainRequest      `json:"drain,omitempty"`
+	Init         bool               `json:"init,omitempty"`
 	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
@@ -127,6 +128,7 @@ type reply struct {
 	Stored       bool              `json:"stored,omitempty"`
 	GivenUp      *givenUp          `json:"given_up,omitempty"`
 	Publication  *Publication      `json:"publication,omitempty"`
+	Founded      *bool             `json:"founded,omitempty"`
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
 	Orders       *orders.Report    `json:"orders,omitempty"`
 	News         *orders.News      `json:"news,omitempty"`

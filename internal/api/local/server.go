@@ -232,6 +232,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.add(ctx, *r.Add)
 	case r.Publish != nil, r.Unpublish != "", r.Retire != nil, r.Tags != "", r.Drain != nil, r.Expand != nil:
 		return x.names(ctx, r.request)
+	case r.Init:
+		return x.found(ctx)
 	case r.GiveUp:
 		return x.giveUp(ctx)
 	case r.Manage != nil:

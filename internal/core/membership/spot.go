@@ -15,6 +15,7 @@ type Machine struct {
 	Addr wire.Addr
 	Rack string
 	Seed bool
+	Spot bool
 }
 
 // Lasting returns the lasting members that are present and not leaving, in order of succession. If every member is marked as
@@ -27,7 +28,7 @@ func (e *Election) Lasting() (machines []Machine) {
 	allSpot := r.allSpot()
 	for m := range r.all {
 		if m.Present() && !r.isLeaving(m) && (allSpot || !m.Spot) {
-			machines = append(machines, Machine{Addr: m.Addr, Rack: m.Rack, Seed: r.cfg.isSeed(m.Addr)})
+			machines = append(machines, Machine{Addr: m.Addr, Rack: m.Rack, Seed: r.cfg.isSeed(m.Addr), Spot: m.Spot})
 		}
 	}
 	return machines

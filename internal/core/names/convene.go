@@ -2,7 +2,6 @@ package names
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -12,11 +11,12 @@ import (
 // The coordinator starts an epoch in two steps. First the old voters and the new promise it, which ends their part in any
 // earlier one. Then, once it has all that their tables have, it announces the epoch's first position to its followers.
 //
-//	When                             It needs
-//	Most voters' daemons have ended  every voter
-//	Most voters' disks are gone too  every voter, and every other machine; see doubtRebuild
-//	No machine knows of an epoch     most of the site, and most of its seeds; see doubtFirstEpoch
-//	The operator gives up            nobody
+//	When                               It needs
+//	Most voters' daemons have ended    every voter, and the register unless enough have not; see doubtNextEpoch
+//	The operator founds the site       most of the site; see doubtFounding
+//	The tables are from before epochs  the old roster; see doubtRoster
+//	No machine knows of an epoch       most of the site and of its seeds, and then keeps only orders; see doubtUnfounded
+//	The operator gives up              nobody
 //
 // Unless the operator gives up, the old voters' machines are the new voters. So their disks lead to the new epoch.
 
@@ -29,8 +29,8 @@ type convener struct {
 		term    uint64
 		namedAt ticks
 	}
-	// ledAt is when the site last had a leader, and foundedAt when this machine last started an epoch.
-	ledAt, foundedAt ticks
+	// ledAt is when the site last had a leader, and startedAt when this machine last started an epoch.
+	ledAt, startedAt ticks
 	trouble          string
 	// pull fetches the table of a member that has more than this machine.
 	pull struct {
@@ -39,9 +39,14 @@ type convener struct {
 		sentAt         ticks
 	}
 	// proposed is the epoch that is being promised, since proposedAt.
-	proposed    wire.Epoch
-	proposedAt  ticks
-	giveUpUntil ticks
+	proposed   wire.Epoch
+	proposedAt ticks
+	// The operator's commands stand until these times, and are repeated while they wait.
+	giveUpUntil, initUntil ticks
+	// heirs is set if a member may have [wire.Standing.Inherited].
+	heirs bool
+	// savedAt is when the voters were last able to save.
+	savedAt ticks
 	// best are the members to nominate, as of rankedAt.
 	best     []wire.Addr
 	rankedAt ticks
@@ -83,10 +88,14 @@ func (r *Replica) led() bool {
 
 // promise ends this run's part in the epochs before one. The number is saved, so that no later epoch gets a lower one.
 func (r *Replica) promise(epoch wire.Epoch) {
-	if epoch.Number > max(r.floor, r.position.Epoch.Number) {
-		r.leaveGroup()
-		r.promised, r.promisedAt, r.floor = epoch, r.now, epoch.Number
+	if epoch.Number <= max(r.floor, r.position.Epoch.Number) || epoch.Compare(r.position.Epoch) < 0 {
+		return
 	}
+	if epoch.Compare(r.promised) < 0 { // A founding has been broken off.
+		r.runAnew()
+	}
+	r.leaveGroup()
+	r.promised, r.promisedAt, r.floor = epoch, r.now, epoch.Number
 }
 
 func (r *Replica) tickConvener() {
@@ -102,14 +111,24 @@ func (r *Replica) tickConvener() {
 	if r.now%pingTime == 0 {
 		r.nominate()
 	}
-	if !r.led() {
-		c.trouble = cmp.Or(r.convene(), "the voters on published names have no leader; run `kettle doctor` on them")
+	leader, _ := r.fresh(r.upstreamLeader())
+	failing := r.cannotSave(leader.Position)
+	if len(failing) == 0 {
+		c.savedAt = r.now
+	}
+	var stuck string
+	if r.now-c.savedAt > lostTime { // They would have been replaced by now.
+		stuck = "published names cannot be saved on " + list(failing) + "; mend those disks, or run `kettle give-up` to choose other voters"
+	}
+	founding := c.heirs || r.inherited || r.now < c.initUntil || r.sites.recalled.Epoch.Founded()
+	if founding && !r.position.Epoch.Founded() || stuck != "" || !r.led() {
+		c.trouble = cmp.Or(r.convene(stuck), "the voters on published names have no leader; run `kettle doctor` on them")
 		return
 	}
 	if r.now-c.ledAt > 1 {
 		r.repeatRequests(0)
 	}
-	c.ledAt, c.proposed = r.now, wire.Epoch{}
+	c.ledAt, c.proposed, c.trouble = r.now, wire.Epoch{}, ""
 }
 
 // callMembers tells the next few members to follow, or looks at them if they do.
@@ -127,22 +146,25 @@ func (r *Replica) callMembers() {
 	}
 }
 
-// nominate tells the voters of the best members to be voters. A large site is not ranked afresh each time.
+// nominate tells the voters of the best members to be voters, and hears whether they can save. A large site is not gone through afresh each time.
 func (r *Replica) nominate() {
 	c := r.convener
 	if c.best == nil || r.now-c.rankedAt >= ticks(len(r.site.Members)/maxCalls) {
-		c.best, c.rankedAt = r.bestMembers(), r.now
+		machines, unheard := r.followers()
+		if len(r.register.disks) > 0 || r.led() { // A site that waits for machines does not start its register without them.
+			r.enrol(machines)
+		}
+		c.best, c.rankedAt = r.bestMembers(machines, unheard), r.now
 	}
 	r.candidates, r.nominatedAt = c.best, r.now
 	for _, addr := range addrs(r.position.Voters, r.position.Outgoing) {
-		r.ping(addr, wire.TablePing{Nominates: true, Candidates: r.candidates})
+		r.ping(addr, wire.TablePing{Ask: true, Nominates: true, Candidates: r.candidates})
 	}
 }
 
-// bestMembers ranks those that have yet to follow last.
-func (r *Replica) bestMembers() []wire.Addr {
-	machines := []wire.Standing{r.standing()}
-	var unheard []wire.Addr
+// followers returns the standings of this machine and the members that follow it, and the other members.
+func (r *Replica) followers() (machines []wire.Standing, unheard []wire.Addr) {
+	machines = []wire.Standing{r.standing()}
 	for _, addr := range r.site.Members {
 		if p := r.peers[addr]; p != nil && p.follow != nil {
 			machines = append(machines, p.standing)
@@ -150,8 +172,13 @@ func (r *Replica) bestMembers() []wire.Addr {
 			unheard = append(unheard, addr)
 		}
 	}
+	return machines, unheard
+}
+
+// bestMembers ranks those that have yet to follow last.
+func (r *Replica) bestMembers(machines []wire.Standing, unheard []wire.Addr) []wire.Addr {
 	const count = maxVoters + spareCandidates
-	candidates := append(addrs(rank(machines, count, r.site.Seeds, r.position.Voters)), unheard...)
+	candidates := append(addrs(r.rank(machines, count, r.position.Voters)), unheard...)
 	return candidates[:min(len(candidates), count)]
 }
 
@@ -223,40 +250,56 @@ func (r *Replica) takeCensus() census {
 			n.latest = p.standing.Position
 		}
 	}
-	if n.latest.Index == 0 {
+	if n.latest.Index == 0 || !n.latest.Epoch.Founded() && r.sites.recalled.Epoch.Founded() {
 		n.latest = r.sites.recalled
 	}
 	return n
 }
 
-// convene takes the next step towards a new epoch, if one is needed. It returns what the site is waiting for.
-func (r *Replica) convene() (trouble string) {
+// convene takes the next step towards a new epoch, if one is needed. It returns what the site is waiting for. Stuck says why
+// voters that still run can change nothing, if so.
+func (r *Replica) convene(stuck string) (trouble string) {
 	c, n := r.convener, r.takeCensus()
 	if r.now%pingTime == 0 { // They may know of a leader, or of later voters.
 		for _, addr := range distinct(slices.Concat(addrs(n.latest.Voters, n.latest.Outgoing), r.site.Seeds)) {
 			r.ping(addr, wire.TablePing{Ask: true})
 		}
 	}
-	old, trouble := r.findVoters(n)
-	voters := selves(old)
-	switch givenUp := r.now < c.giveUpUntil && r.now-max(c.ledAt, c.foundedAt) > giveUpTime; {
-	case givenUp && (trouble != "" || n.latest.Index == 0):
-		voters = r.chooseFirstVoters(n)
+	t, founded := n.turnout(), n.latest.Epoch.Founded()
+	heirs := n.count(isHeir)
+	givenUp := r.now < c.giveUpUntil && r.now-max(c.ledAt, c.startedAt) > giveUpTime
+	var voters []wire.Incarnation
+	switch c.heirs = heirs > 0; {
+	case !founded && c.heirs:
+		founded, trouble = true, r.doubtRoster(n, heirs == len(n.heard))
+		if trouble == "" {
+			trouble = r.doubtFounding(n)
+		}
+	case !founded && r.now < c.initUntil:
+		founded, trouble = true, r.doubtFounding(n)
 	case n.latest.Index == 0:
-		trouble = r.doubtFirstEpoch(n)
-		voters = r.chooseFirstVoters(n)
-		fallthrough
+		trouble = r.doubtUnfounded(n)
+	case stuck != "":
+		trouble = stuck
+	case n.running(n.latest.Voters) && n.running(n.latest.Outgoing) && !givenUp:
+		return ""
 	default:
-		if trouble != "" || n.running(n.latest.Voters) && n.running(n.latest.Outgoing) && !givenUp {
-			return trouble
+		if trouble = r.doubtNextEpoch(n, t); !givenUp {
+			voters = selves(t.found)
 		}
 	}
-	r.found(n, voters, selves(old))
+	if trouble != "" && !givenUp {
+		return trouble
+	}
+	if voters == nil {
+		voters = r.chooseFirstVoters(n)
+	}
+	r.start(n, voters, selves(t.found), founded)
 	return ""
 }
 
 func (r *Replica) chooseFirstVoters(n census) []wire.Incarnation {
-	if voters := choose(n.heard, r.site.Seeds, nil); len(voters) > 0 {
+	if voters := r.choose(n.heard, nil); len(voters) > 0 {
 		return voters
 	}
 	return []wire.Incarnation{r.self}
@@ -282,142 +325,28 @@ func (n census) count(match func(wire.Standing) bool) (count int) {
 	return count
 }
 
-func isOriginal(s wire.Standing) bool { return s.Provenance == wire.Original }
-func isCopy(s wire.Standing) bool     { return s.Provenance >= wire.Copied }
-func wasLed(s wire.Standing) bool     { return s.Led }
-
-// findVoters returns the machines that answer for the latest voters, and why they are not enough to start an epoch.
-func (r *Replica) findVoters(n census) (found []wire.Standing, trouble string) {
-	var missing, cloned []wire.Incarnation
-	mostGone, mostLost := false, false
-	for _, voters := range [][]wire.Incarnation{n.latest.Voters, n.latest.Outgoing} {
-		lost, moved := 0, 0
-		for _, v := range voters {
-			s, ok := n.machineOf(v)
-			if !ok {
-				missing = append(missing, v)
-				continue
-			}
-			if s.Self.Disk != v.Disk || isCopy(s) {
-				lost++
-			} else if s.Self.Addr != v.Addr { // A disk that seems to have moved may be a snapshot.
-				moved++
-			}
-			if s.Provenance == wire.Cloned && s.Self.Addr != v.Addr {
-				cloned = append(cloned, v)
-			}
-			found = append(found, s)
-		}
-		mostGone = mostGone || lost+moved >= majority(len(voters))
-		mostLost = mostLost || lost >= majority(len(voters))
-	}
-	if mostGone {
-		missing, trouble = append(missing, cloned...), r.doubtRebuild(n, mostLost)
-	}
-	switch {
-	case len(missing) > 0:
-		return found, fmt.Sprintf("published names wait for their voters; bring back %s, or run `kettle give-up` if that is lost for good",
-			list(addrs(missing)))
-	case trouble == "" && len(n.latest.Voters) < majority(maxVoters) && len(n.heard) < r.cfg.BootstrapExpect:
-		// The last machines of a shutdown vote alone. A minority that is restored from that time looks the same.
-		return found, fmt.Sprintf("published names wait for %d machines (--bootstrap-expect), since these few may have old disks; "+
-			"start more, or run `kettle give-up`", r.cfg.BootstrapExpect)
-	}
-	return found, trouble
-}
-
-const bringBackDeparted = "start the machines that have left the site, or run `kettle give-up` if they are gone for good"
-
-// doubtRebuild says who may know more than these machines, when most voters' disks are lost or have moved.
-func (r *Replica) doubtRebuild(n census, lost bool) (trouble string) {
-	const doubt = "most voters on published names have lost their disks, been restored or moved, and "
-	switch unheard := distinct(append(r.missingSeeds(), n.unheard...)); {
-	case len(unheard) > 0:
-		return doubt + list(unheard) + " may know more; bring it back, or run `kettle give-up`"
-	case !r.site.Whole:
-		return doubt + "a machine that is away may know more; bring back those that `kettle nodes` lacks, or run `kettle give-up`"
-	case lost && r.site.Departed > 0 && n.count(wasLed) == 0:
-		// None of these was running, so a machine that left with nothing may have been back, and have kept a release.
-		return doubt + "others may know more; " + bringBackDeparted
-	}
-	return ""
-}
-
-// machineOf returns the member that answers for a voter: the one with its disk, which may have moved, or else the one at its address.
-func (n census) machineOf(v wire.Incarnation) (wire.Standing, bool) {
-	for _, is := range []func(wire.Standing) bool{
-		func(s wire.Standing) bool { return s.Self.Disk == v.Disk && s.Self.Addr == v.Addr },
-		func(s wire.Standing) bool { return s.Self.Disk == v.Disk && s.Was == v.Addr },
-		func(s wire.Standing) bool { return s.Self.Addr == v.Addr },
-	} {
-		if i := slices.IndexFunc(n.heard, is); i >= 0 {
-			return n.heard[i], true
-		}
-	}
-	return wire.Standing{}, false
-}
-
-// doubtFirstEpoch says why machines that know of no epoch should not start one. They see the same at a first start as when
-// their disks were wiped and the rest of their site is out of reach.
-func (r *Replica) doubtFirstEpoch(n census) (trouble string) {
-	const doubt = "this site may be larger than it seems, and does not answer for published names yet; "
-	const orGiveUp = ", or run `kettle give-up` if that has no names to tell of"
-	switch {
-	case !r.site.Majority:
-		return doubt + "bring back most of its machines, or run `kettle give-up` if they are lost for good"
-	case len(n.unheard) > 0:
-		return doubt + "mend the link from " + list(n.unheard) + orGiveUp
-	case r.site.Departed > 0 && n.count(isCopy) > 0 && n.count(isCopy) >= n.count(isOriginal):
-		// They may be backups from before the first epoch.
-		return doubt + "its data folders are copies, so " + bringBackDeparted
-	case !r.sites.asked:
-		return doubt + "it is asking the other sites"
-	case r.sites.answered: // They would remember an epoch.
-		return ""
-	case len(n.heard) == 1 && r.cfg.BootstrapExpect != 1:
-		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
-	case len(r.journal) > 0: // These are not empty disks, but those of a release that had no epochs.
-		return ""
-	case !r.site.Whole && len(n.heard) < r.cfg.BootstrapExpect:
-		return doubt + "it is smaller than --bootstrap-expect, so " + bringBackDeparted
-	}
-	// Most seeds must answer, and so must any that is silent, unless the site's size is known. One that refuses connections
-	// counts as not started yet.
-	missing := r.missingSeeds()
-	silent := slices.ContainsFunc(missing, func(seed wire.Addr) bool { return !r.peer(seed).refused })
-	if len(missing) > 0 && 2*len(missing) >= len(r.site.Seeds) || silent && r.cfg.BootstrapExpect < len(r.site.Seeds) {
-		return doubt + "start its seed " + missing[0].String() + orGiveUp
-	}
-	return ""
-}
-
-// missingSeeds returns those that have not told of their position. A seed may be another address of some member.
-func (r *Replica) missingSeeds() []wire.Addr {
-	return slices.DeleteFunc(slices.Clone(r.site.Seeds), func(seed wire.Addr) bool {
-		return seed == r.cfg.Self || r.peer(seed).standing.Self.Run != 0
-	})
-}
-
-// found has the old voters and the new promise an epoch, and starts it once they have.
-func (r *Replica) found(n census, voters, old []wire.Incarnation) {
+// start has the old voters and the new promise an epoch, and starts it once they have.
+func (r *Replica) start(n census, voters, old []wire.Incarnation, founded bool) {
 	c := r.convener
 	var highest uint64
 	var awaited []wire.Addr
-	outbid := c.proposed.Number <= n.latest.Epoch.Number
+	outbid := c.proposed.Number <= n.latest.Epoch.Number || c.proposed.Founded() != founded
 	for _, s := range n.heard {
-		highest = max(highest, s.Floor, s.Promised.Number)
+		highest = max(highest, s.Floor, s.Promised.Number, s.Position.Epoch.Number)
 		// One that votes in yet another epoch has been on the other side of a split.
 		if !slices.Contains(voters, s.Self) && !slices.Contains(old, s.Self) && !listed(s.Position, s.Self.Run) {
 			continue
 		}
-		outbid = outbid || s.Promised != c.proposed && max(s.Floor, s.Promised.Number) >= c.proposed.Number
+		outbid = outbid || s.Promised != c.proposed && max(s.Floor, s.Promised.Number, s.Position.Epoch.Number) >= c.proposed.Number
 		if s.Promised != c.proposed || s.Floor < c.proposed.Number && !s.Failing {
 			awaited = append(awaited, s.Self.Addr)
 		}
 	}
 	if outbid {
 		c.proposed, c.proposedAt = wire.Epoch{Number: max(highest, n.latest.Epoch.Number) + 1, Founder: r.self.Run}, r.now
-		awaited = addrs(voters, old)
+		if awaited = addrs(voters, old); !founded {
+			c.proposed.Founder--
+		}
 	}
 	for _, addr := range awaited {
 		if r.ping(addr, wire.TablePing{Ask: true, Promise: c.proposed}); addr == r.cfg.Self {
@@ -425,7 +354,8 @@ func (r *Replica) found(n census, voters, old []wire.Incarnation) {
 		}
 	}
 	if len(awaited) == 0 && (len(n.unheard) == 0 || r.now-c.proposedAt > stragglerTime) {
-		c.foundedAt = r.now
+		c.startedAt = r.now
+		r.enrol(n.heard)
 		r.reach(wire.Position{Epoch: c.proposed, Index: 1, Term: 1, Voters: voters})
 	}
 }

@@ -18,6 +18,9 @@ type Note struct {
 	Floor uint64 `json:"floor,omitzero"`
 	// Position is the entry up to which it has every record.
 	Position wire.Position `json:"position"`
+	// Stayed and Inherited are as in [wire.Standing]. A conversion sets only the latter.
+	Stayed    bool `json:"stayed,omitzero"`
+	Inherited bool `json:"inherited,omitzero"`
 }
 
 // Stored is what a disk has. Its note is zero if it is empty or damaged.
@@ -27,6 +30,8 @@ type Stored struct {
 	// Lines counts the records and all notes, the outdated ones included.
 	Lines      int
 	Provenance wire.Provenance
+	// Unsynced, if set, is why all this may not outlast a power cut.
+	Unsynced error
 }
 
 // Write adds records to a disk, and replaces its note. After a power cut the disk must not have the note without them.
@@ -47,15 +52,18 @@ type tableCopy struct {
 	journal   [][]byte
 	journalID uint64
 	// marks has, for each digest that the table has had, the length of the journal then.
-	marks map[uint64]int
+	marks    map[uint64]int
+	register register
 
-	owner       wire.Addr
-	disk, floor uint64
-	provenance  wire.Provenance
-	unsaved     [][]byte
+	stayed, inherited bool
+	owner             wire.Addr
+	disk, floor       uint64
+	provenance        wire.Provenance
+	unsaved           [][]byte
 	// recordsSaved counts the records that have left unsaved.
 	recordsSaved uint64
-	writing      *Write // nil unless one is under way
+	writing      *Write // nil unless one is under way, since wroteAt
+	wroteAt      ticks
 	onDisk       Note
 	// failure is that of the last write, at failedAt.
 	failure  error
@@ -66,12 +74,13 @@ type tableCopy struct {
 
 func (r *Replica) load(table Table, stored Stored) {
 	if stored.Note.Site != r.cfg.Site { // The machine has moved to another site, and brings only its records.
-		stored.Note = Note{}
+		stored.Note = Note{Inherited: stored.Note.Inherited && stored.Note.Site == ""}
 	}
 	r.tableCopy = tableCopy{
 		table: table, position: stored.Note.Position, journalID: r.draw(), marks: map[uint64]int{},
 		owner: cmp.Or(stored.Note.Owner, r.cfg.Self), disk: cmp.Or(stored.Note.Disk, r.draw()), floor: stored.Note.Floor,
-		onDisk: stored.Note, lines: stored.Lines, provenance: stored.Provenance,
+		onDisk: stored.Note, lines: stored.Lines, provenance: stored.Provenance, stayed: stored.Note.Stayed, inherited: stored.Note.Inherited,
+		register: register{latest: map[place]registration{}, addresses: map[uint64]int{}},
 	}
 	if stored.Provenance == wire.Unmarked && stored.Note.Disk != 0 { // The table has been copied by itself.
 		r.provenance = wire.Cloned
@@ -81,6 +90,9 @@ func (r *Replica) load(table Table, stored Stored) {
 	}
 	for range table.Records() {
 		r.compacted++
+	}
+	if stored.Unsynced != nil { // It is all written again.
+		r.onDisk, r.unsaved, r.failure = Note{}, slices.Clone(r.journal), stored.Unsynced
 	}
 }
 
@@ -99,6 +111,7 @@ func (r *Replica) enter(record []byte) (changed bool) {
 	if len(record) > wire.MaxRecord || !r.table.Merge(record) {
 		return false
 	}
+	r.register.merge(record, r.cfg.Site)
 	r.journal = append(r.journal, record)
 	r.marks[r.table.Digest()] = len(r.journal)
 	return true
@@ -116,9 +129,6 @@ func (r *Replica) reach(position wire.Position) {
 		r.leaveGroup()
 	}
 	r.position = position
-	if !slices.Contains(addrs(position.Voters, position.Outgoing), r.owner) || listed(position, r.self.Run) {
-		r.owner = r.cfg.Self
-	}
 	if r.group != nil {
 		r.release(position.Index)
 	}
@@ -132,14 +142,32 @@ func (r *Replica) committed() wire.Position {
 	return r.position
 }
 
+// note returns what the disk should say now.
+func (r *Replica) note() Note {
+	p := r.committed()
+	wasOwn := func(v wire.Incarnation) bool { return placeOf(v) == place{r.owner, r.disk} }
+	if !slices.ContainsFunc(p.Voters, wasOwn) && !slices.ContainsFunc(p.Outgoing, wasOwn) || listed(p, r.self.Run) && len(p.Outgoing) == 0 {
+		r.owner = r.cfg.Self
+	}
+	r.stayed = !r.retiring && (r.stayed || r.told.leader.IsValid())
+	r.inherited = r.inherited && !p.Epoch.Founded()
+	return Note{Site: r.cfg.Site, Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: p, Stayed: r.stayed, Inherited: r.inherited}
+}
+
+// failing reports whether the last write has failed, or this one seems to hang.
+func (r *Replica) failing() bool {
+	return r.failure != nil || r.writing != nil && r.now-r.wroteAt > hungTime
+}
+
 // save starts a write if the disk is behind.
 func (r *Replica) save() {
-	note := Note{Site: r.cfg.Site, Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: r.committed()}
-	behind := len(r.unsaved) > 0 || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position)
+	note := r.note()
+	behind := len(r.unsaved) > 0 || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position) || note.Stayed != r.onDisk.Stayed
 	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
 		return
 	}
 	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: listed(note.Position, r.self.Run)}
+	r.wroteAt = r.now
 	compacting := r.lines > 2*r.compacted+spareLines
 	if compacting {
 		r.compact()

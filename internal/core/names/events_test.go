@@ -349,7 +349,6 @@ func TestTheTableIsRebuiltFromEveryCopyWhenTheVotersDisksAreGone(t *testing.T) {
 
 func TestARebuildWaitsForMachinesThatHaveLeftOnlyIfTheWholeSiteHasStopped(t *testing.T) {
 	s := running(t, 6, 1)
-	s.departed = 1
 	voters, _ := s.voters(s.machines[0])
 	each(voters, (*machine).kill)
 	each(voters, wipe)

@@ -99,8 +99,7 @@ func (r *Replica) advanceLead() {
 	}
 }
 
-// savedByMost returns the last index that most of some voters have saved. One that is being dropped because it cannot save
-// counts as one of the bad disks that a minority may have.
+// savedByMost returns the last index that most of some voters have saved.
 func (r *Replica) savedByMost(voters []wire.Incarnation) uint64 {
 	applied := r.group.applied
 	if len(voters) == 0 {
@@ -108,11 +107,7 @@ func (r *Replica) savedByMost(voters []wire.Incarnation) uint64 {
 	}
 	saved := make([]uint64, len(voters))
 	for i, v := range voters {
-		switch s, _ := r.fresh(v.Addr); {
-		case s.Self != v || s.Position.Epoch != applied.Epoch:
-		case s.Failing && !slices.Contains(applied.Voters, v):
-			saved[i] = applied.Index
-		default:
+		if s, _ := r.fresh(v.Addr); s.Self == v && s.Position.Epoch == applied.Epoch {
 			saved[i] = s.Saved
 		}
 	}
@@ -134,8 +129,10 @@ func (r *Replica) decide() {
 			return false
 		}
 		subjects[t.Subject] = true
-		var records [][]byte
-		records, t.answer = r.table.Decide(t.Command)
+		records := [][]byte{t.Command}
+		if !isRegisterRecord(t.Command) {
+			records, t.answer = r.table.Decide(t.Command)
+		}
 		batch, bytes = append(batch, records...), bytes+size(records)
 		t.index = g.applied.Index + 1
 		l.decided = append(l.decided, t)

@@ -9,7 +9,8 @@
 //
 // When most voters' daemons have ended, as in a power cut, their group is over. The coordinator then hears from every
 // voter, joins their tables, and starts a new group, the next epoch. A durable entry is on most of their disks, so a
-// minority of bad ones loses nothing. The first epoch, and one after lost disks, start in the same way, by other rules.
+// minority of bad ones loses nothing. Since those voters may be of an earlier time, it also hears the site's other lasting
+// disks. The first epoch starts in the same way, and keeps names only if the operator has founded the site.
 //
 //	copy.go      this machine's table, and saving it
 //	feed.go      following, and being followed
@@ -17,7 +18,9 @@
 //	group.go     driving Raft
 //	leader.go    deciding commands, and answering once they are durable
 //	voters.go    choosing and changing the voters
+//	register.go  the site's lasting disks
 //	convene.go   starting an epoch
+//	doubt.go     whom that waits for
 //	links.go     the machines that this one talks to
 //
 // The package does no I/O and reads no clock.
@@ -51,11 +54,12 @@ type Site struct {
 	Members []wire.Addr
 	// Majority is set if they are most of the site, without counting out any machine that was merely silent.
 	Majority bool
-	// Whole is set if every other machine has said goodbye, or has been given up by the operator.
-	Whole bool
+	// Missing are the other members, and the machines that have left with kept files. Outdated answer with an earlier protocol.
+	Missing, Outdated []wire.Addr
 	// Departed is how many more lasting machines the site has had than it has now, apart from those that were drained or given up.
-	// Vanished is how many of them have said no goodbye.
-	Departed, Vanished int
+	Departed int
+	// Divided is set if so many have vanished without a goodbye that they may be going on as a site of their own.
+	Divided bool
 }
 
 // Host does a replica's I/O. No method may block, or call the replica.
@@ -73,19 +77,22 @@ type Status struct {
 	Voters []wire.Addr
 	// Trouble says why there is no leader, and what to do. It is empty while that is only an election.
 	Trouble string
-	// Seedless is set on a coordinator that lacks most seeds, if enough machines have vanished to pass for a new site.
-	Seedless bool
+	// Founded is that of this machine's epoch.
+	Founded bool
+	// Lasting is set if the site has a machine that is not marked as spot, even if none is running.
+	Lasting bool
+	// Divided is as in Site.
+	Divided bool
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
 type Replica struct {
-	cfg      Config
-	host     Host
-	random   *rand.Rand
-	self     wire.Incarnation
-	site     Site
-	seedless bool
-	now      ticks
+	cfg    Config
+	host   Host
+	random *rand.Rand
+	self   wire.Incarnation
+	site   Site
+	now    ticks
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
@@ -162,26 +169,14 @@ func (r *Replica) Observe(site Site) {
 		r.loseUpstream() // If it is the same one again, its link must show that it still works.
 		r.convener = nil
 		if site.Coordinator == r.cfg.Self {
-			r.convener = &convener{ledAt: r.now}
+			r.convener = &convener{ledAt: r.now, savedAt: r.now}
 		}
 	}
 	if site.Coordinator.IsValid() && site.Coordinator != r.lastCoordinator {
 		r.hangUp(r.lastCoordinator)
 		r.lastCoordinator = site.Coordinator
 	}
-	r.site, r.seedless = site, site.Vanished >= max(r.cfg.BootstrapExpect, fewestToPublish) && site.lacksMostSeeds()
-}
-
-func (s Site) lacksMostSeeds() bool {
-	missing := map[wire.Addr]bool{}
-	for _, seed := range s.Seeds {
-		missing[seed] = true
-	}
-	seeds := len(missing)
-	for _, member := range s.Members {
-		delete(missing, member)
-	}
-	return len(missing) >= majority(seeds)
+	r.site = site
 }
 
 // Tick lets TickTime pass.
@@ -245,6 +240,7 @@ func (r *Replica) Flush() {
 	if r.group != nil {
 		r.advanceGroup()
 	}
+	r.refreshNews()
 	r.save()
 	r.follow()
 	r.serveFollowers()
@@ -254,7 +250,10 @@ func (r *Replica) Flush() {
 // Status describes the site's voters.
 func (r *Replica) Status() Status {
 	leader, trouble := r.outlook()
-	status := Status{Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters), Seedless: r.seedless}
+	status := Status{
+		Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters),
+		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided,
+	}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status
 }
@@ -262,10 +261,10 @@ func (r *Replica) Status() Status {
 // outlook returns the leader, or else why there is none.
 func (r *Replica) outlook() (leader wire.Addr, trouble string) {
 	switch {
-	case r.convener != nil && r.led():
-		return r.upstreamLeader(), ""
 	case r.convener != nil && r.now-r.convener.ledAt > troubleTime:
 		return wire.Addr{}, r.convener.trouble
+	case r.convener != nil && r.led():
+		return r.upstreamLeader(), ""
 	case r.convener != nil:
 		return wire.Addr{}, ""
 	case r.upstream.answered:
@@ -279,9 +278,9 @@ func (r *Replica) outlook() (leader wire.Addr, trouble string) {
 // standing returns what this machine says of itself.
 func (r *Replica) standing() wire.Standing {
 	s := wire.Standing{
-		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failure != nil,
+		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failing(),
 		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
-		Provenance: r.provenance, Led: r.knewLeader,
+		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited,
 	}
 	s.Withheld = s.Position.After(r.position)
 	if r.owner != r.cfg.Self {
@@ -337,6 +336,7 @@ func (r *Replica) noteStanding(from *peer, s wire.Standing) {
 	}
 	if r.convener != nil {
 		r.convener.noteLeader(s, r.now)
+		r.convener.heirs = r.convener.heirs || s.Inherited
 	}
 }
 

@@ -23,9 +23,12 @@ func (r *Replica) Propose(subject string, command []byte) (id uint64) {
 // Read is answered once this machine's table has everything that any machine of the site had been answered before the call.
 func (r *Replica) Read() (id uint64) { return r.ask(wire.TableRequest{}) }
 
-// GiveUp is Read with the operator's word that the machines which do not answer are lost. If the site has no leader, it
-// starts an epoch without them.
+// GiveUp is Read with the operator's word that the machines which do not answer are lost. They leave the register, and if the
+// site has no leader, it starts an epoch without them.
 func (r *Replica) GiveUp() (id uint64) { return r.ask(wire.TableRequest{GiveUp: true}) }
+
+// Init is Read with the operator's word that the site is new. Only a founded epoch answers it, and one is started if none is known.
+func (r *Replica) Init() (id uint64) { return r.ask(wire.TableRequest{Init: true}) }
 
 // Cancel forgets a request. A command may take effect all the same.
 func (r *Replica) Cancel(id uint64) { delete(r.requests, id) }
@@ -33,7 +36,7 @@ func (r *Replica) Cancel(id uint64) { delete(r.requests, id) }
 func (r *Replica) ask(m wire.TableRequest) uint64 {
 	r.active = true
 	r.serial++
-	m.From, m.ID = r.self, r.serial
+	m.From, m.ID, m.Epoch = r.self, r.serial, r.position.Epoch
 	r.requests[m.ID] = &request{message: &m, sentAt: r.now}
 	r.route(r.cfg.Self, &m)
 	return m.ID
@@ -53,9 +56,14 @@ func (r *Replica) repeatRequests(age ticks) {
 func (r *Replica) route(via wire.Addr, m *wire.TableRequest) {
 	if m.GiveUp && r.convener != nil {
 		r.convener.giveUpUntil = r.now + 2*retryTime
+		r.strikeAbsent()
+	}
+	if m.Init && r.convener != nil {
+		r.convener.initUntil = r.now + 2*retryTime
 	}
 	var next wire.Addr
 	switch own := via == r.cfg.Self; {
+	case r.leads() && (m.Epoch.Compare(r.position.Epoch) > 0 || m.Init && !r.position.Epoch.Founded()):
 	case r.leads():
 		r.group.lead.enqueue(via, m)
 	case r.convener != nil && via == m.From.Addr:

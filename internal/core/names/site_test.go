@@ -32,8 +32,8 @@ type site struct {
 	brisk bool
 	// unheardSites keeps the machines from hearing that there are no other sites.
 	unheardSites bool
-	// departed is [names.Site.Departed].
-	departed int
+	// outdated is [names.Site.Outdated].
+	outdated []wire.Addr
 }
 
 type machine struct {
@@ -179,7 +179,7 @@ func (s *site) elect() {
 		if !m.awake() {
 			continue
 		}
-		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines), Departed: s.departed}, coordinators[m.side]
+		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines)}, coordinators[m.side]
 		if !m.reaches(chosen) {
 			chosen = m
 		}
@@ -196,7 +196,12 @@ func (s *site) elect() {
 			view.Members = slices.DeleteFunc(slices.Clone(members[m.side]), func(addr wire.Addr) bool {
 				return addr != m.cfg.Self && (coordinators[m.side] != m || !m.reaches(s.at(addr)))
 			})
-			view.Majority, view.Whole = 2*len(view.Members) > len(s.machines), len(view.Members) == len(s.machines)
+			view.Majority, view.Outdated = 2*len(view.Members) > len(s.machines), s.outdated
+			for _, other := range s.machines {
+				if !other.awake() || !m.reaches(other) {
+					view.Missing = append(view.Missing, other.cfg.Self)
+				}
+			}
 		}
 		m.do(func() { m.Observe(view) })
 	}

@@ -32,6 +32,8 @@ const (
 	giveUpTime = 5 * second
 	// longPause is the shortest pause in which that can happen, less the time for which the site may have been electing.
 	longPause = giveUpTime - electionTime
+	// hungTime is how long a write may take before its disk counts as failing.
+	hungTime = 30 * second
 	// idleTime is how long a link is kept that nobody uses or follows.
 	idleTime = 10 * second
 )
@@ -39,8 +41,12 @@ const (
 const (
 	// maxVoters is the most voters that a site has, except during a change.
 	maxVoters = 5
-	// fewestToPublish is how many lasting machines it takes, since a release has two keepers.
-	fewestToPublish = 2
+	// fewestVoters is how many a site keeps while it has that many lasting disks, so that no change depends on one.
+	fewestVoters = 2
+	// maxRegistered is how many disks are enough for the register. Beyond that only voters are entered, so a large site's joins cost no writes.
+	maxRegistered = 64
+	// absentOneIn is the share of the register that may stay off after a power cut.
+	absentOneIn = 8
 	// spareCandidates is how many more machines the leader keeps in touch with, so that it can replace a voter at once.
 	spareCandidates = 2
 	// maxCalls is how many members a coordinator calls in one tick.

@@ -39,10 +39,11 @@ func distinct(addrs []wire.Addr) []wire.Addr {
 
 func fit(s wire.Standing) bool { return !s.Retiring && !s.Failing }
 
-// rank returns the best few of some machines to be voters, the best first. Spot machines count only if all are that.
-func rank(machines []wire.Standing, count int, seeds []wire.Addr, sitting []wire.Incarnation) (best []wire.Incarnation) {
+// rank returns the best few of some machines to be voters, the best first. Spot machines count only if the site has no others.
+func (r *Replica) rank(machines []wire.Standing, count int, sitting []wire.Incarnation) (best []wire.Incarnation) {
+	seeds := r.site.Seeds
 	machines = slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return !fit(s) })
-	if slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
+	if r.register.hasLasting() || slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
 		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Spot })
 	}
 	inRack := map[string]int{}
@@ -71,13 +72,30 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// choose returns the voters for some machines. Four would outlast no more failures than three.
-func choose(machines []wire.Standing, seeds []wire.Addr, sitting []wire.Incarnation) []wire.Incarnation {
-	voters := rank(machines, maxVoters, seeds, sitting)
-	if len(voters) == 4 {
-		return voters[:3]
+// seats returns how many of some machines vote. Four would outlast no more failures than three.
+func seats(machines int) int {
+	if machines == 4 {
+		return 3
 	}
-	return voters
+	return min(machines, maxVoters)
+}
+
+// choose returns the voters for some machines. If those would be too few, sitting ones stay although they are stopping or cannot
+// save, and the site waits for them. It returns none if even that is not enough.
+func (r *Replica) choose(machines []wire.Standing, sitting []wire.Incarnation) []wire.Incarnation {
+	voters := r.rank(machines, maxVoters, sitting)
+	if len(voters) == 0 || len(sitting) == 0 || len(voters) >= fewestVoters ||
+		!slices.ContainsFunc(r.register.disks, func(e registration) bool { return e.place != placeOf(voters[0]) }) {
+		return voters[:seats(len(voters))]
+	}
+	for _, failing := range []bool{false, true} {
+		for _, s := range machines {
+			if s.Failing == failing && s.Self != voters[0] && slices.Contains(sitting, s.Self) && r.register.has(s.Self) {
+				return append(voters, s.Self)
+			}
+		}
+	}
+	return nil
 }
 
 // acquaintances returns the machines from which the leader chooses voters.
@@ -124,7 +142,7 @@ func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
 			undecided++
 		}
 	}
-	wanted := choose(machines, r.site.Seeds, g.applied.Voters)
+	wanted := r.choose(machines, g.applied.Voters)
 	same := len(wanted) == len(g.applied.Voters) && len(changesFor(raftpb.ConfChangeAddNode, wanted, g.applied.Voters)) == 0
 	if !same && answering >= majority(len(g.applied.Voters)) && (undecided == 0 || going > 0) {
 		c.wanted = wanted
@@ -164,8 +182,8 @@ func (r *Replica) hasUnheardVoter() bool {
 
 // changeVoters takes the next step towards the wanted voters, and reports whether it has taken one.
 //
-// A change ends only once its start is durable among the former voters too, apart from disks that fail. So after a power cut,
-// the disks of any list of voters lead to the next.
+// A change ends only once its start is durable among the former voters too, apart from disks that fail, and is on one of
+// their disks at least. So after a power cut, the disks of any list of voters lead to the next.
 func (r *Replica) changeVoters() bool {
 	g := r.group
 	if len(g.applied.Outgoing) > 0 {
@@ -245,6 +263,9 @@ func (r *Replica) Needed() bool {
 		return false
 	case r.nominatedAt > r.retiredAt && len(r.candidates) == 0:
 		return false // The whole site is stopping.
+	case r.nominatedAt > r.retiredAt && len(r.candidates) < fewestVoters && r.votes() &&
+		len(r.committed().Voters)+len(r.committed().Outgoing) == fewestVoters && slices.Contains(addrs(r.position.Voters), r.candidates[0]):
+		return false // It keeps its vote, since only the other voter stays.
 	case r.group != nil && (listed(r.position, r.self.Run) || r.votes()):
 		return r.leads() || r.group.silence < troubleTime
 	case r.convener != nil && r.now-r.convener.ledAt < troubleTime: // Voters that are stopping too need its candidates.

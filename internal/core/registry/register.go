@@ -53,3 +53,6 @@ func put[K comparable, V any](m *map[K]V, key K, value V) {
 	}
 	(*m)[key] = value
 }
+
+// EverOrdered reports whether the table has a standing order, even one that has ended.
+func (t *Table) EverOrdered() bool { return len(t.orders) > 0 }

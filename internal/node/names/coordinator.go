@@ -75,9 +75,12 @@ func (c *coordinator) countMembers(ctx context.Context) error {
 		return errNoCoordinator
 	}
 	lasting := make(map[wire.Addr]wire.Keeper, len(machines))
+	allSpot := !c.replica.Status().Lasting // The membership forgets a lasting machine that has stopped.
 	for _, m := range machines {
-		m.Site = c.cfg.Site
-		lasting[m.Addr] = m
+		if !m.Spot || allSpot {
+			m.Site, m.Spot = c.cfg.Site, false
+			lasting[m.Addr] = m
+		}
 	}
 	c.guard.Lock()
 	defer c.guard.Unlock()

@@ -43,21 +43,18 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 			outcome.Bindings = append(outcome.Bindings, b)
 		}
 	}
-	s.awaitRelief(ctx, waiting)
-	return outcome, ctx.Err()
+	return outcome, s.awaitRelief(ctx, waiting)
 }
 
 // Drained reports whether the node is being retired.
 func (s *Service) Drained() bool { return s.copies.checkUndrained() != nil }
 
-// awaitRelief gives the leader time to move this node's vote. A machine that no other can relieve stays a voter, and the
-// site can do without its disk as it can without any one voter's.
-func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	for len(s.observed().Members) > 1 && slices.Contains(s.replica.Status().Voters, s.cfg.Self) && pause(ctx, retryPause, nil) {
-		waiting("another machine is taking this one's vote on names")
+// awaitRelief returns once other machines have this node's vote, and the site does not count on its disk.
+func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) error {
+	if s.replica.Position().Index == 0 && s.table.Digest() == 0 { // There has never been a table.
+		return ctx.Err()
 	}
+	return s.replica.Retire(ctx, waiting)
 }
 
 // whilePublished returns a recruiter's test that ends its work if a binding is unpublished.

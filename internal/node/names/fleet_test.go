@@ -26,6 +26,8 @@ type fleet struct {
 
 	mu       sync.Mutex // guards what follows, and each machine's Service, zone and links
 	machines []*machine
+	// founded has the sites on which the operator has run init, or never will.
+	founded map[string]bool
 }
 
 // machine is a service and its host. Files are at hand at once, unless secure says otherwise.
@@ -61,6 +63,8 @@ type machine struct {
 	skew time.Duration
 	// met are the members of every roster that its present run has had.
 	met []*machine
+	// staying is set from its start until it says goodbye.
+	staying bool
 	// peak is the size of its largest roster. It outlasts a restart.
 	peak int
 	// beforeSend, if set, is called before it sends anything.
@@ -99,7 +103,7 @@ func (s skewedTable) Decide(command []byte) (records [][]byte, answer []byte) {
 const missing = "missing"
 
 func newFleet(t *testing.T) *fleet {
-	f := &fleet{t: t}
+	f := &fleet{t: t, founded: map[string]bool{}}
 	t.TempDir() // The first call arranges for all such folders to be removed, which must come after the services have stopped.
 	t.Cleanup(func() { f.kill(f.machines...) })
 	return f
@@ -150,6 +154,7 @@ func (f *fleet) start(machines ...*machine) {
 		f.mu.Lock()
 		m.Service, m.voter, m.met, m.off = s, voter, nil, func() { cancel(); running.Wait() }
 		f.mu.Unlock()
+		m.staying = true
 		running.Go(func() { s.Run(ctx) })
 		running.Go(func() { voter.Run(ctx) })
 	}
@@ -162,6 +167,7 @@ func (f *fleet) boot(site ...*machine) {
 }
 
 // agree tells some machines that the first of them coordinates a majority of a roster, and lets them settle.
+// The first time in a fleet with a namespace, it also founds their site.
 func (f *fleet) agree(roster []*machine, side ...*machine) {
 	away := false
 	for _, m := range side {
@@ -169,7 +175,21 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 		away = away || slices.ContainsFunc(m.met, func(other *machine) bool { return !slices.Contains(roster, other) })
 	}
 	f.observe(roster, side, away)
-	time.Sleep(callTimeout)
+	settled := time.After(callTimeout)
+	if !f.founded[side[0].config.Site] && slices.ContainsFunc(f.machines, func(m *machine) bool { return len(m.config.Namespaces) > 0 }) {
+		f.found(side[0])
+	}
+	<-settled
+}
+
+func (f *fleet) found(m *machine) {
+	f.t.Helper()
+	f.founded[m.config.Site] = true
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	if _, err := m.voter.Init(ctx, func(string) {}); err != nil {
+		f.t.Fatalf("init ended with %v, and the warnings are %q", err, m.warnings())
+	}
 }
 
 // observe plays the membership. Away says that a machine which is not in the roster has yet to be given up.
@@ -186,10 +206,20 @@ func (f *fleet) observe(roster, side []*machine, away bool) {
 		coordinator := side[0].config.Self
 		m.Observe(Site{Coordinator: coordinator, Majority: true, Members: addrsOf(roster), Away: away})
 		m.voter.Observe(corenames.Site{
-			Coordinator: coordinator, Members: addrsOf(side), Majority: true, Whole: !away && len(side) == len(roster),
-			Departed: peak - len(side), Vanished: peak - len(side),
+			Coordinator: coordinator, Members: addrsOf(side), Majority: true,
+			Departed: peak - len(side), Divided: corenames.CouldGoOn(min(peak-len(side), f.vanished(side)), peak),
 		})
 	}
+}
+
+// vanished counts the machines of a site that are not on one side of it, and have said no goodbye.
+func (f *fleet) vanished(side []*machine) (count int) {
+	for _, m := range f.machines {
+		if m.config.Site == side[0].config.Site && m.staying && !slices.Contains(side, m) {
+			count++
+		}
+	}
+	return count
 }
 
 // forget has a machine forget those that have left its roster.
@@ -216,6 +246,7 @@ func (f *fleet) kill(machines ...*machine) {
 func (f *fleet) stop(machines ...*machine) {
 	var leaving sync.WaitGroup
 	for _, m := range machines {
+		m.staying = false
 		leaving.Go(func() { m.voter.Leave(); f.kill(m) })
 	}
 	leaving.Wait()
@@ -275,7 +306,7 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 	for _, other := range m.side {
 		present := other.Service != nil && other.zone == m.zone
 		if absent = absent || !present; present && !other.hidden && (allSpot || !other.config.Spot) {
-			machines = append(machines, wire.Keeper{Addr: other.config.Self, Rack: other.config.Rack})
+			machines = append(machines, wire.Keeper{Addr: other.config.Self, Rack: other.config.Rack, Spot: other.config.Spot})
 		}
 	}
 	return machines, absent || len(m.side) < len(m.roster), nil

@@ -254,8 +254,8 @@ func (s *Service) Status() (_ *status.Names, warnings []string) {
 		return nil, nil
 	}
 	voters := s.replica.Status()
-	if voters.Trouble != "" {
-		warnings = []string{voters.Trouble}
+	if trouble := s.trouble(); trouble != "" {
+		warnings = []string{trouble}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

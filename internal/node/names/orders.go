@@ -35,7 +35,7 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 	if _, err := s.catchUp(ctx, waiting); err != nil { // Until then, this node may not know that the site has voters.
 		return nil, err
 	}
-	if _, err := s.withMajority(ctx, waiting); err != nil {
+	if err := s.withVoters(ctx, waiting); err != nil {
 		return nil, err
 	}
 	var orders []registry.Order

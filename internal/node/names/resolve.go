@@ -155,11 +155,6 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 	return found
 }
 
-func (s *Service) knowsNames() (some bool) {
-	s.read(func(t *registry.Table) { some = !t.Empty() })
-	return some
-}
-
 // doubt is why a table that has just been refreshed may still lack something.
 type doubt struct {
 	unanswered []string // sites
@@ -168,19 +163,12 @@ type doubt struct {
 }
 
 // caveat is that of a refresh in which every site has answered.
-func (s *Service) caveat(seedless []string) string {
-	expected := s.cfg.BootstrapExpect
-	switch {
-	case len(s.cfg.Remotes()) > 0: // Another site would remember the rest of this one.
-	case expected >= max(len(s.cfg.Seeds()), 1): // Seeds with empty disks are too few to pass for the site.
-	case expected > 0 && s.knowsNames():
-	default:
-		return "until you set --bootstrap-expect, this site cannot rule out that it is a part of a larger one that knows more"
+func caveat(divided []string) string {
+	if len(divided) == 0 {
+		return ""
 	}
-	if len(seedless) > 0 {
-		return "most seeds of site " + seedless[0] + " are missing, and may know more; bring them back, or run `kettle give-up` in that site"
-	}
-	return ""
+	return "a third of the machines of site " + divided[0] + " have vanished, and may know more; " +
+		"bring them back, or run `kettle give-up` in that site if they are lost for good"
 }
 
 // notFound turns the error for something absent into a temporary one, if a machine that did not answer may have it.

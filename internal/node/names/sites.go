@@ -25,8 +25,8 @@ type poller struct {
 	introduced, reached bool
 	recalled            wire.Position
 	// These describe the last poll. It is answered only if the site's voters did.
-	tried, answered, seedless bool
-	keepers                   []wire.Keeper
+	tried, answered, divided bool
+	keepers                  []wire.Keeper
 }
 
 // enlist starts a poller for each other site that has none, and returns them all, in order of name.
@@ -111,12 +111,12 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.seedless = len(reply.Seedless) > 0
+	p.divided = len(reply.Divided) > 0
 }
 
-// pollSites has every other site polled, now or later, and returns those that do not answer, and those that lack
-// their seeds. Requests that come together share one poll.
-func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []string) {
+// pollSites has every other site polled, now or later, and returns those that do not answer, and those that may be
+// divided. Requests that come together share one poll.
+func (c *coordinator) pollSites(ctx context.Context) (unanswered, divided []string) {
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -146,12 +146,12 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []str
 		}
 		if !p.answered {
 			unanswered = append(unanswered, p.site)
-		} else if p.seedless {
-			seedless = append(seedless, p.site)
+		} else if p.divided {
+			divided = append(divided, p.site)
 		}
 		c.guard.Unlock()
 	}
-	return unanswered, seedless
+	return unanswered, divided
 }
 
 // silentSites returns those that did not answer their last poll.

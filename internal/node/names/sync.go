@@ -24,7 +24,7 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
 	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
-		d.caveat = s.caveat(heard.Seedless)
+		d.caveat = caveat(heard.Divided)
 	}
 	return d, err
 }
@@ -52,15 +52,26 @@ func (s *Service) withMajority(ctx context.Context, waiting func(reason string))
 	return d, err
 }
 
+// withVoters waits until this node has all that its site's voters have committed, whether or not the site has been founded.
+func (s *Service) withVoters(ctx context.Context, waiting func(reason string)) error {
+	return retry(ctx, waiting, func() error {
+		if (s.hasVoters() || s.replica.Position().Index > 0) && s.replica.Sync(ctx) != nil {
+			return s.errNoMajority()
+		}
+		_, err := s.consult(ctx, wire.NameSync{Sites: true}, 0)
+		return err
+	})
+}
+
 // consult makes this node's table and its coordinator's equal, and has that do what ask says.
 func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wire.NameReply, error) {
 	return s.viaCoordinator(ctx, hops,
 		func(c *coordinator) (reply wire.NameReply, _ error) {
 			if ask.Sites {
-				reply.Unanswered, reply.Seedless = c.pollSites(ctx)
+				reply.Unanswered, reply.Divided = c.pollSites(ctx)
 			}
-			if s.replica.Status().Seedless {
-				reply.Seedless = append(reply.Seedless, s.cfg.Site)
+			if s.replica.Status().Divided {
+				reply.Divided = append(reply.Divided, s.cfg.Site)
 			}
 			if ask.Keepers {
 				reply.Keepers = c.keepersForOtherSites()

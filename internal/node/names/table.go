@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
@@ -29,6 +30,7 @@ type Replica interface {
 	HeardSites(answered bool, recalled wire.Position)
 	SetInUse()
 	SetDrained(drained bool)
+	Retire(ctx context.Context, waiting func(reason string)) error
 }
 
 // Table is a node's [registry.Table], made safe for concurrent use. Only the node's Replica writes to it.
@@ -104,16 +106,33 @@ func (s *Service) save(ctx context.Context) error {
 	return s.replica.Save(ctx)
 }
 
-// hasVoters reports whether the site is known to keep a table: for a namespace, or for a standing order.
-func (s *Service) hasVoters() bool { return s.inUse() || s.table.Digest() != 0 }
+// hasVoters reports whether the site is known to need its voters: for a namespace, or for a standing order.
+func (s *Service) hasVoters() bool {
+	var ordered bool
+	s.read(func(t *registry.Table) { ordered = t.EverOrdered() })
+	return ordered || s.inUse()
+}
 
-// agree returns once this node has all that its site's voters had committed at the call.
+// trouble says why the site cannot answer for names, if that is known.
+func (s *Service) trouble() string {
+	voters := s.replica.Status()
+	if voters.Trouble == "" && voters.Leader.IsValid() && !voters.Founded && s.inUse() {
+		return corenames.Unfounded
+	}
+	return voters.Trouble
+}
+
+// agree returns once this node has all that its site's voters had committed at the call. Those of a site that has not been
+// founded do not speak for names.
 func (s *Service) agree(ctx context.Context) error {
 	if !s.hasVoters() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
+	if s.inUse() && !s.replica.Status().Founded && (s.replica.Sync(ctx) != nil || !s.replica.Status().Founded) {
+		return s.errNoMajority()
+	}
 	return s.replica.Sync(ctx)
 }
 
@@ -144,7 +163,7 @@ func (s *Service) commit(ctx context.Context, waiting func(reason string), publi
 // WithTrouble adds to a command's reason for waiting what is wrong with the voters, if anything. So the user can mend that
 // while the files are stored and copied, which may take hours.
 func (s *Service) WithTrouble(reason string) string {
-	if trouble := s.replica.Status().Trouble; trouble != "" {
+	if trouble := s.trouble(); trouble != "" {
 		return reason + "; " + trouble
 	}
 	return reason
@@ -152,5 +171,5 @@ func (s *Service) WithTrouble(reason string) string {
 
 func (s *Service) errNoMajority() error {
 	return errcode.New(errcode.Unavailable, "a change of names or orders needs a majority of the voters of site %s; %s",
-		s.cfg.Site, cmp.Or(s.replica.Status().Trouble, "see `kettle status`"))
+		s.cfg.Site, cmp.Or(s.trouble(), "see `kettle status`"))
 }

@@ -2,7 +2,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -26,7 +28,10 @@ const (
 	giveUpTime = 20 * time.Second
 )
 
-var errStopped = errcode.New(errcode.Unavailable, "the daemon is stopping; try again when it is back")
+var (
+	errStopped = errcode.New(errcode.Unavailable, "the daemon is stopping; try again when it is back")
+	errSilent  = errcode.New(errcode.Unavailable, "the voters on published names do not answer; see `kettle status`")
+)
 
 // Config is a service's settings.
 type Config struct {
@@ -255,8 +260,7 @@ func (s *Service) Propose(ctx context.Context, subject string, command []byte) (
 
 // Sync is [names.Replica.Read]. Without a leader it fails with Unavailable: at once if the reason is known.
 func (s *Service) Sync(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, syncTime,
-		errcode.New(errcode.Unavailable, "the voters on published names do not answer; see `kettle status`"))
+	ctx, cancel := context.WithTimeoutCause(ctx, syncTime, errSilent)
 	defer cancel()
 	_, err := s.request(ctx, true, (*names.Replica).Read)
 	return err
@@ -271,6 +275,48 @@ func (s *Service) GiveUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpTime)
 	defer cancel()
 	_, _ = s.request(ctx, false, (*names.Replica).GiveUp)
+}
+
+// Init is [names.Replica.Init]. It reports false at once if this machine knows that the site has been founded.
+func (s *Service) Init(ctx context.Context, waiting func(reason string)) (founded bool, _ error) {
+	if s.Status().Founded {
+		return false, nil
+	}
+	return true, s.insist(ctx, waiting, (*names.Replica).Init)
+}
+
+// Retire returns once the site will never wait for the disk of this machine, which must be drained.
+func (s *Service) Retire(ctx context.Context, waiting func(reason string)) error {
+	for ask := (*names.Replica).Resign; ; {
+		if err := s.insist(ctx, waiting, ask); err != nil {
+			return err
+		}
+		var ofVote, ofRegister, alone bool
+		s.do(func(r *names.Replica) { ofVote, ofRegister = r.Relieved(); alone = r.Alone() })
+		if ofVote && ofRegister || alone {
+			return nil
+		}
+		if ask = (*names.Replica).Resign; ofRegister {
+			ask = (*names.Replica).Read
+		}
+		waiting("this machine still votes on published names; if that lasts, start another lasting machine of the site")
+		select {
+		case <-ctx.Done():
+		case <-time.After(names.TickTime):
+		}
+	}
+}
+
+// insist makes a request until it is answered, and says meanwhile what the site waits for.
+func (s *Service) insist(ctx context.Context, waiting func(reason string), ask func(*names.Replica) uint64) error {
+	for {
+		brief, cancel := context.WithTimeoutCause(ctx, syncTime, errSilent)
+		_, err := s.request(brief, false, ask)
+		if cancel(); !errors.Is(err, errSilent) {
+			return err
+		}
+		waiting(cmp.Or(s.Status().Trouble, errSilent.Message))
+	}
 }
 
 // Learn is [names.Replica.Learn].

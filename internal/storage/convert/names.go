@@ -14,16 +14,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// convertBindings moves the log of bindings into the table that the voters keep. The table has no position, so the site founds
-// its voters on the union of a majority's tables, and later arrivals merge into that. The keepers' promises need no change.
+// convertBindings moves the log of bindings into the table that the voters keep. The table has no position, so the site starts
+// its voters on the union of its machines' tables. The keepers' promises need no change.
 //
-// The file of the earlier electorate has nothing that is still needed.
+// The file of the earlier electorate shows only that the site had a namespace, even if this machine has heard of no tag.
 func convertBindings(f Folder) error {
 	table, err := readNames(f)
 	if err != nil {
 		return err
 	}
-	if !table.Empty() {
+	if _, err := os.Lstat(filepath.Join(f.Data, "names", "votes")); err == nil || !table.Empty() {
 		if err := tablelog.Create(f.FS, f.Data, slices.Collect(table.Records())); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ type line struct {
 func Open(fsys vfs.FS, data string) (*Log, names.Stored, error) {
 	l := &Log{fs: fsys, path: filepath.Join(data, "names", "table")}
 	var stored names.Stored
-	text, err := l.read()
+	text, err := l.read(&stored)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, stored, vfs.Problem(err)
 	}
@@ -68,24 +68,24 @@ func Open(fsys vfs.FS, data string) (*Log, names.Stored, error) {
 	return l, stored, nil
 }
 
-func (l *Log) read() ([]byte, error) {
+func (l *Log) read(stored *names.Stored) ([]byte, error) {
 	file, err := l.fs.Open(l.path, vfs.Read)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	// A daemon that was killed may have left a write unsynced. A disk that takes no writes must still give its records.
-	_ = file.Sync()
-	_ = l.link()
+	stored.Unsynced = vfs.Problem(cmp.Or(file.Sync(), l.link()))
 	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 }
 
-// Create adds records to the log of a data folder that has had none, as a conversion does.
+// Create adds records to the log of a data folder that has had none, as a conversion does. Their site needs no founding.
 func Create(fsys vfs.FS, data string, records [][]byte) error {
 	l, stored, err := Open(fsys, data)
 	if err != nil {
 		return err
 	}
+	stored.Note.Inherited = true
 	return l.Save(names.Write{Records: records, Note: stored.Note})
 }
 

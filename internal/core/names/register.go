@@ -1,0 +1,184 @@
+package names
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The register lists the site's lasting disks, whether their machines run or not. It says who must be heard before disks alone may
+// start an epoch, and whether spot machines may vote. The coordinator enters each member. A disk leaves only when its machine is
+// drained or given up, is marked as spot, or comes back with an empty one.
+//
+// Its changes are records of the table, which passes on those that it does not understand. So they need no leader, and copies merge.
+
+// registerPrefix starts each such record.
+const registerPrefix = `{"disks":`
+
+type registerRecord struct {
+	Disks []registration `json:"disks"`
+	Site  string         `json:"site"`
+}
+
+// place is a disk at an address. Clones of one disk have a place each.
+type place struct {
+	Addr wire.Addr `json:"addr"`
+	Disk uint64    `json:"disk"`
+}
+
+func placeOf(machine wire.Incarnation) place { return place{machine.Addr, machine.Disk} }
+
+type registration struct {
+	place
+	// Generation rises with each change. It is odd while the disk is on the register.
+	Generation uint64 `json:"generation"`
+	// Spot machines are on the register only while no other is.
+	Spot bool `json:"spot,omitzero"`
+}
+
+func (e registration) stands() bool { return e.Generation%2 == 1 }
+
+// struck returns the change that takes a disk off the register.
+func (e registration) struck() registration {
+	return registration{place: e.place, Generation: e.Generation | 1 + 1}
+}
+
+type register struct {
+	latest map[place]registration
+	// disks are those of them that stand, in order of address.
+	disks []registration
+	// addresses counts those that each disk has had.
+	addresses map[uint64]int
+}
+
+func isRegisterRecord(record []byte) bool { return bytes.HasPrefix(record, []byte(registerPrefix)) }
+
+// merge takes in any record of the table.
+func (g *register) merge(record []byte, site string) {
+	var changes registerRecord
+	if !isRegisterRecord(record) || json.Unmarshal(record, &changes) != nil || changes.Site != site {
+		return
+	}
+	for _, e := range changes.Disks {
+		old, known := g.latest[e.place]
+		if !e.Addr.IsValid() || cmp.Or(cmp.Compare(e.Generation, old.Generation), trueFirst(e.Spot, old.Spot)) <= 0 {
+			continue
+		}
+		if g.latest[e.place] = e; !known {
+			g.addresses[e.Disk]++
+		}
+		i, found := slices.BinarySearchFunc(g.disks, e, func(a, b registration) int {
+			return cmp.Or(a.Addr.Compare(b.Addr), cmp.Compare(a.Disk, b.Disk))
+		})
+		if found {
+			g.disks = slices.Delete(g.disks, i, i+1)
+		}
+		if e.stands() {
+			g.disks = slices.Insert(g.disks, i, e)
+		}
+	}
+}
+
+func (g *register) has(machine wire.Incarnation) bool { return g.latest[placeOf(machine)].stands() }
+
+func (g *register) hasLasting() bool {
+	return slices.ContainsFunc(g.disks, func(e registration) bool { return !e.Spot })
+}
+
+// replaces reports whether a machine has a new disk in the place of one that is lost. One that has come from another address does not.
+func (g *register) replaces(s wire.Standing, lost place) bool {
+	elsewhere := g.addresses[s.Self.Disk]
+	if _, here := g.latest[placeOf(s.Self)]; here {
+		elsewhere--
+	}
+	return s.Self.Addr == lost.Addr && s.Self.Disk != lost.Disk && elsewhere == 0 && !s.Was.IsValid()
+}
+
+func (r *Replica) registerRecord(changes ...registration) []byte {
+	record, err := json.Marshal(registerRecord{changes, r.cfg.Site})
+	check(err)
+	return record
+}
+
+func (r *Replica) changeRegister(changes []registration) {
+	for some := range slices.Chunk(changes, maxRegistered) {
+		r.Learn(r.registerRecord(some...))
+	}
+}
+
+// enrol brings the register up to date with the members that the coordinator hears.
+func (r *Replica) enrol(machines []wire.Standing) {
+	g := &r.register
+	at := make(map[wire.Addr]*wire.Standing, len(machines))
+	lasting := g.hasLasting()
+	for i, s := range machines {
+		at[s.Self.Addr], lasting = &machines[i], lasting || !s.Spot && !s.Retiring
+	}
+	var changes []registration
+	// left has the registration of each disk that is not at its address.
+	left := map[uint64]registration{}
+	for _, e := range g.disks {
+		switch s := at[e.Addr]; {
+		case e.Spot && lasting, s != nil && g.replaces(*s, e.place):
+			changes = append(changes, e.struck())
+		case s == nil || s.Self.Disk != e.Disk:
+			left[e.Disk] = e
+		case s.Spot != e.Spot:
+			changes = append(changes, registration{e.place, e.Generation + 2, s.Spot})
+		}
+	}
+	room := maxRegistered - len(g.disks)
+	for _, s := range machines {
+		old, moved := left[s.Self.Disk]
+		if g.has(s.Self) || s.Retiring || s.Spot && lasting || room <= 0 && !moved && !listed(r.position, s.Self.Run) {
+			continue
+		}
+		changes = append(changes, registration{placeOf(s.Self), g.latest[placeOf(s.Self)].Generation + 1, s.Spot})
+		if room--; moved && s.Provenance != wire.Cloned { // The original of a clone may still be in use.
+			changes = append(changes, old.struck())
+		}
+	}
+	r.changeRegister(changes)
+}
+
+// strikeAbsent takes the disks that no member has off the register, on the operator's word.
+func (r *Replica) strikeAbsent() {
+	var changes []registration
+	for _, e := range r.register.disks {
+		there := r.self
+		if e.Addr != r.cfg.Self {
+			there = r.peer(e.Addr).standing.Self
+		}
+		if !slices.Contains(r.site.Members, e.Addr) || there.Run != 0 && there.Disk != e.Disk {
+			changes = append(changes, e.struck())
+		}
+	}
+	r.changeRegister(changes)
+}
+
+// Resign has the voters take this machine off the register, as [Replica.Propose] would. It must be retiring, or it is entered again.
+func (r *Replica) Resign() (id uint64) {
+	changes := []registration{registration{placeOf(r.self), r.register.latest[placeOf(r.self)].Generation, false}.struck()}
+	for _, e := range r.register.disks {
+		if e.Disk == r.disk && e.Addr != r.cfg.Self {
+			changes = append(changes, e.struck())
+		}
+	}
+	return r.Propose("", r.registerRecord(changes...))
+}
+
+// Relieved reports whether the site would wait for this machine's disk neither as a voter's, nor for the register.
+func (r *Replica) Relieved() (ofVote, ofRegister bool) {
+	p := r.committed()
+	own := func(v wire.Incarnation) bool { return v.Disk == r.disk && (v.Addr == r.cfg.Self || v.Addr == r.owner) }
+	return !slices.ContainsFunc(slices.Concat(p.Voters, p.Outgoing), own), !r.register.has(r.self)
+}
+
+// Alone reports whether the site has no other machine, running or not.
+func (r *Replica) Alone() bool {
+	return r.convener != nil && len(r.site.Members) == 1 && r.site.Majority && len(r.position.Voters) <= 1 && r.led() &&
+		!slices.ContainsFunc(r.register.disks, func(e registration) bool { return e.Disk != r.disk })
+}
