@@ -89,9 +89,6 @@ func (k *Kettle) Status(n Node) []string {
 	return []string{k.Binary, "status", "--data", n.Data, "--json"}
 }
 
-// Init returns the command line by which an operator founds a site.
-func (k *Kettle) Init(n Node) []string { return []string{k.Binary, "init", "--data", n.Data} }
-
 // GiveUp returns the command line by which an operator declares the silent machines dead.
 func (k *Kettle) GiveUp(n Node) []string { return []string{k.Binary, "give-up", "--data", n.Data} }
 

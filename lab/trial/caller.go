@@ -125,7 +125,6 @@ func (c *caller) kettle(args ...string) (stdout string, ok bool) {
 	c.to = c.fleet.lab.Now()
 	c.remembered = strings.Contains(c.said, "from an earlier listing")
 	c.unsure = strings.Contains(c.said+stdout, "did not answer, and")
-	c.caveat = strings.Contains(c.said+stdout, "until you set --bootstrap-expect")
 	return stdout, c.code == 0
 }
 

@@ -91,7 +91,6 @@ func (c *caller) fetch(address, byteRange string, body sink) (next string) {
 		c.commit = cmp.Or(c.commit, r.Header.Get("X-Repo-Commit"))
 		c.remembered = c.remembered || r.Header.Get("X-Kettle-Remembered") != ""
 		c.unsure = c.unsure || r.Header.Get("X-Kettle-Unanswered") != ""
-		c.caveat = c.caveat || strings.Contains(r.Header.Get("X-Kettle-Caveat"), "--bootstrap-expect")
 	}
 	next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
 	return next

@@ -167,6 +167,7 @@ func (f *fleet) play(ctx context.Context) {
 	defer watcher.Wait()
 	defer stop()
 	f.calm(ctx, Step{})
+	f.await(ctx, "a running site can be founded", grace+f.Silence, f.unfounded)
 	for i, s := range f.Steps {
 		if f.failed() || !sleep(ctx, s.After) {
 			break

@@ -84,6 +84,15 @@ func (f *fleet) unwell(ctx context.Context, i int) string {
 	return ""
 }
 
+// unfounded runs `kettle init`, and says why that has failed.
+func (f *fleet) unfounded(ctx context.Context, i int) string {
+	m := f.lab.Machines[i]
+	if _, err := m.Run(ctx, []string{f.kettle, "init", "--data", m.Node.Data}); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
 // A store is what "kettle ls" says.
 type store struct {
 	Releases []listed

@@ -164,7 +164,7 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.before(func(*call) {})
 			x.last.Do, x.last.By, x.last.code, x.last.got = "pull", "id", 0, map[string]string{shard: "second"}
 		}},
-		{"a publish that waits for a seed", "", func(x *story) { x.publishWithout(true) }},
+		{"a publish that waits for a seed", "its floor", func(x *story) { x.publishWithout(true) }},
 		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"

@@ -46,7 +46,7 @@ func (r *record) rightTag(c *call) bool {
 	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
 		return slices.Equal(c.wanted(p.asked).Files, c.gave.Files) && !r.called(span{p.to, c.from}, func(later *call) bool {
 			return later.ok() && later.to <= c.from-c.tagLag() && r.supersedes(later, p, c) &&
-				(!c.unsure || r.calm(c)) && !r.forgotten(later, c.to) && !(c.caveat && r.foundedAgain(later, c.to))
+				(!c.unsure || r.calm(c)) && !r.forgotten(later, c.to)
 		})
 	})
 }
@@ -59,7 +59,7 @@ func (r *record) heard(earlier, later *call) bool {
 	home := r.trial.Machines[earlier.on].Site == r.trial.Machines[later.on].Site
 	return earlier.to < later.from &&
 		(r.calm(later) || earlier.ok() && (home || !earlier.unsure || !later.unsure) &&
-			!r.forgotten(earlier, later.to) && !r.foundedAgain(earlier, later.to))
+			!r.forgotten(earlier, later.to))
 }
 
 // mustMeet reports whether one of two publishes must have known of the other.
@@ -109,59 +109,28 @@ func (r *record) forgotten(change *call, by time.Duration) bool {
 	return lost >= max(savers, 1)
 }
 
-// foundedAgain reports whether a site can have been started a second time since a change. That takes two machines that have
-// lost their disks, with most of the seeds among them. It is a known issue that those bind tags as a new site does.
-func (r *record) foundedAgain(change *call, by time.Duration) bool {
-	lost, seeds, lostSeeds := 0, 0, 0
-	for _, i := range r.trial.site(r.trial.Machines[change.on].Site) {
-		wiped, seed := r.happened(i, span{0, by}, amnesia...), r.trial.Machines[i].Seed
-		if wiped {
-			lost++
-		}
-		if seed {
-			seeds++
-		}
-		if seed && (wiped || slices.Contains(r.trial.Absent, i)) {
-			lostSeeds++
-		}
-	}
-	return !r.trial.Expect && lost >= 2 && 2*lostSeeds > seeds
-}
-
 // speaks reports whether a site must have a majority for names. It need not while machines are off, if they went off too many
-// at once, or before the site had got over another fault. Only their return or the operator helps then.
+// at once, left only one, or went before the site had got over another fault; or if a later fault can have ended most voters' runs.
+// Only their return or the operator helps then.
 func (r *record) speaks(site int, during span) bool {
 	members := r.trial.site(site)
 	inSite := func(i int) bool { return slices.Contains(members, i) }
-	return !r.awaitsSeed(site, during) && !slices.ContainsFunc(r.events, func(off *happening) bool {
+	return !slices.ContainsFunc(r.events, func(off *happening) bool {
 		if !slices.Contains(power, off.Do) || !off.overlaps(during) || !slices.ContainsFunc(off.On, inSite) {
 			return false
 		}
 		near := span{off.from - grace, off.from + r.trial.Silence + restartGrace}
 		left, before := r.on(site, span{off.from, off.from + time.Second}), r.on(site, span{off.from - 2, off.from - 1})
 		tooMany := off.Do != "shut-down" && off.Do != "retire" && 2*len(left) <= len(before)
-		return tooMany || slices.ContainsFunc(r.events, func(e *happening) bool {
+		return tooMany || len(left) < 2 || slices.ContainsFunc(r.events, func(e *happening) bool {
+			struck := len(slices.DeleteFunc(slices.Clone(e.On), func(i int) bool { return !inSite(i) }))
+			if e != off && e.overlaps(span{off.from, during.to}) && struck > 1 && 2*struck > min((len(left)-1)|1, 5) {
+				return true
+			}
 			return e != off && e.overlaps(near) && !strings.HasPrefix(e.Do, "hub-") &&
 				(e.Do == overload || e.Do == "split" || slices.ContainsFunc(e.On, inSite))
 		})
 	})
-}
-
-// awaitsSeed reports whether a site may still be waiting for a seed that has never been on: if most seeds are needed and not
-// there, or if no other site can tell it that it is new.
-func (r *record) awaitsSeed(site int, during span) bool {
-	seeds, absent := 0, 0
-	for _, i := range r.trial.site(site) {
-		if !r.trial.Machines[i].Seed {
-			continue
-		}
-		seeds++
-		first := slices.IndexFunc(r.events, func(e *happening) bool { return e.Do == "unplug" && slices.Contains(e.On, i) })
-		if slices.Contains(r.trial.Absent, i) && first >= 0 && r.events[first].overlaps(during) {
-			absent++
-		}
-	}
-	return absent > 0 && (2*absent >= seeds || !r.trial.Expect && len(r.trial.site(site)) == len(r.trial.Machines))
 }
 
 // mayBeUnknown reports whether a fault can have made an identifier unknown. That takes a machine that has lost its disk. One

@@ -122,8 +122,6 @@ type call struct {
 	remembered    bool
 	// unsure is set if Kettle said that some site did not answer.
 	unsure bool
-	// caveat is set if it said that its site may be a second one.
-	caveat bool
 	// gave is the release that the model recognised in got, cut down to the files that the call wanted.
 	gave history.Release
 }

@@ -23,7 +23,7 @@ type Trial struct {
 	Silence    time.Duration `toml:"silence"`
 	OriginRate int64         `toml:"origin_rate"`
 	WANRate    int64         `toml:"wan_rate,omitzero"`
-	// Expect gives each daemon the size of its site as --bootstrap-expect. Without it, amnesia may found a second site.
+	// Expect gives each daemon the size of its site as --bootstrap-expect.
 	Expect bool `toml:"expect,omitempty"`
 	// Absent lists machines that are unplugged from the start, so that their sites have never heard from them.
 	Absent []int `toml:"absent,omitempty"`

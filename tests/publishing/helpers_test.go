@@ -73,11 +73,11 @@ func start(t *testing.T, here, there int, flags ...string) *fleet {
 	return f
 }
 
-// answersForNames reports whether a node hears from every site. If it has no --bootstrap-expect, it denies no
+// answersForNames reports whether a node hears from every site. One that has lost a third of its machines denies no
 // name even then, and gives that as the reason only then.
 func answersForNames(n *cluster.Node) bool {
 	r := n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none", "--timeout", "5s")()
-	return r.Code == notFound || r.Code == unavailable && strings.Contains(r.Stderr, "until you set --bootstrap-expect")
+	return r.Code == notFound || r.Code == unavailable && strings.Contains(r.Stderr, "have vanished")
 }
 
 func remote(site string, nodes []*cluster.Node) string {

@@ -107,7 +107,7 @@ func TestTwoWipedMachinesDenyNoTagWhileTheRestOfTheirSiteIsPaused(t *testing.T) 
 		n.Boot()
 	}
 	f.Await("the two take themselves for the site", func() bool {
-		return strings.Contains(f.kettle(unavailable, wiped[1], "pull", "team/policy@v1", "--timeout", "10s").Stderr, "set --bootstrap-expect")
+		return strings.Contains(f.kettle(unavailable, wiped[1], "pull", "team/policy@v1", "--timeout", "10s").Stderr, "not been founded")
 	})
 	for _, n := range paused {
 		n.Signal(syscall.SIGCONT)

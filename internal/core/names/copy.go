@@ -154,9 +154,9 @@ func (r *Replica) note() Note {
 	return Note{Site: r.cfg.Site, Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: p, Stayed: r.stayed, Inherited: r.inherited}
 }
 
-// failing reports whether the last write has failed, or this one seems to hang.
+// failing reports whether the last write has failed, or this one seems to hang. A disk that has been slow from the start is waited for.
 func (r *Replica) failing() bool {
-	return r.failure != nil || r.writing != nil && r.now-r.wroteAt > hungTime
+	return r.failure != nil || r.knewLeader && r.writing != nil && r.now-r.wroteAt > hungTime
 }
 
 // save starts a write if the disk is behind.

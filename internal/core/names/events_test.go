@@ -17,6 +17,7 @@ import (
 func running(t *testing.T, size, seeds int) *site {
 	s := newSite(t, 1, size, seeds)
 	each(s.machines, (*machine).start)
+	s.found(s.machines[0])
 	s.settle(s.machines...)
 	s.mustPublish(s.machines[0], "v1")
 	s.settle(s.machines...)
@@ -177,16 +178,38 @@ func TestACoordinatorThatCannotDialIsCalled(t *testing.T) {
 	s.mustResolve(s.machines[6], "v1")
 }
 
-func TestGoodbyesLeaveTheLastMachineInCharge(t *testing.T) {
+func TestGoodbyesLeaveTheLastTwoMachinesInCharge(t *testing.T) {
 	s := running(t, 7, 1)
-	last := s.machines[6]
-	each(s.machines[:6], s.stop)
+	second, last := s.machines[5], s.machines[6]
+	each(s.machines[:5], s.stop)
 	s.mustPublish(last, "v2")
+	began := s.now
+	if s.stop(second); s.now-began > time.Second {
+		t.Errorf("a voter that nobody can relieve took %v to stop", s.now-began)
+	}
+	s.mustWait(last, second.cfg.Self.String(), "kettle give-up")
 	s.stop(last)
 	each(s.machines[:6], (*machine).start)
 	s.mustWait(s.machines[0], last.cfg.Self.String(), "kettle give-up")
 	last.start()
 	s.mustResolve(s.machines[0], "v1", "v2")
+}
+
+// mustGoOnWithOneMore wants a machine that runs alone to be one of two voters, and the other's return to be enough.
+func (s *site) mustGoOnWithOneMore(m *machine) (other *machine) {
+	s.Helper()
+	s.run(time.Second)
+	var voters []*machine
+	for _, v := range m.disk.Note.Position.Voters {
+		voters = append(voters, s.at(v.Addr))
+	}
+	if len(voters) != 2 || !slices.Contains(voters, m) {
+		s.Fatalf("the wrong machines vote, %v", s)
+	}
+	other = voters[1-slices.Index(voters, m)]
+	other.start()
+	s.settle(voters...)
+	return other
 }
 
 func TestMostOfASiteMayLeaveAtOnce(t *testing.T) {
@@ -202,7 +225,7 @@ func TestMostOfASiteMayLeaveAtOnce(t *testing.T) {
 	}
 }
 
-func TestTheOneMachineThatStaysInheritsTheVote(t *testing.T) {
+func TestTheOneMachineThatStaysInheritsAVote(t *testing.T) {
 	for seed := range uint64(24) {
 		s := newSite(t, seed, 12, 1)
 		each(s.machines, (*machine).start)
@@ -210,7 +233,7 @@ func TestTheOneMachineThatStaysInheritsTheVote(t *testing.T) {
 		stays := s.machines[seed%12]
 		each(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == stays }), (*machine).leave)
 		s.run(5 * time.Second)
-		s.settle(stays)
+		s.mustGoOnWithOneMore(stays)
 	}
 }
 
@@ -222,17 +245,19 @@ func TestGoodbyesJustAfterALossLeaveNoVoteWithTheLostMachine(t *testing.T) {
 		s.random.Shuffle(5, func(i, j int) { s.machines[i], s.machines[j] = s.machines[j], s.machines[i] })
 		s.machines[0].cutPower()
 		each(s.machines[1:4], s.stop)
-		s.settle(s.machines[4])
+		if s.mustGoOnWithOneMore(s.machines[4]) == s.machines[0] {
+			t.Fatalf("the lost machine has kept its vote, %v", s)
+		}
 	}
 }
 
 func TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes(t *testing.T) {
-	s := running(t, 3, 3)
+	s := running(t, 4, 3)
 	s.machines[0].do(func() { s.machines[0].SetRetiring(true) })
 	s.settle(s.machines[1:]...)
 	s.machines[1].full = true
 	s.mustPublish(s.machines[1], "v2")
-	s.settle(s.machines[2])
+	s.settle(s.machines[2:]...)
 	s.machines[1].full = false
 	s.settle(s.machines[1:]...)
 }
@@ -240,23 +265,41 @@ func TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes(t *testing.T) {
 // The leader may hear of the second disk only when it has begun a change of voters that counts on it.
 func TestTwoOfThreeVotersThatCannotSaveLoseTheirVotes(t *testing.T) {
 	for seed := range uint64(100) {
-		s := newSite(t, seed, 3, 1)
+		s := newSite(t, seed, 4, 1)
 		each(s.machines, (*machine).start)
 		s.settle(s.machines...)
-		s.random.Shuffle(3, func(i, j int) { s.machines[i], s.machines[j] = s.machines[j], s.machines[i] })
-		s.machines[0].full, s.machines[1].full = true, true
-		s.mustPublish(s.machines[2], "v1")
-		s.settle(s.machines[2])
+		voters, others := s.voters(s.machines[0])
+		s.random.Shuffle(3, func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+		each(voters[:2], fill)
+		s.mustPublish(voters[2], "v1")
+		s.settle(voters[2], others[0])
 	}
 }
 
-func TestAfterAPowerCutOnlyTheVotersMatter(t *testing.T) {
+func TestNoChangeIsConfirmedOnOneDiskOfThree(t *testing.T) {
+	s := running(t, 3, 1)
+	each(s.machines[:2], fill)
+	confirmed := false
+	s.machines[2].publish("v2", "good", func(bool) { confirmed = true })
+	s.run(time.Second)
+	if s.mustWait(s.machines[0], "cannot be saved"); confirmed {
+		t.Fatalf("it is confirmed, %v", s)
+	}
+	each(s.machines, heal)
+	s.await("it is confirmed", func() bool { return confirmed })
+}
+
+func TestAfterAPowerCutEveryVoterAndNearlyAllOthersMatter(t *testing.T) {
 	s := running(t, 8, 1)
-	voters, _ := s.voters(s.machines[0])
+	voters, others := s.voters(s.machines[0])
+	s.run(time.Second)
 	each(s.machines, (*machine).cutPower)
 	each(voters[1:], (*machine).start)
 	s.mustWait(voters[1], voters[0].cfg.Self.String(), "kettle give-up")
 	voters[0].start()
+	others[0].start()
+	s.mustWait(voters[1], others[1].cfg.Self.String(), "kettle give-up")
+	others[1].start()
 	s.mustResolve(voters[1], "v1")
 }
 
@@ -315,7 +358,7 @@ func TestAnOldDiskMakesNoMajorityWithAVoterThatHasMissedATag(t *testing.T) {
 	}
 }
 
-func TestAColdBackupOfTheLastMachineWaitsForTheExpectedSize(t *testing.T) {
+func TestAColdBackupOfTheLastMachineWaitsForTheOthers(t *testing.T) {
 	s := running(t, 3, 1)
 	m := s.machines
 	each(m, s.stop)
@@ -324,9 +367,9 @@ func TestAColdBackupOfTheLastMachineWaitsForTheExpectedSize(t *testing.T) {
 	s.settle(m...)
 	s.mustPublish(m[0], "v2")
 	each(m, (*machine).kill)
-	m[2].disk, m[2].cfg.BootstrapExpect = backup, 2
+	m[2].disk = backup
 	m[2].start()
-	s.mustWait(m[2], "--bootstrap-expect")
+	s.mustWait(m[2], m[1].cfg.Self.String())
 	m[0].start()
 	s.mustWait(m[2], m[1].cfg.Self.String())
 	m[1].start()
@@ -347,20 +390,18 @@ func TestTheTableIsRebuiltFromEveryCopyWhenTheVotersDisksAreGone(t *testing.T) {
 	s.mustResolve(voters[0], "v1", "v2")
 }
 
-func TestARebuildWaitsForMachinesThatHaveLeftOnlyIfTheWholeSiteHasStopped(t *testing.T) {
-	s := running(t, 6, 1)
+func TestARebuildWaitsForMachinesThatHaveLeft(t *testing.T) {
+	s := running(t, 7, 1)
+	left := s.machines[6]
+	s.stop(left)
+	s.machines = s.machines[:6]
 	voters, _ := s.voters(s.machines[0])
 	each(voters, (*machine).kill)
 	each(voters, wipe)
 	each(voters, (*machine).start)
+	s.mustWait(voters[0], left.cfg.Self.String(), "kettle give-up")
+	s.giveUp(voters[0])
 	s.mustResolve(voters[0], "v1")
-
-	s.settle(s.machines...)
-	voters, _ = s.voters(s.machines[0])
-	each(s.machines, (*machine).kill)
-	each(voters, wipe)
-	each(s.machines, (*machine).start)
-	s.mustWait(voters[0], "have left the site", "kettle give-up")
 }
 
 // The seed had left in good order, so the membership does not wait for it. It may have come back since, and voted.
@@ -371,7 +412,7 @@ func TestARebuildWaitsForEverySeed(t *testing.T) {
 	wipe(last)
 	s.machines = s.machines[1:]
 	each(s.machines, (*machine).start)
-	s.mustWait(last, "lost their disks", seed.cfg.Self.String())
+	s.mustWait(last, "may know more", seed.cfg.Self.String())
 }
 
 func TestGiveUpGoesOnWithTheCopiesThatAreLeft(t *testing.T) {
@@ -461,7 +502,7 @@ func TestEmptyDisksStartNoEpochInDoubt(t *testing.T) {
 		prepare func(s *site) (started []*machine)
 		why     string
 	}{
-		"alone":      {func(s *site) []*machine { s.machines = s.machines[:1]; return s.machines }, "--bootstrap-expect 1"},
+		"alone":      {func(s *site) []*machine { s.machines = s.machines[:1]; return s.machines }, "start another machine"},
 		"a minority": {func(s *site) []*machine { return s.machines[:2] }, "most of its machines"},
 		"few seeds":  {func(s *site) []*machine { return s.machines[2:] }, "start its seed"},
 		"a silent seed": {func(s *site) []*machine {
@@ -501,26 +542,27 @@ func TestAnotherSiteTellsWipedMachinesOfTheirVoters(t *testing.T) {
 	s.mustResolve(wiped[0], "v1")
 }
 
-func TestAnUpgradeStartsFromAMajoritysTablesAndLaterOnesMergeIn(t *testing.T) {
+func TestAnUpgradeStartsFromAllTablesButOneAndThatMergesIn(t *testing.T) {
 	s := newSite(t, 1, 5, 1)
 	for i, m := range s.machines {
-		m.disk.Records = bound(fmt.Sprint("v", i))
+		m.disk.Records, m.disk.Note.Inherited = bound(fmt.Sprint("v", i)), true
 	}
-	each(s.machines[3:], (*machine).boot)
-	s.mustWait(s.machines[3], "most of its machines")
-	s.machines[2].boot()
-	s.mustResolve(s.machines[3], "v2", "v3", "v4")
-	each(s.machines[:2], (*machine).boot)
+	each(s.machines[2:], (*machine).boot)
+	s.mustWait(s.machines[3], "10.0.0.0:7400, 10.0.0.1:7400", "kettle give-up")
+	s.machines[1].boot()
+	s.mustResolve(s.machines[3], "v1", "v2", "v3", "v4")
+	s.machines[0].boot()
 	s.settle(s.machines...)
-	s.mustResolve(s.machines[3], "v0", "v1")
+	s.mustResolve(s.machines[3], "v0")
 }
 
 func TestWhatIsLearntSpreadsWithoutALeader(t *testing.T) {
 	s := running(t, 7, 1)
 	voters, others := s.voters(s.machines[0])
 	each(voters, (*machine).kill)
+	had := len(others[0].disk.Records)
 	others[1].do(func() { others[1].Learn(bound("v2")...) })
-	s.await("the other has saved it", func() bool { return len(others[0].disk.Records) == 2 })
+	s.await("the other has saved it", func() bool { return len(others[0].disk.Records) == had+1 })
 }
 
 func TestATagIsOnEveryMachineOfALargeSiteWithinASecond(t *testing.T) {
@@ -549,9 +591,10 @@ func TestALargeTableTravelsInBoundedMessages(t *testing.T) {
 	for i := range 100 {
 		late.disk.Records = append(late.disk.Records, fmt.Appendf(nil, "%d%s", i, bytes.Repeat([]byte("x"), 60<<10)))
 	}
+	all := len(late.disk.Records)
 	late.start()
 	s.await("every machine has saved it", func() bool {
-		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return len(m.disk.Records) < 101 })
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return len(m.disk.Records) < all })
 	})
 	if s.largest > 400<<10 {
 		t.Errorf("a message had %d bytes", s.largest)

@@ -43,7 +43,7 @@ func (e registration) stands() bool { return e.Generation%2 == 1 }
 
 // struck returns the change that takes a disk off the register.
 func (e registration) struck() registration {
-	return registration{place: e.place, Generation: e.Generation | 1 + 1}
+	return registration{place: e.place, Generation: (e.Generation | 1) + 1}
 }
 
 type register struct {
@@ -88,13 +88,17 @@ func (g *register) hasLasting() bool {
 	return slices.ContainsFunc(g.disks, func(e registration) bool { return !e.Spot })
 }
 
-// replaces reports whether a machine has a new disk in the place of one that is lost. One that has come from another address does not.
-func (g *register) replaces(s wire.Standing, lost place) bool {
+// isNew reports whether a machine's disk takes the place of any other at its address, which is then lost. One that has moved
+// there does not, but a copy does whose original is still where it was.
+func (g *register) isNew(s *wire.Standing, at map[wire.Addr]*wire.Standing) bool {
+	if original := at[s.Was]; s.Was.IsValid() {
+		return original != nil && original.Self.Disk == s.Self.Disk
+	}
 	elsewhere := g.addresses[s.Self.Disk]
 	if _, here := g.latest[placeOf(s.Self)]; here {
 		elsewhere--
 	}
-	return s.Self.Addr == lost.Addr && s.Self.Disk != lost.Disk && elsewhere == 0 && !s.Was.IsValid()
+	return elsewhere == 0
 }
 
 func (r *Replica) registerRecord(changes ...registration) []byte {
@@ -122,7 +126,7 @@ func (r *Replica) enrol(machines []wire.Standing) {
 	left := map[uint64]registration{}
 	for _, e := range g.disks {
 		switch s := at[e.Addr]; {
-		case e.Spot && lasting, s != nil && g.replaces(*s, e.place):
+		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at):
 			changes = append(changes, e.struck())
 		case s == nil || s.Self.Disk != e.Disk:
 			left[e.Disk] = e

@@ -63,6 +63,8 @@ func (r *Replica) route(via wire.Addr, m *wire.TableRequest) {
 	}
 	var next wire.Addr
 	switch own := via == r.cfg.Self; {
+	case own && r.convener == nil && (m.GiveUp || m.Init): // They are for the coordinator, even if this machine leads.
+		next = r.site.Coordinator
 	case r.leads() && (m.Epoch.Compare(r.position.Epoch) > 0 || m.Init && !r.position.Epoch.Founded()):
 	case r.leads():
 		r.group.lead.enqueue(via, m)

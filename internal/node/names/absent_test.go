@@ -6,14 +6,13 @@ import (
 )
 
 func TestMissingSeedsRaiseNoDoubtIfTheyCannotBeASecondSite(t *testing.T) {
-	for name, c := range map[string]struct{ expect, lost int }{
-		"half of the seeds answer":     {expect: 2, lost: 1},
-		"too few machines are missing": {expect: 3, lost: 2},
+	for name, lose := range map[string]func(f *fleet, site []*machine) (left []*machine){
+		"one has vanished":       func(f *fleet, site []*machine) []*machine { f.move(1, site[0]); return site[1:] },
+		"both have said goodbye": func(f *fleet, site []*machine) []*machine { f.stop(site[:2]...); return site[2:] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSeededSite(t, 2, c.expect, func(f *fleet, site []*machine) {
-				left := site[c.lost:]
-				f.move(1, site[:c.lost]...)
+			onSeededSite(t, 2, 0, func(f *fleet, site []*machine) {
+				left := lose(f, site)
 				f.agree(site, left...)
 				f.wantLatest(left[1], "v1")
 				if tag := f.lookUp(left[1], "v2"); tag != "none" {
@@ -30,6 +29,7 @@ func TestAMachineThatHasSaidGoodbyeHoldsUpNoFirstPublish(t *testing.T) {
 		left := f.addSite("here", 3)[:2]
 		f.start(left...)
 		f.observe(left, left, true)
+		f.found(left[0])
 		f.mustPublish(left[1], "v1")
 	})
 }

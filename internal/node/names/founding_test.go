@@ -1,17 +1,15 @@
 package names
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // isolateTwoWiped publishes v2, and then has two machines start by themselves with empty disks. The first few are seeds.
@@ -43,7 +41,7 @@ func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 1)
 		f.wantLatest(site[0], "")
-		if _, err := site[1].Unpublish(f.t.Context(), target, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
+		if err := f.unpublish(site[1]); !errors.Is(err, context.DeadlineExceeded) {
 			f.t.Errorf("an unpublish ended with %v", err)
 		}
 	})
@@ -70,7 +68,7 @@ func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.
 	})
 }
 
-func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp(t *testing.T) {
+func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem(t *testing.T) {
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 3)
 		f.wantNoVoice(site[1])
@@ -78,6 +76,8 @@ func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp(t *testing.T) {
 			f.t.Errorf("the warnings are: %s", said)
 		}
 		site[1].giveUp()
+		f.wantNoVoice(site[1])
+		f.found(site[1])
 		f.mustPublish(site[0], "v3")
 	})
 }
@@ -96,41 +96,20 @@ func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
 }
 
 func TestWipedMachinesThatIncludeEverySeedBindNoTakenTag(t *testing.T) {
-	var bug error
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 1)
-		if f.publish(site[0], "v1") == nil {
-			bug = fmt.Errorf("v1 is bound again, and the latest tag is %q", f.lookUp(site[0], source.DefaultRevision))
+		if f.isolateTwoWiped(site, 1); f.publish(site[0], "v1") == nil {
+			f.t.Error("v1 is bound again")
 		}
 	})
-	knownissue.Expect(t, bug)
 }
 
 func TestWipedMachinesThatAreAsManyAsExpectedDenyNoTag(t *testing.T) {
-	var bug error
-	onSeededSite(t, 1, 2, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 1)
-		if f.lookUp(site[1], "v2") == "none" {
-			bug = errors.New("v2 is denied")
-		}
-	})
-	knownissue.Expect(t, bug)
-}
-
-func TestWipedSeedsThatHavePublishedDenyNoNameThatTheyHaveLost(t *testing.T) {
-	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 1)
-		f.mustPublish(site[0], "v3")
-		f.agree(site, site[2:]...)
-		f.mustPublish(site[2], "v4")
-		if tag := f.lookUp(site[1], "v2"); tag != "" {
-			f.t.Errorf("v2 is %q", tag)
-		}
-		listing, err := site[1].Resolve(f.t.Context(), source.Target{Repo: target.Repo, Revision: "latest"}, func(string) {})
-		if err != nil || !strings.Contains(listing.Published.Caveat, "--bootstrap-expect") {
-			f.t.Errorf("the latest tag is %+v: %v", listing.Published, err)
-		}
-	})
+	for _, expect := range []int{0, 2} {
+		onSeededSite(t, 1, expect, func(f *fleet, site []*machine) {
+			f.isolateTwoWiped(site, 1)
+			f.wantNoVoice(site[1])
+		})
+	}
 }
 
 func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T) {
@@ -139,18 +118,14 @@ func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T
 			there := f.addSite("there", 1)
 			f.boot(there...)
 			f.isolateTwoWiped(site, 2)
-			f.mustPublish(site[0], "v3")
-			for _, roster := range [][]*machine{site, site[2:]} {
-				f.agree(roster, site[2:]...)
-				time.Sleep(time.Minute) // The other site finds a machine that answers.
-				for _, m := range []*machine{site[2], site[3], there[0]} {
-					_, d, _ := m.lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: source.LatestTag})
-					if tag := f.lookUp(m, "v3"); tag != "" || !strings.Contains(d.caveat, "most seeds of site here") {
-						f.t.Errorf("on %s, v3 is %q, and the doubt about the latest is %+v", m.config.Self, tag, d)
-					}
-				}
-			}
+			f.wantNoVoice(site[0])
+			f.agree(site, site[2:]...)
 			f.mustPublish(site[3], "v4")
+			f.move(0, site...)
+			f.agree(site, site...)
+			time.Sleep(time.Minute) // The other site finds a machine that answers.
+			f.wantLatest(site[0], "v4")
+			f.wantLatest(there[0], "v4")
 		})
 	}
 }

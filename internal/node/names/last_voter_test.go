@@ -1,23 +1,6 @@
 package names
 
-import (
-	"testing"
-
-	"github.com/kettle-swarm/kettle/internal/wire"
-)
-
-func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeed(t *testing.T) {
-	onSite(t, 2, func(f *fleet, site []*machine) {
-		seed := f.addSite("here", 1)[0]
-		seeds := addrsOf(f.machines)
-		site[0].config.Seeds = func() []wire.Addr { return seeds }
-		f.loseTheOnlyVoter(site, seed)
-		f.wantNoVoice(site[1])
-		f.start(seed)
-		f.agree(f.machines, f.machines...)
-		f.wantLatest(site[1], "v2")
-	})
-}
+import "testing"
 
 // Which machines are left with a vote is a race, so the publish may fail.
 func TestTheLossOfOneDiskHidesNoTagAfterAllHaveStoppedAtOnce(t *testing.T) {

@@ -18,6 +18,7 @@ func TestEveryMemberLearnsOfANewNamespace(t *testing.T) {
 		for _, m := range site {
 			m.config.Namespaces = nil
 		}
+		f.founded["here"] = true
 		f.boot(site...)
 		f.move(1, site[6])
 		f.kill(site[7])

@@ -275,32 +275,8 @@ func TestASiteRecoversByItself(t *testing.T) {
 			return site
 		}},
 		"when most machines stop at once": {12, func(f *fleet, site []*machine) []*machine {
-			f.stop(site[:11]...)
-			f.agree(site[11:], site[11])
-			f.wantLatest(site[11], "v1")
-			f.start(site[0])
-			return []*machine{site[11], site[0]}
-		}},
-		"from a clean restart just after a machine was lost": {7, func(f *fleet, site []*machine) []*machine {
-			f.move(1, site[6])
-			for size := 5; size >= 1; size-- {
-				f.stop(site[size])
-				f.observe(site[:size], site[:size], true)
-			}
-			f.stop(site[0])
-			f.start(site[:6]...)
-			return site[:6]
-		}},
-		"when every address has changed after it has shrunk": {4, func(f *fleet, site []*machine) []*machine {
-			f.stop(site[3])
-			f.agree(site[:3], site[:3]...)
-			f.kill(site...)
-			moved := f.addSite("here", 3)
-			for i, m := range moved {
-				m.config.Data, m.peak = site[i].config.Data, site[i].peak
-			}
-			f.start(moved...)
-			return moved
+			f.stop(site[:10]...)
+			return site[10:]
 		}},
 		"when every address has changed": {3, func(f *fleet, site []*machine) []*machine {
 			f.kill(site...)
@@ -323,6 +299,46 @@ func TestASiteRecoversByItself(t *testing.T) {
 	}
 }
 
+// Snapshots of these machines' disks would look the same, if the last had come back and published since.
+func TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		size  int
+		event func(f *fleet, site []*machine) (left []*machine)
+	}{
+		"a clean restart just after a machine was lost": {7, func(f *fleet, site []*machine) []*machine {
+			f.move(1, site[6])
+			for size := 5; size >= 1; size-- {
+				f.stop(site[size])
+				f.observe(site[:size], site[:size], true)
+			}
+			f.stop(site[0])
+			f.start(site[:6]...)
+			return site[:6]
+		}},
+		"when every address has changed after it has shrunk": {4, func(f *fleet, site []*machine) []*machine {
+			f.stop(site[3])
+			f.agree(site[:3], site[:3]...)
+			f.kill(site...)
+			moved := f.addSite("here", 3)
+			for i, m := range moved {
+				m.config.Data, m.peak = site[i].config.Data, site[i].peak
+			}
+			f.start(moved...)
+			return moved
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, c.size, func(f *fleet, site []*machine) {
+				left := c.event(f, site)
+				f.agree(left, left...)
+				f.wantWaitFor(left[1], site[c.size-1])
+				f.wantLatest(left[1], "v1")
+				f.mustPublish(left[1], "v2")
+			})
+		})
+	}
+}
+
 func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
@@ -331,6 +347,7 @@ func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testin
 		f.agree(site[1:2], site[1]) // The goodbye has taken the lost machine's vote in the roster.
 		f.stop(site[1])
 		f.boot(site[:2]...)
+		f.wantWaitFor(site[1], site[2])
 		f.mustPublish(site[1], "v2")
 	})
 }
@@ -346,6 +363,7 @@ func TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost(t *testing.T) {
 				}
 			}
 			f.boot(site[:4]...)
+			f.wantWaitFor(site[1], site[4])
 			f.wantLatest(site[1], "v1")
 			f.mustPublish(site[1], "v2")
 		})

@@ -159,6 +159,8 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 // doubt is why a table that has just been refreshed may still lack something.
 type doubt struct {
 	unanswered []string // sites
+	// trouble says why this site is among them, if that is known.
+	trouble string
 	// caveat is set if there may be a second site under one name, and says how to rule that out.
 	caveat string
 }
@@ -180,6 +182,9 @@ func (d doubt) notFound(err error) error {
 	case len(d.unanswered) > 0:
 		problem := errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",
 			err, english.PluralWord(len(d.unanswered), "site", ""), english.WordSeries(d.unanswered, "and"))
+		if d.trouble != "" {
+			problem.Message += "; " + d.trouble
+		}
 		problem.Inconclusive = true
 		return problem
 	}

@@ -17,7 +17,7 @@ var errNoDaemon = errcode.New(errcode.Unavailable,
 // answer may include this one. It also fails if there is no coordinator, since only that calls the other sites.
 func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 	if s.agree(ctx) != nil {
-		d.unanswered = []string{s.cfg.Site}
+		d.unanswered, d.trouble = []string{s.cfg.Site}, s.trouble()
 	}
 	heard, err := s.consult(ctx, wire.NameSync{Sites: true}, 0)
 	if err != nil {

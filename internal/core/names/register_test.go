@@ -1,0 +1,218 @@
+package names_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func (s *site) found(m *machine) {
+	s.Helper()
+	done := false
+	m.do(func() { m.answers[m.Init()] = func([]byte) { done = true } })
+	if s.await("the site is founded", func() bool { return done }); !m.Status().Founded {
+		s.Fatalf("init has ended, and the site is not founded, %v", s)
+	}
+}
+
+func fill(m *machine) { m.full = true }
+func heal(m *machine) { m.side, m.full = 0, false }
+
+func TestOnlyInitFoundsASiteAndOnlyOnce(t *testing.T) {
+	s := newSite(t, 1, 3, 1)
+	m := s.machines
+	each(m, (*machine).start)
+	s.settle(m...)
+	if s.giveUp(m[0]); m[0].Status().Founded {
+		t.Fatalf("the site has founded itself, %v", s)
+	}
+	s.found(m[2])
+	epoch := m[2].Position().Epoch
+	m[1].kill()
+	wipe(m[1])
+	m[1].start()
+	if s.found(m[1]); m[1].Position().Epoch != epoch {
+		t.Errorf("the site was founded again, %v", s)
+	}
+}
+
+func TestWipedMachinesDoNotOutrankTheirSiteHoweverOftenTheyRestart(t *testing.T) {
+	s := running(t, 5, 2)
+	m, wiped := s.machines, s.machines[:2]
+	each(m, (*machine).kill)
+	each(wiped, wipe)
+	s.machines = wiped
+	for range 5 {
+		each(wiped, (*machine).start)
+		s.settle(wiped...)
+		each(wiped, (*machine).kill)
+	}
+	s.machines = m
+	each(m[:3], (*machine).start)
+	s.mustWait(m[2], m[3].cfg.Self.String())
+	each(m[3:], (*machine).start)
+	s.mustResolve(m[2], "v1")
+	s.settle(m...)
+}
+
+func TestSpotMachinesTakeNoVoteWhileTheLastingOnesAreStopped(t *testing.T) {
+	s := newSite(t, 1, 6, 3)
+	lasting, spot := s.machines[:3], s.machines[3:]
+	each(spot, func(m *machine) { m.cfg.Spot = true })
+	each(s.machines, (*machine).start)
+	s.found(lasting[0])
+	each(s.machines, s.stop)
+	each(lasting, (*machine).start)
+	s.mustPublish(lasting[0], "v1")
+}
+
+func TestVotersMayMoveOneByOneAndThenAllAtOnce(t *testing.T) {
+	s := running(t, 3, 0)
+	for i, m := range s.machines {
+		s.stop(m)
+		m.cfg.Self = address(100 + i)
+		m.start()
+		s.settle(s.machines...)
+	}
+	each(s.machines, (*machine).cutPower)
+	for i, m := range s.machines {
+		m.cfg.Self = address(200 + i)
+		m.start()
+	}
+	s.mustPublish(s.machines[0], "v2")
+}
+
+func TestAMachineThatTakesAnothersAddressDoesNotAnswerForItsDisk(t *testing.T) {
+	s := running(t, 7, 1)
+	voters, others := s.voters(s.machines[0])
+	each(s.machines, (*machine).cutPower)
+	others[0].cfg.Self, others[1].cfg.Self = others[1].cfg.Self, address(99)
+	each(append(voters, others[0]), (*machine).start)
+	s.mustWait(voters[0], others[0].cfg.Self.String())
+	others[1].start()
+	s.mustResolve(voters[0], "v1")
+}
+
+func TestVotersThatAllFailToSaveAreReportedAndCanBeGivenUp(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newSite(t, seed, 11, 3)
+		each(s.machines, (*machine).start)
+		s.found(s.machines[0])
+		s.settle(s.machines...)
+		voters, others := s.voters(s.machines[0])
+		each(voters, fill)
+		confirmed := false
+		others[0].publish("v1", "good", func(bool) { confirmed = true })
+		s.run(time.Second)
+		if s.mustWait(others[1], "cannot be saved", "kettle give-up"); confirmed {
+			t.Fatalf("a tag is confirmed, and no disk of the old voters leads to it, %v", s)
+		}
+		s.giveUp(others[0])
+		s.mustPublish(others[0], "v2")
+	}
+}
+
+func TestAVoterWhoseDiskHangsIsReplaced(t *testing.T) {
+	s := running(t, 6, 1)
+	voters, others := s.voters(s.machines[0])
+	hang(voters[1])
+	s.mustPublish(others[0], "v2")
+	if s.run(time.Minute); slices.Contains(others[0].Status().Voters, voters[1].cfg.Self) {
+		t.Errorf("it still votes, %v", s)
+	}
+}
+
+func TestATableThatCouldNotBeSyncedAtTheStartIsWrittenAgain(t *testing.T) {
+	s := running(t, 3, 1)
+	m := s.machines[2]
+	m.kill()
+	m.disk.Unsynced = errors.New("input/output error")
+	m.start()
+	if saved, given, err := m.Saving(); saved == given || err == nil {
+		t.Errorf("it has saved %d records of %d: %v", saved, given, err)
+	}
+	m.disk = names.Stored{} // The kernel has dropped the pages.
+	s.await("it is on the disk", func() bool {
+		var saved table
+		for _, record := range m.disk.Records {
+			saved.Merge(record)
+		}
+		return saved.binding("v1").live
+	})
+}
+
+// Those that said goodbye are most of the site, and know nothing of the time since.
+func TestSnapshotsOfTheVotersAndMachinesThatHadLeftHideNoTag(t *testing.T) {
+	s := running(t, 12, 1)
+	voters, others := s.voters(s.machines[0])
+	snapshots := map[*machine]names.Stored{}
+	each(voters, func(m *machine) { snapshots[m] = m.disk })
+	each(others[1:], s.stop)
+	s.mustPublish(others[0], "v2")
+	s.run(time.Second)
+	each(append(voters, others[0]), (*machine).cutPower)
+	each(voters, func(m *machine) { m.disk = snapshots[m] })
+	each(slices.Concat(voters, others[1:]), (*machine).start)
+	s.mustWait(voters[0], others[0].cfg.Self.String(), "kettle give-up")
+	others[0].start()
+	s.mustResolve(voters[0], "v2")
+}
+
+func TestTheLossOfBothDisksOfTheLastTwoMachinesIsNotPassedOver(t *testing.T) {
+	s := running(t, 5, 1)
+	m := s.machines
+	each(m[:3], s.stop)
+	s.mustPublish(m[4], "v2")
+	each(m[3:], s.stop)
+	each(m[3:], wipe)
+	each(m, (*machine).start)
+	s.mustWait(m[0], m[4].cfg.Self.String(), "kettle give-up")
+	s.giveUp(m[0])
+	s.mustResolve(m[4], "v1")
+}
+
+func TestARollingRestartNeedsNoMachineThatWasLost(t *testing.T) {
+	for _, size := range []int{3, 4, 7} {
+		s := running(t, size, 1)
+		left := s.machines[1:]
+		s.machines[0].cutPower()
+		s.settle(left...)
+		for _, m := range left {
+			s.stop(m)
+			m.start()
+			s.settle(left...)
+		}
+	}
+}
+
+func TestOneGiveUpOnAnyMachineTakesALostOneOffTheRegister(t *testing.T) {
+	for asked := range 3 {
+		s := running(t, 4, 1)
+		left := s.machines[:3]
+		s.machines[3].cutPower()
+		s.run(time.Second)
+		s.giveUp(left[asked])
+		s.run(time.Second)
+		each(left, (*machine).cutPower)
+		each(left, (*machine).start)
+		s.mustResolve(left[0], "v1")
+	}
+}
+
+func TestAnUpgradedMajorityWaitsWhileOthersRunTheEarlierRelease(t *testing.T) {
+	s := newSite(t, 1, 3, 1)
+	s.outdated = []wire.Addr{address(98), address(99)}
+	for _, m := range s.machines {
+		m.disk = names.Stored{Records: bound("v1"), Note: names.Note{Inherited: true}}
+		m.boot()
+	}
+	s.mustWait(s.machines[1], address(99).String(), "upgrade it")
+	s.outdated = nil
+	if s.mustResolve(s.machines[1], "v1"); !s.machines[1].Status().Founded {
+		t.Error("the site needs founding")
+	}
+}

@@ -1,0 +1,133 @@
+package names
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// wantWaitFor checks that a machine says nothing of names until another is given up, and says so. It then gives that one up.
+func (f *fleet) wantWaitFor(m, absent *machine) {
+	f.t.Helper()
+	f.wantLatest(m, "")
+	said := strings.Join(m.warnings(), "\n")
+	if !strings.Contains(said, absent.config.Self.String()) || !strings.Contains(said, "kettle give-up") {
+		f.t.Errorf("the warnings are: %s", said)
+	}
+	m.giveUp()
+}
+
+// drainBriefly gives up after a minute.
+func (f *fleet) drainBriefly(m *machine) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	_, err := m.Drain(ctx, false, func(string) {})
+	return err
+}
+
+func TestSpotMachinesKeepNoReleaseWhileTheLastingOnesAreStopped(t *testing.T) {
+	onSite(t, 3, func(f *fleet, lasting []*machine) {
+		spot := f.addSite("here", 3)
+		for _, m := range spot {
+			m.config.Spot = true
+		}
+		f.start(spot...)
+		f.agree(f.machines, f.machines...)
+		f.stop(lasting...)
+		f.agree(spot, spot...)
+		if err := f.publish(spot[1], "v2"); err == nil || len(keepersOf(spot)) > 0 {
+			f.t.Fatalf("a publish has ended with %v, and %d spot machines keep the release", err, len(keepersOf(spot)))
+		}
+		f.start(lasting...)
+		f.agree(f.machines, f.machines...)
+		f.mustPublish(spot[1], "v2")
+	})
+}
+
+func TestTheLastMachineThatRunsIsNotDrainedUntilAnotherHasItsVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		f.boot(site...)
+		f.stop(site[2])
+		f.stop(site[1])
+		f.agree(site[:1], site[0])
+		if f.drainBriefly(site[0]) == nil {
+			t.Fatal("it may be wiped")
+		}
+		f.start(site[1:]...)
+		f.agree(site, site...)
+		if err := f.drainBriefly(site[0]); err != nil {
+			t.Fatal(err)
+		}
+		f.kill(site...)
+		f.boot(site[1:]...)
+		f.mustPublish(site[1], "v1")
+	})
+}
+
+func TestAVoterIsNotDrainedWhileItsSiteWaitsForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		f.boot(site...)
+		f.kill(site...)
+		f.boot(site[:4]...)
+		if f.drainBriefly(site[3]) == nil {
+			t.Error("it may be wiped, and the site would wait for it")
+		}
+	})
+}
+
+func TestTheOnlyMachineOfASiteMayBeDrained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 1)
+		f.boot(site...)
+		if err := f.drainBriefly(site[0]); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOrdersNeedNoFoundingAndAreNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.founded["here"] = true
+		site := f.addSite("here", 3)
+		f.boot(site...)
+		if _, err := site[1].ChangeOrders(t.Context(), func(string) {}, func(*registry.Table) ([]registry.Order, error) {
+			return []registry.Order{{StandingOrder: wire.StandingOrder{Target: "org/model@main", Newest: 1, Interval: time.Minute}, Generation: 1}}, nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		f.wantNoVoice(site[1])
+		if said := strings.Join(site[1].warnings(), "\n"); !strings.Contains(said, "kettle init") {
+			t.Errorf("the warnings are: %s", said)
+		}
+		f.found(site[2])
+		f.mustPublish(site[1], "v1")
+	})
+}
+
+// Three of five are cut off, and go on running.
+func TestARunningMajorityThatAThirdOfItsSiteHasGivenUpIsInDoubt(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		most, rest := site[:3], site[3:]
+		f.move(1, rest...)
+		f.agree(most, most...)
+		f.agree(rest, rest...)
+		rest[0].giveUp()
+		f.mustPublish(rest[0], "v2")
+		_, d, _ := most[1].lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: source.LatestTag})
+		if tag := f.lookUp(most[1], "v2"); tag != "" || !strings.Contains(d.caveat, "have vanished") {
+			f.t.Errorf("v2 is %q, and the doubt about the latest is %+v", tag, d)
+		}
+	})
+}
