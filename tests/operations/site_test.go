@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,9 @@ func newSite(t *testing.T, nodes int, flags []string, repos ...hub.Repo) *site {
 	}
 	if nodes > 0 {
 		s.awaitWhole()
+	}
+	if nodes > 0 && slices.Contains(flags, "--namespace") {
+		s.nodes[0].run(0, "init")
 	}
 	return s
 }

@@ -91,7 +91,7 @@ func TestASiteThatLacksItsSeedsDeniesNoNameUntilTheyAreGivenUp(t *testing.T) {
 	}
 	f.Await("the site is in doubt", func() bool {
 		r := asker.Start("kettle", "tags", "--data", asker.Data, "team/policy")()
-		return r.Code == unavailable && strings.Contains(r.Stderr, "most seeds")
+		return r.Code == unavailable && strings.Contains(r.Stderr, "have vanished")
 	})
 	f.kettle(0, asker, "give-up")
 	f.Await("the site denies an unknown name", func() bool { return answersForNames(asker) })

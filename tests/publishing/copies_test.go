@@ -215,7 +215,8 @@ func TestUnpublishWaitsForTwoDisks(t *testing.T) {
 		f.Await("the tag is saved", func() bool { return os.Rename(log(n), log(n)+".old") == nil })
 		f.Must(os.Mkdir(log(n), 0o700))
 	}
-	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "kettle give-up")
+	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s")
+	f.Await("status names the step", func() bool { return strings.Contains(f.here[2].Status(), "kettle give-up") })
 
 	f.Must(os.Remove(log(f.here[1])))
 	f.kettle(0, f.here[2], "unpublish", "team/policy@v1")

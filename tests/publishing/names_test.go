@@ -236,6 +236,7 @@ func TestASiteLearnsANamespaceFromOneThatDoesNotNameIt(t *testing.T) {
 	far := f.NewSite().Me().Serve("--site", "there", "--remote", remote("here", f.here))
 	f.refused(invalid, far, "unpublish team/policy@v1", "--namespace team")
 	f.here[1].Restart("--namespace", "team")
+	f.kettle(0, f.here[1], "init")
 	f.publish(f.here[1], "one", "team/policy@v1")
 	f.Await("the other site knows the namespace", func() bool {
 		response, _ := f.request("GET", far.URL+"/api/models/team/policy/commits/main")

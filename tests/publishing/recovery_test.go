@@ -83,7 +83,7 @@ func fiveVoters(t *testing.T) (f *fleet, voters, rest []*cluster.Node) {
 	return f, voters, without(f.here, voters...)
 }
 
-func TestAfterAPowerCutOnlyTheVotersMatter(t *testing.T) {
+func TestAfterAPowerCutOneMachineOfEightMayStayOff(t *testing.T) {
 	f, voters, rest := fiveVoters(t)
 	cutPower(f.here)
 	each(without(f.here, rest[0]), (*cluster.Node).Boot)
@@ -142,10 +142,12 @@ func TestPullsTagsAndPublishingOutlastTheEventsOfASitesLife(t *testing.T) {
 		size  int
 		event func(f *fleet, site []*cluster.Node) (left []*cluster.Node)
 	}{
-		"a scale-down to one machine, and its restart": {4, func(_ *fleet, site []*cluster.Node) []*cluster.Node {
+		"a scale-down to two machines, and their restart": {4, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			each(site, stop)
-			site[3].Boot()
-			return site[3:]
+			each(site[2:], boot)
+			f.Await("status names the step", func() bool { return strings.Contains(site[3].Status(), "may know more") })
+			f.kettle(0, site[3], "give-up")
+			return site[2:]
 		}},
 		"losing machines one at a time": {4, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			for ; len(site) > 2; site = site[1:] {

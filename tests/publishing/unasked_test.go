@@ -80,7 +80,7 @@ func TestARestartOfItsSiteDoesNotMakeAnIdentifierUnknown(t *testing.T) {
 	for _, n := range left {
 		n.Boot()
 	}
-	f.publish(left[0], "two", "team/policy@v1") // The site has formed again.
+	f.kettle(0, left[0], "pull", "org/model", "--to", f.Me().Home) // The site has formed again.
 	f.refused(unavailable, left[1], "pull "+id[:12])
 	f.Await("a pull names the machine", func() bool {
 		return strings.Contains(f.kettle(unavailable, left[1], "pull", id, "--timeout", "3s", "--to", f.Me().Home).Stderr, holder.Listen)

@@ -47,6 +47,8 @@ type convener struct {
 	heirs bool
 	// savedAt is when the voters were last able to save.
 	savedAt ticks
+	// overruled is set if the site needs a new epoch even if it has a leader.
+	overruled bool
 	// best are the members to nominate, as of rankedAt.
 	best     []wire.Addr
 	rankedAt ticks
@@ -117,11 +119,11 @@ func (r *Replica) tickConvener() {
 		c.savedAt = r.now
 	}
 	var stuck string
-	if r.now-c.savedAt > lostTime { // They would have been replaced by now.
+	if r.now-c.savedAt > troubleTime { // They would have been replaced by now.
 		stuck = "published names cannot be saved on " + list(failing) + "; mend those disks, or run `kettle give-up` to choose other voters"
 	}
 	founding := c.heirs || r.inherited || r.now < c.initUntil || r.sites.recalled.Epoch.Founded()
-	if founding && !r.position.Epoch.Founded() || stuck != "" || !r.led() {
+	if c.overruled = founding && !r.position.Epoch.Founded() || stuck != ""; c.overruled || !r.led() {
 		c.trouble = cmp.Or(r.convene(stuck), "the voters on published names have no leader; run `kettle doctor` on them")
 		return
 	}
@@ -354,7 +356,7 @@ func (r *Replica) start(n census, voters, old []wire.Incarnation, founded bool) 
 		}
 	}
 	if len(awaited) == 0 && (len(n.unheard) == 0 || r.now-c.proposedAt > stragglerTime) {
-		c.startedAt = r.now
+		c.startedAt, c.overruled = r.now, false
 		r.enrol(n.heard)
 		r.reach(wire.Position{Epoch: c.proposed, Index: 1, Term: 1, Voters: voters})
 	}

@@ -261,10 +261,10 @@ func (r *Replica) Status() Status {
 // outlook returns the leader, or else why there is none.
 func (r *Replica) outlook() (leader wire.Addr, trouble string) {
 	switch {
+	case r.convener != nil && r.led() && !r.convener.overruled:
+		return r.upstreamLeader(), ""
 	case r.convener != nil && r.now-r.convener.ledAt > troubleTime:
 		return wire.Addr{}, r.convener.trouble
-	case r.convener != nil && r.led():
-		return r.upstreamLeader(), ""
 	case r.convener != nil:
 		return wire.Addr{}, ""
 	case r.upstream.answered:

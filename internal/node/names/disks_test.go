@@ -76,6 +76,7 @@ func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
 			m.config.Data = f.copyDisk(image)
 		}
 		f.boot(site...)
+		f.wantWaitFor(site[0], site[1]) // Two of three disks are lost, and the third may be old.
 		f.missOne(site)
 		f.kill(site...)
 
