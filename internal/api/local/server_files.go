@@ -217,7 +217,12 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 	if err != nil {
 		return err
 	}
-	by := inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: func() error { return x.confirmStored(ctx) }}
+	by := inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: func() error {
+		if err := x.confirmStored(ctx); err != nil {
+			return err
+		}
+		return beginOnce(ctx) // It may have been added and removed already.
+	}}
 	return x.withAdditions(ctx, r, func(files []Addition) error {
 		id, err := x.node.Add(ctx, files, r.Folder, by)
 		if err != nil {
@@ -229,7 +234,12 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 
 // confirmStored asks the caller whether the files that have been stored are to be kept.
 func (x *exchange) confirmStored(ctx context.Context) error {
-	x.tell(reply{Stored: true})
+	return x.confirm(ctx, reply{Stored: true})
+}
+
+// confirm sends a reply, and returns once the caller has answered that the node should go on.
+func (x *exchange) confirm(ctx context.Context, r reply) error {
+	x.tell(r)
 	answer, err := x.next(ctx)
 	closeIfAny(answer.file)
 	if err == nil && !answer.Keep {

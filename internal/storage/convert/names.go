@@ -14,26 +14,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// convertBindings moves the log of bindings into the table that the voters keep. The table has no position, so the site starts
+// convertBindings copies the log of bindings into the table that the voters keep. The table has no position, so the site starts
 // its voters on the union of its machines' tables. The keepers' promises need no change.
-//
-// The file of the earlier electorate shows only that the site had a namespace, even if this machine has heard of no tag.
 func convertBindings(f Folder) error {
 	table, err := readNames(f)
-	if err != nil {
+	// The file of the earlier electorate shows that the site had a namespace, even if this machine has heard of no tag.
+	_, unused := os.Lstat(filepath.Join(f.Data, "names", "votes"))
+	if err != nil || table.Empty() && unused != nil {
 		return err
 	}
-	if _, err := os.Lstat(filepath.Join(f.Data, "names", "votes")); err == nil || !table.Empty() {
-		if err := tablelog.Create(f.FS, f.Data, slices.Collect(table.Records())); err != nil {
-			return err
-		}
-	}
-	for _, name := range []string{"votes", "draft", "bindings"} {
-		if err := os.RemoveAll(filepath.Join(f.Data, "names", name)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return tablelog.Create(f.FS, f.Data, slices.Collect(table.Records()))
 }
 
 // readNames returns the table in the log of formats 1 and 2, each of whose lines has the fields of today's binding, or fewer.
