@@ -2,6 +2,8 @@
 
 2027-01-08
 
+[A register of disks](a-register-of-disks.md) has since replaced the count of machines and the rule for seeds, and cured most of what is left open here.
+
 ## The problem
 
 [The move to Raft](names-on-raft.md) dropped the recognition of copied folders, since a minority of old disks can no longer do harm. But clean stops shrink the voters to one or two,
