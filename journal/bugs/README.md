@@ -26,6 +26,13 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`add` opened a private object that had been evicted](add-opened-an-evicted-private-object.md)
 - [`add --private` left a plain add public](add-private-left-a-plain-add-public.md)
 - [Files that were added with a private one were open](files-added-with-a-private-one-were-open.md)
+- [A judge that waived a copy](a-judge-that-waived-a-copy.md)
+- [A purge of a mounted folder](a-purge-of-a-mounted-folder.md)
+- [A reload that passed a mistake](a-reload-that-passed-a-mistake.md)
+- [A setting below a table](a-setting-below-a-table.md)
+- [An audit that was red](an-audit-that-was-red.md)
+- [Numbers that changed in the settings](numbers-that-changed-in-the-settings.md)
+- [Tests that shared a client](tests-that-shared-a-client.md)
 
 ## storage and delivery
 
