@@ -134,6 +134,7 @@ func (n *testNode) warns(text string) bool {
 	return slices.ContainsFunc(n.status().Warnings, func(w string) bool { return strings.Contains(w, text) })
 }
 
+// awaitMembers also founds a site that has a namespace.
 func (s *testSite) awaitMembers(count int) {
 	s.t.Helper()
 	for _, n := range s.nodes {
@@ -141,6 +142,9 @@ func (s *testSite) awaitMembers(count int) {
 			view := n.status()
 			return view.Members == count && view.Coordinator != ""
 		})
+	}
+	if len(s.nodes) > 0 && len(s.nodes[0].cfg.Namespaces) > 0 {
+		must(s.nodes[0].Init(s.t.Context(), func(string) {}))
 	}
 }
 

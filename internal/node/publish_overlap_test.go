@@ -41,7 +41,6 @@ func TestTheSecondCopyIsMadeWhileThePublisherReadsItsOwnBack(t *testing.T) {
 	site := startSite(t, repo(hub.File{Path: "weights.bin", Size: 4 * mib}), 1, team, func(cfg *node.Config) { cfg.Disk = disk })
 	publisher, keeper := site.nodes[0], site.add(team)
 	site.awaitMembers(2)
-	must(publisher.Init(t.Context(), func(string) {}))
 	data, key := site.content("weights.bin")
 	files, outcome := additionOf(t, data), make(chan error, 1)
 	go func() {
