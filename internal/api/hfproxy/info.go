@@ -59,13 +59,16 @@ func describe(listing source.Listing, blobs bool) (info map[string]any, complete
 		info[field] = value
 	}
 
-	siblings := make([]sibling, len(listing.Files))
+	siblings := make([]sibling, len(listing.Files)+len(listing.Unfit))
 	for i, e := range listing.Files {
 		siblings[i] = sibling{Path: e.Path}
 		if blobs {
 			file := fileItem(e)
 			siblings[i] = sibling{Path: e.Path, BlobID: file.OID, Size: &file.Size, LFS: file.LFS}
 		}
+	}
+	for i, odd := range listing.Unfit {
+		siblings[len(listing.Files)+i] = sibling{Path: odd.Path}
 	}
 	info["siblings"] = siblings
 	info["sha"] = listing.Commit
