@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -13,6 +14,8 @@ import (
 const (
 	// checkpointWait outlasts the replacement of a coordinator, or of a replica.
 	checkpointWait = 5 * time.Second
+	// enrolmentWait outlasts a slow disk.
+	enrolmentWait = 30 * time.Second
 	// The first request for an addition's checkpoint only has the site told, so it is soon repeated.
 	firstCheckpointRetry, checkpointRetry = 4 * time.Millisecond, 250 * time.Millisecond
 )
@@ -46,12 +49,19 @@ func (n *Node) announceAddition(ctx context.Context) error {
 		unheard = !answered && !n.core.Siteless()
 		return !unheard || n.core.Forgotten()
 	}
-	// The others' disks are waited for only so long, or a site whose disks are full could add nothing.
-	brief, cancel := context.WithTimeout(ctx, checkpointWait)
-	defer cancel()
-	err := n.checkpoint(brief, wire.Checkpoint{Keeps: true, Saved: true}, enough)
+	within := func(d time.Duration, request wire.Checkpoint) error {
+		brief, cancel := context.WithTimeout(ctx, d)
+		defer cancel()
+		return n.checkpoint(brief, request, enough)
+	}
+	// If the others' disks fail, it is enough that they list this node. They would then not name it as a keeper, but deny nothing without it.
+	err := within(checkpointWait, wire.Checkpoint{Keeps: true, Saved: true})
 	if err != nil {
 		err = n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, enough)
+		if err == nil && !unheard && within(enrolmentWait, wire.Checkpoint{Keeps: true, Enrolled: true}) != nil {
+			return cmp.Or(ctx.Err(), error(errcode.New(errcode.Unavailable, "the files are kept on this machine, but most disks of its site have not "+
+				"saved that it is a member, and a power cut would have them deny the identifier; run `kettle doctor` there, and add the files again")))
+		}
 	}
 	if err == nil && unheard {
 		return errcode.New(errcode.Unavailable, "the files are kept on this machine, but it cannot reach most of its site, "+

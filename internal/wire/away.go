@@ -6,7 +6,8 @@ import "slices"
 // any more, since a cut that has healed for all of them has healed.
 const MaxAway = 2048
 
-// Apart is the [Keeping.Digest] of a machine that may be running in another side of a split, where it can keep anything.
+// Apart is the [Keeping.Digest] of a machine that may keep anything: it may be running in another side of a split, or others may have
+// removed what they shared with it.
 const Apart = ^uint64(0)
 
 // Keeping is a machine that has kept files, such as additions and pins.
@@ -14,6 +15,8 @@ type Keeping struct {
 	Addr Addr `cbor:"1,keyasint"`
 	// Digest sums up what it keeps, and is not zero. Machines with one digest keep the same.
 	Digest uint64 `cbor:"2,keyasint"`
+	// Displaced is set on a machine that is away if another disk has had its address since.
+	Displaced bool `cbor:"3,keyasint,omitzero"`
 }
 
 func (k Keeping) valid() bool { return validAddr(k.Addr) && k.Digest != 0 }
@@ -37,9 +40,9 @@ func (a Away) List() []Keeping {
 	return *a.Named
 }
 
-// Keepers returns the named machines that are known to have left with such files.
+// Keepers returns the named machines that are known to have left with such files, and may return at their addresses.
 func (a Away) Keepers() []Keeping {
-	return slices.DeleteFunc(slices.Clone(a.List()), func(k Keeping) bool { return k.Digest == Apart })
+	return slices.DeleteFunc(slices.Clone(a.List()), func(k Keeping) bool { return k.Digest == Apart || k.Displaced })
 }
 
 // Any reports whether some machine is away.
@@ -47,7 +50,7 @@ func (a Away) Any() bool { return a.Unnamed || len(a.List()) > 0 }
 
 // Add notes a machine, in place of what was known of it.
 func (a *Away) Add(machine Keeping) {
-	a.Remove(func(other Keeping) bool { return other.Addr == machine.Addr })
+	a.Remove(func(other Keeping) bool { return other == machine || other.Addr == machine.Addr && !other.Displaced })
 	alike := 0
 	for _, other := range a.List() {
 		if (other.Digest == Apart) == (machine.Digest == Apart) {

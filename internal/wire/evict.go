@@ -24,4 +24,6 @@ type Checkpoint struct {
 	Keeps bool `cbor:"2,keyasint,omitempty"`
 	// Saved asks for none unless that roster is on their disks too.
 	Saved bool `cbor:"3,keyasint,omitempty"`
+	// Enrolled asks for none unless their disks have some roster that lists the member.
+	Enrolled bool `cbor:"4,keyasint,omitempty"`
 }

@@ -152,7 +152,7 @@ func TestASiteThatHasLostAThirdDeniesNoIdentifierUntilGiveUp(t *testing.T) {
 	s.check(s.nodes[2].daemon.cmd.Process.Kill())
 	s.awaitRosters(s.nodes[:2]...)
 	unknown := strings.Repeat("ab", 32)
-	s.contains(s.nodes[1].run(5, "pull", unknown), s.nodes[2].listen, "kettle give-up")
+	s.contains(s.nodes[1].run(5, "pull", unknown), s.nodes[2].listen, "check the identifier")
 	s.nodes[1].run(0, "give-up")
 	s.nodes[1].run(3, "pull", unknown)
 }

@@ -7,25 +7,22 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A machine that has left is forgotten, unless it kept files that nobody else has. It may then be the only one that knows an
-// identifier, so the edition lists it as away until its address is present again, another machine keeps the same, or the operator
-// gives it up. A disk that has moved, or a copy of it, is thus known by what it keeps, and by nothing else.
-//
-// Machines that are lost together may have gone on as a site of their own (minority.go), which confirms additions. So those
-// are listed too, whatever they kept.
+// A machine that has left is forgotten only if it has said that it keeps nothing, with a goodbye or as it was drained. Any other may be the
+// only one that knows an identifier: it may have gone on in a site of its own (minority.go), or the others may remove what they shared with it.
+// So the edition lists it as away until its disk is back, at that address or at another, or the operator gives it up.
 
 // Away returns the machines that are away.
 func (r *Roster) Away() wire.Away { return r.edition.Away }
 
 // MayKnowMore reports whether a machine that is silent or away may know an identifier that no present member does.
 func (r *Roster) MayKnowMore(now time.Time) bool {
-	return r.AwaitsKeeper(now) || r.edition.Away.Any() || r.edition.Secession.Awaited > 0 || r.missingCouldGoOn(now)
+	mayKnow := func(m *Entry) bool { return !m.Present() && !m.leftEmpty() }
+	return r.AwaitsKeeper(now) || r.edition.Away.Any() || r.edition.Secession.Awaited > 0 || r.count(mayKnow) > 0
 }
 
-// AwaitsKeeper is MayKnowMore for the machines that are worth waiting for: members, and those that left with files of their own.
-//
-// A silent member may be running. But it confirms no addition that its site has not heard of, until it has been out of touch
-// for Config.DeadAfter; see [Roster.Announce] and [Election.Forgotten]. So its last report stands for that long.
+func (m *Entry) leftEmpty() bool { return m.keeps == 0 && (m.left || m.drained) }
+
+// AwaitsKeeper is MayKnowMore for the machines that are worth waiting for: members that may be restarting with files of their own.
 func (r *Roster) AwaitsKeeper(now time.Time) bool {
 	kept := r.keptByPresent()
 	mayKnow := func(m *Entry) bool {
@@ -35,28 +32,7 @@ func (r *Roster) AwaitsKeeper(now time.Time) bool {
 		stands := r.coverage.hasReported(m) && now.Sub(m.reported) < r.cfg.DeadAfter
 		return !stands || !kept[m.keeps] || r.holdsAlone(m)
 	}
-	return r.abridged || len(r.edition.Away.Keepers()) > 0 || r.count(mayKnow) > 0
-}
-
-// missingCouldGoOn reports whether the members that are missing without a goodbye are enough of the site, as it was at some time,
-// to go on by themselves.
-func (r *Roster) missingCouldGoOn(asOf time.Time) bool {
-	var missing group
-	size := wire.SiteSize{Seeds: r.edition.Size.Seeds}
-	for m := range r.all {
-		if m.role == presumedVoter || m.since.After(asOf) {
-			continue
-		}
-		size.Machines, size.Voters = size.Machines+1, size.Voters+m.counted.votes
-		if m.Present() || m.left {
-			continue
-		}
-		missing.machines, missing.lasting = missing.machines+1, missing.lasting+m.counted.votes
-		if r.isAgreedSeed(m) {
-			missing.seeds++
-		}
-	}
-	return missing.machines > 0 && missing.isSizeable(size)
+	return r.abridged || r.count(mayKnow) > 0
 }
 
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
@@ -87,6 +63,15 @@ func (r *Roster) Saved(keeper *Entry) bool {
 		return !slices.ContainsFunc(r.Stewards(), func(m *Entry) bool { return !has(m) })
 	}
 	return !r.cfg.Self.IsValid() || len(r.members) == 1 || r.hasQuorum(has)
+}
+
+// Enrolled reports whether the site would at least remember a member after a power cut, and so deny nothing without it.
+func (r *Roster) Enrolled(member *Entry) bool {
+	has := func(m *Entry) bool { return m.everSaves >= member.enrolled }
+	if r.large() {
+		return 2*len(slices.DeleteFunc(slices.Clone(r.Stewards()), has)) < len(r.Stewards())
+	}
+	return r.Saved(member) || r.hasQuorum(has)
 }
 
 // TakePrompt reports, once, that the last heartbeat has asked for a report at once.
@@ -121,10 +106,6 @@ func (r *Roster) holdsAlone(m *Entry) bool { return r.HoldsAlone == nil || r.Hol
 // noteDeaths lists those that are to be remembered of some members that are about to be dropped.
 func (r *Roster) noteDeaths(dead []*Entry) {
 	kept := r.keptByPresent()
-	apart := len(dead) > 0 && r.missingCouldGoOn(slices.MaxFunc(dead, func(a, b *Entry) int { return a.heard.Compare(b.heard) }).heard)
-	for m := range r.all { // The last of them to be dropped are too few.
-		m.apart = m.apart || apart && !m.Present() && !m.left && m.role != presumedVoter
-	}
 	for _, m := range dead {
 		if m.movedOut {
 			continue
@@ -136,17 +117,47 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		}
 		if !kept[m.keeps] && r.holdsAlone(m) {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps})
-		} else if m.apart {
+		} else if !m.leftEmpty() && m.role != presumedVoter {
 			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: wire.Apart})
 		}
 	}
 }
 
-// reviewAway strikes out the machines that are back.
+// noteDisplaced remembers the machine whose address a member has taken. That may be the same one with a new disk, and may be only off.
+func (r *Roster) noteDisplaced(m *Entry, keeps uint64) {
+	if !m.started || m.arrivedWith != 0 && !m.movedFrom.IsValid() {
+		return
+	}
+	for _, machine := range r.edition.Away.List() {
+		if machine.Addr == m.Addr && !machine.Displaced {
+			machine.Displaced = true
+			r.edition.Away.Add(machine)
+		}
+	}
+	if m.keeps != 0 && m.keeps != keeps && !m.movedOut {
+		r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps, Displaced: true})
+	}
+}
+
+// reviewAway strikes out the machines that are back. One whose files a member has come to keep too is no longer known to have its own.
 func (r *Roster) reviewAway() {
-	if len(r.edition.Away.List()) > 0 {
-		kept := r.keptByPresent()
-		r.edition.Away.Remove(func(machine wire.Keeping) bool { return r.isPresent(machine.Addr) || kept[machine.Digest] })
+	if len(r.edition.Away.List()) == 0 {
+		return
+	}
+	moved := map[wire.Keeping]bool{}
+	for m := range r.all {
+		if m.Present() && m.movedFrom.IsValid() {
+			moved[wire.Keeping{Addr: m.movedFrom, Digest: m.keeps}] = true
+		}
+	}
+	r.edition.Away.Remove(func(machine wire.Keeping) bool {
+		return !machine.Displaced && r.isPresent(machine.Addr) || moved[wire.Keeping{Addr: machine.Addr, Digest: machine.Digest}]
+	})
+	kept := r.keptByPresent()
+	for _, machine := range r.edition.Away.List() {
+		if kept[machine.Digest] && !machine.Displaced {
+			r.edition.Away.Add(wire.Keeping{Addr: machine.Addr, Digest: wire.Apart})
+		}
 	}
 }
 

@@ -1,14 +1,12 @@
 package membership_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // away returns the nodes that the site has as away with files of their own. All that run must have the same on their disks.
@@ -206,7 +204,7 @@ func TestAnAdditionEndsThoughNoDiskSavesTheRoster(t *testing.T) {
 	}
 }
 
-// The rest see only that two machines which kept nothing have died, and must forget those.
+// The rest see only that two machines which kept nothing have died.
 func TestASiteDeniesNoAdditionOfAFewMachinesThatHaveGoneOnWithNewcomers(t *testing.T) {
 	net := fleet{size: 9, spares: 3, seeds: []int{0}}.settled()
 	for _, n := range net.nodes {
@@ -220,11 +218,9 @@ func TestASiteDeniesNoAdditionOfAFewMachinesThatHaveGoneOnWithNewcomers(t *testi
 	if sites := len(net.leaders()); sites != 2 {
 		t.Fatalf("there are %d sites", sites)
 	}
-	var bug error
 	if !net.nodes[0].Roster().MayKnowMore(net.now) {
-		bug = errors.New("the larger side would deny what is added in the other")
+		t.Error("the larger side would deny what is added in the other")
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAnAdditionThatNoDiskHasSavedIsRememberedAfterAPowerCut(t *testing.T) {
@@ -243,11 +239,9 @@ func TestAnAdditionThatNoDiskHasSavedIsRememberedAfterAPowerCut(t *testing.T) {
 	}
 	net.start(0, 1, 2, 3)
 	net.pass(2 * splitWait)
-	var bug error
 	if !net.leaders()[0].MayKnowMore(net.now) {
-		bug = errors.New("the site would deny it")
+		t.Error("the site would deny it")
 	}
-	knownissue.Expect(t, bug)
 }
 
 // That is so for the last machine of a site to stop, which takes its vote along.

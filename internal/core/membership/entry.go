@@ -71,8 +71,10 @@ type Entry struct {
 	presence Presence
 	heard    time.Time
 	since    time.Time // when it was entered
-	// apart is set while it is missing, if enough were missing with it to go on by themselves.
-	apart bool
+	// started is set if its daemon had yet to catch up with a site when its session began.
+	started bool
+	// enrolled is the end of the log when it first entered the line, and everSaves the furthest that it has saved in any session.
+	enrolled, everSaves int
 	// unmet is set until this coordinator has had a sign of life from it.
 	unmet bool
 	// slept is how long the coordinator has been paused since the member last showed life in its session.
@@ -279,6 +281,9 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps, r.member = as == voteless, m.keeps, m })
 	ms.log.add(m.Addr)
 	m.listed = ms.log.end()
+	if m.enrolled == 0 {
+		m.enrolled = m.listed
+	}
 }
 
 // dropNonVoter takes a member off that list, if it is there. They mostly leave it in the order in which they came.

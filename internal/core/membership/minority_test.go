@@ -200,7 +200,7 @@ func TestTwoSidesMergeThoughTheirLatestDeadAreReallyDead(t *testing.T) {
 	net.wantSite(t, "once the cut has healed", 0, 1, 2)
 }
 
-func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
+func TestOnlyAMemberThatMayKeepSomethingIsWaitedFor(t *testing.T) {
 	net := fleet{size: 5, seeds: []int{0}}.settled()
 	net.nodes[0].keeps, net.nodes[4].keeps = 0, 0
 	net.pass(settle)
@@ -223,7 +223,7 @@ func TestAMachineThatKeptNothingIsForgotten(t *testing.T) {
 	net.pass(settle)
 	want("while a keeper is silent", true, 0)
 	net.pass(deadAfter)
-	want("once that is dead", true, 1)
+	want("once that is dead", false, 1)
 }
 
 func TestAMachineBehindACutIsForgottenOnlyOnceItsSiteHasStoppedCountingOnItsReport(t *testing.T) {
@@ -372,7 +372,7 @@ func TestNeitherSideOfALongSplitDeniesWhatTheOtherMayHaveAdded(t *testing.T) {
 	}
 }
 
-func TestMachinesThatVanishAFewAtATimeAreForgotten(t *testing.T) {
+func TestMachinesThatVanishAFewAtATimeAreRememberedAndNotWaitedFor(t *testing.T) {
 	net := fleet{size: 9, spares: 8, seeds: []int{0}}.settled()
 	for _, n := range net.nodes {
 		n.keeps = 0
@@ -381,7 +381,7 @@ func TestMachinesThatVanishAFewAtATimeAreForgotten(t *testing.T) {
 	for i := 1; i < 9; i += 2 {
 		net.vanish(upTo(1, i+2)...)
 		net.start(8+i, 9+i)
-		if net.pass(deadAfter + settle); net.nodes[0].Roster().MayKnowMore(net.now) {
+		if net.pass(deadAfter + settle); !net.nodes[0].Roster().MayKnowMore(net.now) || net.nodes[0].Roster().AwaitsKeeper(net.now) {
 			t.Fatalf("after %d have been replaced, away are %v", i+1, net.nodes[0].Roster().Away().List())
 		}
 	}

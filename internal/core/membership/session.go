@@ -58,7 +58,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.heard, m.unmet, m.apart = now, false, false
+	m.heard, m.unmet, m.started = now, false, join.Behind
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
@@ -88,7 +88,9 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		}
 		return false
 	}
-	first = m.nextHeartbeat.IsZero()
+	if first = m.nextHeartbeat.IsZero(); first {
+		r.noteDisplaced(m, report.Keeps)
+	}
 	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
@@ -97,7 +99,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		m.knows = m.cursor
 	}
 	if m.stamp == m.sentStamp && !m.saving && !first {
-		m.saves, m.savedEdition = m.cursor, m.edition.Number
+		m.saves, m.savedEdition, m.everSaves = m.cursor, m.edition.Number, max(m.everSaves, m.cursor)
 	}
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)

@@ -23,7 +23,7 @@
 //	minority.go  when a group without a majority goes on by itself, and size.go what it is measured against
 //	spot.go      why spot machines have no vote
 //	edition.go   which of two rosters is the later
-//	away.go      which machines have left with files that nobody else has
+//	away.go      which machines have left, and may have files that nobody else has
 //	rival.go     which of two coordinators yields
 //
 // These keep the cost of a join, a report or a takeover from growing faster than the site:

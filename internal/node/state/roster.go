@@ -36,6 +36,7 @@ const (
 	peakLine      = "peak voters %d vanished %d"
 	keepsLine     = "keeps %s %d"
 	awayLine      = "away %s %d"
+	displaced     = " displaced"
 	moreAway      = "more away"
 	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
 	dead          = "dead "
@@ -107,6 +108,7 @@ func readEntry(entry string, record *membership.Record) {
 		return
 	}
 	if machine, ok := readKeeping(entry, awayLine); ok {
+		machine.Displaced = strings.HasSuffix(entry, displaced)
 		record.Edition.Away.Add(machine)
 		return
 	}
@@ -217,7 +219,11 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
 	line(fmt.Sprintf(peakLine, record.Edition.PeakVoters, record.Edition.Vanished))
 	for _, machine := range record.Edition.Away.List() {
-		line(fmt.Sprintf(awayLine, machine.Addr, machine.Digest))
+		entry := fmt.Sprintf(awayLine, machine.Addr, machine.Digest)
+		if machine.Displaced {
+			entry += displaced
+		}
+		line(entry)
 	}
 	if record.Edition.Away.Unnamed {
 		line(moreAway)

@@ -55,7 +55,7 @@ type Site interface {
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
 	// Unreached names the sites and members that a recall cannot reach.
 	Unreached() []string
-	// Split reports whether the only machines that may know more are those of another side of a long split, if they still run.
+	// Split reports whether the only machines that may know more are not worth waiting for: they have left, or kept nothing of their own.
 	Split() bool
 	// Attendance reports whether the members that are present are a majority of the site, and whether they are all of it.
 	Attendance() (quorum, all bool)
@@ -527,7 +527,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
 			answer.Problem = errcode.New(errcode.Unavailable,
-				"no node that answers knows %s, and some do not answer%s; if they are lost for good, run `kettle give-up` in their site",
+				"no node that answers knows %s, and some do not answer%s; check the identifier, or try again when they are back",
 				q.Target.ID, b.nameSilent())
 			if q.Kind == wire.FindListing && r.pending == 0 && b.site.Split() { // Nothing says that they will be back.
 				answer.Problem.Kind, answer.Problem.Inconclusive = errcode.FileNotFound, true

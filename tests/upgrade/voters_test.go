@@ -1,0 +1,62 @@
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func mustPublish(c *cluster.Cluster, n *cluster.Node, tag string) {
+	c.Helper()
+	if r := publish(c, n, tag, "team/policy@"+tag); r.Code != 0 {
+		c.Fatalf("%+v", r)
+	}
+}
+
+func TestASiteWithVotersPublishesThroughoutItsUpgradeAndNeedsNoFounding(t *testing.T) {
+	for _, size := range []int{2, 4} {
+		t.Run(fmt.Sprint(size, " machines"), func(t *testing.T) {
+			c := cluster.New(t, 0)
+			for range size {
+				c.Me().Running(cluster.Format3).Serve("--namespace", "team")
+			}
+			c.Settle()
+			mustPublish(c, c.Nodes[0], "old")
+			for i, n := range c.Nodes {
+				n.Stop()
+				n.Upgrade()
+				c.Gather()
+				mustPublish(c, c.Nodes[size-1-i], fmt.Sprint("new", i))
+			}
+			for _, n := range c.Nodes {
+				n.Kill()
+			}
+			for _, n := range c.Nodes {
+				n.Boot()
+			}
+			mustPublish(c, c.Nodes[1], "last")
+			kettle(c.Nodes[0], 3, "pull", "team/policy@none")
+		})
+	}
+}
+
+func TestOneMachineThatWasMissedInAnUpgradeMakesNoOtherReady(t *testing.T) {
+	c := cluster.New(t, 0)
+	site := c.Serve(5)
+	n := site[4]
+	old := c.Me().Running(cluster.Format2).Serve("--join", n.Listen)
+	n.Restart("--join", old.Listen)
+	c.Await("its site is on the disk", func() bool { return state.ReadRoster(n.Data, cluster.Site).Edition.Size.Machines >= len(site) })
+	for _, other := range site[:4] {
+		other.Pause()
+	}
+	c.Await("it has met the old machine", func() bool { return len(statusOf(c, n).OtherProtocols) == 1 })
+	c.Await("it is not ready", func() bool {
+		code, why := get(c, n.URL+"/readyz")
+		return code == http.StatusServiceUnavailable && strings.Contains(why, "majority") && len(statusOf(c, n).OtherProtocols) == 1
+	})
+}
