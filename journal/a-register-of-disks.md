@@ -42,6 +42,15 @@ machine that starts must have been rolled back too, or have crashed or been cut 
 
 Stored and known releases pull throughout, and each wait names the machines and the command.
 
+## What stays open
+
+- **A running majority that is given up.** No message reaches it, so it sees only that it has lost some machines. It now doubts "no" and "latest" if a third of the site has vanished, and at least two, since it takes two to publish.
+  That cures the old answers of three against two. One machine with newcomers looks like the loss of one machine, which must need no operator. To stop it binding tags as well would stop every majority in every split.
+- **One of three voters is lost as another restarts.** The two may have committed a tag that the third missed, and the restarted one may be a snapshot. Making each change wait for all three does not help, since two may still
+  drop the third. So the wait is the safe answer.
+- **Orders on wiped seeds.** They could wait for `kettle init` too, but then so would every site that only follows a hub.
+- **A publisher of a thousand that stayed out of touch** for four minutes [on busy cores](names-on-raft.md) was not tried again, for lack of a quiet machine.
+
 ## Wrong guesses
 
 - `give-up` and `init` first did nothing when they were run on the leader, which answered its own request without the coordinator. A simulated `init` that never ended showed it.

@@ -113,6 +113,8 @@ type Join struct {
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
 	// MovedFrom is the address that its disk had before this start, if that was another, even if its own roster has dropped it.
 	MovedFrom Addr `cbor:"61,keyasint,omitzero"`
+	// Blank is set if its disk had no roster at this start.
+	Blank bool `cbor:"62,keyasint,omitzero"`
 	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
 	Voteless bool `cbor:"9,keyasint,omitzero"`
 	Leaving  bool `cbor:"10,keyasint,omitzero"`

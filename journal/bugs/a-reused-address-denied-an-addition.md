@@ -10,6 +10,6 @@ Found by: an independent test of the operator's tools.
 
 **The fix.** If a disk that has moved, or an empty one, takes the address, the entry is marked as displaced, and only its own disk strikes it out. A wiped keeper looks like a newcomer, so after one, an unknown identifier exits 5.
 
-**Elsewhere.** The same happened while the machine was still in the roster, whose entry the mover took over.
+**Elsewhere.** The same happened while the machine was still in the roster, whose entry the mover took over. An empty disk was first known by its edition of zero, but the oldest converted rosters have that too, so `Join` now says it.
 
 **The test.** `TestAMachineIsRememberedThoughAnotherDiskHasItsAddress`, and `TestMachinesThatSwapTheirAddressesLeaveNoDoubt`.

@@ -125,7 +125,7 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 
 // noteDisplaced remembers the machine whose address a member has taken. That may be the same one with a new disk, and may be only off.
 func (r *Roster) noteDisplaced(m *Entry, keeps uint64) {
-	if !m.started || m.arrivedWith != 0 && !m.movedFrom.IsValid() {
+	if !m.newHere {
 		return
 	}
 	for _, machine := range r.edition.Away.List() {

@@ -51,6 +51,7 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	if saved.Self != e.cfg.Self {
 		e.memory.movedFrom = saved.Self
 	}
+	e.memory.blank = e.memory.line.size() == 0
 	e.memory.tenure.Member = saved.wasMember(cfg.Self)
 	e.seek(now, cfg.Seeds...)
 	return e
@@ -317,7 +318,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
-		Formerly: e.formerly(), MovedFrom: e.memory.movedFrom,
+		Formerly: e.formerly(), MovedFrom: e.memory.movedFrom, Blank: e.memory.blank,
 		Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
 		Tenure: e.memory.tenure, Abridged: e.memory.abridged, Late: !e.memory.tenure.Member && now.Sub(e.booted) > lateJoin,
 		Acquainted: len(e.cfg.Acquaintances) > 0,

@@ -71,8 +71,8 @@ type Entry struct {
 	presence Presence
 	heard    time.Time
 	since    time.Time // when it was entered
-	// started is set if its daemon had yet to catch up with a site when its session began.
-	started bool
+	// newHere is set if its disk had not been in a site under this address when its session began.
+	newHere bool
 	// enrolled is the end of the log when it first entered the line, and everSaves the furthest that it has saved in any session.
 	enrolled, everSaves int
 	// unmet is set until this coordinator has had a sign of life from it.

@@ -83,6 +83,7 @@ type memory struct {
 	tombstones tombstones
 	self       wire.Addr // as last saved
 	movedFrom  wire.Addr // as in wire.Join
+	blank      bool      // likewise
 	term       uint64    // the latest that it has heard of
 	edition    wire.Edition
 	tenure     wire.Tenure

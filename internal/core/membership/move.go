@@ -34,7 +34,7 @@ func (r *Roster) noteMove(m *Entry, keeps uint64) {
 	if old := r.members[m.movedFrom]; old != nil && old != m {
 		old.movedOut = old.movedOut || old.keeps == keeps
 	}
-	if m.started && m.movedFrom.IsValid() {
+	if m.newHere && m.movedFrom.IsValid() {
 		r.edition.Away.Remove(func(machine wire.Keeping) bool { return machine.Addr == m.movedFrom && machine.Digest == wire.Apart })
 	}
 }

@@ -92,7 +92,7 @@ func (r *Replica) load(table Table, stored Stored) {
 		r.compacted++
 	}
 	if stored.Unsynced != nil { // It is all written again.
-		r.onDisk, r.unsaved, r.failure = Note{}, slices.Clone(r.journal), stored.Unsynced
+		r.onDisk, r.unsaved, r.failure = Note{Floor: r.floor}, slices.Clone(r.journal), stored.Unsynced
 	}
 }
 

@@ -178,7 +178,7 @@ func (r *Replica) Resign() (id uint64) {
 func (r *Replica) Relieved() (ofVote, ofRegister bool) {
 	p := r.committed()
 	own := func(v wire.Incarnation) bool { return v.Disk == r.disk && (v.Addr == r.cfg.Self || v.Addr == r.owner) }
-	return !slices.ContainsFunc(slices.Concat(p.Voters, p.Outgoing), own), !r.register.has(r.self)
+	return !slices.ContainsFunc(slices.Concat(p.Voters, p.Outgoing, r.position.Voters, r.position.Outgoing), own), !r.register.has(r.self)
 }
 
 // Alone reports whether the site has no other machine, running or not.

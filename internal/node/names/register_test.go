@@ -2,15 +2,20 @@ package names
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
+
+var someOrder = wire.StandingOrder{Target: "org/model@main", Newest: 1, Interval: time.Minute}
 
 // wantWaitFor checks that a machine says nothing of names until another is given up, and says so. It then gives that one up.
 func (f *fleet) wantWaitFor(m, absent *machine) {
@@ -103,7 +108,7 @@ func TestOrdersNeedNoFoundingAndAreNone(t *testing.T) {
 		site := f.addSite("here", 3)
 		f.boot(site...)
 		if _, err := site[1].ChangeOrders(t.Context(), func(string) {}, func(*registry.Table) ([]registry.Order, error) {
-			return []registry.Order{{StandingOrder: wire.StandingOrder{Target: "org/model@main", Newest: 1, Interval: time.Minute}, Generation: 1}}, nil
+			return []registry.Order{{StandingOrder: someOrder, Generation: 1}}, nil
 		}); err != nil {
 			t.Fatal(err)
 		}
@@ -130,4 +135,35 @@ func TestARunningMajorityThatAThirdOfItsSiteHasGivenUpIsInDoubt(t *testing.T) {
 			f.t.Errorf("v2 is %q, and the doubt about the latest is %+v", tag, d)
 		}
 	})
+}
+
+func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 1)
+		if _, err := site[1].Expand(f.t.Context(), release.ID.String()[:12], [16]byte{}, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("got %v", err)
+		}
+	})
+}
+
+// They see what a new site sees, in which orders need no founding.
+func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteOverrules(t *testing.T) {
+	var bug error
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		order := func(m *machine, generation uint64, ended bool) error {
+			ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+			defer cancel()
+			_, err := m.ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
+				return []registry.Order{{StandingOrder: someOrder, Generation: generation, Ended: ended}}, nil
+			})
+			return err
+		}
+		if err := errors.Join(order(site[2], 1, false), order(site[2], 2, true)); err != nil {
+			f.t.Fatal(err)
+		}
+		if f.isolateTwoWiped(site, 1); order(site[0], 1, false) == nil {
+			bug = errors.New("an order is confirmed, and an earlier end of it will win")
+		}
+	})
+	knownissue.Expect(t, bug)
 }

@@ -36,14 +36,23 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 	case ctx.Err() != nil:
 		return manifest.Hash{}, ctx.Err()
 	case len(found.IDs) == 0:
-		return manifest.Hash{}, doubt{unanswered: found.Unanswered}.notFound(errcode.New(errcode.FileNotFound,
+		return manifest.Hash{}, s.Qualify(doubt{unanswered: found.Unanswered}.notFound(errcode.New(errcode.FileNotFound,
 			"no node knows an identifier that starts with %s; `kettle ls` shows what a machine has, and a commit is "+
-				"named as ORG/NAME@COMMIT", prefix))
+				"named as ORG/NAME@COMMIT", prefix)))
 	case len(found.IDs) > 1:
 		return manifest.Hash{}, errcode.New(errcode.Invalid,
 			"both %s and %s start with %s; give more digits", found.IDs[0], found.IDs[1], prefix)
 	}
 	return found.IDs[0], nil
+}
+
+// Qualify makes the denial of an identifier a temporary failure in a site that has a namespace and has not been founded. Its
+// machines may have lost their disks, and be cut off from the rest.
+func (s *Service) Qualify(err error) error {
+	if !errcode.Is(err, errcode.FileNotFound) || !s.cfg.Self.IsValid() || !s.inUse() || s.replica.Status().Founded {
+		return err
+	}
+	return doubt{unanswered: []string{s.cfg.Site}, trouble: s.trouble()}.notFound(err)
 }
 
 // filesOf returns a binding's files, from this node or any other. It waits until one that has them answers.
