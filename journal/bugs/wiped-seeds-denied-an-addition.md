@@ -10,6 +10,6 @@ Found by: the recorded check, after the founding had been built.
 
 **The fix.** A site that has a namespace denies no identifier until it is founded.
 
-**Elsewhere.** Short identifiers get the same. Without a namespace nobody runs `init`, so only `--bootstrap-expect` helps there.
+**Elsewhere.** Short identifiers get the same. Without a namespace nobody runs `init`, so only `--bootstrap-expect` helps there. The same run saw the rest list their orders without one that the seeds had confirmed. A site that has lost a third now warns there, as it does for names.
 
 **The test.** `TestWipedSeedsThatAreCutOffDenyNoIdentifier`.

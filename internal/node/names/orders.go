@@ -22,10 +22,10 @@ func (s *Service) Read(f func(*registry.Table)) (changed <-chan struct{}) { retu
 // Learn merges records that need no agreement. From a coordinator, they reach every member at once.
 func (s *Service) Learn(records ...[]byte) { s.replica.Learn(records...) }
 
-// CatchUp brings the table up to date with the fleet, and returns the sites that did not answer.
+// CatchUp brings the table up to date with the fleet, and returns the sites that did not answer, or not with all their sides.
 func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, _ error) {
 	d, err := s.catchUp(ctx, waiting)
-	return d.unanswered, err
+	return append(d.unanswered, d.divided...), err
 }
 
 // ChangeOrders has the voters commit the records that choose returns from an up-to-date table, or else those that the

@@ -146,24 +146,32 @@ func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
 	})
 }
 
-// They see what a new site sees, in which orders need no founding.
-func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteOverrules(t *testing.T) {
-	var bug error
+// hideOrder gives an order on two wiped machines that are cut off. It returns an error if the rest then vouch for a list without it.
+func (f *fleet) hideOrder(site []*machine) error {
+	f.isolateTwoWiped(site, 1)
+	f.agree(site, site[2:]...)
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	_, refusal := site[0].ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
+		return []registry.Order{{StandingOrder: someOrder, Generation: 1}}, nil
+	})
+	if unanswered, err := site[3].CatchUp(f.t.Context(), func(string) {}); refusal == nil && err == nil && len(unanswered) == 0 {
+		return errors.New("an order is confirmed, and the rest of the site would leave it out with no warning")
+	}
+	return nil
+}
+
+func TestASiteThatHasLostAThirdDoubtsItsListOfOrders(t *testing.T) {
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		order := func(m *machine, generation uint64, ended bool) error {
-			ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-			defer cancel()
-			_, err := m.ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
-				return []registry.Order{{StandingOrder: someOrder, Generation: generation, Ended: ended}}, nil
-			})
-			return err
-		}
-		if err := errors.Join(order(site[2], 1, false), order(site[2], 2, true)); err != nil {
-			f.t.Fatal(err)
-		}
-		if f.isolateTwoWiped(site, 1); order(site[0], 1, false) == nil {
-			bug = errors.New("an order is confirmed, and an earlier end of it will win")
+		if err := f.hideOrder(site); err != nil {
+			f.t.Error(err)
 		}
 	})
+}
+
+// They see what a new site sees, in which orders need no founding.
+func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
+	var bug error
+	onSite(t, 7, func(f *fleet, site []*machine) { bug = f.hideOrder(site) })
 	knownissue.Expect(t, bug)
 }

@@ -165,7 +165,8 @@ type doubt struct {
 	// trouble says why this site is among them, if that is known.
 	trouble string
 	// caveat is set if there may be a second site under one name, and says how to rule that out.
-	caveat string
+	caveat  string
+	divided []string // the sites of which that is so
 }
 
 // caveat is that of a refresh in which every site has answered.

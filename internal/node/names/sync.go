@@ -24,7 +24,7 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
 	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
-		d.caveat = caveat(heard.Divided)
+		d.caveat, d.divided = caveat(heard.Divided), heard.Divided
 	}
 	return d, err
 }
