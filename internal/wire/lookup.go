@@ -130,6 +130,8 @@ type Memory struct {
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
 	// Members is set in a reply to another site. It is how many members use the hub that the listing came from.
 	Members int `cbor:"3,keyasint,omitzero"`
+	// Hub is set with Members. It is that hub's address, as in UsesHub.
+	Hub string `cbor:"10,keyasint,omitzero"`
 	// Partial is set in a reply to another site if some members did not answer, and by a member that could not read its records.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Lacks is set if the listing is for an identifier or a pin, and the sender does not have all its files whole.

@@ -74,7 +74,9 @@ func (s *Service) resolveURL(ctx context.Context, target source.Target, token st
 	listing, remembered, err = s.lookUpWithin(ctx, q, token, need, waiting)
 	switch {
 	case err == nil:
-		s.gate.allowed(listing, q.Credential, remembered)
+		if s.gate.allowed(listing, q.Credential, remembered); !remembered {
+			s.gate.listed(q, listing)
+		}
 		return listing, remembered, nil
 	case errcode.Is(err, errcode.FileNotFound), target.Origin().HasPrefixes() && errcode.Is(err, errcode.RepoNotFound):
 		q.Refusal = wire.RevisionRefused
@@ -210,7 +212,9 @@ func (s *Service) applyAnswer(ctx context.Context, q wire.Question, token string
 	} else if err != nil {
 		return listing, false, err
 	}
-	s.gate.allowed(listing, q.Credential, remembered)
+	if s.gate.allowed(listing, q.Credential, remembered); !remembered {
+		s.gate.listed(q, listing)
+	}
 	return listing, remembered, nil
 }
 

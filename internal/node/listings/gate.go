@@ -107,12 +107,19 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 			g.closeToAll(l.Target(), l.Allowed)
 		}
 	default:
-		// A public listing carries its date, so it needs no grant. Only an earlier refusal has to be withdrawn.
-		for _, c := range []access.Caller{anyone, caller} {
-			if g.ledger.Standing(c).Refused || c == anyone && g.ledger.Doubted() {
-				g.warn(g.ledger.Allow(c, l.Allowed))
-			}
+		// A public listing needs no grant. But its date is by the origin's clock, and cannot be held against a refusal's age.
+		g.warn(g.ledger.Allow(anyone, l.Allowed))
+		if g.ledger.Standing(caller).Refused {
+			g.warn(g.ledger.Allow(caller, l.Allowed))
 		}
+	}
+}
+
+// listed notes that the origin has a question's revision, and the commit that it names.
+func (g *gate) listed(q wire.Question, l source.Listing) {
+	g.warn(g.ledger.Allow(revisionOf(q), l.Allowed))
+	if q.Target = l.Target(); g.ledger.Standing(revisionOf(q)).Refused {
+		g.warn(g.ledger.Allow(revisionOf(q), l.Asked))
 	}
 }
 
@@ -159,7 +166,9 @@ func (g *gate) access(q wire.Question) wire.Access {
 		if s.At.IsZero() && caller != revisionOf(q) {
 			s.Refused, s.At = true, g.ledger.Horizon()
 		}
-		if age, known := ageOf(s.At, now); known {
+		if s.Refused && !s.At.IsZero() && now.Sub(s.At) > -clockDoubt {
+			return &wire.Word{Refused: true, Age: max(now.Sub(s.At), 0)}
+		} else if age, known := ageOf(earliest(s), now); known {
 			return &wire.Word{Refused: s.Refused, Age: age}
 		}
 		return nil
@@ -172,6 +181,19 @@ func (g *gate) access(q wire.Question) wire.Access {
 		}
 	}
 	return known
+}
+
+// clockDoubt is by how much a machine's clock may have been set back since its last run.
+const clockDoubt = 24 * time.Hour
+
+// earliest returns the date with which a yes is held against other nodes' refusals. One from an earlier run must not pass for later
+// than a refusal that this node has missed. It does come after the one that it took back, which the others heard at about the same time.
+func earliest(yes access.Standing) time.Time {
+	const spread = 5 * time.Second
+	if !yes.Earlier || yes.At.IsZero() {
+		return yes.At
+	}
+	return yes.At.Add(-min(max(yes.At.Sub(yes.Overruled.Add(spread)), 0), clockDoubt))
 }
 
 // ageOf returns the age of a time in the ledger. It is not known if the clock has since been set back by much, or that word

@@ -302,7 +302,8 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	r.loop.Work(func() {
 		defer r.loop.Post(func() { r.lookups-- })
 		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
-		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
+		// A refusal must outlast the wait of those for whom it was sought. The coordinator judges one that may be a proxy's.
+		if answer.Problem != nil && !answer.Problem.MayBeLocal {
 			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
 		}
 		r.loop.Post(func() {

@@ -112,7 +112,7 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 		return err
 	case status < 400 || status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooEarly:
 		err := r.Garbled("status %d %s", status, http.StatusText(status))
-		err.RetryAfter = retryAfter(resp.Header)
+		err.RetryAfter, err.Answered = retryAfter(resp.Header), true
 		return err
 	}
 

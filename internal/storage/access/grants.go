@@ -47,6 +47,10 @@ type Grant struct {
 type Standing struct {
 	Refused bool
 	At      time.Time
+	// Earlier is set if At is by the clock of an earlier run, which may since have been set.
+	Earlier bool
+	// Overruled is when the refusal was heard that a yes has taken back, if there was one.
+	Overruled time.Time
 	// Kept is set for a refusal that never shrinks to make room.
 	Kept bool
 	// Grants have the newest last.
@@ -107,14 +111,14 @@ func (l *Ledger) Grant(caller Caller, g Grant) error {
 	})
 }
 
-// Allow durably records that the origin has taken back its refusal of a caller, unless that is the later word.
+// Allow records the origin's yes for something public, unless a refusal is the later word. It is saved only if it may take one back.
 func (l *Ledger) Allow(caller Caller, at time.Time) error {
 	return l.change(func() {
 		old := l.recorded(caller)
 		if l.overruled(caller, at) {
 			return
 		}
-		if l.allow(caller, at); old.Refused || at.Sub(old.saved).Abs() >= resaveAfter {
+		if l.allow(caller, at); old.Refused || l.doubted && at.Sub(old.saved).Abs() >= resaveAfter {
 			l.save(caller)
 		}
 	})
@@ -138,15 +142,22 @@ func (l *Ledger) grant(caller Caller, g Grant) {
 	s.Grants = append(slices.DeleteFunc(slices.Clone(s.Grants), func(other Grant) bool { return other.Scope == g.Scope }), g)
 	s.Grants = s.Grants[max(len(s.Grants)-MaxGrants, 0):]
 	if !g.At.IsZero() && (s.Refused || g.At.After(s.At)) {
-		s.Refused, s.At, s.Kept = false, g.At, false
+		s.allow(g.At)
 	}
 	l.set(caller, s)
 }
 
 func (l *Ledger) allow(caller Caller, at time.Time) {
 	s := l.recorded(caller)
-	s.Refused, s.At, s.Kept = false, at, false
+	s.allow(at)
 	l.set(caller, s)
+}
+
+func (s *standing) allow(at time.Time) {
+	if s.Refused {
+		s.Overruled = s.At
+	}
+	s.Refused, s.At, s.Earlier, s.Kept = false, at, false, false
 }
 
 // refuse reports whether it has ended any grant.
@@ -223,6 +234,9 @@ func (l *Ledger) save(caller Caller) {
 func appendStanding(text []byte, caller Caller, s standing) []byte {
 	line := func(verb string, at time.Time) string {
 		return fmt.Sprintf("%s %x %x %s", verb, caller.Name, caller.Credential, at.UTC().Format(time.RFC3339Nano))
+	}
+	if !s.Refused && !s.Overruled.IsZero() {
+		text = appendLine(text, line(heardLine, s.Overruled))
 	}
 	for _, g := range s.Grants {
 		text = appendLine(text, fmt.Sprintf("%s %x", line(grantedLine, g.At), g.Scope))

@@ -49,6 +49,10 @@ func Open(cfg Config) (*Ledger, error) {
 	for line := range strings.Lines(string(text)) {
 		l.replay(strings.TrimSpace(line))
 	}
+	for caller, s := range l.standings {
+		s.Earlier = true
+		l.standings[caller] = s
+	}
 	l.checkSerial(names, cfg.Remembers)
 	l.reconcile(cfg.Files, names)
 	if hub := source.OwnerOf(cfg.Hub); cfg.Hub != "" && hub != l.hub {

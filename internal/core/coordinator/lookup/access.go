@@ -19,7 +19,11 @@ type word struct {
 	at      time.Time
 }
 
-func (w word) refusedSince(since time.Time) bool { return w.refused && w.at.After(since) }
+// refusedSince reports whether the word is a refusal that may be later than a listing's date, which is by the origin's clock.
+func (w word) refusedSince(taken time.Time) bool {
+	const skew = 30 * time.Minute
+	return w.refused && w.at.After(taken.Add(-skew))
+}
 
 // access joins the replies of one recall; see [wire.Access].
 type access struct {

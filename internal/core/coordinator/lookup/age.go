@@ -89,6 +89,7 @@ func (b *Broker) tell(now time.Time, q *query, member wire.Addr) {
 	answer := *q.answer
 	answer.NoRoute = answer.Remembered && !b.seenToFail(now, q, member)
 	q.told[member] = true
+	delete(q.owed, member)
 	b.send(q, member, answer)
 	delete(q.askings, member)
 }

@@ -7,7 +7,7 @@
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go) that the caller still has access to (access.go). The real lookup goes on meanwhile, and
 // its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
-// every answer says how old it is (age.go).
+// nor is its refusal or its listing (doubt.go, second.go). Every answer says how old it is (age.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -72,9 +72,11 @@ type Broker struct {
 	hubs     hubs
 	history  history
 	disputes disputes
-	queries  []*query
-	recalls  []*recall
-	silent   map[wire.Addr]bool // the members that are not heard from
+	// alike are the sites whose hubs have listed some commit just as this site's has.
+	alike   map[string]bool
+	queries []*query
+	recalls []*recall
+	silent  map[wire.Addr]bool // the members that are not heard from
 	// served is when the hub last gave any member a listing or a refusal.
 	served   time.Time
 	servedTo []wire.Addr // the last few such members
@@ -111,6 +113,7 @@ type query struct {
 
 	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
+	stated   int // of those that have failed, how many the server told so
 	opinions opinions
 	// store is the address of the object store that the question is for, once an agent has failed there.
 	store         string
@@ -135,14 +138,22 @@ type query struct {
 	fresh    time.Duration
 	told     map[wire.Addr]bool
 
+	// sighting is the origin's last answer to an asker, and unseconded is set if that is the answer, and no other has had it.
+	sighting   sighting
+	unseconded bool
+	// owed are the members that would have been given that answer, had it been seconded.
+	owed map[wire.Addr]bool
+
 	witnesses witnesses
+	// doubts are the refusals that wait for other members' word.
+	doubts []*doubt
 	// refused has when each member lately got a refusal that may have been for its machine alone.
 	refused map[wire.Addr]time.Time
 }
 
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
-	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
+	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, alike: map[string]bool{}}
 	b.silent, b.storeUsers = map[wire.Addr]bool{}, map[string][]wire.Addr{}
 	hub.Foreign = b.hubs.foreign
 	return b
@@ -189,7 +200,9 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	q.touched = now
 	waits := q.waits(from)
 	q.askings[from] = asking{m.Stamp, b.site.WallTime(now)}
-	if !waits && b.reusable(now, q, from) {
+	if reusable := !waits && b.reusable(now, q, from); reusable && !b.mayHave(now, q, from) {
+		q.owed[from] = true
+	} else if reusable {
 		if q.answer.Remembered && q.problem != nil {
 			// Tell the member why a saved listing is used.
 			b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
@@ -203,7 +216,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 		if !now.Before(q.retryAt) {
 			q.problem = nil
 			q.failingSince = time.Time{}
-			q.attempts, q.opinions = map[wire.Addr]attempt{}, opinions{}
+			q.attempts, q.stated, q.opinions = map[wire.Addr]attempt{}, 0, opinions{}
 		}
 	}
 	if !waits {
@@ -325,7 +338,8 @@ func (b *Broker) Tick(now time.Time) {
 // pursue does whatever is due for a question that members wait on. It starts a search of the saved listings if the
 // origin is slow or failing, and sends another agent to the origin if it is time to.
 func (b *Broker) pursue(now time.Time, q *query) {
-	if len(q.waiting) == 0 {
+	b.settleDoubts(now, q)
+	if b.spare(now, q); len(q.waiting) == 0 || len(q.doubts) > 0 {
 		return
 	}
 	b.seekOpinions(now, q)
@@ -395,7 +409,7 @@ func (b *Broker) Progressed(now time.Time, from wire.Addr, question wire.Questio
 // Answered takes what the origin told a member.
 func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	if slices.ContainsFunc(b.queries, func(q *query) bool {
-		return q.Question == answer.Question && b.takeOpinion(now, q, from, answer)
+		return q.Question == answer.Question && (b.takeOpinion(now, q, from, answer) || b.takeEvidence(now, q, from, answer))
 	}) {
 		return
 	}
@@ -459,9 +473,12 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 			b.site.SendToSites(correction)
 		}
 	}
+	q.unseconded = b.lacksSecond(now, q, agent, answer)
 	b.conclude(now, q, answer)
 	// The other agents' lookups may have begun earlier, so their answers could name an older commit. Ignore them.
 	q.late = nil
+	q.moved = now
+	b.pursue(now, q)
 }
 
 // retry schedules another attempt after a temporary failure. Only a rate limit can put that off for long, or saved
@@ -514,7 +531,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // Somebody has come who may fare better.
 		case l != nil && l.Private && !byID && !b.permit(now, q, r.access.granted(l.Scope()), answer):
 			return
-		case l != nil && (q.needsToken != nil || q.opinions.hidden) && !l.Private && !found.Pinned:
+		case l != nil && !l.Private && !found.Pinned && (q.needsToken != nil || b.hidden(now, q)):
 			return // The hub has just said that it is public no longer.
 		case l != nil:
 			answer.Listing = l
@@ -552,14 +569,24 @@ func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
 	}
 	q.answer = answer
 	q.answered = now
-	q.told = map[wire.Addr]bool{}
+	q.told, q.owed = map[wire.Addr]bool{}, map[wire.Addr]bool{}
+	var rest []wire.Addr
 	for _, addr := range q.waiting {
-		b.tell(now, q, addr)
+		if b.mayHave(now, q, addr) {
+			b.tell(now, q, addr)
+		} else {
+			rest, q.owed[addr] = append(rest, addr), true
+		}
 	}
-	q.makeLate(q.agents...)
-	q.waiting = nil
-	q.agents = nil
-	q.downloader, q.consulted = wire.Addr{}, false
+	q.waiting = rest
+	for _, agent := range slices.Clone(q.agents) {
+		if !q.waits(agent) {
+			q.drop(agent)
+		}
+	}
+	if len(rest) == 0 {
+		q.downloader, q.consulted = wire.Addr{}, false
+	}
 	q.hedgeAt = time.Time{}
 	q.nextRecall = time.Time{}
 	b.keep(q)

@@ -18,8 +18,10 @@ type memory struct {
 	pinned  bool
 	// partial is set for a pin that lacks some of its files, which the origin now refuses.
 	partial bool
-	// trusted is set if a single member with a wrong hub cannot be behind the listing.
+	// trusted is set if neither a single member with a wrong hub nor another site's hub can be behind the listing.
 	trusted bool
+	// usual is set for another site's listing if several members use its hub.
+	usual bool
 	// taken is when the origin gave the listing. It is zero if that is in the future, and so unknown.
 	taken time.Time
 }
@@ -44,7 +46,8 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	case r.hub != "" && r.hub != usual && b.history.heardFrom(r.hub):
 		return memory{}, false // The askers have a working hub that is not the site's.
 	case remote:
-		offered.trusted = m.Members > 1
+		offered.usual = m.Members > 1
+		offered.trusted = offered.usual && sameHub(m.Hub, r.hub)
 	}
 
 	if last := b.history.last(r.hub, target); last != nil {
@@ -68,8 +71,10 @@ func (m memory) outranks(other memory) bool {
 	switch {
 	case other.listing == nil:
 		return true
-	case m.trusted != other.trusted:
+	case m.trusted != other.trusted && !m.vouchesFor(other) && !other.vouchesFor(m):
 		return m.trusted
+	case !m.trusted && !other.trusted && m.usual != other.usual:
+		return m.usual
 	case m.pinned && other.pinned && m.partial != other.partial:
 		return other.partial
 	case m.remote != other.remote && m.listing.Commit != "" && m.listing.Commit == other.listing.Commit:
@@ -79,4 +84,9 @@ func (m memory) outranks(other memory) bool {
 	default:
 		return m.taken.After(other.taken)
 	}
+}
+
+// vouchesFor reports whether another site's listing is from the hub of a trusted one, since it gave both the same identifier.
+func (m memory) vouchesFor(other memory) bool {
+	return m.trusted && other.usual && m.listing.Realm != "" && m.listing.Realm == other.listing.Realm
 }

@@ -42,6 +42,11 @@ func withFile(l *source.Listing, path string) *source.Listing {
 	return l
 }
 
+func identified(l *source.Listing) *source.Listing {
+	l.Realm = source.RealmOf("id")
+	return l
+}
+
 func TestAnOldFailureSaysNothingAboutThePresent(t *testing.T) {
 	s := newSite()
 	s.outage(t)
@@ -138,7 +143,17 @@ func TestAMemberWhoseHubsNameLeadsElsewhereAnswersForNobodyElse(t *testing.T) {
 	s.use("http://hub", "http://hub", "http://hub", "http://hub")
 	s.ask(branch, 2, 0)
 	s.origin(branch, commit("odd", 1), nil)
-	knownissue.Expect(t, falseCommit(s.answer(0)))
+	s.ask(branch, 1, 3)
+	lookups := 0
+	for range members {
+		lookups += s.origin(branch, commit("true", 1), nil)
+	}
+	if lookups != 2 {
+		t.Errorf("three members made %d lookups", lookups)
+	}
+	for n, want := range []string{"true", "true", "odd", "true"} {
+		wantCommit(t, s.answer(n), want, false)
+	}
 }
 
 func TestASiteWithAnotherHubDoesNotStandInForThisOne(t *testing.T) {
@@ -147,6 +162,16 @@ func TestASiteWithAnotherHubDoesNotStandInForThisOne(t *testing.T) {
 	s.outage(t)
 	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2})
 	s.remember(branch, commit("true", 1), nil, nil, nil)
+	s.passUntil(3*time.Second, func() bool { return false })
+	wantCommit(t, s.answer(0), "true", true)
+}
+
+func TestASiteWithAnotherHubGivesNoNameThatThisOneHasNeverAsked(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "hub")
+	s.outage(t)
+	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2, Hub: "other"})
+	s.remember(branch, nil, nil, nil, nil)
 	s.passUntil(3*time.Second, func() bool { return false })
 	knownissue.Expect(t, falseCommit(s.answer(0)))
 }
@@ -227,7 +252,11 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 			hubs: []string{"hub", ""}, local: listings{nil, commit("true", 1)}, want: commit("true", 1),
 		},
 		"another site's, if it is newer": {
-			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2},
+			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2, Hub: "hub"},
+			want: commit("new", 2),
+		},
+		"another site's by another address, if the repository has the same identifier": {
+			local: listings{identified(commit("old", 1))}, remote: wire.Memory{Listing: identified(commit("new", 2)), Members: 2, Hub: "alias"},
 			want: commit("new", 2),
 		},
 		"not a lone remote member's over this site's": {

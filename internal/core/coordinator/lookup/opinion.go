@@ -28,8 +28,9 @@ type opinions struct {
 	asked   time.Time
 	stamp   int64
 	pending []wire.Addr
-	// answered is set if the hub has answered one of them, and hidden if it did not show a public listing.
-	answered, hidden bool
+	evidence
+	// answered is set if the hub has answered one of them.
+	answered bool
 	// agent is the member whose failure at a store is in question, and routed is set if the store has answered its probe.
 	agent  wire.Addr
 	routed bool
@@ -101,7 +102,9 @@ func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wi
 	if answer.Stamp != o.stamp || !slices.Contains(o.pending, from) {
 		return false
 	}
-	o.pending = without(o.pending, from)
+	if o.pending = without(o.pending, from); q.ofHub() {
+		b.addEvidence(&o.evidence, from, answer)
+	}
 	if why := answer.Problem; why != nil && why.Passing() {
 		o.failing = o.failing || why.Kind == errcode.Throttled
 		return true
@@ -113,8 +116,7 @@ func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wi
 	b.noteServed(now, from)
 	o.answered = true
 	l, u := answer.Listing, b.hubs.of[from]
-	o.hidden = l == nil || l.Private
-	if answer = q.dated(answer); !o.hidden && u.helps && u.address == q.hub && l.Answers(q.Target) &&
+	if answer = q.dated(answer); l != nil && !l.Private && u.helps && u.address == q.hub && l.Answers(q.Target) &&
 		answer != nil && !q.overtaken(answer) {
 		b.accept(now, q, from, answer)
 	}

@@ -38,6 +38,9 @@ func (a attempt) over(now time.Time) bool {
 // noteAttempt takes the end of an agent's lookup, and what it shows of the hub.
 func (b *Broker) noteAttempt(now time.Time, q *query, agent wire.Addr, why *errcode.Error) {
 	if why != nil && why.Passing() && !why.Exhausted {
+		if why.Answered && !q.attempts[agent].failed {
+			q.stated++
+		}
 		q.attempts[agent] = attempt{began: cmp.Or(q.attempts[agent].began, now), failed: true}
 	} else {
 		delete(q.attempts, agent)
@@ -99,7 +102,10 @@ func (q *query) throttled() bool { return q.problem != nil && q.problem.Kind == 
 
 // failsFor reports whether a member would get no answer from the origin if it asked now.
 func (b *Broker) failsFor(now time.Time, q *query, member wire.Addr) bool {
-	if !q.ofHub() || q.attempts[member].over(now) || b.hub.CutOff(member) || q.throttled() || b.hub.Lost(now) {
+	if !q.ofHub() {
+		return q.attempts[member].failed || q.throttled() || b.silent[member] || q.stated >= enoughTurns
+	}
+	if q.attempts[member].over(now) || b.hub.CutOff(member) || q.throttled() || b.hub.Lost(now) {
 		return true
 	}
 	return b.hubAtFault(now, q) && (b.siteHasNoRoute() || !b.able(member) || b.spokenFor(now, q, member))
@@ -119,6 +125,9 @@ func (b *Broker) failsForAll(now time.Time, q *query) bool {
 		return false
 	}
 	mayFare := func(member wire.Addr) bool { return !b.failsFor(now, q, member) }
+	if !q.ofHub() && now.Sub(q.failingSince) > turnsPatience { // Newcomers must not keep those who have failed waiting for ever.
+		return slices.ContainsFunc(q.waiting, func(member wire.Addr) bool { return !mayFare(member) })
+	}
 	return !slices.ContainsFunc(q.waiting, mayFare) && !slices.ContainsFunc(q.agents, mayFare)
 }
 

@@ -42,15 +42,14 @@ type recall struct {
 	done  func(now time.Time, r *recall, found *wire.Memory, everyone bool)
 }
 
-// Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
-// addresses are not compared. Each site answers for the hub that most of its members use.
+// Recall searches this site's memory on behalf of another site. Each site answers for the hub that most of its members use.
 func (b *Broker) Recall(now time.Time, site string, question wire.Question, reply func(*wire.Memory)) {
 	if _, disputed := b.disputes[site]; disputed && question.Target.Origin() == source.HubOrigin {
 		reply(&wire.Memory{Question: question})
 	} else if len(b.recalls) < maxQuestions {
 		hub := b.hubs.usual()
 		b.recall(now, question, hub, false, func(_ time.Time, _ *recall, found *wire.Memory, everyone bool) {
-			found.Members = b.hubs.count[hub]
+			found.Members, found.Hub = b.hubs.count[hub], hub
 			found.Partial = !everyone
 			reply(found)
 		})
@@ -106,6 +105,10 @@ func (b *Broker) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
 func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
 	if _, disputed := b.disputes[site]; disputed && m.Question.Target.Origin() == source.HubOrigin {
 		m = &wire.Memory{Question: m.Question}
+	}
+	if b.alike[site] {
+		m = new(*m)
+		m.Hub = b.hubs.usual()
 	}
 	b.replied(now, from, m, true)
 }

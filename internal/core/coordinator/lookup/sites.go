@@ -35,6 +35,9 @@ func (b *Broker) Compare(now time.Time, site string, from wire.Addr, theirs *wir
 	case ours.Sum == theirs.Sum && b.disputes[site].commit == theirs.Commit:
 		delete(b.disputes, site)
 	}
+	if ours.Sum == theirs.Sum && len(b.alike) < maxDisputes {
+		b.alike[site] = true
+	}
 	reply := ours.Correction
 	return &reply
 }

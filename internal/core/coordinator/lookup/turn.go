@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -12,8 +13,12 @@ import (
 // come back only since. So memory answers an asker only after its own turn. In a crowd that would send a failing hub a
 // request from each, so there a few who have failed with a route speak for the rest.
 
-// enoughTurns is how many those are.
-const enoughTurns = 8
+const (
+	// enoughTurns is how many those are.
+	enoughTurns = 8
+	// turnsPatience is how long a member that another origin than the hub has failed waits for the turns of others.
+	turnsPatience = 2 * uplink.LostAfter
+)
 
 // flagging reports whether the attempt has failed, or has stalled for as long as an opinion is waited for.
 func (a attempt) flagging(now time.Time) bool {
@@ -51,7 +56,11 @@ func (b *Broker) able(member wire.Addr) bool {
 
 // hurryTurns sends more askers to the hub once one has failed with a route, until enough who are able have had a turn.
 func (b *Broker) hurryTurns(now time.Time, q *query) {
-	if !q.ofHub() || !q.troubled(now) || b.failures(now, q) == 0 {
+	if !q.ofHub() {
+		b.hurryElsewhere(now, q)
+		return
+	}
+	if !q.troubled(now) || b.failures(now, q) == 0 {
 		return
 	}
 	turns := 0
@@ -66,6 +75,21 @@ func (b *Broker) hurryTurns(now time.Time, q *query) {
 		}
 		if _, tried := q.attempts[member]; !tried && b.able(member) && !slices.Contains(q.agents, member) {
 			turns++
+			b.giveTurn(now, q, member)
+		}
+	}
+}
+
+// hurryElsewhere is hurryTurns for another origin. No probes show who has a route there, so silence speaks for nobody else.
+func (b *Broker) hurryElsewhere(now time.Time, q *query) {
+	if q.problem == nil || q.problem.Exhausted || q.ofURL() && (b.regrouping || q.downloader.IsValid()) {
+		return
+	}
+	for _, member := range q.waiting {
+		if q.stated > 0 && q.stated+len(q.agents) >= enoughTurns {
+			return
+		}
+		if !b.failsFor(now, q, member) && !slices.Contains(q.agents, member) {
 			b.giveTurn(now, q, member)
 		}
 	}
@@ -121,8 +145,7 @@ func (b *Broker) refuseAlone(now time.Time, q *query, agent wire.Addr, answer *w
 	b.forgetYesTo(q, answer.Problem)
 	q.answer = nil // An earlier yes is not passed on any more.
 	if q.waits(agent) {
-		b.send(q, agent, *answer)
-		q.drop(agent)
+		b.doubt(now, q, agent, answer)
 	}
 	q.moved = now
 	b.pursue(now, q)

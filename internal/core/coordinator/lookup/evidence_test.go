@@ -1,0 +1,102 @@
+package lookup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+var (
+	blocked  = &errcode.Error{Kind: errcode.Denied, MayBeLocal: true}
+	stated   = &errcode.Error{Kind: errcode.Unavailable, Answered: true}
+	plainURL = wire.Question{Target: source.Target{URL: "https://server/model.bin"}}
+)
+
+func TestARefusalThatMayBeAProxysCountsUnlessOthersSpeakAgainstIt(t *testing.T) {
+	const proxied = "hub through proxy"
+	for name, c := range map[string]struct {
+		hubs   []string
+		others wire.Answer
+		local  bool
+	}{
+		"others are refused too":      {[]string{proxied, "hub", "hub"}, wire.Answer{Problem: blocked}, false},
+		"others have never got there": {[]string{proxied, "hub", "hub"}, wire.Answer{Problem: down}, false},
+		"one word against another":    {[]string{"hub", "hub"}, wire.Answer{Problem: stated}, false},
+		"another is served":           {[]string{"hub", "hub"}, wire.Answer{Listing: commit("one", 1)}, true},
+		"most find the hub failing":   {[]string{"hub", "hub", "hub"}, wire.Answer{Problem: stated}, true},
+		"it fails without the proxy":  {[]string{proxied, proxied, proxied, "hub"}, wire.Answer{Problem: stated}, true},
+	} {
+		s := newSite()
+		s.use(c.hubs...)
+		s.ask(branch, 0)
+		s.origin(branch, nil, blocked)
+		s.origin(branch, c.others.Listing, c.others.Problem)
+		if why := s.answer(0).Problem; why == nil || why.Kind != errcode.Denied || why.Local != c.local {
+			t.Errorf("%s: got %#v", name, why)
+		}
+	}
+}
+
+func TestOneBystandersRefusalDoesNotKeepMemoryFromOthers(t *testing.T) {
+	for refusing, standsIn := range map[int]bool{1: true, 3: false} {
+		s := newSite()
+		s.use("hub", "hub", "hub", "hub")
+		s.ask(branch, 0)
+		s.passUntil(time.Minute, func() bool {
+			for _, agent := range s.agents() {
+				answer := &wire.Answer{Question: branch, Problem: stated}
+				if agent.Compare(wiretest.Addr(members-refusing)) >= 0 {
+					answer.Problem = blocked
+				}
+				s.Answered(s.now, agent, answer)
+			}
+			return s.recalls > 0
+		})
+		s.remember(branch, commit("one", 1), nil, nil, nil)
+		if got, announced := s.answer(0), s.recalls > 1; (got.Listing != nil) != standsIn || announced == standsIn {
+			t.Errorf("with %d refused, the asker got %+v after %d recalls", refusing, got, s.recalls)
+		}
+	}
+}
+
+func TestANeighbourWithoutARouteDoesNotMakeAURLStale(t *testing.T) {
+	s := newSite()
+	s.ask(plainURL, 0, 1)
+	s.origin(plainURL, nil, down)
+	if s.passUntil(5*time.Second, func() bool { return s.recalls > 0 }) || !slices.Contains(s.agents(), wiretest.Addr(1)) {
+		t.Fatal("memory was searched before the second asker had had its turn")
+	}
+	s.passUntil(time.Minute, func() bool { return s.recalls > 0 })
+	s.remember(plainURL, &source.Listing{URL: plainURL.Target.URL}, nil, nil, nil)
+	if failed, slow := s.answer(0), s.answer(1); !failed.Remembered || slow.Listing != nil {
+		t.Fatalf("the one that failed got %+v, and the one that is still asking %+v", failed, slow)
+	}
+	s.Answered(s.now, wiretest.Addr(1), &wire.Answer{Question: plainURL, Listing: &source.Listing{URL: plainURL.Target.URL}})
+	wantCommit(t, s.answer(1), "", false)
+}
+
+func TestAMemberThatCannotSecondAnAnswerIsGivenIt(t *testing.T) {
+	s := newSite()
+	s.use("http://hub", "http://hub")
+	s.ask(branch, 0, 1)
+	s.origin(branch, commit("one", 1), nil)
+	s.origin(branch, nil, down)
+	s.Tick(s.now)
+	wantCommit(t, s.answer(1), "one", false)
+}
+
+func TestARefusalOverrulesAListingThatAFasterClockHasDated(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "hub")
+	s.outage(t)
+	s.remember(branch, commit("one", s.now.Add(2*time.Minute).Unix()), nil, nil)
+	s.Remembered(s.now, wiretest.Addr(3), &wire.Memory{Question: branch, Access: wire.Access{Anyone: &wire.Word{Refused: true, Age: time.Minute}}})
+	if got := s.answer(0); got.Listing != nil {
+		t.Errorf("got %+v", got)
+	}
+}
