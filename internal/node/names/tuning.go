@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
-	"github.com/kettle-swarm/kettle/internal/core/registry"
 )
 
 const (
@@ -28,14 +27,16 @@ const (
 	maxHops = 3
 	// linkLife is how long a link is kept without a call.
 	linkLife = 5 * beatPause
+	// listLife is how long a list of files that has been found is kept in memory. It outlasts the time between two searches.
+	listLife = 3 * callTimeout
 	// retryPause spaces the attempts of a command that is waiting.
 	retryPause = 100 * time.Millisecond
 
 	// namespaceLife is how long a namespace with nothing in it outlasts the last node that lists it. It lets an
 	// operator take back a mistake.
 	namespaceLife = time.Hour
-	// proposalLife is how long a keeper holds the files of a publish that has not been heard from.
-	proposalLife = 2 * registry.MaxProposalAge
+	// proposalLife is how long a keeper waits for a publisher that has fallen silent, before it has the proposal lapse.
+	proposalLife = time.Minute
 	// partLife is how long a part of a release is taken to be waiting after its command was last heard.
 	partLife = 5 * beatPause
 	// stallTime is how long a copy may make no progress before another machine is asked as well.
