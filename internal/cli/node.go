@@ -87,6 +87,7 @@ type controlled struct {
 // compile.
 var (
 	_ local.Manager    = controlled{}
+	_ local.Returner   = controlled{}
 	_ local.Resumer    = controlled{}
 	_ local.Dispatcher = controlled{}
 	_ local.Holder     = controlled{}

@@ -137,7 +137,7 @@ func describeDeliveries(b *strings.Builder, releases []inventory.Summary) {
 				places = append(places, vfs.UserName(d.UID))
 			}
 			for _, folder := range d.Folders {
-				places = append(places, vfs.UserName(d.UID)+": "+folder)
+				places = append(places, vfs.UserName(d.UID)+": "+strings.ReplaceAll(folder, "\n", `\n`))
 			}
 		}
 		if len(places) == 0 {

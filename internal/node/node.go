@@ -313,7 +313,7 @@ func (n *Node) openCollector(files *storage.Store) {
 	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
-		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning,
+		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector

@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	target = target.Stating(digest)
 	target.Confined = target.Origin() != source.HubOrigin && confined
 	target.Glance = target.Origin() == source.HTTPOrigin && glance
-	listing, remembered, err := x.resolve(ctx, target, token, begun)
+	listing, remembered, checkChoice, err := x.resolveOrOwn(ctx, target, token, begun)
 	if err != nil {
 		return err
 	}
@@ -91,7 +92,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	}
 	recorder, records := x.node.(Recorder)
 	placed, err := chosen(r.Copies, listing)
-	if err != nil {
+	if err := errors.Join(err, checkChoice(slices.Concat(want, have))); err != nil {
 		return err
 	}
 	makeRoom := func(copies []source.Entry) error {

@@ -179,7 +179,7 @@ func (p *Pull) Confirm(ctx context.Context, node local.Client) error {
 // isDropped reports whether an error says that the planned commit is gone, while the target may still mean another. The hub
 // drops a commit when a branch is squashed, and the fleet when its tag is unpublished.
 func (p *Pull) isDropped(err error) bool {
-	gone := errcode.Is(err, errcode.RevisionNotFound) ||
+	gone := errcode.Is(err, errcode.RevisionNotFound) || errcode.From(err).Dropped ||
 		p.published != nil && (errcode.Is(err, errcode.RepoNotFound) || errors.Is(err, errUnlisted))
 	target := p.request.Target
 	return gone && cmp.Or(p.plan.Commit, p.request.Commit) != "" && !target.NamesCommit() &&

@@ -115,12 +115,9 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 	}
 }
 
-// listed notes that the origin has a question's revision, and the commit that it names.
+// listed notes that the origin has a question's revision.
 func (g *gate) listed(q wire.Question, l source.Listing) {
 	g.warn(g.ledger.Allow(revisionOf(q), l.Allowed))
-	if q.Target = l.Target(); g.ledger.Standing(revisionOf(q)).Refused {
-		g.warn(g.ledger.Allow(revisionOf(q), l.Asked))
-	}
 }
 
 // refused records that the origin has refused a lookup by some node. It is saved even if this node has no such listing,
@@ -183,14 +180,14 @@ func (g *gate) access(q wire.Question) wire.Access {
 	return known
 }
 
-// clockDoubt is by how much a machine's clock may have been set back since its last run.
+// clockDoubt is by how much a machine's clock may have been set back.
 const clockDoubt = 24 * time.Hour
 
-// earliest returns the date with which a yes is held against other nodes' refusals. One from an earlier run must not pass for later
+// earliest returns the date with which a yes is held against other nodes' refusals. One from before the clock was set must not pass for later
 // than a refusal that this node has missed. It does come after the one that it took back, which the others heard at about the same time.
 func earliest(yes access.Standing) time.Time {
 	const spread = 5 * time.Second
-	if !yes.Earlier || yes.At.IsZero() {
+	if yes.SameClock() || yes.At.IsZero() {
 		return yes.At
 	}
 	return yes.At.Add(-min(max(yes.At.Sub(yes.Overruled.Add(spread)), 0), clockDoubt))

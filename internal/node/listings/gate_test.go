@@ -1,6 +1,12 @@
 package listings
 
 import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -19,20 +25,34 @@ func gateIn(t *testing.T, data string) *gate {
 	return &gate{ledger: ledger}
 }
 
-func TestAYesFromAnEarlierRunOverrulesOnlyTheRefusalThatItTookBack(t *testing.T) {
+// rebooted returns the gate of a data folder whose machine has been started again.
+func rebooted(t *testing.T, data string) *gate {
+	path := filepath.Join(data, "access")
+	text, _ := os.ReadFile(path)
+	text = regexp.MustCompile(`allowed .*`).ReplaceAllFunc(text, func(line []byte) []byte {
+		line = append(bytes.Join(bytes.Fields(line)[:4], []byte(" ")), " 1000"...)
+		return fmt.Appendf(line, " #%08x", crc32.ChecksumIEEE(line))
+	})
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return gateIn(t, data)
+}
+
+func TestAYesByAnotherClockOverrulesOnlyTheRefusalThatItTookBack(t *testing.T) {
 	data, now, caller := t.TempDir(), time.Now(), callerOf(asked.Target, asked.Credential)
 	g := gateIn(t, data)
 	g.warn(g.ledger.Grant(caller, access.Grant{At: now.Add(-10 * time.Minute)}))
-	if word := g.access(asked).Caller; word.Age > 20*time.Minute {
-		t.Errorf("in the same run, the word is %+v", word)
+	if word := gateIn(t, data).access(asked).Caller; word.Age > 20*time.Minute {
+		t.Errorf("after a restart of the daemon, the word is %+v", word)
 	}
-	g = gateIn(t, data)
+	g = rebooted(t, data)
 	if word := g.access(asked).Caller; word.Age < time.Hour {
-		t.Errorf("after a restart it is %+v, which a slow clock would put after a refusal that the node has missed", word)
+		t.Errorf("after a reboot it is %+v, which a slow clock would put after a refusal that the node has missed", word)
 	}
 	g.warn(g.ledger.Refuse(caller, now.Add(-5*time.Minute), false))
 	g.warn(g.ledger.Grant(caller, access.Grant{At: now}))
-	if word := gateIn(t, data).access(asked).Caller; word.Refused || word.Age < 4*time.Minute || word.Age >= 5*time.Minute+time.Since(now) {
+	if word := rebooted(t, data).access(asked).Caller; word.Refused || word.Age < 4*time.Minute || word.Age >= 5*time.Minute+time.Since(now) {
 		t.Errorf("after it has taken back a refusal of five minutes ago, it is %+v", word)
 	}
 }

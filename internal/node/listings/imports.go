@@ -67,9 +67,8 @@ func (p publicContent) has(root manifest.Hash) bool {
 
 func (g *gate) publicContent() publicContent {
 	p := publicContent{map[manifest.Hash]bool{}, map[manifest.Hash]manifest.Hash{}}
-	pins, _ := g.pins()
 	for item := range g.catalog.All() {
-		if (item.Private || g.ledger.Standing(anyoneAt(item.Target())).Refused) && !isPinnedBy(pins, item) {
+		if g.closed(item) {
 			continue
 		}
 		brought := item.Owner() == access.Owner{}

@@ -207,6 +207,14 @@ func (g *gate) pinnedURL(url string, isPinned func(catalog.Item) bool) (source.L
 	return listing, ok
 }
 
+func (g *gate) closed(item catalog.Item) bool {
+	if !item.Private && !g.ledger.Standing(anyoneAt(item.Target())).Refused {
+		return false
+	}
+	pins, _ := g.pins()
+	return !isPinnedBy(pins, item)
+}
+
 func isPinnedBy(pins []inventory.Release, item catalog.Item) bool {
 	return slices.ContainsFunc(pins, func(pin inventory.Release) bool { return !pin.Private && isOf(item, pin) })
 }

@@ -46,7 +46,9 @@ func (p *Permit) outdated(waiting string) error {
 		// Every fetch asks about its commit now and then, to renew its access.
 		since := min(time.Since(p.began), accessLimit)
 		if p.service.gate.refusals.has(p.key(commit), since) && !p.Pinned() {
-			return errcode.New(errcode.Changed, "the origin no longer has commit %s, and no node that answers has the rest of it", commit.Revision)
+			why := errcode.New(errcode.Changed, "the origin no longer has commit %s, and no node that answers has the rest of it", commit.Revision)
+			why.Dropped = true
+			return why
 		}
 	}
 	return nil

@@ -3,9 +3,13 @@ package listings
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -59,4 +63,17 @@ func (s *Service) confirmRestricted(ctx context.Context, listing source.Listing,
 		return source.Listing{}, false, denial
 	}
 	return listing, remembered, nil
+}
+
+// OwnPart returns the listing of a restricted addition for whoever made it, with the files that did not come from its repositories. Those
+// are the adder's whatever becomes of the repositories, so the listing needs no origin's yes. The caller must deliver no other file by it.
+func (s *Service) OwnPart(id manifest.Hash) (_ source.Listing, own map[source.Key]bool) {
+	l, _ := s.gate.catalog.Search(source.Target{ID: id}, func(item catalog.Item) bool { return item.Restricted() })
+	own = map[source.Key]bool{}
+	for _, e := range l.Files {
+		if owners := s.gate.ledger.Owners(e.Key); slices.Contains(owners, access.Added) || len(owners) == 0 && !s.gate.lacks(e) {
+			own[e.Key] = true
+		}
+	}
+	return source.Listing{Private: true, Taken: l.Taken, Files: l.Files}, own
 }

@@ -160,6 +160,9 @@ func (s *Service) HasHad(l source.Listing, credential Credential) bool {
 	return s.gate.hasHad(l, credential)
 }
 
+// Closed reports whether a listing's name is known not to be public, and no pin keeps it so.
+func (s *Service) Closed(item catalog.Item) bool { return s.gate.closed(item) }
+
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned somewhere.
 func (s *Service) HeardOfPin(target source.Target) bool { return s.gate.heardOfPin(target) }
 

@@ -16,13 +16,13 @@ import (
 
 // This file reads the variables for proxies and certificates as the hub's Python client does, which is not quite as Go does.
 
-var errProxySetting = errors.New("the proxy's variable, such as HTTPS_PROXY, is not a valid URL; in a password, write # as %23 and / as %2F")
+var errProxySetting = errors.New("the proxy's variable, such as HTTPS_PROXY, is not a valid URL; in a password, write % as %25, # as %23 and / as %2F")
 
 // Proxies returns the Proxy of an http.Transport.
 func Proxies() func(*http.Request) (*url.URL, error) {
 	all := proxyVariable("all_proxy")
 	config := httpproxy.Config{
-		HTTPProxy: cmp.Or(proxyVariable("http_proxy"), all), HTTPSProxy: cmp.Or(proxyVariable("https_proxy"), all),
+		HTTPProxy: readable(cmp.Or(proxyVariable("http_proxy"), all)), HTTPSProxy: readable(cmp.Or(proxyVariable("https_proxy"), all)),
 		NoProxy: strings.NewReplacer("http://", "", "https://", "").Replace(proxyVariable("no_proxy")),
 	}
 	proxyFor := config.ProxyFunc()
@@ -33,6 +33,16 @@ func Proxies() func(*http.Request) (*url.URL, error) {
 		}
 		return proxy, err
 	}
+}
+
+// readable replaces a proxy that the library would silently do without by one that fails as malformed.
+func readable(proxy string) string {
+	if _, err := url.Parse(proxy); err != nil {
+		if _, err := url.Parse("http://" + proxy); err != nil {
+			return "http://malformed//"
+		}
+	}
+	return proxy
 }
 
 // proxyVariable prefers a name in lower case, even if that variable is empty.

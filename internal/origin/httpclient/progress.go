@@ -1,8 +1,12 @@
 package httpclient
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"net/http"
+	"slices"
+	"time"
 )
 
 type progressKey struct{}
@@ -55,5 +59,22 @@ func WithRequests(ctx context.Context, sending func()) context.Context {
 func noteRequest(ctx context.Context) {
 	if sending, ok := ctx.Value(requestsKey{}).(func()); ok {
 		sending()
+	}
+}
+
+type clockKey struct{}
+
+// WithClock returns a context under which ahead is told how far the clock of each server that answers is ahead of this
+// machine's, as [OriginTime] reckons it. The calls may come from several goroutines.
+func WithClock(ctx context.Context, ahead func(time.Duration)) context.Context {
+	return context.WithValue(ctx, clockKey{}, ahead)
+}
+
+func noteClock(ctx context.Context, resp *http.Response) {
+	// A cache that gives an age may repeat the old date, or give its own.
+	if ahead, ok := ctx.Value(clockKey{}).(func(time.Duration)); ok && resp != nil && resp.Header.Get("Date") != "" {
+		local := time.Now().Add(-Seconds(resp.Header.Get("Age")))
+		ahead(slices.MinFunc([]time.Duration{OriginTime(resp.Header, local).Sub(local), time.Until(OriginTime(resp.Header, time.Now()))},
+			func(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) }))
 	}
 }

@@ -46,7 +46,10 @@ func newSlowServers(usual *http.Transport) *slowServers {
 
 // roundTrip sends one hop, with the patience that its server is known to need.
 func (c *Client) roundTrip(hop *http.Request) (answer *http.Response, _ error) {
-	defer func() { c.count(hop, answer) }()
+	defer func() {
+		c.count(hop, answer)
+		noteClock(hop.Context(), answer)
+	}()
 	if c.slow.known.Has(hop.URL.Host) {
 		resp, late, err := c.awaitSlow(hop)
 		if late {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 const (
@@ -47,8 +48,8 @@ type Grant struct {
 type Standing struct {
 	Refused bool
 	At      time.Time
-	// Earlier is set if At is by the clock of an earlier run, which may since have been set.
-	Earlier bool
+	// booted is when the machine had started, by the clock that dated a yes.
+	booted time.Time
 	// Overruled is when the refusal was heard that a yes has taken back, if there was one.
 	Overruled time.Time
 	// Kept is set for a refusal that never shrinks to make room.
@@ -56,6 +57,11 @@ type Standing struct {
 	// Grants have the newest last.
 	Grants []Grant
 }
+
+func booted() time.Time { return time.Now().Add(-vfs.Uptime()).Round(0) }
+
+// SameClock reports whether the machine has neither restarted nor had its clock set since a yes.
+func (s Standing) SameClock() bool { return booted().Sub(s.booted).Abs() < 2*time.Second }
 
 // Granted returns when the caller was last given a scope, as Grant.At has it, and whether it ever was.
 func (s Standing) Granted(scope Owner) (at time.Time, ever bool) {
@@ -111,14 +117,14 @@ func (l *Ledger) Grant(caller Caller, g Grant) error {
 	})
 }
 
-// Allow records the origin's yes for something public, unless a refusal is the later word. It is saved only if it may take one back.
+// Allow durably records the origin's yes for something public, unless a refusal is the later word.
 func (l *Ledger) Allow(caller Caller, at time.Time) error {
 	return l.change(func() {
 		old := l.recorded(caller)
 		if l.overruled(caller, at) {
 			return
 		}
-		if l.allow(caller, at); old.Refused || l.doubted && at.Sub(old.saved).Abs() >= resaveAfter {
+		if l.allow(caller, at); old.Refused || at.Sub(old.saved).Abs() >= resaveAfter {
 			l.save(caller)
 		}
 	})
@@ -157,7 +163,7 @@ func (s *standing) allow(at time.Time) {
 	if s.Refused {
 		s.Overruled = s.At
 	}
-	s.Refused, s.At, s.Earlier, s.Kept = false, at, false, false
+	s.Refused, s.At, s.booted, s.Kept = false, at, booted(), false
 }
 
 // refuse reports whether it has ended any grant.
@@ -247,6 +253,6 @@ func appendStanding(text []byte, caller Caller, s standing) []byte {
 	case s.Refused:
 		return appendLine(text, line(heardLine, s.At))
 	default:
-		return appendLine(text, line(allowedLine, s.At))
+		return appendLine(text, fmt.Sprint(line(allowedLine, s.At), " ", s.booted.UnixMilli()))
 	}
 }

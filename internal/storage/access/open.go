@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -48,10 +49,6 @@ func Open(cfg Config) (*Ledger, error) {
 	}
 	for line := range strings.Lines(string(text)) {
 		l.replay(strings.TrimSpace(line))
-	}
-	for caller, s := range l.standings {
-		s.Earlier = true
-		l.standings[caller] = s
 	}
 	l.checkSerial(names, cfg.Remembers)
 	l.reconcile(cfg.Files, names)
@@ -122,7 +119,7 @@ const (
 	belongsLine = "belongs"       // OWNER KEY
 	closedLine  = "closed"        // OWNER KEY: the file no longer belongs to this owner
 	grantedLine = "granted"       // NAME CREDENTIAL TIME SCOPE
-	allowedLine = "allowed"       // NAME CREDENTIAL TIME
+	allowedLine = "allowed"       // NAME CREDENTIAL TIME BOOTED
 	refusedLine = "refused"       // NAME CREDENTIAL TIME, never to be forgotten
 	heardLine   = "heard-refused" // NAME CREDENTIAL TIME
 	tracesLine  = "traces"        // base64 of FINGERPRINT TIME pairs; see traces.go
@@ -195,14 +192,24 @@ func (l *Ledger) replayFact(verb, first string, rest []string, intact bool) {
 		l.removeBelongs(key, subject)
 	case verb == allowedLine:
 		l.allow(caller, at)
+		l.replayBoot(caller, rest[2])
 	case verb == grantedLine:
 		scope, _ := parseHex(rest[2])
 		l.grant(caller, Grant{scope, at})
+		l.replayBoot(caller, "")
 	case verb == pinnedLine:
 		l.pinned[subject] = true
 	case verb == hubLine:
 		l.useHub(subject)
 	}
+}
+
+// replayBoot takes when the machine had started at a caller's yes. A line that does not say reads as long ago.
+func (l *Ledger) replayBoot(caller Caller, text string) {
+	s := l.standings[caller]
+	milliseconds, _ := strconv.ParseInt(text, 10, 64)
+	s.booted = time.UnixMilli(milliseconds)
+	l.standings[caller] = s
 }
 
 func parseHex(text string) (value [16]byte, ok bool) {

@@ -40,6 +40,8 @@ type Config struct {
 	Catalog         *catalog.Catalog
 	// Published is nil for a store without published releases.
 	Published Publications
+	// Closed, if set, reports whether the name of a listing that was public has been refused since.
+	Closed func(catalog.Item) bool
 	// Meaning, if set, says what else a name in a request may stand for.
 	Meaning func(name string) inventory.Meaning
 	Log     *slog.Logger

@@ -89,7 +89,9 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	c.snapshot.Deliveries = c.deliveries.current(files)
 	c.snapshot.SetFiles(files)
 	for item := range c.cfg.Catalog.All() {
+		hidden := !c.snapshot.Caller.Operator && c.cfg.Closed != nil && c.cfg.Closed(item) // The operator may still pin it as public.
 		for _, r := range c.releasesOf(item) {
+			r.Private = r.Private || hidden
 			c.snapshot.Add(r)
 		}
 	}

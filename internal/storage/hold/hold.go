@@ -73,9 +73,8 @@ type Set struct {
 	holds    map[string]*hold
 	scanned  bool
 
-	mu       sync.Mutex // guards the counts of holds below; never held during I/O
-	keys     map[source.Key]int
-	versions map[string]int
+	mu   sync.Mutex // guards the counts of holds below; never held during I/O
+	keys map[source.Key]int
 }
 
 // Open reads the holds in a data folder.
@@ -83,7 +82,7 @@ func Open(data string, store *storage.Store, makeRoom func(context.Context, int6
 	s := &Set{
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
 		copying: semaphore.NewWeighted(maxCopying), readers: storage.NewReaders(),
-		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{}, versions: map[string]int{},
+		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
 	}
 	_ = s.scan() // List tries again.
 	return s
@@ -116,14 +115,17 @@ func (s *Set) Has(key source.Key) bool {
 	return s.keys[key] > 0
 }
 
-// HasCommit reports whether any of a commit's files are held. It does no I/O.
+// HasCommit reports whether any of a commit's files are held. A folder that is only being filled does not count.
 func (s *Set) HasCommit(repo, commit string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.versions[versionOf(repo, commit)] > 0
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, h := range s.holds {
+		if (h.saved || len(h.Jobs) > 0) && strings.EqualFold(h.Release.Name, repo) && h.Release.Version == commit {
+			return true
+		}
+	}
+	return false
 }
-
-func versionOf(name, version string) string { return strings.ToLower(name) + "@" + version }
 
 // List removes the holds that have ended, and describes the rest.
 func (s *Set) List() (holds []inventory.Held) {
@@ -229,9 +231,6 @@ func (s *Set) count(r inventory.Release, change int) {
 	defer s.mu.Unlock()
 	for key := range r.Paths {
 		tally(s.keys, key, change)
-	}
-	if len(r.Paths) > 0 {
-		tally(s.versions, versionOf(r.Name, r.Version), change)
 	}
 }
 

@@ -200,7 +200,7 @@ func (t *Table) Mend() {
 			continue
 		}
 		if err := errors.Join(record.MakeFolder(t.cfg.FS, t.dir), file[Entry](t, name).Save(e)); err != nil {
-			trouble = errcode.New(errcode.Disk, "the record that keeps %s cannot be written again: %v", e.Release.Name, err)
+			trouble = errcode.New(errcode.Disk, "the record of a release that was %s cannot be written again: %v", e.Reason, err)
 		}
 	}
 	t.trouble.Store(trouble)

@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 var (
@@ -99,4 +101,25 @@ func TestARefusalOverrulesAListingThatAFasterClockHasDated(t *testing.T) {
 	if got := s.answer(0); got.Listing != nil {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestAMemberWhoseHubsNameLeadsElsewhereIsRememberedForNobodyElse(t *testing.T) {
+	s := newSite()
+	s.use("http://hub", "http://hub", "http://hub", "http://hub")
+	s.outage(t)
+	s.remember(branch, commit("true", 1), commit("true", 1), commit("odd", 2), nil)
+	knownissue.Expect(t, falseCommit(s.answer(0)))
+}
+
+func TestOneMachinesProxyClosesNoURL(t *testing.T) {
+	s := newSite()
+	s.use("hub through proxy", "hub", "hub", "hub")
+	s.ask(plainURL, 0)
+	s.origin(plainURL, nil, blocked)
+	s.origin(plainURL, nil, stated)
+	var bug error
+	if !s.answer(0).Problem.Local {
+		bug = errors.New("the member will report its proxy's refusal to the fleet")
+	}
+	knownissue.Expect(t, bug)
 }

@@ -1,0 +1,18 @@
+# One machine's proxy closed a public repository
+
+Found by: the project's own list of known issues.
+
+**How it showed.** One machine's proxy answered a lookup with 403, its own or one made for others. The whole site was then refused that repository until the hub was back.
+
+**The cause.** Any refusal of a caller with no token was reported to the fleet.
+
+**The fix.** One without the hub's own error code is judged by the coordinator, against what other members find. It is that machine's alone if another is served, if more find the hub failing, or if one does without that proxy.
+Otherwise it counts. Ignoring all such refusals was rejected, since a plain mirror gives no others.
+
+**Other places checked.** The endpoint's two direct lookups now have the site confirm such a refusal. For private releases such an answer still counts as the hub's, so that they wait, and a proxy's 401 still ends that token's grants: access fails closed.
+
+**The cost.** Two more requests for each such refusal, and up to four seconds if the hub is silent.
+
+**What stays open.** Other machines may not fetch a caller's URL or artifact, so they cannot check those. In a site of two with no proxy in its settings, one word stands against the other, and the refusal counts.
+
+**The tests.** `TestABystandersProxyClosesNothing`, `TestARefusalThatMayBeAProxysCountsUnlessOthersSpeakAgainstIt` and `TestOneBystandersRefusalDoesNotKeepMemoryFromOthers`.
