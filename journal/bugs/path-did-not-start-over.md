@@ -8,6 +8,6 @@ Found by: an independent test of the clients.
 
 **The fix.** The error that ends the attempt says that the commit was dropped, so the command asks for the branch. A folder that is only being filled is no hold.
 
-**Other places checked.** A plain `pull` beside a real hold of one file failed in the same way, and has the same fix.
+**Other places checked.** A plain `pull` beside a real hold of one file failed in the same way, and has the same fix. `watch` names its commit as a job does, so its own loop has to try again.
 
 **The test.** `TestAHoldStartsOverWhenItsCommitIsDropped`.

@@ -169,10 +169,16 @@ func TestNoWayLeadsToAPrivateFileWithoutAccess(t *testing.T) {
 					name string
 					open bool
 				}{
-					{"identifier", u.pulls(id)}, {"webseed", u.gets("webseed/"+digest, "")}, {"digest", u.pulls("thief/bait")},
-					{"range", u.gets(repo+"/resolve/main/"+shard, "bytes=9-99")}, {"endpoint", u.gets(repo+"/resolve/main/"+shard, "")},
-					{"commit", u.pulls(commit)}, {"name", u.pulls(name)}, {"path", u.runs("path", u.spell(name))},
-					{"watch", u.watches(name)}, {"volume", u.mounts(name)},
+					{"identifier", u.pulls(id)},
+					{"webseed", u.gets("webseed/"+digest, "")},
+					{"digest", u.pulls("thief/bait")},
+					{"range", u.gets(repo+"/resolve/main/"+shard, "bytes=9-99")},
+					{"endpoint", u.gets(repo+"/resolve/main/"+shard, "")},
+					{"commit", u.pulls(commit)},
+					{"name", u.pulls(name)},
+					{"path", u.runs("path", u.spell(name))},
+					{"watch", u.watches(name)},
+					{"volume", u.mounts(name)},
 				} {
 					if way.open != slices.Contains(strings.Fields(want), way.name) {
 						t.Errorf("with the secret %q on %s, open by %s: %v", u.secret, u.node.Listen, way.name, way.open)

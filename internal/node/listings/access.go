@@ -252,11 +252,12 @@ func (s *Service) isClosedNow(ctx context.Context, target source.Target) bool {
 	defer cancel()
 	for {
 		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
-		if err != nil {
+		switch {
+		case err != nil:
 			return s.extentOf(ctx, target, "", err) != 0
-		} else if !remembered && (listing.Private || !listing.Allowed.Before(began)) {
+		case !remembered && (listing.Private || !listing.Allowed.Before(began)):
 			return listing.Private
-		} else if remembered && loop.Sleep(ctx, progressPause) != nil { // Memory may be standing in for a failure that is over.
+		case remembered && loop.Sleep(ctx, progressPause) != nil: // Memory may be standing in for a failure that is over.
 			return false
 		}
 	}
