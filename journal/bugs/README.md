@@ -104,6 +104,19 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Voters that all failed to save were never replaced](voters-that-all-failed-to-save.md)
 - [Wiped seeds denied the additions of their site](wiped-seeds-denied-an-addition.md)
 - [Wiped seeds founded a second table](wiped-seeds-founded-a-second-table.md)
+- [A fast clock made a URL's old file the newest](a-fast-clock-made-an-old-url-the-newest.md)
+- [A folder's name forged a line of `ls`](a-folders-name-forged-a-line-of-ls.md)
+- [A neighbour without a route made a URL stale](a-neighbour-without-a-route-made-a-url-stale.md)
+- [A proxy with a bare % was ignored](a-proxy-with-a-percent-sign-was-ignored.md)
+- [A restore left orders and settings open](a-restore-left-orders-and-settings-open.md)
+- [A slow clock undid a refusal](a-slow-clock-undid-a-refusal.md)
+- [An addition died with its private base](an-addition-died-with-its-base.md)
+- [Another hub under the same name answered for the site](another-hub-under-the-same-name.md)
+- [Another site's hub outranked this one's](another-sites-hub-outranked-this-ones.md)
+- [One machine's proxy closed a public repository](one-machines-proxy-closed-a-repository.md)
+- [`path` did not start over after a squash](path-did-not-start-over.md)
+- [Private names showed in `ls` and `status`](private-names-showed-in-ls-and-status.md)
+- [The coordinator's clock was held against the hub's](the-coordinators-clock-against-the-hubs.md)
 
 ## storage and delivery
 
