@@ -8,8 +8,8 @@ Found by: a review of the project's limits.
 
 **The cause.** The pull waited for machines that were already dead.
 
-**The fix.** It exits 5 at once, names some of them, and advises no `give-up`.
+**The fix.** It exits 5 after 4 s, names some of them, and advises no `give-up`. With no wait at all, a pull just after the start of the adder failed now and then.
 
 **Elsewhere.** It still waits for a member that may be restarting with files of its own, and for another site.
 
-**The test.** `TestOnlyAMemberThatMayKeepSomethingIsWaitedFor`.
+**The test.** `TestOnlyAMemberThatMayKeepSomethingIsWaitedFor`, `TestMachinesThatHaveLeftAreAwaitedForAFewSeconds`.

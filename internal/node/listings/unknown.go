@@ -13,6 +13,9 @@ import (
 // there always are some, and a mistyped identifier must end.
 const unknownPatience = 2 * time.Minute
 
+// awayPatience takes its place if those have all left the site. It is for one that has just been started again.
+const awayPatience = 4 * time.Second
+
 // findID returns some node's listing for an identifier. Stranger is as in wire.Memory.
 func (s *Service) findID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (_ source.Listing, stranger bool, _ error) {
@@ -29,9 +32,13 @@ func (s *Service) findID(ctx context.Context, target source.Target, token string
 
 // nobodyKnows takes an answer with Unknown set, and makes it the asker's last once that has gone on for too long.
 func (a *asker) nobodyKnows(answer wire.Answer) {
+	patience := unknownPatience
+	if answer.Problem.Inconclusive {
+		patience = awayPatience
+	}
 	if answer.Asked = time.Now(); a.unknownSince.IsZero() {
 		a.unknownSince = answer.Asked
-	} else if time.Since(a.unknownSince) >= unknownPatience {
+	} else if time.Since(a.unknownSince) >= patience {
 		a.give(&answer)
 	}
 }

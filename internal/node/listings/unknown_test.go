@@ -27,3 +27,16 @@ func TestAnIdentifierThatNobodyKnowsIsNotAwaitedForEver(t *testing.T) {
 		})
 	}
 }
+
+func TestMachinesThatHaveLeftAreAwaitedForAFewSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, began := &asker{answer: make(chan *wire.Answer, 1)}, time.Now()
+		r := &resolver{questions: map[wire.Question]*question{{}: {askers: []*asker{a}}}}
+		for ; len(a.answer) == 0; time.Sleep(time.Second) {
+			r.Answered(&wire.Answer{Problem: &errcode.Error{Kind: errcode.Unavailable, Inconclusive: true}, Unknown: true})
+		}
+		if waited := time.Since(began); waited < 3*time.Second || waited > 10*time.Second {
+			t.Errorf("it has ended after %v", waited)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -32,7 +33,8 @@ func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (una
 // command has planned already. It returns the other sites that have yet to save them.
 func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.Order, error),
 ) (unanswered []string, err error) {
-	if _, err := s.catchUp(ctx, waiting); err != nil { // Until then, this node may not know that the site has voters.
+	before, err := s.catchUp(ctx, waiting) // Until then, this node may not know that the site has voters.
+	if err != nil {
 		return nil, err
 	}
 	if err := s.withVoters(ctx, waiting); err != nil {
@@ -40,7 +42,9 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 	}
 	orders := plan.Of(ctx).Orders
 	if orders == nil {
-		if s.read(func(t *registry.Table) { orders, err = choose(t) }); err != nil {
+		if s.read(func(t *registry.Table) { orders, err = choose(t) }); errcode.Is(err, errcode.FileNotFound) {
+			return nil, doubt{caveat: before.caveat}.notFound(err)
+		} else if err != nil {
 			return nil, err
 		}
 		if err := plan.Settle(ctx, func(p *plan.Plan) { p.Orders = orders }); err != nil {

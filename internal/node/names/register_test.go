@@ -166,6 +166,11 @@ func TestASiteThatHasLostAThirdDoubtsItsListOfOrders(t *testing.T) {
 		if err := f.hideOrder(site); err != nil {
 			f.t.Error(err)
 		}
+		if _, err := site[3].ChangeOrders(f.t.Context(), func(string) {}, func(*registry.Table) ([]registry.Order, error) {
+			return nil, errcode.New(errcode.FileNotFound, "there is no such order")
+		}); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("an unkeep ends with %v", err)
+		}
 	})
 }
 

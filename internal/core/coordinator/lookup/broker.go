@@ -546,10 +546,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			answer.Problem = errcode.New(errcode.Unavailable,
 				"no node that answers knows %s, and some do not answer%s; check the identifier, or try again when they are back",
 				q.Target.ID, b.nameSilent())
-			if q.Kind == wire.FindListing && r.pending == 0 && b.site.Split() { // Nothing says that they will be back.
-				answer.Problem.Kind, answer.Problem.Inconclusive = errcode.FileNotFound, true
-				break
-			}
+			answer.Problem.Inconclusive = q.Kind == wire.FindListing && r.pending == 0 && b.site.Split() // Nothing says that they will be back.
 			answer.Unknown = true
 			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
