@@ -131,7 +131,7 @@ func (d *daemon) take(ctx context.Context) (ignored []string, err error) {
 // addresses works out the addresses in some settings. It refuses a new one for this node that cannot be listened on, since
 // the running node would be ended for it.
 func (d *daemon) addresses(ctx context.Context, settings config.Settings) (config.Addresses, error) {
-	a, err := settings.DaemonAt(ctx, &d.dns, d.cfg.Listen.Addr())
+	a, err := settings.Resolve(ctx, &d.dns, d.cfg.Listen.Addr())
 	if err != nil || a.Listen == d.cfg.Listen {
 		return a, err
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"maps"
 	"slices"
 	"strconv"
@@ -81,11 +80,6 @@ func (n *Node) SharedSettings() map[string]string {
 		}
 		return d.String()
 	}
-	var keys []string
-	for _, key := range append([]auth.Key{cfg.Key}, cfg.OldKeys...) {
-		id := key.Fingerprint("key\n") // No token has a line break.
-		keys = append(keys, hex.EncodeToString(id[:4]))
-	}
 	return map[string]string{
 		"origin-rate":      rate(cfg.OriginRate),
 		"wan-rate":         rate(cfg.WANRate),
@@ -96,6 +90,6 @@ func (n *Node) SharedSettings() map[string]string {
 		"restart-grace":    cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace).String(),
 		"bootstrap-expect": strconv.Itoa(cfg.BootstrapExpect),
 		"remote":           cmp.Or(strings.Join(slices.Sorted(maps.Keys(cfg.Remotes)), ", "), "none"),
-		"key-file":         strings.Join(keys, ", "),
+		"key-file":         auth.Describe(cfg.Key, cfg.OldKeys...),
 	}
 }

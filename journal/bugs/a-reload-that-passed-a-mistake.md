@@ -9,6 +9,9 @@ Found by: an independent test of settings.
 
 **The fix.** `Settings.DaemonAt` checks them all, and `serve`, `doctor` and a reload call it. A reload gives it the file as the next start would read it.
 
+**A bug in the fix.** An independent test of it found that the daemon also called `DaemonAt` to follow changes of address. So once a publisher's account had been deleted, the machine
+no longer rejoined after a move. That path now calls `Settings.Resolve`, and `TestAddressesAreResolvedThoughAPublishersAccountHasGone` shows it.
+
 **The cost.** A reload looks up the seeds' names twice.
 
 **The tests.** `TestAReloadRefusesWhatAStartWouldRefuse`, `TestTheCheckOfADaemonsSettingsCoversThemAll`.

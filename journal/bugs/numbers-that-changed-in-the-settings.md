@@ -10,6 +10,8 @@ Found by: an independent test of settings.
 **The fix.** A fraction is given to its flag as the file spells it. If the file spells one value in two ways, it is refused with the advice to use quotes. The rule for commas now lists the one
 right form. Counts are decimal.
 
+An independent test of the fix found that the label `device = 0x2330` still became 9008. Whole numbers in tables now keep their spelling too.
+
 Refusing every bare fraction was the first idea. It would have stopped daemons with `cuda = 12.4`, which worked, in an unattended upgrade.
 
 **Also checked.** Rates already refused every comma. `prefetch --expect`, `publish --keep` and `keep --newest` had the octal slip too. A key file that starts with a byte-order mark was refused with the advice

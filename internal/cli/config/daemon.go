@@ -67,8 +67,17 @@ func (s Settings) roster() []netip.AddrPort { return state.ReadRoster(s.Data, s.
 
 // DaemonAt is Daemon for one that listens on an IP address already, and keeps it if --listen still allows that.
 func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr) (Addresses, error) {
+	a, err := s.Resolve(ctx, dns, current)
+	if err = errors.Join(err, s.checkServices()); err != nil {
+		return Addresses{}, errcode.New(errcode.Invalid, "%w", err)
+	}
+	return a, nil
+}
+
+// Resolve is DaemonAt for settings that are in force. It does not fail because, say, a publisher's account has gone since.
+func (s Settings) Resolve(ctx context.Context, dns Resolver, current netip.Addr) (Addresses, error) {
 	a := Addresses{roster: s.roster()}
-	err := errors.Join(s.checkPlain(), s.checkServices(), s.CheckHub(), a.bind(ctx, dns, s, current))
+	err := errors.Join(s.checkPlain(), s.CheckHub(), a.bind(ctx, dns, s, current))
 	if err == nil {
 		err = errors.Join(a.join(ctx, dns, s.Join, s.Discover), a.remotes(ctx, dns, s.Site, s.Remotes))
 	}

@@ -97,6 +97,9 @@ func texts(v any, file string) (out []string, mistake error) {
 	case map[string]any:
 		for _, key := range slices.Sorted(maps.Keys(v)) {
 			inner, err := texts(v[key], file)
+			if n, whole := v[key].(int64); whole {
+				inner = []string{spellingOfEntry(key, n, file)}
+			}
 			out, mistake = append(out, key+"="+strings.Join(inner, ",")), cmp.Or(mistake, err)
 		}
 	case float64:
@@ -118,4 +121,14 @@ func spellings(number float64, file string) (found []string) {
 		}
 	}
 	return found
+}
+
+// spellingOfEntry returns a table's whole number as the file writes it, since device 0x2330 is not called 9008.
+func spellingOfEntry(key string, number int64, file string) string {
+	for _, match := range regexp.MustCompile(`\b`+regexp.QuoteMeta(key)+`["']?\s*=\s*([\w+-]+)`).FindAllStringSubmatch(file, -1) {
+		if n, err := strconv.ParseInt(match[1], 0, 64); err == nil && n == number {
+			return match[1]
+		}
+	}
+	return strconv.FormatInt(number, 10)
 }

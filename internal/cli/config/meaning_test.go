@@ -2,6 +2,7 @@ package config
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,10 +38,10 @@ func TestASettingBelowATableIsRefused(t *testing.T) {
 
 func TestNumbersMeanWhatTheySay(t *testing.T) {
 	s, err := load(t, `
-		label = {cuda = 12.10, sm = 9.0}
+		label = {cuda = 12.10, device = 0x2330, sm = 9.0}
 		join = ["10.9.0.1:7400"]
 		bootstrap-expect = "010"`)
-	if err != nil || !slices.Equal(s.Labels, []string{"cuda=12.10", "sm=9.0"}) || s.BootstrapExpect != 10 {
+	if err != nil || !slices.Equal(s.Labels, []string{"cuda=12.10", "device=0x2330", "sm=9.0"}) || s.BootstrapExpect != 10 {
 		t.Errorf("got %q, %d, %v", s.Labels, s.BootstrapExpect, err)
 	}
 	for file, cause := range map[string]string{
@@ -86,5 +87,15 @@ func TestAKeyFileMayStartWithAByteOrderMark(t *testing.T) {
 	}
 	if got, _, err := s.Keys(); err != nil || got != key {
 		t.Errorf("the key was not read: %v", err)
+	}
+}
+
+func TestAddressesAreResolvedThoughAPublishersAccountHasGone(t *testing.T) {
+	s, err := load(t, "site = 'a'\nkey-file = 'key'\nlisten = '127.0.0.1:7'\npublisher = 'no-such-user'", "--data", t.TempDir())
+	if err == nil {
+		_, err = s.Resolve(t.Context(), net.DefaultResolver, netip.Addr{})
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -13,14 +13,24 @@ import (
 )
 
 // checkSiteSettings compares the settings that a site's machines should share. Most are applied by whichever machine
-// coordinates, so a difference shows only after a takeover.
+// coordinates, so a difference shows only after a takeover. Keys are compared with other sites too, and with this machine's file.
 func (e *exam) checkSiteSettings(ctx context.Context) Finding {
 	ctx, cancel := context.WithTimeout(ctx, 4*patience)
 	defer cancel()
-	request := fleet.Request{Selection: fleet.Selection{Sites: []string{e.daemon.Site}}, Patience: patience}
-	report, err := local.Client{Data: e.Data}.AskFleet(ctx, request)
+	report, err := local.Client{Data: e.Data}.AskFleet(ctx, fleet.Request{Patience: patience})
 	if err != nil {
 		return find("alike", Warning, "the site's settings could not be compared: %v", err)
+	}
+	const keys = "key-file"
+	for i, m := range report.Machines {
+		running, known := m.Settings[keys]
+		switch {
+		case !known:
+		case m.Site != e.daemon.Site:
+			report.Machines[i].Settings = map[string]string{keys: running}
+		case m.Addr.String() == e.daemon.Listen && e.keys != "" && running != e.keys:
+			return find("alike", Warning, "the daemon runs with the keys %s, but %s has %s; reload it, and every other", running, e.KeyFile, e.keys)
+		}
 	}
 	return compareSettings(report.Machines)
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"strings"
 )
@@ -43,6 +44,16 @@ func (k Key) Fingerprint(token string) [16]byte {
 		return [16]byte{}
 	}
 	return [16]byte(k.derive("kettle token v1 " + token))
+}
+
+// Describe names some keys, in order, without giving them away.
+func Describe(first Key, others ...Key) string {
+	var names []string
+	for _, key := range append([]Key{first}, others...) {
+		id := key.Fingerprint("key\n") // No token has a line break.
+		names = append(names, hex.EncodeToString(id[:4]))
+	}
+	return strings.Join(names, ", ")
 }
 
 func (k Key) derive(label string) []byte {
