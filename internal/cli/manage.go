@@ -132,7 +132,8 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	switch inUse := report.Spared[inventory.InUse]; {
 	case len(report.Damaged) > 0:
 		return errcode.New(errcode.Corrupt,
-			"%s gone bad; pull again with --force-download to repair, which also replaces delivered copies; add again what was added",
+			"%s gone bad; pull again with --force-download to repair, which also replaces delivered copies; "+
+				"add again what was added, and have the user of a held folder run `kettle path` or `kettle run` again",
 			count(len(report.Damaged), "file has", "files have"))
 	case held.Files > 0 && opts.request.Action == inventory.Remove:
 		return errcode.New(errcode.Unavailable, "%s held; `kettle ls` says by whom, and `kettle unhold` ends a hold's time",

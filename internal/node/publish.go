@@ -333,6 +333,9 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 		}
 		return files != nil
 	})
+	if files == nil {
+		return n.mirrored(b)
+	}
 	return files
 }
 

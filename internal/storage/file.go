@@ -237,7 +237,9 @@ func (f *File) Touch() error {
 	}
 	record, _ := f.Record()
 	record.Used = now()
-	f.setRecord(record)
+	if f.setRecord(record); indexed(f.key) {
+		f.store.indexUse(f.key)
+	}
 	h, _, err := f.ledger.readHeader()
 	if err != nil {
 		return vfs.Problem(err)

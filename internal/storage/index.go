@@ -20,7 +20,7 @@ import (
 )
 
 // A small file whose key can check it has no ledger. Its record is in the index, which is one file for them all and is
-// written now and then.
+// written now and then. Uses are appended in between, and the last entry of a key counts.
 //
 // Invariant: the index only saves time. A sealed file that it lacks, or describes otherwise, is hashed as the store opens.
 
@@ -100,6 +100,26 @@ func (s *Store) saveIndex() {
 	}
 	if err != nil || s.fs.Rename(temp, s.indexPath()) != nil {
 		_ = s.unlink(temp)
+	}
+}
+
+// indexUse appends a sealed file's entry, so that its last use outlasts a kill as that in a ledger does.
+func (s *Store) indexUse(key source.Key) {
+	s.indexing.Lock()
+	defer s.indexing.Unlock()
+	s.mu.Lock()
+	p := s.records.byKey[key]
+	s.mu.Unlock()
+	if p.sum.IsZero() {
+		return
+	}
+	file, err := s.fs.Open(s.indexPath(), vfs.Update)
+	if err != nil {
+		return // A disk that takes no writes must still deliver.
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil {
+		_, _ = file.WriteAt(appendIndexEntry(nil, key, p), info.Size-info.Size%indexEntrySize)
 	}
 }
 

@@ -121,3 +121,22 @@ func BenchmarkOpenWithoutTheIndex(b *testing.B) {
 		s = openStore(b, vfs.OS{}, dir)
 	}
 }
+
+func TestTheUseOfASmallFileOutlastsAKill(t *testing.T) {
+	for _, open := range []bool{true, false} {
+		dir, sample := t.TempDir(), newSample(1000)
+		s := openStore(t, vfs.OS{}, dir)
+		f := openFile(t, s, sample.key)
+		if sample.finish(t, f); !open {
+			check(t, f.Close())
+		}
+		s.saveIndex()
+		check(t, s.Touch(t.Context(), sample.key))
+		killed := t.TempDir()
+		check(t, os.CopyFS(killed, os.DirFS(dir)))
+		want, _ := s.Record(sample.key)
+		if got, _ := openStore(t, vfs.OS{}, killed).Record(sample.key); !got.Used.Equal(want.Used) {
+			t.Errorf("it was used at %v, and not %v", want.Used, got.Used)
+		}
+	}
+}

@@ -216,6 +216,7 @@ func (s *Store) touchClosed(key source.Key) error {
 	}
 	record.Used = now()
 	if s.remember(record); indexed(key) {
+		s.indexUse(key)
 		return nil
 	}
 	file, err := s.openLedger(key, vfs.Update)

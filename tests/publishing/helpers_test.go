@@ -39,7 +39,8 @@ type fleet struct {
 }
 
 func start(t *testing.T, here, there int, flags ...string) *fleet {
-	f := &fleet{Cluster: cluster.New(t, 0, impostor, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 3 << 20}}})}
+	inGit := hub.Repo{Name: "org/in-git", Files: []hub.File{{Path: "config.json", Size: 100, Plain: true}, {Path: "w.bin", Size: 1 << 20}}}
+	f := &fleet{Cluster: cluster.New(t, 0, impostor, inGit, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 3 << 20}}})}
 	flags = append([]string{"--restart-grace", "2s"}, flags...)
 	if here+there == 1 { // Otherwise it could not know that it is the whole site.
 		flags = append(flags, "--bootstrap-expect", "1")

@@ -235,3 +235,47 @@ func TestADrainDoesNotVouchForAnEarlierDaemon(t *testing.T) {
 	kettle(n, 0, "add", "key")
 	c.Me().Run(2, "kettle", "drain", "--data", n.Data)
 }
+
+func TestAnAdditionThatWasAlsoPublishedIsKept(t *testing.T) {
+	c := cluster.New(t, 0)
+	n := c.Me().Running(cluster.Format1).Serve("--namespace", "team")
+	c.Me().Running(cluster.Format1).Serve("--namespace", "team")
+	c.Settle()
+	n.Run(0, "sh", "-c", "mkdir folder; head -c 2M /dev/urandom >folder/w.bin")
+	id := kettle(n, 0, "add", "folder").Stdout
+	kettle(n, 0, "publish", "folder", "team/model@v1")
+	n.Stop()
+	n.Upgrade()
+	if list := kettle(n, 0, "ls", id).Stdout; !strings.Contains(list, "added by") {
+		t.Errorf("it would go with its tag: %s", list)
+	}
+}
+
+func TestAFolderOfFormat3ServesFromADiskThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(dir string) error{
+		"read-only": func(dir string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT|unix.MS_RDONLY, "") },
+		"full": func(dir string) error {
+			_ = os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 16<<20), 0o600)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := cluster.New(t, 0)
+			c.User(60002) // skips the test without root
+			n, id := disguisedAddition(c, cluster.Format2)
+			time.Sleep(vfs.Backdate)
+			runOnce(n, cluster.Format3)
+			n.Run(0, "cp", "-a", n.Data, "before")
+			c.Must(unix.Mount("tmpfs", n.Data, "tmpfs", 0, "size=16m,mode=755"))
+			t.Cleanup(func() { _ = unix.Unmount(n.Data, unix.MNT_DETACH) })
+			n.Run(0, "cp", "-a", "before/.", n.Data)
+			runOnce(n, cluster.Format3)
+			c.Must(spoil(n.Data))
+			n.Upgrade()
+			wantKept(c, n, "2.0 MiB added")
+			kettle(n, 0, "pull", id, "--to", "got")
+			n.Run(0, "cmp", "folder/w.bin", "got/w.bin")
+		})
+	}
+}

@@ -6,7 +6,9 @@
 package fleet
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -36,10 +38,20 @@ func (s Selection) covers(site string) bool {
 	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)
 }
 
-// match reports whether a machine is chosen. Labels cannot rule out one that has not said what its labels are.
+// match reports whether a machine is chosen. Neither labels nor a pattern of names can rule out one that has not said what its own are.
 func (s Selection) match(m wire.MachineInfo) bool {
-	return (len(s.Hosts) == 0 || s.Hosts.Match(m.Addr, m.Name)) && (undescribed(m) || s.Selector.Match(m.Labels))
+	named := len(s.Hosts) == 0 || s.Hosts.Match(m.Addr, m.Name)
+	if undescribed(m) {
+		return named || !m.Gone && slices.ContainsFunc(s.Hosts, isPatternOfNames)
+	}
+	return named && s.Selector.Match(m.Labels)
 }
+
+func isPatternOfNames(host string) bool {
+	return strings.ContainsAny(host, "*?[") && !patternOfAddresses.MatchString(host)
+}
+
+var patternOfAddresses = regexp.MustCompile(`^\d+\.|:`)
 
 func undescribed(m wire.MachineInfo) bool { return m.Name == "" && m.Build == "" }
 

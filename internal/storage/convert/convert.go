@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -50,7 +51,22 @@ var (
 
 // Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not
 // converted for missing.
-func Run(f Folder) error {
+//
+// A folder of format 3 can be used as it is, so a disk that takes no writes does not stop its node. That must then keep the entries
+// which could not be saved, and the next start tries again.
+func Run(f Folder) (unsaved []kept.Entry, _ error) {
+	err := runSteps(f)
+	if err == nil || f.Store.ConvertFrom() < 3 {
+		return nil, err
+	}
+	f.Log.Warn("using the data folder as it is", "error", err)
+	if _, unsaved, err = missingEntries(f); err != nil { // The disk fails reads too.
+		return []kept.Entry{kept.StandIn(f.Store.Keys())}, nil
+	}
+	return unsaved, nil
+}
+
+func runSteps(f Folder) error {
 	from := f.Store.ConvertFrom()
 	if from == storage.Format {
 		return nil

@@ -26,18 +26,27 @@ import (
 // to format 3 guessed, and what it left as cache is kept now if it is still there.
 
 func keepPinsAndAdditions(f Folder) error {
+	table, missing, err := missingEntries(f)
+	for i := 0; i < len(missing) && err == nil; i++ {
+		err = table.Put(missing[i])
+	}
+	return err
+}
+
+// missingEntries returns the table, and what it lacks.
+func missingEntries(f Folder) (_ *kept.Table, missing []kept.Entry, _ error) {
 	items, err := readCatalog(f)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	table := kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}})
 	made, err := table.Entries()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	entries, err := earlierEntries(f, items, made)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	for _, e := range entries {
 		var had []source.Key // by a conversion after which the earlier release has run again
@@ -46,14 +55,11 @@ func keepPinsAndAdditions(f Folder) error {
 				had = union(had, m.Files)
 			}
 		}
-		if e.Files = union(had, e.Files); len(e.Files) == len(had) {
-			continue
-		}
-		if err := table.Put(e); err != nil {
-			return err
+		if e.Files = union(had, e.Files); len(e.Files) > len(had) {
+			missing = append(missing, e)
 		}
 	}
-	return nil
+	return table, missing, nil
 }
 
 func union(a, b []source.Key) []source.Key {

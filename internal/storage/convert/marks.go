@@ -7,19 +7,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
-// markAdditions marks the listings of format 1, which did not say what was added. One with no origin that has never been
-// published can only be an addition's.
+// markAdditions marks the listings of format 1, which did not say what was added. Any with no origin may be an addition's, even
+// if it has been published.
 func markAdditions(f Folder) error {
-	names, err := readNames(f)
-	if err != nil {
-		return err
-	}
 	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
 	if err != nil {
 		return err
 	}
 	for item := range listings.All() {
-		if item.Origin() == source.NoOrigin && len(names.Listing(item.Sum())) == 0 {
+		if item.Origin() == source.NoOrigin {
 			if err := listings.MarkAdded(item); err != nil {
 				return err
 			}

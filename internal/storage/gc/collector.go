@@ -38,6 +38,8 @@ type Config struct {
 	Quota, KeepFree int64
 	Store           *storage.Store
 	Catalog         *catalog.Catalog
+	// Unsaved is as in [kept.Config].
+	Unsaved []kept.Entry
 	// Published is nil for a store without published releases.
 	Published Publications
 	// Meaning, if set, says what else a name in a request may stand for.
@@ -82,7 +84,7 @@ func New(cfg Config, host Host) *Collector {
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
-	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
+	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Unsaved: cfg.Unsaved, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
 	cfg.Store.Keeps = g.keepsFile
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })

@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
-// verify hashes the chosen releases' files again, one at a time. An unfinished file is passed over as a download,
+// verify hashes the chosen releases' files again, one at a time, and then their held folders. An unfinished file is passed over as a download,
 // unless the node has promised to keep it.
 func (c *chore) verify(ctx context.Context) error {
 	needed := map[source.Key]bool{}
@@ -31,8 +32,10 @@ func (c *chore) verify(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if health == Unfinished && !whole && !needed[key] {
-			continue // A new keeper is still fetching it.
+		// Nothing on the disk says whether a small file was ever whole, and one that is empty goes when its pull ends.
+		begun := !f.Sealed && storage.Small(key.Size)
+		if !needed[key] && (health == Unfinished && (!whole || begun) || begun && !c.cfg.Store.Has(key)) {
+			continue // It is a download, perhaps a new keeper's.
 		}
 		if health != Whole {
 			if removed, err := c.wasRemoved(ctx, key); err != nil {
@@ -44,6 +47,22 @@ func (c *chore) verify(ctx context.Context) error {
 		}
 		if stored {
 			c.done(f)
+		}
+	}
+	return c.verifyHolds(ctx)
+}
+
+func (c *chore) verifyHolds(ctx context.Context) error {
+	for _, h := range c.snapshot.Holds {
+		if !slices.ContainsFunc(c.chosen, h.Release.Same) {
+			continue
+		}
+		paths, err := c.holds.Check(ctx, h.ID)
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			c.report.Damaged = append(c.report.Damaged, h.Release.Name+": "+path)
 		}
 	}
 	return nil

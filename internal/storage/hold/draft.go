@@ -212,6 +212,9 @@ func (d *Draft) Has(e source.Entry) bool {
 	return err == nil
 }
 
+// WillCopy is [storage.Store.WillCopy], for this hold.
+func (d *Draft) WillCopy(key source.Key) bool { return d.set.store.WillCopy(key, d.recipient) }
+
 // Layer returns the piece hashes under a root, of a file that is being put for a job. The job's endpoint needs them.
 func (d *Draft) Layer(key source.Key, root manifest.Hash) []manifest.Hash {
 	if !d.terms.Job {
@@ -236,6 +239,9 @@ func (d *Draft) keep() (folder string, lock *os.File, err error) {
 		return "", nil, err
 	}
 	for dir := range d.dirs {
+		if info, statErr := os.Lstat(dir); statErr == nil && info.Mode().Perm()&0o555 != 0o555 { // An earlier hold could not be removed.
+			err = errors.Join(err, d.edit(dir, func() error { return nil }))
+		}
 		err = errors.Join(err, vfs.OS{}.SyncDir(dir))
 	}
 	err = errors.Join(err, vfs.OS{}.SyncDir(s.dir), vfs.OS{}.SyncDir(filepath.Dir(s.dir)))

@@ -81,6 +81,8 @@ func StandIn(stored []source.Key) Entry {
 type Config struct {
 	FS   vfs.FS
 	Data string
+	// Unsaved are entries that have no records yet. Mend writes those.
+	Unsaved []Entry
 	// Stored returns the keys of all stored files.
 	Stored func() []source.Key
 	// Changed is given the listings of all entries, whenever they change.
@@ -251,6 +253,9 @@ func (t *Table) read() error {
 		trouble := errcode.New(errcode.Disk, "nothing is removed while the records of pins and additions cannot be read: %w", unreadable)
 		t.trouble.Store(trouble)
 		return trouble
+	}
+	for _, e := range t.cfg.Unsaved {
+		byName[e.name()] = e
 	}
 	if t.byName, t.damaged = byName, damaged; len(damaged) > 0 {
 		t.standIn = StandIn(t.cfg.Stored())
