@@ -68,6 +68,19 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [The log had a URL's query](the-log-had-a-urls-query.md)
 - [A command to the fleet that acted after Ctrl-C](a-fleet-command-after-ctrl-c.md)
 - [A long list or table that never reached another site](a-long-message-that-never-arrived.md)
+- [A download tied an addition to its original](a-download-tied-an-addition-to-its-original.md)
+- [A drain let the pin of a published tag go](a-drain-let-a-pin-of-a-tag-go.md)
+- [A drain vouched for an old daemon](a-drain-vouched-for-an-old-daemon.md)
+- [A drained machine took an addition](a-drained-machine-took-an-addition.md)
+- [A pin passed weights that had been saved over](a-pin-of-weights-that-were-saved-over.md)
+- [A read error cost an addition its other keys](a-read-error-cost-an-addition-its-keys.md)
+- [A renamed site dropped its ordered copies](a-renamed-site-dropped-its-ordered-copies.md)
+- [A save over a delivery destroyed an ordered copy](a-save-destroyed-an-ordered-copy.md)
+- [An addition just after a pull took two copies](an-addition-after-a-pull-took-two-copies.md)
+- [An order that did not fit lost its last version](an-order-that-did-not-fit-lost-its-version.md)
+- [An ordered identifier lost its listing](an-ordered-identifier-lost-its-listing.md)
+- [An ordered identifier was not counted as kept](an-ordered-identifier-was-not-counted.md)
+- [Decay in kept files went unseen](decay-in-kept-files-went-unseen.md)
 
 ## storage and delivery
 
