@@ -49,9 +49,9 @@ func TestAHoldWhoseCopiesCannotFitEvictsNothing(t *testing.T) {
 func TestAPinFollowsAPullThatFoundItsFilesInPlace(t *testing.T) {
 	n := cluster.New(t, 0, oneShard).Me().Serve()
 	me := n.With("KETTLE_DATA=" + n.Data)
-	me.Run(0, "kettle", "pull", oneShard.Name, "--to", "got")
+	me.Run(0, "kettle", "pull", oneShard.Name, "--copy", "--to", "got")
 	me.Run(0, "kettle", "rm", oneShard.Name)
-	me.Run(0, "kettle", "pull", oneShard.Name, "--to", "got")
+	me.Run(0, "kettle", "pull", oneShard.Name, "--copy", "--to", "got")
 	var verdict error
 	if pin := me.Start("kettle", "pin", oneShard.Name)(); pin.Code != 0 {
 		verdict = fmt.Errorf("pin exits %d: %s", pin.Code, pin.Stderr)

@@ -56,6 +56,8 @@ type orderedCopy struct {
 	standIns int
 	// pressed is how many of those it has turned out to need, at least. They are evicted only if that makes it fit.
 	pressed int
+	// yielded is set once a newer copy has been allowed to evict this one. If it then loses a file, it counts as never having arrived.
+	yielded bool
 	keys    map[source.Key]bool // an index of Files, made on first use
 
 	held    map[string]int64 // by path
@@ -140,7 +142,10 @@ func (c *copies) inspect() {
 	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole }) {
 		if !c.host.Has(record.Files) {
 			c.guard.Lock()
-			c.byID[id].whole = false
+			k := c.byID[id]
+			if k.whole = false; k.yielded {
+				k.Arrived = time.Time{}
+			}
 			c.guard.Unlock()
 		}
 	}
@@ -226,11 +231,11 @@ func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
 	return append(needed, standIns...)
 }
 
-// standIns returns the IDs of at most so many of an order's whole copies that are not wanted: the latest ones, oldest first. The
-// caller holds guard.
+// standIns returns the IDs of at most so many of an order's copies that have arrived and are not wanted: the latest ones, oldest
+// first. One that is not whole just now counts too, since its disk may recover. The caller holds guard.
 func (c *copies) standIns(order uint64, wanted []uint64, limit int) (ids []uint64) {
 	for id, k := range c.byID {
-		if k.Order == order && k.whole && !slices.Contains(wanted, id) {
+		if k.Order == order && !k.Arrived.IsZero() && !slices.Contains(wanted, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -263,7 +268,7 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 		log := c.cfg.Log.With("by", order.By, "release", task.Target, "version", task.Commit)
 		switch {
 		case err == nil:
-			k.Arrived, k.backoff, k.pressed = time.Now(), 0, 0
+			k.Arrived, k.backoff, k.pressed, k.yielded = time.Now(), 0, 0, false
 			log.Info("keeping a release for a standing order")
 		case ctx.Err() == nil && k.problem == nil:
 			log.Warn("cannot keep a release for a standing order", "error", err)
@@ -294,7 +299,7 @@ func (o observer) Listed(listing source.Listing, files []source.Entry) (yielding
 	k.Title, k.ID, k.Files, k.keys = listed.Title, listed.ID, listed.Files, nil
 	for _, id := range k.rivals() {
 		if rival := o.byID[id]; rival != nil && rival.protects() && errcode.Is(k.problem, errcode.NoSpace) {
-			yielding = append(yielding, rival.release())
+			yielding, rival.yielded = append(yielding, rival.release()), true
 		}
 	}
 	return yielding

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -75,7 +76,19 @@ func (c *chore) pin(ctx context.Context) (lacks error) {
 	for i := range c.report.Releases {
 		c.report.Releases[i].Pinned, c.report.Releases[i].Unpinned = true, 0
 	}
-	return lacks
+	return cmp.Or(lacks, c.checkMain())
+}
+
+// checkMain fails if a name also means the commit that a plain pull has last given, and that has been evicted since.
+func (c *chore) checkMain() error {
+	for _, r := range c.snapshot.Releases {
+		gone := len(r.Asked) > 0 && slices.Contains(r.Revisions, source.DefaultRevision) && !slices.ContainsFunc(c.chosen, r.Same)
+		if gone && slices.ContainsFunc(c.request.Names, func(name string) bool { return source.SameRepo(name, r.Name) }) {
+			return errcode.New(errcode.Unavailable, "this node no longer has %s@%.12s, and has pinned only its other versions; "+
+				"fetch it with `kettle pull --force-download` and pin again, or name the version that you mean", r.Name, r.Version)
+		}
+	}
+	return nil
 }
 
 // newPin returns the pin of a release as it is now. Of one that was pulled only in part, on purpose, it has the files that

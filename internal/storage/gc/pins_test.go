@@ -176,3 +176,14 @@ func TestAPinFailsForWhatTheNodeLacks(t *testing.T) {
 		wantProblem(t, m.pin("org/model"), errcode.Unavailable, "lacks weights")
 	})
 }
+
+func TestAPinOfANameFailsIfItsNewestCommitHasBeenEvicted(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("old")
+		m.list("org/model", "old")
+		time.Sleep(time.Hour)
+		newest := source.Listing{Repo: "org/model", Commit: strings.Repeat("b", 40), Taken: time.Now(), Files: []source.Entry{{Path: "new", Key: m.key("new")}}}
+		check(m.cfg.Catalog.SaveFiles(source.Target{Repo: "org/model", Revision: "main"}, newest, map[string]manifest.Hash{"new": {}}))
+		wantProblem(t, m.pin("org/model"), errcode.Unavailable, "bbbbbbb")
+	})
+}

@@ -19,3 +19,15 @@ func TestACopyStaysKeptUntilARenamedSiteHasLookedAtTheOrigin(t *testing.T) {
 		m.wantKept("a")
 	})
 }
+
+func TestAStandInOutlastsAnErrorOfTheDisk(t *testing.T) {
+	onSite(t, 1, func(s *testSite) {
+		m := s.machines[0]
+		s.keep(branch, 1, 0)
+		s.locked(func() { m.stuck["b"] = true })
+		s.push("b")
+		s.do(func() { m.stored["a"] = false })
+		s.do(func() { m.stored["a"] = true })
+		m.wantKept("a")
+	})
+}
