@@ -62,6 +62,7 @@ func (f *fleetEnds) currentHoldups() (holdups []status.Holdup) {
 
 // AskFleet is [fleet.Issuer.Do].
 func (n *Node) AskFleet(ctx context.Context, r fleet.Request) (fleet.Report, error) {
+	r.Remotes = slices.Collect(maps.Keys(n.reloaded.Load().Remotes))
 	return n.fleet.issuer.Do(ctx, r)
 }
 

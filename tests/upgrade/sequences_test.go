@@ -55,6 +55,10 @@ type sequence struct {
 	// weights has the content of each target's weights.
 	weights map[string][]byte
 	kept    map[reason]bool
+	// asFolder says how each content was added under the earlier release. That has one record for a file and for a folder of it, which
+	// ends by either identifier, so such a content is not added in the other way too.
+	asFolder map[string]bool
+	upgraded bool
 	// files are the user's own: deliveries and originals.
 	files []string
 }
@@ -62,6 +66,7 @@ type sequence struct {
 func newSequence(t *testing.T, seed int) *sequence {
 	s := &sequence{
 		random: rand.New(rand.NewPCG(uint64(seed), 0)), repos: []string{"org/a", "org/b"}, weights: map[string][]byte{}, kept: map[reason]bool{},
+		asFolder: map[string]bool{},
 	}
 	s.Cluster = cluster.New(t, 0, model(s.repos[0]), model(s.repos[1]))
 	for range 2 {
@@ -143,7 +148,14 @@ func (s *sequence) add() {
 	}
 	path := s.pick(s.files)
 	data, err := os.ReadFile(path)
-	if s.Must(err); s.random.IntN(2) == 0 {
+	s.Must(err)
+	folder := s.random.IntN(2) == 0
+	if before, added := s.asFolder[string(data)]; added {
+		folder = before
+	} else if !s.upgraded {
+		s.asFolder[string(data)] = folder
+	}
+	if folder {
 		path = filepath.Dir(path)
 		s.Must(os.RemoveAll(filepath.Join(path, "config.json")))
 	}
@@ -225,6 +237,7 @@ func (s *sequence) upgrade() {
 		n.Stop()
 		n.Upgrade()
 	}
+	s.upgraded = true
 	s.Settle()
 	s.Await("the earlier additions have inodes of their own", func() bool {
 		return !slices.ContainsFunc(s.keptBy("add"), func(id string) bool {

@@ -62,6 +62,8 @@ type Request struct {
 	Manage *inventory.Request `json:"manage,omitempty"`
 	// Patience is how long to wait for a site's list, and then for the next answer from a machine.
 	Patience time.Duration `json:"patience"`
+	// Remotes are the sites that the asking node knows of. Its coordinator may not know them all.
+	Remotes []string `json:"-"`
 	// By is the user and the machine that ask, for the other machines' logs.
 	By string `json:"-"`
 }

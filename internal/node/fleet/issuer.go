@@ -114,7 +114,7 @@ func (x *exchange) gatherLists(ctx context.Context) (map[string]*wire.MachineLis
 }
 
 func (x *exchange) sites(lists map[string]*wire.MachineList) []string {
-	return slices.Sorted(slices.Values(append([]string{x.home}, lists[x.home].Others...)))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{x.home}, lists[x.home].Others, x.Remotes))))
 }
 
 // unlisted says why each selected site that lacks a certain list does so.
@@ -123,6 +123,8 @@ func (x *exchange) unlisted(lists map[string]*wire.MachineList) map[string]strin
 	for _, site := range x.sites(lists) {
 		switch list := lists[site]; {
 		case !x.Selection.covers(site):
+		case list == nil && !slices.Contains(lists[x.home].Others, site):
+			why[site] = "the coordinator of " + x.home + " has no --remote for it"
 		case list == nil:
 			why[site] = "its coordinator does not answer"
 		case list.Unsure != "":

@@ -127,3 +127,17 @@ func TestALongActionRunsOnAllOfALargeSiteAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteThatTheCoordinatorDoesNotKnowIsNotPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var issuer *fleet.Issuer
+		issuer = fleet.NewIssuer("a", func(m wire.Message) {
+			id := m.(*wire.MachineQuery).ID
+			issuer.Heard(id, &wire.MachineList{ID: id, Site: "a"})
+		})
+		report, err := issuer.Do(t.Context(), fleet.Request{Patience: 15 * time.Second, Remotes: []string{"a", "b"}})
+		if err != nil || len(report.Unlisted) != 1 || report.Unlisted["b"] == "" {
+			t.Errorf("got %+v and %v", report, err)
+		}
+	})
+}
