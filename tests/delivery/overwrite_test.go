@@ -38,6 +38,7 @@ func TestRootsWritesReachNoPinnedFile(t *testing.T) {
 		m.overwrite(dir, shard)
 	}
 	m.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
+	root.Run(0, "kettle", "unhold", public.Name) // The hold itself is damaged.
 	root.Run(0, "kettle", "verify")
 	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
 	m.Holds(hers, public.Name)
@@ -130,6 +131,7 @@ func TestRootsWriteToAnotherUsersDeliveryReachesNoPinnedFile(t *testing.T) {
 	m.overwrite(m.pull(m.User(bobUID), "022", public.Name, "--to", "got"), shard)
 	root.Run(0, "kettle", "verify")
 	m.overwrite(m.user(bobUID).Run(0, "kettle", "path", public.Name).Stdout, shard)
+	root.Run(0, "kettle", "unhold", public.Name) // The hold itself is damaged.
 	root.Run(0, "kettle", "verify")
 }
 

@@ -46,6 +46,7 @@ func TestNoFileOfAUserSharesAKeepersInode(t *testing.T) {
 		f.saveOver(dir)
 	}
 	for _, n := range f.here {
+		f.kettle(0, n, "unhold", id) // The holds themselves are damaged.
 		if said := f.kettle(0, n, "verify"); strings.Contains(said.Stdout+said.Stderr, weightsPath) {
 			t.Errorf("%+v", said)
 		}
