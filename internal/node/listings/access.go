@@ -74,7 +74,9 @@ func (s *Service) resolveURL(ctx context.Context, target source.Target, token st
 	listing, remembered, err = s.lookUpWithin(ctx, q, token, need, waiting)
 	switch {
 	case err == nil:
-		s.gate.allowed(listing, q.Credential, remembered)
+		if s.gate.allowed(listing, q.Credential, remembered); !remembered {
+			s.gate.listed(q, listing)
+		}
 		return listing, remembered, nil
 	case errcode.Is(err, errcode.FileNotFound), target.Origin().HasPrefixes() && errcode.Is(err, errcode.RepoNotFound):
 		q.Refusal = wire.RevisionRefused
@@ -210,7 +212,9 @@ func (s *Service) applyAnswer(ctx context.Context, q wire.Question, token string
 	} else if err != nil {
 		return listing, false, err
 	}
-	s.gate.allowed(listing, q.Credential, remembered)
+	if s.gate.allowed(listing, q.Credential, remembered); !remembered {
+		s.gate.listed(q, listing)
+	}
 	return listing, remembered, nil
 }
 
@@ -248,11 +252,12 @@ func (s *Service) isClosedNow(ctx context.Context, target source.Target) bool {
 	defer cancel()
 	for {
 		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
-		if err != nil {
+		switch {
+		case err != nil:
 			return s.extentOf(ctx, target, "", err) != 0
-		} else if !remembered && (listing.Private || !listing.Allowed.Before(began)) {
+		case !remembered && (listing.Private || !listing.Allowed.Before(began)):
 			return listing.Private
-		} else if remembered && loop.Sleep(ctx, progressPause) != nil { // Memory may be standing in for a failure that is over.
+		case remembered && loop.Sleep(ctx, progressPause) != nil: // Memory may be standing in for a failure that is over.
 			return false
 		}
 	}
@@ -315,14 +320,11 @@ func withPinAdvice(err error, target source.Target) error {
 	return why
 }
 
-// resolveID turns an identifier into files, and has the hub confirm the caller's access to them. The same content may
+// searchID finds an identifier's files in the nodes' catalogs, and has the hub confirm the caller's access to them. The same content may
 // be in several repositories. After a refusal, nodes briefly skip the repository that refused, so asking again finds
 // the next one, however many there are.
-func (s *Service) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (s *Service) searchID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if files, err := s.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
-		return source.Listing{Files: files, Taken: time.Now()}, false, err
-	}
 	var refusal error
 	refused := map[string]bool{}
 	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {

@@ -268,8 +268,8 @@ func (s *Service) Status() (_ *status.Names, warnings []string) {
 		return nil, nil
 	}
 	voters := s.replica.Status()
-	if voters.Trouble != "" {
-		warnings = []string{voters.Trouble}
+	if trouble := s.trouble(); trouble != "" {
+		warnings = []string{trouble}
 	}
 	if err := s.copies.diskProblem(); err != nil {
 		warnings = append(warnings, err.Error())

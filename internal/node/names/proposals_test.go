@@ -189,3 +189,30 @@ func TestAPublishThatLosesARaceInAnotherSiteIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInterruptedPublishDoesNotLongKeepTheFilesOfAnUnpublishedTag(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.mustPublish(site[1], "v2")
+		f.interruptPublish(site[1], false)
+		if _, err := site[0].Unpublish(f.t.Context(), tagOf("v2"), ignore); err != nil {
+			f.t.Fatal(err)
+		}
+		if time.Sleep(20 * time.Second); len(keepersOfV2(site)) > 0 {
+			f.t.Errorf("%v still keep it", addrsOf(keepersOfV2(site)))
+		}
+	})
+}
+
+func TestTheProposalOfAnEarlierReleaseEndsUnderALeaderThatKnowsNoLapse(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[2], &site[2].aroundVotes, func([]byte, func() ([]byte, error)) ([]byte, error) {
+			_, answer := site[0].table.Decide([]byte("{}"))
+			return answer, nil
+		})
+		old := wire.Binding{Name: target.Repo, Tag: "v2", ID: release.ID, Sum: release.Sum}
+		_, _ = site[2].copies.keep(wire.KeepCopy{Binding: old, Files: files})
+		if time.Sleep(2 * proposalLife); len(keepersOfV2(site)) > 0 {
+			f.t.Error("it still takes room")
+		}
+	})
+}

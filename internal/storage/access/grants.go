@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 const (
@@ -47,11 +48,20 @@ type Grant struct {
 type Standing struct {
 	Refused bool
 	At      time.Time
+	// booted is when the machine had started, by the clock that dated a yes.
+	booted time.Time
+	// Overruled is when the refusal was heard that a yes has taken back, if there was one.
+	Overruled time.Time
 	// Kept is set for a refusal that never shrinks to make room.
 	Kept bool
 	// Grants have the newest last.
 	Grants []Grant
 }
+
+func booted() time.Time { return time.Now().Add(-vfs.Uptime()).Round(0) }
+
+// SameClock reports whether the machine has neither restarted nor had its clock set since a yes.
+func (s Standing) SameClock() bool { return booted().Sub(s.booted).Abs() < 2*time.Second }
 
 // Granted returns when the caller was last given a scope, as Grant.At has it, and whether it ever was.
 func (s Standing) Granted(scope Owner) (at time.Time, ever bool) {
@@ -107,7 +117,7 @@ func (l *Ledger) Grant(caller Caller, g Grant) error {
 	})
 }
 
-// Allow durably records that the origin has taken back its refusal of a caller, unless that is the later word.
+// Allow durably records the origin's yes for something public, unless a refusal is the later word.
 func (l *Ledger) Allow(caller Caller, at time.Time) error {
 	return l.change(func() {
 		old := l.recorded(caller)
@@ -138,15 +148,22 @@ func (l *Ledger) grant(caller Caller, g Grant) {
 	s.Grants = append(slices.DeleteFunc(slices.Clone(s.Grants), func(other Grant) bool { return other.Scope == g.Scope }), g)
 	s.Grants = s.Grants[max(len(s.Grants)-MaxGrants, 0):]
 	if !g.At.IsZero() && (s.Refused || g.At.After(s.At)) {
-		s.Refused, s.At, s.Kept = false, g.At, false
+		s.allow(g.At)
 	}
 	l.set(caller, s)
 }
 
 func (l *Ledger) allow(caller Caller, at time.Time) {
 	s := l.recorded(caller)
-	s.Refused, s.At, s.Kept = false, at, false
+	s.allow(at)
 	l.set(caller, s)
+}
+
+func (s *standing) allow(at time.Time) {
+	if s.Refused {
+		s.Overruled = s.At
+	}
+	s.Refused, s.At, s.booted, s.Kept = false, at, booted(), false
 }
 
 // refuse reports whether it has ended any grant.
@@ -224,6 +241,9 @@ func appendStanding(text []byte, caller Caller, s standing) []byte {
 	line := func(verb string, at time.Time) string {
 		return fmt.Sprintf("%s %x %x %s", verb, caller.Name, caller.Credential, at.UTC().Format(time.RFC3339Nano))
 	}
+	if !s.Refused && !s.Overruled.IsZero() {
+		text = appendLine(text, line(heardLine, s.Overruled))
+	}
 	for _, g := range s.Grants {
 		text = appendLine(text, fmt.Sprintf("%s %x", line(grantedLine, g.At), g.Scope))
 	}
@@ -233,6 +253,6 @@ func appendStanding(text []byte, caller Caller, s standing) []byte {
 	case s.Refused:
 		return appendLine(text, line(heardLine, s.At))
 	default:
-		return appendLine(text, line(allowedLine, s.At))
+		return appendLine(text, fmt.Sprint(line(allowedLine, s.At), " ", s.booted.UnixMilli()))
 	}
 }
