@@ -117,6 +117,16 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`path` did not start over after a squash](path-did-not-start-over.md)
 - [Private names showed in `ls` and `status`](private-names-showed-in-ls-and-status.md)
 - [The coordinator's clock was held against the hub's](the-coordinators-clock-against-the-hubs.md)
+- [A drain missed a release that it had under another name](a-drain-missed-a-mirrored-release.md)
+- [A held folder stayed closed to its user](a-held-folder-that-stayed-closed.md)
+- [A hold evicted cache, and did not fit](a-hold-evicted-and-did-not-fit.md)
+- [A kill forgot the use of small files](a-kill-forgot-the-use-of-small-files.md)
+- [A pattern of names skipped a silent machine](a-pattern-skipped-a-silent-machine.md)
+- [A pin passed over the newest commit](a-pin-passed-over-the-newest-commit.md)
+- [A read error turned an order's last version into cache](a-read-error-ended-a-stand-in.md)
+- [A command for all machines left out a site](all-left-out-a-site.md)
+- [Verify called a running download damaged](verify-called-a-download-damaged.md)
+- [Verify passed broken holds and orders](verify-passed-broken-holds-and-orders.md)
 
 ## storage and delivery
 
