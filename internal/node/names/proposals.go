@@ -150,7 +150,9 @@ func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason st
 	}
 	var changes []registry.Change
 	for proposal := range stale {
-		changes = append(changes, registry.Change{Lapse: &proposal})
+		if proposal.Attempt != 0 { // The voters could not refuse a publisher of 0.2.0, which names no attempt.
+			changes = append(changes, registry.Change{Lapse: &proposal})
+		}
 	}
 	d, err := s.commitEverywhere(ctx, waiting, changes...)
 	if silent = d.unanswered; err == nil {
@@ -179,7 +181,7 @@ func (c *copies) takeStale(all bool) map[wire.Binding]published.Proposal {
 		for p, open := range k.proposals {
 			switch {
 			case !all && time.Since(open.renewed) < life:
-			case open.saved && p.Attempt != 0: // The voters could not refuse a publisher of 0.2.0, which names no attempt.
+			case open.saved:
 				open.renewed = time.Now()
 				stale[k.proposed(p)] = p
 			default:
