@@ -316,7 +316,7 @@ func (n *Node) openCollector(files *storage.Store) {
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning,
 	}, collectorHost{n})
 	files.Pinned = n.collector.Pinned
-	n.openFiles.collector = n.collector
+	n.openFiles.collector, n.openFiles.origin = n.collector, n.origin
 	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
 

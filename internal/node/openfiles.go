@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -29,6 +30,8 @@ type openFiles struct {
 	log   *slog.Logger
 	// collector makes room for wanted files. It is set last, since it needs openFiles.
 	collector *gc.Collector
+	// origin tells the parts of an object whose checksum needs them.
+	origin *origin.Client
 	// private records which files are private. That fact is sent and received with each piece.
 	private *access.Ledger
 

@@ -51,7 +51,7 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 		"an ETag under KMS":   {[]string{tag, quoted(anotherStoresID), "X-Amz-Server-Side-Encryption", "aws:kms"}, true, false, false},
 		"a made-up part":      {[]string{tag, quoted(anotherStoresID + "-1")}, true, false, false},
 		"S3 by a URL":         {[]string{tag, quoted(digitsMD5), "X-Amz-Request-Id", "1"}, false, false, true},
-		"S3's parts by a URL": {[]string{tag, quoted(digitsPartsMD5), "X-Amz-Request-Id", "1"}, false, false, false},
+		"S3's parts by a URL": {[]string{tag, quoted(digitsPartsMD5), "X-Amz-Request-Id", "1"}, false, false, true},
 		"any other ETag":      {[]string{tag, quoted(anotherStoresID)}, false, false, false},
 		"Google":              {[]string{"X-Goog-Hash", "crc32c=4waSgw==, md5=" + digitsMD5InB64}, false, false, true},
 		"Azure":               {[]string{"Content-MD5", digitsMD5InB64}, false, false, true},

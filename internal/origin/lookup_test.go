@@ -37,7 +37,7 @@ func TestHostileListings(t *testing.T) {
 		tree http.HandlerFunc
 		want errcode.Kind
 	}{
-		"sound":             {answer(200, page(a, `{"type":"directory","path":"d"}`)), ""},
+		"sound":             {answer(200, page(a, `{"type":"directory","path":"d"}`, plainFile("d/b", 0))), ""},
 		"parent":            {answer(200, page(a, plainFile("../b", 1))), errcode.Invalid},
 		"absolute":          {answer(200, page(a, plainFile("/etc/b", 1))), errcode.Invalid},
 		"duplicate":         {answer(200, page(a, a)), errcode.Invalid},

@@ -126,6 +126,17 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	return c.kinds[loc.Origin()].Open(ctx, loc, token, offset, length)
 }
 
+// PartSizes returns the size of each part of a file whose checksum is of parts. It is zero if the server does not tell.
+func (c *Client) PartSizes(ctx context.Context, loc source.Location, token string) ([]int64, error) {
+	kind, ok := c.kinds[loc.Origin()].(interface {
+		PartSizes(context.Context, source.Location, string) ([]int64, error)
+	})
+	if !ok {
+		return nil, nil
+	}
+	return kind.PartSizes(ctx, loc, token)
+}
+
 // Server implements Origin. It is empty for an identifier.
 func (c *Client) Server(target source.Target, token string) string {
 	if kind := c.kinds[target.Origin()]; kind != nil {

@@ -116,8 +116,12 @@ func TestAFileThatIsRolledBackKeepsItsETag(t *testing.T) {
 
 func TestServersWithAnETagEachGiveTheirFileWhole(t *testing.T) {
 	var requests atomic.Int32
+	var askedForChecksum atomic.Bool
 	c := newClient(t, "")
 	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") == "" && !askedForChecksum.Swap(true) {
+			requests.Add(1) // The first read must meet the server that the lookup did not.
+		}
 		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, requests.Add(1)%2))
 		serveDated(w, r, time.Unix(1e9, 0))
 	}) + "/m.bin"

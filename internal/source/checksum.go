@@ -101,16 +101,20 @@ func (k Key) Checksum() Checksum {
 	return Checksum{Algorithm(k.Digest[0]), binary.BigEndian.Uint32(k.Digest[1:]), [12]byte(k.Digest[5:])}
 }
 
+// InParts reports whether the key has a checksum of parts.
+func (k Key) InParts() bool { return k.Kind == Checked && k.Checksum().PartSize > 0 }
+
 // Checker holds the bytes that are written to it against a checksum.
 type Checker struct {
 	want        Checksum
 	whole, part hash.Hash
-	inPart      int64 // bytes
+	inPart      int64   // bytes
+	sizes       []int64 // of the coming parts, in place of want.PartSize
 }
 
-// Checker returns a checker. The checksum must not be zero.
-func (c Checksum) Checker() *Checker {
-	return &Checker{want: c, whole: c.Algorithm.New(), part: c.Algorithm.New()}
+// Checker returns a checker. The checksum must not be zero. If it is of parts, the sizes of those may be given, and must be positive.
+func (c Checksum) Checker(sizes ...int64) *Checker {
+	return &Checker{want: c, whole: c.Algorithm.New(), part: c.Algorithm.New(), sizes: sizes}
 }
 
 func (c *Checker) Write(p []byte) (int, error) {
@@ -118,8 +122,12 @@ func (c *Checker) Write(p []byte) (int, error) {
 		return c.whole.Write(p)
 	}
 	for rest := p; len(rest) > 0; {
-		n, _ := c.part.Write(rest[:min(int64(len(rest)), int64(c.want.PartSize)-c.inPart)])
-		if rest, c.inPart = rest[n:], c.inPart+int64(n); c.inPart == int64(c.want.PartSize) {
+		size := int64(c.want.PartSize)
+		if len(c.sizes) > 0 {
+			size = c.sizes[0]
+		}
+		n, _ := c.part.Write(rest[:min(int64(len(rest)), size-c.inPart)])
+		if rest, c.inPart = rest[n:], c.inPart+int64(n); c.inPart == size {
 			c.endPart()
 		}
 	}
@@ -129,7 +137,7 @@ func (c *Checker) Write(p []byte) (int, error) {
 func (c *Checker) endPart() {
 	_, _ = c.whole.Write(c.part.Sum(nil))
 	c.part.Reset()
-	c.inPart = 0
+	c.inPart, c.sizes = 0, c.sizes[min(len(c.sizes), 1):]
 }
 
 // Matches reports whether what was written is the whole file. Nothing may be written afterwards.

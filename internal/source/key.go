@@ -91,7 +91,7 @@ func (k Key) Hash() hash.Hash {
 	return h
 }
 
-// At returns the key of a URL that means one file at one place, and may mean another elsewhere. It returns k for no place,
+// At returns the key of a URL that means one file at one place or date, and may mean another at others. It returns k for no place,
 // and for a key that says something about its content.
 func (k Key) At(place string) Key {
 	if place != "" && k.Kind == URL {

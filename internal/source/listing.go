@@ -65,6 +65,8 @@ type Entry struct {
 	ETag string `json:"etag,omitempty"`
 	// Via is a hash of the place to which the URL redirected, if the ETag means something only there. See [Key.At].
 	Via string `json:"via,omitempty"`
+	// Modified is the file's date, if the ETag is a placeholder that names no version without it. See [Key.At] too.
+	Modified string `json:"modified,omitempty"`
 	// Unranged is set when the origin is known to ignore Range.
 	Unranged bool `json:"unranged,omitempty"`
 }

@@ -42,12 +42,12 @@ func SplitS3(url string) (bucket, key string) {
 	return bucket, key
 }
 
-// ObjectsSum is a digest of the paths, sizes and ETags of a listing from an object store. Unlike Sum, it does not
+// ObjectsSum is a digest of the paths, sizes and versions of a listing from an object store. Unlike Sum, it does not
 // depend on the address by which the store was reached.
 func (l Listing) ObjectsSum() manifest.Hash {
 	sum := sha256.New()
 	for _, e := range l.Files {
-		_, _ = fmt.Fprintf(sum, "%s\x00%d %s\n", e.Path, e.Key.Size, e.ETag)
+		_, _ = fmt.Fprintf(sum, "%s\x00%d %s\n", e.Path, e.Key.Size, e.ETag+e.Modified)
 	}
 	return manifest.Hash(sum.Sum(nil))
 }

@@ -152,10 +152,7 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 			copy(found.Digest[:], h.Sum(nil))
 		}
 	case source.Checked:
-		checker := key.Checksum().Checker()
-		if err = stream(ctx, checker, data, 0, key.Size); err == nil && !checker.Matches() {
-			return ErrDigest
-		}
+		return checkChecksum(ctx, key, data)
 	case source.URL:
 	}
 	if err == nil && found != key {

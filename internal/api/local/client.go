@@ -134,7 +134,7 @@ func (c Client) Resume(ctx context.Context, target source.Target, token string, 
 func (p *Pull) Only(index int) {
 	file := p.Listing.Files[index]
 	file.Path = path.Base(file.Path)
-	p.Listing.Files = []source.Entry{file}
+	p.Listing.Files, p.Listing.Unfit = []source.Entry{file}, nil
 	p.first += index
 	p.baseNames = true
 }

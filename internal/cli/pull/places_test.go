@@ -58,3 +58,11 @@ func TestPruningTheCacheKeepsWhatTheCommitStillHas(t *testing.T) {
 		wantFiles(t, old.Path, map[string]string{})
 	}
 }
+
+func TestOneFileIsNotRefusedForAnothersPath(t *testing.T) {
+	node := &localtest.Node{Commit: commit, Files: files, Unfit: []source.Unfit{{Path: `logs\run`, Rule: "it has a backslash"}}}
+	r := pull.Request{Target: repo, Path: "sub/b", To: t.TempDir()}
+	_, err := run(t, pull.New(r, new(notes)), node)
+	must(t, err)
+	wantFiles(t, r.To, map[string]string{"b": "second"})
+}

@@ -26,9 +26,9 @@ func (c *Client) hubURL(segments ...[]string) (*url.URL, error) {
 }
 
 // apiURL returns the address of a repository's "revision" or "tree".
-func (c *Client) apiURL(repo, what, revision string) (*url.URL, error) {
+func (c *Client) apiURL(repo, what, revision string, below ...string) (*url.URL, error) {
 	kind, name := source.SplitRepo(repo)
-	return c.hubURL([]string{"api", kind}, strings.Split(name, "/"), []string{what, revision})
+	return c.hubURL([]string{"api", kind}, strings.Split(name, "/"), []string{what, revision}, below)
 }
 
 // resolveURL returns the address at which the hub serves or redirects to a file.

@@ -54,7 +54,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	if err != nil {
 		return nil, err
 	}
-	return r.ReadRange(resp, loc.Entry, offset, length)
+	return r.ReadLinked(resp, loc.Entry, offset, length, func() { c.links.forget(nameOfLink(r)) })
 }
 
 // fileRequest returns a GET of a file at the hub.

@@ -2,8 +2,11 @@ package hf
 
 import (
 	"context"
+	"crypto/sha256"
 	"sync"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 )
 
 // maxLinks bounds the cache. It is far more than the files in flight at a node.
@@ -13,6 +16,11 @@ const maxLinks = 1024
 type linkName struct {
 	url   string
 	token [32]byte // hashed
+}
+
+// nameOfLink includes the token, since a link is as good as the token that got it.
+func nameOfLink(r httpclient.Request) linkName {
+	return linkName{url: r.URL.String(), token: sha256.Sum256([]byte(r.Token))}
 }
 
 // resolution is one attempt to get a link. Its fields are set before done closes.
@@ -110,4 +118,11 @@ func (c *linkCache) drop(name linkName, failed *link) {
 	if c.links[name] == failed {
 		delete(c.links, name)
 	}
+}
+
+// forget has the next caller ask the hub again.
+func (c *linkCache) forget(name linkName) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.links, name)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -48,35 +49,52 @@ type lfsEntry struct {
 
 // tree returns every file of a commit. Their paths may be anything.
 func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit string) (_ []source.Entry, err error) {
-	if r.URL, err = c.apiURL(repo, "tree", commit); err != nil {
-		return nil, err
+	list := fileList{folders: []string{""}, entered: map[string]bool{}}
+	// A mirror may ignore "recursive", so a folder that seems empty is asked about. Git has none.
+	for i := 0; i < len(list.folders); i++ {
+		folder := list.folders[i]
+		if list.entered[folder] {
+			continue
+		}
+		list.entered[folder] = true
+		below := strings.FieldsFunc(folder, func(r rune) bool { return r == '/' })
+		if r.URL, err = c.apiURL(repo, "tree", commit, below...); err != nil {
+			return nil, err
+		}
+		if err := c.readTree(ctx, r, &list); err != nil {
+			return nil, err
+		}
 	}
-	r.URL.RawQuery = "recursive=true&expand=false"
+	return list.files, nil
+}
 
-	var list fileList
-	for range maxPages {
+// readTree adds all the pages of one folder to a list.
+func (c *Client) readTree(ctx context.Context, r httpclient.Request, list *fileList) error {
+	r.URL.RawQuery = "recursive=true&expand=false"
+	for list.pages < maxPages {
+		list.pages++
 		var page []treeEntry
 		header, err := c.getJSON(ctx, r, &page)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if err := list.add(page); errors.Is(err, errMasked) {
-			return nil, r.Gated()
+			return r.Gated()
 		} else if errors.Is(err, errTooLong) {
-			return nil, r.Fail(errcode.Invalid,
+			return r.Fail(errcode.Invalid,
 				"%v, which is more than Kettle lists; download the part that you need with `hf download`, and share it with `kettle add`", err)
 		} else if err != nil {
-			return nil, hostile(r, "%v", err)
+			return hostile(r, "%v", err)
 		}
 		target, more := httpclient.NextLink(header)
 		if !more {
-			return list.files, nil
+			return nil
 		}
 		if r.URL = c.nextPage(r.URL, target); r.URL == nil {
-			return nil, hostile(r, "its link to the next page leads elsewhere, and names no page of the hub's own")
+			return hostile(r, "its link to the next page leads elsewhere, and names no page of the hub's own")
 		}
 	}
-	return nil, hostile(r, "it has over %d pages", maxPages)
+	return hostile(r, "it has over %d pages", maxPages)
 }
 
 // nextPage returns the address of the page that a Link header names, or nil. Many mirrors pass on the header of the
@@ -105,21 +123,24 @@ func hostile(r httpclient.Request, format string, args ...any) *errcode.Error {
 
 // fileList gathers the files of a tree's pages.
 type fileList struct {
-	files     []source.Entry
-	pathBytes int
+	files   []source.Entry
+	folders []string
+	// entered has the folders that have been asked about, or in which something was listed.
+	entered          map[string]bool
+	pathBytes, pages int
 }
 
 func (l *fileList) add(page []treeEntry) error {
 	for _, listed := range page {
+		l.entered[path.Dir(path.Clean(listed.Path))] = true
 		if listed.Type == "directory" {
-			continue
-		}
-		file, err := listed.entry()
-		if err != nil {
+			l.folders = append(l.folders, strings.TrimSuffix(listed.Path, "/"))
+		} else if file, err := listed.entry(); err != nil {
 			return fmt.Errorf("%.100q: %w", listed.Path, err)
+		} else {
+			l.files = append(l.files, file)
 		}
-		l.files = append(l.files, file)
-		l.pathBytes += len(file.Path)
+		l.pathBytes += len(listed.Path)
 		if len(l.files) > maxFiles || l.pathBytes > maxPathBytes {
 			return errTooLong
 		}

@@ -28,7 +28,7 @@ func FuzzTreePage(f *testing.F) {
 	f.Add(`[{"type":"file","lfs":{}},null]`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var entries []treeEntry
-		var list fileList
+		list := fileList{entered: map[string]bool{}}
 		if json.Unmarshal([]byte(text), &entries) != nil || list.add(entries) != nil {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // UnknownLength stands for a length that a server did not state.
@@ -67,3 +68,31 @@ func (b *body) classify(err error) error {
 
 // Close abandons whatever has not been read.
 func (b *body) Close() error { return b.resp.Body.Close() }
+
+// ReadLinked is ReadRange for a request by a link that is kept. It calls barren if that brings nothing of use, since the
+// origin may know of another host by now.
+func (r Request) ReadLinked(resp *http.Response, file source.Entry, offset, length int64, barren func()) (io.ReadCloser, error) {
+	const smallestPiece = 256 << 10
+	body, err := r.ReadRange(resp, file, offset, length)
+	if err == nil {
+		return &watched{body, smallestPiece, barren}, nil
+	}
+	if !errcode.Is(err, errcode.Unranged) {
+		barren()
+	}
+	return nil, err
+}
+
+type watched struct {
+	io.ReadCloser
+	owed   int
+	barren func()
+}
+
+func (w *watched) Read(p []byte) (int, error) {
+	n, err := w.ReadCloser.Read(p)
+	if w.owed -= n; w.owed > 0 && err != nil && !errors.Is(err, io.EOF) {
+		w.barren()
+	}
+	return n, err
+}

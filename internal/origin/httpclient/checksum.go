@@ -60,11 +60,15 @@ func Checksum(resp *http.Response, s3ETags bool) (sum source.Checksum, parts int
 		return sum, 0 // The server has unpacked the bytes that its checksums are of.
 	}
 	sum, parts = firstChecksum(resp, checksumHeaders)
-	if sum.Algorithm == 0 && s3ETags {
+	if sum.Algorithm != 0 {
+		return sum, parts
+	}
+	if s3ETags {
 		sum, parts = md5InETag(resp.Header)
 	}
-	if sum.Algorithm == 0 {
-		sum, parts = firstChecksum(resp, laterHeaders)
+	// An ETag of one part may be made up, so any other checksum is better.
+	if later, laterParts := firstChecksum(resp, laterHeaders); later.Algorithm != 0 && (sum.Algorithm == 0 || parts == 1) {
+		return later, laterParts
 	}
 	return sum, parts
 }
@@ -103,9 +107,11 @@ func md5InETag(h http.Header) (_ source.Checksum, parts int) {
 	switch encryption := h.Get("X-Amz-Server-Side-Encryption"); {
 	case encryption != "" && encryption != "AES256", h.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") != "":
 	case h.Get("X-Amz-Storage-Class") == "EXPRESS_ONEZONE": // Those buckets make their ETags up.
-	case count != "" && parts <= 1: // Some stores mark an ETag that is no MD5 by calling it that of one part.
+	case count != "" && parts < 1, IsPlaceholder(etag):
 	default:
-		return checksumHeader{algorithm: source.SumMD5, hex: true}.decode(etag), parts
+		if sum := (checksumHeader{algorithm: source.SumMD5, hex: true}).decode(etag); sum.Algorithm != 0 {
+			return sum, parts
+		}
 	}
 	return source.Checksum{}, 0
 }

@@ -45,21 +45,24 @@ func proxyVariable(name string) string {
 
 // TLS returns the TLSClientConfig of an http.Transport. Go itself reads SSL_CERT_FILE and SSL_CERT_DIR.
 func TLS() *tls.Config {
-	bundle, err := os.ReadFile(cmp.Or(os.Getenv("REQUESTS_CA_BUNDLE"), os.Getenv("CURL_CA_BUNDLE")))
-	if err != nil { // If that matters, trustAdvice says so.
+	// If a bundle that matters cannot be read, trustAdvice says so.
+	hubs, _ := os.ReadFile(cmp.Or(os.Getenv("REQUESTS_CA_BUNDLE"), os.Getenv("CURL_CA_BUNDLE")))
+	stores, _ := os.ReadFile(os.Getenv("AWS_CA_BUNDLE"))
+	if len(hubs)+len(stores) == 0 {
 		return nil
 	}
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		roots = x509.NewCertPool()
 	}
-	roots.AppendCertsFromPEM(bundle)
+	roots.AppendCertsFromPEM(hubs)
+	roots.AppendCertsFromPEM(stores)
 	return &tls.Config{RootCAs: roots}
 }
 
 // trustAdvice says what to do about a certificate from an unknown authority.
 func trustAdvice() string {
-	for _, name := range []string{"SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"} {
+	for _, name := range []string{"SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE", "AWS_CA_BUNDLE"} {
 		switch bundle, err := os.ReadFile(os.Getenv(name)); {
 		case os.Getenv(name) == "":
 		case err != nil:

@@ -62,11 +62,12 @@ func TestAPrivateAuthorityIsTrustedOrItsFileIsBlamed(t *testing.T) {
 	os.WriteFile("ca.der", server.Certificate().Raw, 0o644)
 	for settings, want := range map[string]string{
 		"REQUESTS_CA_BUNDLE=ca.pem": "",
+		"AWS_CA_BUNDLE=ca.pem":      "",
 		"CURL_CA_BUNDLE=ca.pem":     "",
 		"REQUESTS_CA_BUNDLE=typo":   "REQUESTS_CA_BUNDLE cannot be read",
 		"CURL_CA_BUNDLE=ca.der":     "no certificate in PEM form",
 	} {
-		setOnly(t, "SSL_CERT_FILE REQUESTS_CA_BUNDLE CURL_CA_BUNDLE", settings)
+		setOnly(t, "SSL_CERT_FILE REQUESTS_CA_BUNDLE CURL_CA_BUNDLE AWS_CA_BUNDLE", settings)
 		resp, err := New(Config{Hub: hub}).Send(t.Context(), Request{URL: hub})
 		if err == nil {
 			resp.Body.Close()

@@ -115,10 +115,10 @@ func checkVersion(r Request, resp *http.Response, file source.Entry) error {
 	if err := CheckContent(r, resp, file.Path); err != nil || !mutable(file) {
 		return err
 	}
-	switch StrongETag(resp.Header) {
-	case "":
+	switch {
+	case StrongETag(resp.Header) == "":
 		return r.Garbled("bytes without the ETag that would show their version")
-	case file.ETag:
+	case IsVersion(resp.Header, file):
 		return nil
 	}
 	return r.Changed()

@@ -108,9 +108,12 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 	file, fresh, err := c.probeOnce(ctx, r, address)
 	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
 		pause(ctx, time.Second)
-		before := file.ETag
+		before := file
 		file, fresh, err = c.probeOnce(ctx, r, address)
-		fresh = fresh && file.ETag != before
+		fresh = fresh && (file.ETag != before.ETag || file.Modified != before.Modified)
+	}
+	if err == nil && fresh {
+		return file, httpclient.Unsettled(r.Fail(errcode.Unavailable, "the file is being written; waiting for that to end"))
 	}
 	return file, err
 }
@@ -127,15 +130,24 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 		httpclient.Discard(resp)
 		// The answer to a HEAD may have a checksum that a range's lacks, and a hiccup must not give the file another key.
 		if stated < 0 && resp.StatusCode == http.StatusPartialContent {
-			again, _ := c.glance(ctx, r)
+			var again *http.Response
+			again, stated = c.glance(ctx, r)
 			resp = cmp.Or(again, resp)
 		}
 	}
 
 	file, err := describeProbed(r, resp, address, stated)
-	modified, undated := http.ParseTime(resp.Header.Get("Last-Modified"))
-	fresh = undated == nil && httpclient.ServerTime(resp.Header).Sub(modified).Abs() <= time.Second
-	return file, fresh && file.Key.Kind == source.URL && !r.Presigned, err
+	if err != nil || file.Key.Kind != source.URL {
+		return file, false, err
+	}
+	sum, err := c.checksum(ctx, r, resp, file, stated > 0 || resp.Request.Method == http.MethodHead)
+	if file.Key = file.Key.With(sum); sum.Algorithm == 0 && httpclient.IsPlaceholder(file.ETag) {
+		file.Modified = httpclient.PlaceholderDate(resp.Header)
+		if file.Key = file.Key.At(file.Modified); file.Modified == "" {
+			file.Key = source.Key{Size: file.Key.Size}
+		}
+	}
+	return file, httpclient.JustWritten(resp.Header) && file.Key.Kind == source.URL && (!r.Presigned || file.Modified != ""), err
 }
 
 // describeProbed reads the answer to a probe.
@@ -169,9 +181,6 @@ func describeProbed(r httpclient.Request, resp *http.Response, address string, s
 	file.ETag, file.Via = etag, via(r, resp)
 	file.Key, err = source.URLKey(address, etag, size)
 	file.Key = file.Key.At(file.Via)
-	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); parts == 0 {
-		file.Key = file.Key.With(sum)
-	}
 	return file, err
 }
 

@@ -48,18 +48,21 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	if err == nil && offset == 0 {
 		body, err = sniff(r, resp, body)
 	}
-	if err != nil || r.Presigned || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
+	if err != nil || r.Presigned && loc.Modified == "" || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
 		return body, c.wanderers.noteChange(loc, err)
 	}
 	confirm := func() error {
-		return c.wanderers.noteChange(loc, c.confirmVersion(ctx, r, loc.ETag, resp.StatusCode == http.StatusPartialContent))
+		return c.wanderers.noteChange(loc, c.confirmVersion(ctx, r, loc.Entry, resp.StatusCode == http.StatusPartialContent))
 	}
-	return &confirmed{ReadCloser: body, left: length, confirm: confirm}, nil
+	return httpclient.Confirmed(body, length, confirm), nil
 }
 
-// confirmVersion fails unless a file still has an ETag. Failing throws bytes away, so it waits for a server that is busy.
-func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, etag string, ranged bool) error {
-	r.IfMatch, r.IfNoneMatch, r.Range = "", etag, httpclient.FirstByte
+// confirmVersion fails unless a file still has the listed version. Failing throws bytes away, so it waits for a server that is busy.
+func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file source.Entry, ranged bool) error {
+	r.IfMatch, r.IfNoneMatch, r.Range = "", file.ETag, httpclient.FirstByte
+	if file.Modified != "" { // The ETag is that of every version.
+		r.IfNoneMatch = ""
+	}
 	head := ctx
 	if ranged { // Then a GET costs little more.
 		var cancel context.CancelFunc
@@ -67,12 +70,12 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, etag 
 		defer cancel()
 	}
 	// Not every server answers a HEAD, or answers it as it does a GET. A second GET saves the body from one hiccup.
-	if _, err := c.askVersion(head, r, http.MethodHead, etag); err == nil {
+	if _, err := c.askVersion(head, r, http.MethodHead, file); err == nil {
 		return nil
 	}
 	for tries := 1; ; tries++ {
 		httpclient.Progress(ctx)
-		busy, err := c.askVersion(ctx, r, http.MethodGet, etag)
+		busy, err := c.askVersion(ctx, r, http.MethodGet, file)
 		if err == nil || tries == maxConfirms || tries > 1 && !busy {
 			return err
 		}
@@ -84,7 +87,7 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, etag 
 }
 
 // askVersion is one try of confirmVersion. Busy is set if the server is limiting its requests.
-func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method, etag string) (busy bool, _ error) {
+func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method string, file source.Entry) (busy bool, _ error) {
 	r.Method = method
 	resp, err := c.http.Send(ctx, r)
 	if err != nil {
@@ -93,33 +96,12 @@ func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method, e
 	httpclient.Discard(resp)
 	found := resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent
 	switch now := httpclient.StrongETag(resp.Header); {
-	case resp.StatusCode == http.StatusNotModified, found && now == etag:
+	case resp.StatusCode == http.StatusNotModified, found && httpclient.IsVersion(resp.Header, file):
 		return false, nil
 	case found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return false, r.Changed()
 	}
 	return isBusy(resp), r.Refused(resp)
-}
-
-// confirmed is a body that withholds its last bytes unless confirm passes.
-type confirmed struct {
-	io.ReadCloser
-	left    int64
-	confirm func() error
-	refusal error
-}
-
-func (b *confirmed) Read(p []byte) (int, error) {
-	if b.refusal != nil {
-		return 0, b.refusal
-	}
-	n, err := b.ReadCloser.Read(p)
-	if b.left -= int64(n); b.left == 0 && n > 0 {
-		if b.refusal = b.confirm(); b.refusal != nil {
-			return 0, b.refusal
-		}
-	}
-	return n, err
 }
 
 // Body is a whole file on its way.

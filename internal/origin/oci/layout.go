@@ -44,17 +44,22 @@ func layOut(r httpclient.Request, m spec.Manifest) (files []source.Entry, unfit 
 	if statedPath(m.Config) != "" { // `oras pull` writes it too.
 		layers = append(layers, m.Config)
 	}
-	counts, seen := map[string]int{}, map[source.Entry]bool{}
+	counts, totals, seen := map[string]int{}, map[string]int{}, map[source.Entry]bool{}
+	for _, layer := range layers {
+		if statedPath(layer) == "" {
+			totals[namesByType[layer.MediaType]]++
+		}
+	}
 	for _, layer := range layers {
 		digest, usable := sha256Of(layer)
 		file := source.Entry{Path: statedPath(layer), Key: source.Key{Kind: source.SHA256, Digest: digest, Size: layer.Size}}
 		if name := namesByType[layer.MediaType]; file.Path == "" && name != "" {
 			counts[name]++
-			file.Path = numbered(name, counts[name])
+			file.Path = numbered(name, counts[name], totals[name])
 		}
 		var rule string
 		switch {
-		case isArchive(layer):
+		case isArchive(layer), isImage(m) && strings.Contains(layer.MediaType, ".tar"):
 			rule = "the layer is an archive, which Kettle does not unpack"
 		case file.Path == "":
 			rule = "the layer has no file name"
@@ -85,7 +90,10 @@ func statedPath(layer spec.Descriptor) string {
 }
 
 // numbered returns a name for the nth layer of one kind: LICENSE, LICENSE-2 and so on.
-func numbered(name string, n int) string {
+func numbered(name string, n, total int) string {
+	if name == "model.gguf" && total > 1 { // These are shards, and llama.cpp finds them only by such names.
+		return fmt.Sprintf("model-%05d-of-%05d.gguf", n, total)
+	}
 	if n == 1 {
 		return name
 	}
@@ -96,6 +104,13 @@ func numbered(name string, n int) string {
 func isArchive(layer spec.Descriptor) bool {
 	archiving := slices.ContainsFunc(archivingTypes, func(prefix string) bool { return strings.HasPrefix(layer.MediaType, prefix) })
 	return layer.Annotations["io.deis.oras.content.unpack"] == "true" || archiving && strings.Contains(layer.MediaType, ".tar")
+}
+
+// isImage reports whether a manifest is that of a container. An artifact may have the same type of config, to please an old
+// registry, but then that is just "{}".
+func isImage(m spec.Manifest) bool {
+	kind := m.Config.MediaType
+	return (kind == spec.MediaTypeImageConfig || kind == "application/vnd.docker.container.image.v1+json") && m.Config.Size > int64(len("{}\n"))
 }
 
 func sha256Of(d spec.Descriptor) (_ manifest.Hash, ok bool) {

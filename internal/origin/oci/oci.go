@@ -84,7 +84,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		r.URL = link.Value()
 		resp, err := c.http.Send(ctx, r)
 		if err == nil && !httpclient.IsLinkRefused(resp.StatusCode) {
-			return r.ReadRange(resp, loc.Entry, offset, length)
+			return r.ReadLinked(resp, loc.Entry, offset, length, func() { c.links.Delete(name) })
 		}
 		if c.links.Delete(name); err != nil { // The registry may know of another host by now.
 			return nil, err

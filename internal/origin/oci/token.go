@@ -3,6 +3,7 @@ package oci
 import (
 	"context"
 	"encoding/json"
+	"net/url"
 	"os"
 	"strings"
 
@@ -48,6 +49,10 @@ func loginName(repo string) string {
 
 func tokenIn(ctx context.Context, store credentials.Store, name, repo string) (string, error) {
 	login, err := store.Get(ctx, name)
+	if u := (url.URL{Host: name}); err == nil && login == auth.EmptyCredential && u.Port() == "" && !strings.Contains(name, "/") {
+		// A repository's name has lost this port, but Docker saves a name as it was typed.
+		login, err = store.Get(ctx, name+":443")
+	}
 	if err != nil || login == auth.EmptyCredential {
 		return "", err
 	}

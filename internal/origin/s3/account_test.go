@@ -147,6 +147,9 @@ func TestTheCredentialChain(t *testing.T) {
 		"AWS_PROFILE=lab": {want: account{
 			Endpoint: "https://store.example", VirtualHosts: true, Region: "eu-west-1", AccessKey: "lab", SecretKey: "s3cret",
 		}},
+		"AWS_PROFILE=lab AWS_ENDPOINT_URL_S3=http://b AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=true": {want: account{
+			VirtualHosts: true, Region: "eu-west-1", AccessKey: "lab", SecretKey: "s3cret",
+		}},
 		"AWS_PROFILE=program AWS_REGION=auto AWS_ENDPOINT_URL=http://a AWS_ENDPOINT_URL_S3=http://b": {want: account{
 			Endpoint: "http://b", Region: "auto", AccessKey: "program", SecretKey: "s3cret",
 		}},

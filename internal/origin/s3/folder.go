@@ -20,9 +20,9 @@ import (
 // Invariant: the files of a listing were all under the prefix at one moment, and no others were but those that it calls unfit.
 //
 // S3 has no snapshots. A list comes in pages, and each object is asked about at yet another time, so together they might be a
-// folder that never was. The prefix is therefore listed until two lists agree. If they never do, as while a job writes
-// its logs there, the last changes are unfit: only a pull that chooses one of them waits. The one exception is for objects that
-// change between every two lists. A pull that wants those finds them changed again as it fetches them.
+// folder that never was. But one answer is of one moment, and gives the whole folder if all else was the same before and after it.
+// So the prefix is listed until at most one page or one object is changing. If that never happens, the last changes are unfit:
+// only a pull that chooses one of them waits.
 
 // maxLists bounds how often one lookup lists a prefix.
 const maxLists = 5
@@ -31,8 +31,16 @@ const maxLists = 5
 type objectList struct {
 	// etags has each object's ETag as the list spells it, by its path.
 	etags map[string]string
-	// paged is set if it took several requests, and so may be of no one moment.
-	paged bool
+	// pageEnds has the last path of each page but the last. It means nothing if the paths came unsorted.
+	pageEnds []string
+	unsorted bool
+}
+
+// onOnePage reports whether some paths all belong on one page.
+func (l objectList) onOnePage(paths []string) bool {
+	first, _ := slices.BinarySearch(l.pageEnds, slices.Min(paths))
+	last, _ := slices.BinarySearch(l.pageEnds, slices.Max(paths))
+	return first == last && !l.unsorted
 }
 
 // changesSince returns the paths that have been added, removed or written.
@@ -65,28 +73,26 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []so
 	r := b.request(http.MethodGet, prefix)
 	var last objectList
 	objects := map[string]object{} // as they were after the last list
-	changes := map[string]int{}    // how many lists have shown a change of each path, the first included
+	var lastChanged []string
+	var asListed bool // Every object has been seen as the last list has it.
 	for lists := 1; ; lists++ {
 		list, err := b.list(ctx, r, prefix)
 		if err != nil {
 			return nil, nil, err
 		}
 		changed := list.changesSince(last)
-		for _, p := range changed {
-			changes[p]++
-		}
-		onlyLogs := !slices.ContainsFunc(changed, func(p string) bool { return changes[p] < maxLists })
-		if onlyLogs { // or nothing at all
+		if len(changed) == 0 || lists > 2 && asListed && last.onOnePage(slices.Concat(lastChanged, changed)) ||
+			lists == maxLists && len(changed) == 1 && slices.Equal(changed, lastChanged) {
 			return b.filesAmong(prefix, objects)
 		}
 		if err := b.update(ctx, prefix, objects, list, changed); err != nil {
 			return nil, nil, err
 		}
 		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
-		asListed := !slices.ContainsFunc(changed, func(p string) bool {
+		asListed = !slices.ContainsFunc(changed, func(p string) bool {
 			return !objects[p].unfit && strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
 		})
-		if lists > 1 && !list.paged && asListed {
+		if lists > 1 && len(list.pageEnds) == 0 && asListed {
 			return b.filesAmong(prefix, objects)
 		}
 		if lists == maxLists {
@@ -95,7 +101,7 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []so
 			}
 			return b.filesAmong(prefix, objects)
 		}
-		last = list
+		last, lastChanged = list, changed
 	}
 }
 
@@ -121,15 +127,14 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 	for i := 0; i < len(paths) && ctx.Err() == nil; i++ {
 		heads.Go(func() (err error) {
 			described[i], err = b.describe(ctx, prefix+paths[i], paths[i])
+			if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
+				described[i], err = object{unfit: true}, nil
+			}
 			return err
 		})
 	}
 	cancelled := ctx.Err() // Wait ends the context in any case.
 	err := cmp.Or(heads.Wait(), cancelled)
-	if errcode.Is(err, errcode.FileNotFound) {
-		return httpclient.Unsettled(b.request(http.MethodGet, prefix).Fail(errcode.Unavailable,
-			"objects are being removed from the prefix; waiting for that to end"))
-	}
 	for i, p := range paths {
 		objects[p] = described[i]
 	}

@@ -151,7 +151,7 @@ func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := &store{pageSize: 4, objects: map[string]string{"run/a": "0", "run/b": "0", "run/x": "0", "run/y": "0", "run/z": "0"}}
-		chosen, states := source.Filter{Exclude: []string{"log*"}}, map[string]bool{}
+		chosen, states := source.Filter{Exclude: []string{"*log*"}}, map[string]bool{}
 		lists := 0
 		s.after = func(r *http.Request) {
 			state := ""
@@ -161,7 +161,7 @@ func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
 			states[state] = true
 			if r.Method == http.MethodGet && r.FormValue("continuation-token") == "" {
 				lists++
-				s.objects[fmt.Sprint("run/log", lists)] = "1"
+				s.objects[fmt.Sprint("run/a-log", lists)], s.objects[fmt.Sprint("run/z-log", lists)] = "1", "1"
 			}
 			if r.Method == http.MethodGet && seed > 0 && random.IntN(4) == 0 {
 				s.objects["run/a"], s.objects["run/z"] = fmt.Sprint(len(states)), fmt.Sprint(len(states))

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/xml"
 	"errors"
@@ -95,7 +96,7 @@ func (b bucket) checkPaths(key string, files []source.Entry) error {
 // page is one answer to ListObjectsV2.
 type page struct {
 	XMLName  xml.Name `xml:"ListBucketResult"`
-	Contents []struct{ Key, ETag string }
+	Contents []struct{ Key, ETag, LastModified string }
 	// EncodingType is "url" if the store has escaped the keys, as it was asked to.
 	EncodingType          string
 	IsTruncated           bool
@@ -106,7 +107,7 @@ type page struct {
 func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (l objectList, err error) {
 	l.etags = map[string]string{}
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
-	pathBytes := 0
+	pathBytes, latest, tokens := 0, "", map[[sha256.Size]byte]bool{}
 	for range maxPages {
 		r.URL = &url.URL{Path: "/", RawQuery: strings.ReplaceAll(query.Encode(), "+", "%20")}
 		p, err := retry(ctx, func() (page, error) { return b.readPage(ctx, r) })
@@ -124,6 +125,11 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			}
 			// A key that ends in a slash stands for a folder, and the hub's client leaves its notes in what it downloads.
 			if !strings.HasSuffix(key, "/") && !strings.Contains("/"+path, "/.cache/huggingface/") {
+				if httpclient.IsPlaceholder(object.ETag) {
+					object.ETag += object.LastModified
+				}
+				l.unsorted = l.unsorted || path < latest
+				latest = path
 				l.etags[path] = strings.Clone(object.ETag[:min(len(object.ETag), maxListedETag)])
 				pathBytes += len(path)
 			}
@@ -138,7 +144,12 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			return l, r.Fail(errcode.Invalid,
 				"the store does not say where its list goes on; it must support ListObjectsV2")
 		}
-		l.paged = true
+		token := sha256.Sum256([]byte(p.NextContinuationToken))
+		if tokens[token] {
+			return l, r.Fail(errcode.Invalid, "the store repeats a continuation token, so its list never ends; "+
+				"check that it supports ListObjectsV2, and that no proxy before it ignores the query")
+		}
+		tokens[token], l.pageEnds = true, append(l.pageEnds, latest)
 		query.Set("continuation-token", p.NextContinuationToken)
 	}
 	return l, r.Fail(errcode.Invalid, "the prefix has over %d objects or %d MiB of names; pull a longer one",
@@ -158,17 +169,43 @@ func (b bucket) readPage(ctx context.Context, r httpclient.Request) (p page, err
 	return p, err
 }
 
-// describe asks about one object, which proves that the caller may read it.
-func (b bucket) describe(ctx context.Context, key, path string) (object, error) {
+func (b bucket) head(ctx context.Context, key string) (*http.Response, error) {
 	r := b.request(http.MethodHead, key)
 	r.Header.Set("X-Amz-Checksum-Mode", "ENABLED")
 	resp, err := retry(ctx, func() (*http.Response, error) { return b.send(ctx, r) })
+	if err == nil {
+		httpclient.Discard(resp)
+		httpclient.Progress(ctx)
+	}
+	return resp, err
+}
+
+// settledHead is head, except that a date which stands for a version is taken only once its second is over.
+func (b bucket) settledHead(ctx context.Context, key string) (*http.Response, error) {
+	first, err := b.head(ctx, key)
+	if err != nil || httpclient.PlaceholderDate(first.Header) == "" || !httpclient.JustWritten(first.Header) {
+		return first, err
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Second):
+	}
+	again, err := b.head(ctx, key)
+	if err == nil && httpclient.PlaceholderDate(again.Header) != httpclient.PlaceholderDate(first.Header) {
+		err = httpclient.Unsettled(b.request(http.MethodHead, key).Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
+	}
+	return again, err
+}
+
+// describe asks about one object, which proves that the caller may read it.
+func (b bucket) describe(ctx context.Context, key, path string) (object, error) {
+	resp, err := b.settledHead(ctx, key)
 	if err != nil {
 		return object{}, err
 	}
-	httpclient.Discard(resp)
-	httpclient.Progress(ctx)
-
+	r := b.request(http.MethodHead, key)
+	unversioned := r.Fail(errcode.Invalid,
+		"the store gives no strong ETag, so a change could not be noticed; upload the object through the S3 API")
 	size := resp.ContentLength
 	file := object{Entry: source.Entry{Path: path, ETag: httpclient.StrongETag(resp.Header)}}
 	file.marker = isMarker(key, resp)
@@ -180,8 +217,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 	case size > source.MaxSize:
 		return file, r.Fail(errcode.Invalid, "the object is over %d TiB; split it", source.MaxSize>>40)
 	case file.ETag == "":
-		return file, r.Fail(errcode.Invalid,
-			"the store gives no strong ETag, so a change could not be noticed; upload the object through the S3 API")
+		return file, unversioned
 	}
 	if digest, ok := wholeSHA256(resp.Header); ok {
 		file.Key = source.Key{Kind: source.SHA256, Digest: digest, Size: size}
@@ -191,7 +227,12 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 		return file, r.Fail(errcode.Invalid, "%w", err)
 	}
 	sum, err := b.checksum(ctx, key, file.Entry, resp)
-	file.Key = file.Key.With(sum)
+	if file.Key = file.Key.With(sum); err == nil && sum.Algorithm == 0 && httpclient.IsPlaceholder(file.ETag) {
+		if file.Modified = httpclient.PlaceholderDate(resp.Header); file.Modified == "" {
+			return file, unversioned
+		}
+		file.Key = file.Key.At(file.Modified)
+	}
 	return file, err
 }
 

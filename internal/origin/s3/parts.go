@@ -3,14 +3,12 @@ package s3
 import (
 	"context"
 	"net/http"
-	"strconv"
 
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// checksum returns the checksum in the answer to an object's HEAD, or zero. That of an object which was uploaded in
-// parts is of use only if the store says how long they are, and all but the last are alike, as every common tool makes them.
+// checksum returns the checksum in the answer to an object's HEAD, or zero.
 func (b bucket) checksum(ctx context.Context, key string, file source.Entry, head *http.Response) (source.Checksum, error) {
 	sum, parts := httpclient.Checksum(head, !b.OpaqueETags)
 	if parts == 0 {
@@ -21,21 +19,7 @@ func (b bucket) checksum(ctx context.Context, key string, file source.Entry, hea
 	if alike.PartSize = earlier.Checksum().PartSize; file.Key.With(alike) == earlier {
 		return alike, nil
 	}
-	first, last := head.ContentLength, head.ContentLength
-	if parts > 1 {
-		var err error
-		if first, err = b.partSize(ctx, key, 1, parts); err == nil && first > 0 {
-			last, err = b.partSize(ctx, key, parts, parts)
-		}
-		if err != nil {
-			return sum, err
-		}
-	}
-	if last <= 0 || last > first || first > source.MaxPartSize || first*int64(parts-1)+last != head.ContentLength {
-		return source.Checksum{}, nil
-	}
-	sum.PartSize = uint32(first)
-	return sum, nil
+	return b.partsOf(key).Complete(ctx, sum, parts, head.ContentLength)
 }
 
 func keysByPath(l *source.Listing) map[string]source.Key {
@@ -49,24 +33,27 @@ func keysByPath(l *source.Listing) map[string]source.Key {
 	return keys
 }
 
-// partSize returns the size of one of an object's parts, or zero if the store does not tell. It fails only for trouble
-// that may pass, since a key that came and went with the store's health would split the swarm.
-func (b bucket) partSize(ctx context.Context, key string, part, parts int) (int64, error) {
-	r := b.request(http.MethodHead, key)
-	r.URL.RawQuery = "partNumber=" + strconv.Itoa(part)
-	return retry(ctx, func() (int64, error) {
-		resp, err := b.sendIn(ctx, b.client.region(b), r)
-		if err != nil {
-			return 0, err
-		}
-		httpclient.Discard(resp)
-		httpclient.Progress(ctx)
-		switch status := resp.StatusCode; {
-		case status == http.StatusTooManyRequests, status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
-			return 0, r.Refused(resp)
-		case status >= http.StatusMultipleChoices || resp.Header.Get("X-Amz-Mp-Parts-Count") != strconv.Itoa(parts):
-			return 0, nil
-		}
-		return resp.ContentLength, nil
-	})
+func (b bucket) partsOf(key string) httpclient.AskPart {
+	return func(ctx context.Context, part int) (*http.Response, error) {
+		r := b.request(http.MethodHead, key).ForPart(part)
+		return retry(ctx, func() (*http.Response, error) {
+			resp, err := b.sendIn(ctx, b.client.region(b), r)
+			if err != nil {
+				return nil, err
+			}
+			if httpclient.Discard(resp); httpclient.IsTrouble(resp.StatusCode) {
+				return nil, r.Refused(resp)
+			}
+			return resp, nil
+		})
+	}
+}
+
+// PartSizes is [httpclient.AskPart.Sizes] for an object whose checksum is of parts.
+func (c *Client) PartSizes(ctx context.Context, loc source.Location, token string) ([]int64, error) {
+	b, err := c.bucket(loc.URL, token, loc.Confined)
+	if err != nil {
+		return nil, err
+	}
+	return b.partsOf(keyAt(loc)).Sizes(ctx, loc.Key)
 }

@@ -77,10 +77,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	if err != nil {
 		return nil, err
 	}
-	_, key := source.SplitS3(loc.URL)
-	if loc.Commit != "" {
-		key = folderPrefix(key) + loc.Path
-	}
+	key := keyAt(loc)
 	r := b.request(http.MethodGet, key).ForRange(offset, length)
 	r.Header.Set("If-Match", loc.ETag)
 	resp, err := b.send(ctx, r)
@@ -92,7 +89,26 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	// These are whatever the uploader set. The ETag shows that the bytes are the object's own.
 	resp.Header.Del("Content-Encoding")
 	resp.Header.Del("Content-Type")
-	return r.ReadRange(resp, loc.Entry, offset, length)
+	body, err := r.ReadRange(resp, loc.Entry, offset, length)
+	if err != nil || loc.Modified == "" {
+		return body, err
+	}
+	return httpclient.Confirmed(body, length, func() error { // Such a store reads a file that may be written in place.
+		now, err := b.head(ctx, key)
+		if errcode.Is(err, errcode.FileNotFound) || err == nil && !httpclient.IsVersion(now.Header, loc.Entry) {
+			return r.Changed()
+		}
+		return err
+	}), nil
+}
+
+// keyAt returns the key of a location's object.
+func keyAt(loc source.Location) string {
+	_, key := source.SplitS3(loc.URL)
+	if loc.Commit != "" {
+		return folderPrefix(key) + loc.Path
+	}
+	return key
 }
 
 // folderPrefix returns the prefix of the objects in a folder, so that step-1 does not take in step-10.

@@ -126,6 +126,9 @@ func TestAnswersToALookup(t *testing.T) {
 			defer store.Close()
 			token := tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret", SessionToken: "s3cret"})
 			l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil)
+			if err == nil {
+				err = l.Refuse(source.Filter{})
+			}
 			switch {
 			case test.want == "" && (err != nil || len(l.Files) != 2 || !l.Private || l.Commit == ""):
 				t.Errorf("got %+v, %v", l, err)
@@ -154,12 +157,12 @@ func TestNoLookupJoinsObjectsOfTwoUploads(t *testing.T) {
 	}
 }
 
-func TestLogsThatKeepChangingHoldUpNoLookup(t *testing.T) {
+func TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem(t *testing.T) {
 	var writes atomic.Int32
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
 			fmt.Fprintf(w, `<ListBucketResult><Contents><Key>run/a.log</Key><ETag>"%[1]d"</ETag></Contents>`+
-				`<Contents><Key>run/b.log</Key><ETag>"%[1]d"</ETag></Contents></ListBucketResult>`, writes.Add(1))
+				`<Contents><Key>run/b.log</Key><ETag>"%[1]d"</ETag></Contents><Contents><Key>run/w</Key></Contents></ListBucketResult>`, writes.Add(1))
 			return
 		}
 		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, writes.Add(1)))
@@ -167,7 +170,8 @@ func TestLogsThatKeepChangingHoldUpNoLookup(t *testing.T) {
 	}))
 	defer store.Close()
 	token := tokenOf(account{Endpoint: store.URL, AccessKey: "me", SecretKey: "s3cret"})
-	if l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil); err != nil || len(l.Files) != 2 {
+	l, err := newClient(t).Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, token, nil)
+	if err != nil || len(l.Files) != 1 || l.Refuse(source.Filter{Exclude: []string{"*.log"}}) != nil || l.Refuse(source.Filter{}) == nil {
 		t.Errorf("got %+v, %v", l.Files, err)
 	}
 }

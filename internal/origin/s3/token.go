@@ -65,6 +65,9 @@ func Token(ctx context.Context) (string, error) {
 		FIPS:        cmp.Or(env.UseFIPSEndpoint, shared.UseFIPSEndpoint) == aws.FIPSEndpointStateEnabled,
 		OpaqueETags: os.Getenv("KETTLE_S3_ETAGS") == "opaque",
 	}
+	if ignored := cmp.Or(env.IgnoreConfiguredEndpoints, shared.IgnoreConfiguredEndpoints); ignored != nil && *ignored {
+		a.Endpoint = ""
+	}
 	if err := a.check(); err != nil {
 		return "", err
 	}

@@ -26,6 +26,7 @@ import (
 type Node struct {
 	Commit     string
 	Files      map[string]string
+	Unfit      []source.Unfit
 	Remembered bool
 	// Moved, if set, is the commit for a target that names none.
 	Moved string
@@ -77,6 +78,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 		key := source.Key{Kind: source.SHA256, Digest: sha256.Sum256(content), Size: int64(len(content))}
 		l.Files = append(l.Files, source.Entry{Path: path, Key: key, GitOID: "pointer"})
 	}
+	l.Unfit = n.Unfit
 	return l, n.Remembered, nil
 }
 

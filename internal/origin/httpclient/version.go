@@ -1,0 +1,62 @@
+package httpclient
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// IsPlaceholder reports whether an ETag is all zeros, apart from a count of parts. Stores in front of a filesystem give
+// such an ETag to every version of every file.
+func IsPlaceholder(etag string) bool {
+	digits, _, _ := strings.Cut(strings.Trim(etag, `"`), "-")
+	return digits == strings.Repeat("0", 32)
+}
+
+// PlaceholderDate returns source.Entry.Modified for a response.
+func PlaceholderDate(h http.Header) string {
+	modified, err := http.ParseTime(h.Get("Last-Modified"))
+	if err != nil || !IsPlaceholder(StrongETag(h)) {
+		return ""
+	}
+	return modified.UTC().Format(time.RFC3339)
+}
+
+// IsVersion reports whether a response is of the version that was listed.
+func IsVersion(h http.Header, file source.Entry) bool {
+	return StrongETag(h) == file.ETag && (file.Modified == "" || PlaceholderDate(h) == file.Modified)
+}
+
+// JustWritten reports whether a response's file could be written again without getting another date.
+func JustWritten(h http.Header) bool {
+	modified, err := http.ParseTime(h.Get("Last-Modified"))
+	return err == nil && ServerTime(h).Sub(modified).Abs() <= time.Second
+}
+
+// Confirmed returns a body of some length that withholds its last bytes unless confirm passes.
+func Confirmed(body io.ReadCloser, length int64, confirm func() error) io.ReadCloser {
+	return &confirmed{ReadCloser: body, left: length, confirm: confirm}
+}
+
+type confirmed struct {
+	io.ReadCloser
+	left    int64
+	confirm func() error
+	refusal error
+}
+
+func (b *confirmed) Read(p []byte) (int, error) {
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	n, err := b.ReadCloser.Read(p)
+	if b.left -= int64(n); b.left == 0 && n > 0 {
+		if b.refusal = b.confirm(); b.refusal != nil {
+			return 0, b.refusal
+		}
+	}
+	return n, err
+}

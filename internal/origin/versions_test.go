@@ -1,0 +1,166 @@
+package origin
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const placeholder = `"00000000000000000000000000000000-1"`
+
+// bothWays calls do for one object of a server, by its URL and by s3://.
+func bothWays(t *testing.T, handler func() http.HandlerFunc, do func(t *testing.T, target source.Target, token string)) {
+	t.Parallel()
+	for _, scheme := range []string{"http", "s3"} {
+		t.Run(scheme, func(t *testing.T) {
+			if server := serve(t, handler()); scheme == "s3" {
+				do(t, source.Target{URL: "s3://bucket/a.bin"}, fmt.Sprintf(`{"endpoint":%q}`, server))
+			} else {
+				do(t, source.Target{URL: server + "/bucket/a.bin"}, "")
+			}
+		})
+	}
+}
+
+func TestAFileThatIsStillBeingWrittenGetsNoKey(t *testing.T) {
+	bothWays(t, func() http.HandlerFunc {
+		var second atomic.Int64
+		return func(w http.ResponseWriter, r *http.Request) {
+			now := time.Unix(1e9+second.Add(1), 0).UTC()
+			if w.Header().Set("ETag", fmt.Sprintf(`"%x-64"`, now.Unix())); r.Header.Get("X-Amz-Checksum-Mode") != "" {
+				w.Header().Set("ETag", placeholder)
+			}
+			w.Header().Set("Date", now.Format(http.TimeFormat))
+			http.ServeContent(w, r, "", now, bytes.NewReader(content))
+		}
+	}, func(t *testing.T, target source.Target, token string) {
+		t.Parallel()
+		if l, err := newClient(t, "http://hub.invalid").Lookup(t.Context(), target, token, nil); err == nil || !errcode.From(err).Exhausted {
+			t.Errorf("got %v, %v", l.Files, err)
+		}
+	})
+}
+
+func TestAPlaceholderETagNamesAVersionOnlyWithItsDate(t *testing.T) {
+	var saves atomic.Int64
+	var saveAfterRead atomic.Bool
+	bothWays(t, func() http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			saved := time.Unix(1e9+saves.Load(), 0)
+			if saveAfterRead.Swap(false) {
+				saves.Add(1)
+			}
+			w.Header().Set("ETag", placeholder)
+			http.ServeContent(w, r, "", saved, bytes.NewReader(content))
+		}
+	}, func(t *testing.T, target source.Target, token string) {
+		c := newClient(t, "http://hub.invalid")
+		locate := func() source.Location {
+			l, err := c.Lookup(t.Context(), target, token, nil)
+			must(t, err)
+			return l.Locate(l.Files[0])
+		}
+		old := locate()
+		for i, want := range []errcode.Kind{"", errcode.Changed, errcode.Changed} { // before, during and after a save
+			saveAfterRead.Store(i == 1)
+			_, err := read(t.Context(), c, old, token, 10, 10)
+			wantKind(t, err, want)
+		}
+		if locate().Key == old.Key {
+			t.Error("the new version has the old one's key")
+		}
+	})
+}
+
+func TestAPlaceholderETagWithoutADateNamesNoVersion(t *testing.T) {
+	bothWays(t, func() http.HandlerFunc { return answer(200, "123456789", "ETag", placeholder, "Content-Length", "9") },
+		func(t *testing.T, target source.Target, token string) {
+			_, err := newClient(t, "http://hub.invalid").Lookup(t.Context(), target, token, nil)
+			wantKind(t, err, errcode.Invalid)
+		})
+}
+
+func TestAChecksumThatComesOnlyWithTheWholeFileIsUsed(t *testing.T) {
+	for _, rangedHEAD := range []bool{false, true} {
+		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodHead && !rangedHEAD {
+				r.Header.Del("Range")
+			}
+			if w.Header().Set("ETag", `"v1"`); r.Header.Get("Range") == "" {
+				w.Header().Set("Content-MD5", digitsMD5InB64)
+			}
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader("123456789"))
+		})
+		wantDigitsChecked(t, lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}))
+	}
+}
+
+func TestAnUploadInOnePartIsHeldToItsETag(t *testing.T) {
+	bothWays(t, func() http.HandlerFunc {
+		return answer(200, "", "ETag", `"5927c5d64d94a5786f90003aa26d0159-1"`, "Content-Length", "9", "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "1")
+	}, func(t *testing.T, target source.Target, token string) {
+		l, err := newClient(t, "http://hub.invalid").Lookup(t.Context(), target, token, nil)
+		must(t, err)
+		wantDigitsChecked(t, l)
+	})
+}
+
+func wantDigitsChecked(t *testing.T, l source.Listing) {
+	t.Helper()
+	key := l.Files[0].Key
+	if key.Kind != source.Checked {
+		t.Fatalf("the key is %s", key)
+	}
+	checker := key.Checksum().Checker()
+	if fmt.Fprint(checker, "123456789"); !checker.Matches() {
+		t.Errorf("the file does not match %s", key)
+	}
+}
+
+func TestAMirrorThatIgnoresRecursiveGivesEveryFolder(t *testing.T) {
+	folder := func(path string) string { return `{"type":"directory","path":"` + path + `"}` }
+	mux, tree := http.NewServeMux(), "/api/models/org/model/tree/"+commit
+	mux.Handle("/api/models/org/model/revision/main", answer(200, `{"sha":"`+commit+`","private":false,"siblings":[]}`))
+	mux.Handle(tree, answer(200, page(plainFile("a", 1), folder("d"))))
+	mux.Handle(tree+"/d", answer(200, page(folder("d/e"), folder("d/empty"))))
+	mux.Handle(tree+"/d/e", answer(200, page(plainFile("d/e/b", 1))))
+	mux.Handle(tree+"/d/empty", answer(200, page()))
+	if l := lookup(t, newClient(t, serve(t, mux.ServeHTTP)), repo); len(l.Files) != 2 {
+		t.Errorf("the files are %v", l.Files)
+	}
+}
+
+func TestALinkToAFailingHostIsNotKept(t *testing.T) {
+	for name, failure := range map[string]http.HandlerFunc{
+		"503": answer(503, ""), "429": answer(429, ""), "a page": answer(200, "<html>", "Content-Type", "text/html"),
+		"a cut body": answer(206, "0", "Content-Range", "bytes 0-9/100", "Content-Length", "10"),
+	} {
+		for _, registry := range []bool{false, true} {
+			var broken atomic.Bool
+			sound, failing := serve(t, serveContent), serve(t, func(w http.ResponseWriter, r *http.Request) {
+				map[bool]http.HandlerFunc{false: serveContent, true: failure}[broken.Load()](w, r)
+			})
+			server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				http.Redirect(w, r, map[bool]string{false: failing, true: sound}[broken.Load()], http.StatusTemporaryRedirect)
+			})
+			c, loc := newClient(t, server), locate(source.SHA256, "")
+			if registry {
+				loc.Repo = strings.Replace(server, "http:", "oci:", 1) + "/team/model"
+			}
+			_, err := read(t.Context(), c, loc, "", 0, 10)
+			must(t, err)
+			broken.Store(true)
+			_, _ = read(t.Context(), c, loc, "", 0, 10)
+			if _, err := read(t.Context(), c, loc, "", 0, 10); err != nil {
+				t.Errorf("after %s from the first host of %s: %v", name, loc.Repo, err)
+			}
+		}
+	}
+}
