@@ -52,7 +52,7 @@ aria2c's own pass over the file. We had looked only for ways to refuse, although
 ## A full disk
 
 The ledger used to be synced before each answer. It now decides from memory, and is saved at once in the background, at most once a second.
-A crash can lose that second, and a client then gets what the hub would give it.
+A kill could lose that second, [until changes were also appended to a tail](bugs/what-the-rule-for-resumes-cannot-see.md).
 
 ## Deadlines and pauses
 

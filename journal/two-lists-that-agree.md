@@ -14,3 +14,5 @@ round, and skipped that for one object. Against a store that writes at random be
 **Cost.** A prefix of one object takes a second list, and one with live logs five. One of over 1,000 objects that gains a key between every two lists waits, and says why.
 
 **Objects that stand for folders** are known by what they say of themselves, or by being empty and having others under their name. A list need not have sizes, so this is decided after the `HEAD`.
+
+The second exit was unsound for several objects. [Both have since changed](bugs/a-prefix-that-never-rests.md).

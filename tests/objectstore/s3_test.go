@@ -369,7 +369,8 @@ func TestOnlyAPullThatChoosesThemWaitsForObjectsThatAreBeingAdded(t *testing.T) 
 			mu.Lock()
 			defer mu.Unlock()
 			if name := fmt.Sprint("log-", len(all)); writes > 0 && !query.Has("continuation-token") {
-				all[name], writes = s.put("run/"+name, 9, plain), writes-1
+				all["0"+name], all[name] = s.put("run/0"+name, 9, plain), s.put("run/"+name, 9, plain) // on two pages
+				writes--
 			}
 		}
 		return false

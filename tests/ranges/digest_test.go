@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestAClientThatWantsADigestGetsOneThoughNoneIsListed(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAClientThatWantsADigestGetsOneThoughNoneIsListed(t *testing.T) {
 	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.newClient().node.URL+"/"+model+"/resolve/main/"+shard, nil)
 	s.Must(err)
 	r.Header = http.Header{"Range": {"bytes=1000-1999"}, "Want-Digest": {"SHA-256"}}
-	resp, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(r)
+	resp, err := web.Client.Do(r)
 	s.Must(err)
 	defer resp.Body.Close()
 	if sum := sha256.Sum256(s.content); resp.Header.Get("Digest") != "SHA-256="+base64.StdEncoding.EncodeToString(sum[:]) {

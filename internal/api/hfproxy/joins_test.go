@@ -6,11 +6,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -154,5 +157,26 @@ func TestAJobDeniesNoFileWhoseNameIsUnfit(t *testing.T) {
 	got := httptest.NewRecorder()
 	if job.ServeHTTP(got, httptest.NewRequest(http.MethodGet, "/api/models/org/model", nil)); !strings.Contains(got.Body.String(), `"a\\b"`) {
 		t.Errorf("the description is %s", got.Body)
+	}
+}
+
+func TestAKillLosesNothingThatWasSent(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "resumes")
+	killed := openLedger(path)
+	killed.close() // It will save no more.
+	s := sending{Name: manifest.Hash{1}, Version: manifest.Hash{1}, Begins: true}
+	killed.admit(t.Context(), s)
+
+	s.Version, s.Begins = manifest.Hash{2}, false
+	for range 2 {
+		restarted := openLedger(path)
+		if restarted.admit(t.Context(), s) {
+			t.Error("a part of the old version can be resumed")
+		}
+		restarted.markUnsaved()
+		restarted.close()
+	}
+	if files, _ := os.ReadDir(filepath.Dir(path)); len(files) != 1 {
+		t.Errorf("after a save, the files are %v", files)
 	}
 }

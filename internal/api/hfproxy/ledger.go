@@ -52,6 +52,8 @@ type sent struct {
 type ledger struct {
 	path    string
 	unsaved chan struct{}
+	// appending has an element while the tail is being written.
+	appending chan struct{}
 	// close saves what is left.
 	close func()
 
@@ -61,6 +63,7 @@ type ledger struct {
 
 func openLedger(path string) *ledger {
 	l := &ledger{path: path, unsaved: make(chan struct{}, 1), last: ttlcache.New(ttlcache.WithCapacity[manifest.Hash, sent](maxSent))}
+	l.appending = make(chan struct{}, 1)
 	l.load()
 	ctx, stop := context.WithCancel(context.Background())
 	var saver sync.WaitGroup
@@ -74,6 +77,17 @@ func openLedger(path string) *ledger {
 
 // admit applies the rule that resumes.go states, and records what it lets through.
 func (l *ledger) admit(_ context.Context, s sending) bool {
+	changes := map[manifest.Hash]sent{}
+	admitted := l.decide(s, changes)
+	if len(changes) > 0 {
+		l.appendToTail(changes)
+		l.markUnsaved()
+	}
+	return admitted
+}
+
+// decide is admit in memory. It adds to changes whatever must be saved.
+func (l *ledger) decide(s sending, changes map[manifest.Hash]sent) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	last := l.lastSent(s.Name)
@@ -84,8 +98,8 @@ func (l *ledger) admit(_ context.Context, s sending) bool {
 	if olderWasSent && (!s.Begins || !s.Listed.IsZero() && s.Listed.Before(last.Named)) {
 		return s.Exempt
 	}
-	if l.record(s.Name, s); !s.Alias.IsZero() {
-		l.record(s.Alias, s)
+	if l.record(s.Name, s, changes); !s.Alias.IsZero() {
+		l.record(s.Alias, s, changes)
 	}
 	return true
 }
@@ -97,14 +111,14 @@ func (l *ledger) lastSent(name manifest.Hash) sent {
 	return sent{}
 }
 
-func (l *ledger) record(name manifest.Hash, s sending) {
+func (l *ledger) record(name manifest.Hash, s sending, changes map[manifest.Hash]sent) {
 	last, now := l.lastSent(name), time.Now()
 	if last.Version == s.Version && last.Named.After(s.Named) {
 		s.Named = last.Named
 	}
 	l.last.Set(name, sent{s.Version, s.Named, now}, ttlcache.NoTTL)
 	if last.Version != s.Version || last.At.Before(now.Truncate(sentRenewal)) {
-		l.markUnsaved()
+		changes[name] = l.lastSent(name)
 	}
 }
 
@@ -139,6 +153,10 @@ func (l *ledger) markUnsaved() {
 // read. A damaged one has nothing to give.
 func (l *ledger) load() bool {
 	saved, err := record.At[map[manifest.Hash]sent](vfs.OS{}, l.path).Load()
+	if saved == nil {
+		saved = map[manifest.Hash]sent{}
+	}
+	l.readTails(saved)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	known := l.last.Items()
@@ -151,6 +169,7 @@ func (l *ledger) load() bool {
 }
 
 func (l *ledger) save() bool {
+	_ = os.Rename(l.path+tailSuffix, l.path+asideSuffix) // There may be none.
 	if !l.load() {
 		return false
 	}
@@ -160,5 +179,9 @@ func (l *ledger) save() bool {
 			recent[name] = s
 		}
 	}
-	return os.MkdirAll(filepath.Dir(l.path), 0o700) == nil && record.At[map[manifest.Hash]sent](vfs.OS{}, l.path).Save(recent) == nil
+	if os.MkdirAll(filepath.Dir(l.path), 0o700) != nil || record.At[map[manifest.Hash]sent](vfs.OS{}, l.path).Save(recent) != nil {
+		return false
+	}
+	_ = os.Remove(l.path + asideSuffix) // The next save replaces it.
+	return true
 }
