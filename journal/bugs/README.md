@@ -47,6 +47,27 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Pruning mixed two stores](prune-mixed-two-stores.md)
 - [Pruning the cache took current weights](pruning-the-cache-took-current-weights.md)
 - [Two dots led to another folder](two-dots-led-to-another-folder.md)
+- [A bound tag that passed for refused](a-bound-tag-that-passed-for-refused.md)
+- [A Ctrl-C that let a tag be bound twice](a-ctrl-c-that-bound-a-tag-twice.md)
+- [A cut that moved both copies to the spare's site](a-cut-that-moved-both-copies.md)
+- [A dead disk that counted as a copy](a-dead-disk-that-counted-as-a-copy.md)
+- [A publish that failed on what it excluded](a-publish-that-failed-on-what-it-excluded.md)
+- [A record on one disk that spoilt a confirmed tag](a-record-on-one-disk-that-spoilt-a-tag.md)
+- [A tag that was bound to cache](a-tag-bound-to-cache.md)
+- [Parts that succeeded on an old publish](parts-that-succeeded-on-an-old-publish.md)
+- [Two keepers in one rack](two-keepers-in-one-rack.md)
+- [One 429 closed a public artifact](a-429-closed-a-public-artifact.md)
+- [A redirect to a login page counted as access](a-login-page-counted-as-access.md)
+- [A mirror without HEAD gave no weights](a-mirror-without-head-gave-no-weights.md)
+- [A mirror's 404 counted as access](a-mirrors-404-counted-as-access.md)
+- [A pull into a shared cache followed another user's link](a-shared-cache-followed-a-strangers-link.md)
+- [An expired login closed a public artifact](an-expired-login-closed-a-public-artifact.md)
+- [Many refusals undid a refusal](many-refusals-undid-a-refusal.md)
+- [One failed probe cost a copy](one-failed-probe-cost-a-copy.md)
+- [The endpoint fetched from any registry](the-endpoint-fetched-from-any-registry.md)
+- [The log had a URL's query](the-log-had-a-urls-query.md)
+- [A command to the fleet that acted after Ctrl-C](a-fleet-command-after-ctrl-c.md)
+- [A long list or table that never reached another site](a-long-message-that-never-arrived.md)
 
 ## storage and delivery
 
