@@ -51,9 +51,9 @@ type lfsEntry struct {
 func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit string) (_ []source.Entry, err error) {
 	list := fileList{folders: []string{""}, entered: map[string]bool{}}
 	// A mirror may ignore "recursive", so a folder that seems empty is asked about. Git has none.
-	for i := 0; i < len(list.folders); i++ {
-		folder := list.folders[i]
-		if list.entered[folder] {
+	for len(list.folders) > 0 {
+		folder := list.folders[0]
+		if list.folders = list.folders[1:]; list.entered[folder] {
 			continue
 		}
 		list.entered[folder] = true
