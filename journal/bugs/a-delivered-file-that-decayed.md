@@ -13,6 +13,7 @@ after a power cut, which the read covers, so it is gone. Older stamps are still 
 **Other places checked.** `keep`, which decides on a copy that is in place, had the same shortcut and has lost it. Small files, hard links that are
 kept, and holds were always read. `--dry-run` still goes by the stamp, since it confirms nothing.
 
-**Cost.** A repeated pull reads the release from the disk once.
+**Cost.** A repeated pull reads the release from the disk once. For four files of 1 GiB, pulled again by identifier into the same folder, the worst of three runs
+went from 0.076 s to 1.12 s, and from 0.24 to 3.8 s of processor time. That was on an idle virtual machine with 32 AMD EPYC cores and ext4. A slower disk takes longer in proportion.
 
 **Test.** `TestAFileIsReadWhateverItsStampSays`, which replaces `TestAStampFromBeforeARestartIsNoProof` and needs no restart to fail.

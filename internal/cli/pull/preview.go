@@ -1,10 +1,13 @@
 package pull
 
 import (
+	"cmp"
 	"context"
+	"os"
 	"path"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -47,10 +50,19 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 	if remote.Listing.Origin().HasRevisions() {
 		preview.Commit = remote.Listing.Commit
 	}
+	ids := map[source.Key]manifest.Hash{} // of the files whose keys have no digest
+	for _, r := range (&folder{path: d.contentDir()}).records() {
+		for _, file := range r.Files {
+			ids[file.Key] = cmp.Or(ids[file.Key], file.ID)
+		}
+	}
 	for _, e := range files {
 		var present bool
 		if e.Key.Size < minStamped {
-			present = hasFile(ctx, d.contentDir(), d.contentPath(e), e.Key)
+			known := leftover{}.or(recordedFile{Key: e.Key, ID: ids[e.Key]})
+			present = examine(d.contentDir(), d.contentPath(e), func(file *os.File, size int64) (bool, error) {
+				return known.isIn(ctx, file, size)
+			})
 		} else if file, _ := openStamped(p.source(e, remote.Listing.Private), d.contentDir(), d.contentPath(e)); file != nil {
 			present = file.Close() == nil
 		}
@@ -62,6 +74,11 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 
 // hasFile reports whether the file at relPath under dir hashes to one of some keys.
 func hasFile(ctx context.Context, dir, relPath string, keys ...source.Key) bool {
+	return examine(dir, relPath, func(file *os.File, size int64) (bool, error) { return hasContent(ctx, file, size, keys) })
+}
+
+// examine reports whether there is a file at relPath under dir, and it passes a test.
+func examine(dir, relPath string, test func(file *os.File, size int64) (bool, error)) bool {
 	parent, err := openExisting(dir, path.Dir(relPath))
 	if err != nil {
 		return false
@@ -72,6 +89,6 @@ func hasFile(ctx context.Context, dir, relPath string, keys ...source.Key) bool 
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	same, _ := hasContent(ctx, file, info.Size(), keys)
-	return same
+	passed, err := test(file, info.Size())
+	return passed && err == nil
 }

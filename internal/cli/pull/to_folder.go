@@ -20,6 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -30,7 +31,7 @@ type folder struct {
 	observer Observer
 	found    *openFolders
 
-	listed map[string]source.Key // every file of the revision, by path
+	listed map[string]source.Entry // every file of the revision, by path
 	chosen map[string]bool
 	own    record
 	// packed is the encoding of own from when it had packedFiles.
@@ -57,7 +58,7 @@ type folder struct {
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
-	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Key{}, chosen: map[string]bool{}, written: new(sync.Map)}
+	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Entry{}, chosen: map[string]bool{}, written: new(sync.Map)}
 	f.prepare, f.found = sync.OnceValue(f.saveRecord), newOpenFolders(finding)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
@@ -74,7 +75,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	f.hasHubNotes = err == nil
 	f.own.name = shortHash(f.encodeOwn())
 	for _, e := range listing.Files {
-		f.listed[e.Path] = e.Key
+		f.listed[e.Path] = e
 	}
 	for _, e := range files {
 		f.chosen[e.Path] = true
@@ -315,6 +316,7 @@ func (f *folder) finish(ctx context.Context) error {
 	defer dir.close()
 	records := dir.recordsBut(f.own.name)
 	earlier, foreign := f.leftovers(records)
+	earlier = slices.DeleteFunc(earlier, func(l leftover) bool { return f.isAsListed(ctx, l) })
 	var unknown []string
 	earlier = slices.DeleteFunc(earlier, func(l leftover) bool {
 		if !l.isKnown() {
@@ -357,7 +359,7 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 	for _, r := range records {
 		for _, file := range r.Files {
 			switch {
-			case f.chosen[file.Path] || f.listed[file.Path] == file.Key || !f.has(file.Path):
+			case f.chosen[file.Path] || f.listed[file.Path].Key == file.Key || !f.has(file.Path):
 			case r.isLike(f.own) && file.Found:
 				found[file.Path] = true
 			case r.isLike(f.own):
@@ -379,6 +381,24 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 	}
 	maps.Copy(others, found)
 	return earlier, slices.Collect(maps.Keys(others))
+}
+
+// isAsListed reports whether a file that seems left over is this revision's after all. One content can have several keys.
+func (f *folder) isAsListed(ctx context.Context, l leftover) bool {
+	e, listed := f.listed[l.path]
+	return listed && mayBeAny(e.Key, l.keys) && examine(f.path, l.path, func(file *os.File, size int64) (bool, error) {
+		switch {
+		case size != e.Key.Size:
+			return false, nil
+		case !e.Root.IsZero():
+			return storage.Content{Size: size, Root: e.Root}.IsIn(ctx, file, nil)
+		case e.Key.Kind == source.Checked:
+			checker := e.Key.Checksum().Checker()
+			_, err := io.Copy(checker, file)
+			return checker.Matches(), err
+		}
+		return hasContent(ctx, file, size, []source.Key{e.Key})
+	})
 }
 
 // mayBeLater reports whether some leftovers may be of a later revision than this pull's: its answer is in doubt, or another
@@ -443,14 +463,14 @@ func (f *folder) tidy(ctx context.Context, records []record) {
 			if f.chosen[file.Path] {
 				return r.isLike(f.own) || !f.isAlso(ctx, file)
 			}
-			return r.isLike(f.own) && f.listed[file.Path] != file.Key && !f.has(file.Path)
+			return r.isLike(f.own) && f.listed[file.Path].Key != file.Key && !f.has(file.Path)
 		})
 	}
 }
 
 // isAlso reports whether a file that this pull has placed may also be the one that another record names. It then belongs to both.
 func (f *folder) isAlso(ctx context.Context, other recordedFile) bool {
-	key, l := f.listed[other.Path], leftover{}.or(other)
+	key, l := f.listed[other.Path].Key, leftover{}.or(other)
 	if key.Size != other.Key.Size || key == other.Key || key.Kind == other.Key.Kind && !key.ByAddress() {
 		return key == other.Key
 	}

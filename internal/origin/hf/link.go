@@ -2,7 +2,6 @@ package hf
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"net/http"
 	"net/url"
@@ -31,8 +30,7 @@ type link struct {
 // sendByLink sends a request for an LFS file to the file's signed link. Only
 // resolving counts against the hub's quota, so one link serves every range.
 func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key source.Key) (*http.Response, error) {
-	// A link is as good as the token that got it, so tokens do not share links.
-	name := linkName{url: r.URL.String(), token: sha256.Sum256([]byte(r.Token))}
+	name := nameOfLink(r)
 	var status int
 	for range 2 {
 		to, err := c.links.get(ctx, name, func() (*link, error) {

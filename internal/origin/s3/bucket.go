@@ -28,8 +28,8 @@ type bucket struct {
 	account
 	client *Client
 	name   string
-	// address is the bucket's URL, without a final slash. At Amazon it names no region, so that it is the same for
-	// callers who have set different ones.
+	// address is the bucket's URL, without a final slash. At Amazon it is the same for callers who have set different
+	// regions of one partition.
 	address string
 	// known has the keys of an earlier listing by path, during a lookup.
 	known map[string]source.Key
@@ -48,7 +48,7 @@ func (c *Client) bucket(s3URL, token string, confined bool) (bucket, error) {
 	}
 	switch endpoint, _ := source.NormalizeURL(b.Endpoint); {
 	case b.Endpoint == "":
-		b.address = "https://" + b.name + ".s3." + amazonDomain(b.Region)
+		b.address = "https://" + b.name + ".s3." + partitionDomain(b.Region)
 	case b.VirtualHosts:
 		b.address = strings.Replace(strings.TrimRight(endpoint, "/"), "://", "://"+b.name+".", 1)
 	default:
@@ -58,6 +58,14 @@ func (c *Client) bucket(s3URL, token string, confined bool) (bucket, error) {
 		return bucket{}, httpclient.Forbidden(b.address)
 	}
 	return b, nil
+}
+
+// partitionDomain is the same for all the regions in which a name means one bucket.
+func partitionDomain(region string) string {
+	if strings.HasPrefix(region, "us-gov-") {
+		return "us-gov-west-1." + amazonDomain(region)
+	}
+	return amazonDomain(region)
 }
 
 func amazonDomain(region string) string {
@@ -88,7 +96,12 @@ func (b bucket) addressIn(region string) string {
 }
 
 // objectURL returns the URL from which the source key of an object without a digest is made.
-func (b bucket) objectURL(key string) string { return b.address + "/" + escapeKey(key) }
+func (b bucket) objectURL(key string) string {
+	if b.Endpoint == "" {
+		return "https://" + b.name + ".s3." + amazonDomain(b.Region) + "/" + escapeKey(key)
+	}
+	return b.address + "/" + escapeKey(key)
+}
 
 // escapeKey escapes every byte of a key but slashes and the unreserved ones, as a signature requires.
 func escapeKey(key string) string { return httpbinding.EscapePath(key, false) }

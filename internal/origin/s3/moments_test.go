@@ -77,3 +77,16 @@ func TestAPrefixThatIsAlwaysWrittenToGivesOnlyAFolderThatOnceWas(t *testing.T) {
 		}
 	}
 }
+
+func TestGovCloudHasBucketsOfItsOwn(t *testing.T) {
+	c, target := newClient(t), source.Target{URL: "s3://b/key"}
+	in := func(region string) string { return tokenOf(account{Region: region}) }
+	if east := c.Server(target, in("us-gov-east-1")); east == c.Server(target, in("us-east-1")) || east != c.Server(target, in("us-gov-west-1")) {
+		t.Errorf("its server is %s", east)
+	}
+	owner, endpoint, _ := strings.Cut(c.Locator(target, in("us-gov-east-1")), "#")
+	b, _ := c.bucket(target.URL, in("us-gov-east-1"), false)
+	if probed := AddressIn(owner, endpoint); probed != "https://b.s3.us-gov-east-1.amazonaws.com" || b.objectURL("k") != "https://b.s3.amazonaws.com/k" {
+		t.Errorf("others would probe %s, and keys are made of %s", probed, b.objectURL("k"))
+	}
+}

@@ -62,7 +62,7 @@ func (c *Client) Locator(target source.Target, token string) string {
 func AddressIn(owner, endpoint string) string {
 	region, words, _ := strings.Cut(endpoint, " ")
 	a := account{FIPS: strings.Contains(words, "fips"), DualStack: strings.Contains(words, "dualstack")}
-	name, atAmazon := strings.CutSuffix(strings.TrimPrefix(owner, "https://"), ".s3."+amazonDomain(region))
+	name, atAmazon := strings.CutSuffix(strings.TrimPrefix(owner, "https://"), ".s3."+partitionDomain(region))
 	if !atAmazon || !validRegion(region) || strings.ContainsAny(name, "/?@:") {
 		return owner
 	}
