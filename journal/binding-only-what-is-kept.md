@@ -16,6 +16,8 @@ Two known faults had been left because no `publish` had exited 0 in them. Both w
 | Refuse the nonce from then on | Its publisher would need a new one, and could then undo an `unpublish`. |
 | **Refuse one attempt** | Chosen. A publisher keeps its nonce for good, and draws another attempt if a keeper has let go. |
 
+At first every proposal had a minute. A recorded run then found unpublished releases still kept, for a repeated publish that had been interrupted. A lapse is safe at any time, so those now have 12 s.
+
 Proposals are saved apart from promises. A damaged promise stops all eviction until another machine mends it, which none could do for a tag that was never bound. It also leaves the format of promises as it was.
 
 ## Telling a durable binding from one on a single disk
@@ -36,7 +38,7 @@ The leader confirms a name's earlier records with each later one, so tags appear
 - The table has one more record of about 60 bytes for each binding.
 - An abandoned publish keeps its room while the voters, or a site that comes earlier by name, do not answer.
 - A tentative record that has lost its tag keeps its files until the tag is unpublished.
-- While a site still has a leader or a keeper of 0.2.0, that one does not know of lapses.
+- While a site still has a leader or a keeper of 0.2.0, that one does not know of lapses. In a half-upgraded site, new keepers at first kept every retired step of an old publisher, waiting for a lapse. Such proposals now end by the clock, as before.
 
 ## What was left as it is
 

@@ -82,6 +82,7 @@ type request struct {
 	Retire       *retireRequest     `json:"retire,omitempty"`
 	Tags         string             `json:"tags,omitempty"`
 	Drain        *drainRequest      `json:"drain,omitempty"`
+	Init         bool               `json:"init,omitempty"`
 	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
@@ -131,6 +132,7 @@ type reply struct {
 	Plan         *plan.Plan        `json:"plan,omitempty"`
 	GivenUp      *givenUp          `json:"given_up,omitempty"`
 	Publication  *Publication      `json:"publication,omitempty"`
+	Founded      *bool             `json:"founded,omitempty"`
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
 	Orders       *orders.Report    `json:"orders,omitempty"`
 	News         *orders.News      `json:"news,omitempty"`

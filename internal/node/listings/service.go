@@ -62,6 +62,8 @@ type Names interface {
 	Owns(repo string) bool
 	Resolve(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error)
 	Identified(ctx context.Context, id manifest.Hash, waiting func(reason string)) ([]source.Entry, error)
+	// Qualify makes the denial of an identifier a temporary failure, if the site may be a part of one that has lost its disks.
+	Qualify(err error) error
 	Titles(sum manifest.Hash) []inventory.Title
 }
 
@@ -159,6 +161,9 @@ func (s *Service) Standing(target source.Target, token string) access.Standing {
 func (s *Service) HasHad(l source.Listing, credential Credential) bool {
 	return s.gate.hasHad(l, credential)
 }
+
+// Closed reports whether a listing's name is known not to be public, and no pin keeps it so.
+func (s *Service) Closed(item catalog.Item) bool { return s.gate.closed(item) }
 
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned somewhere.
 func (s *Service) HeardOfPin(target source.Target) bool { return s.gate.heardOfPin(target) }
