@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -44,6 +45,9 @@ func (n *Node) sealedLayer(r storage.Record) (sl *slot, layer []manifest.Hash, _
 	}
 	return sl, layer, nil
 }
+
+// ExpectRoom tells those who find no room that a loan may end after some time.
+func (n *Node) ExpectRoom(after time.Duration) { n.collector.ExpectRoom(after) }
 
 // Share is [storage.Store.Share].
 func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error {

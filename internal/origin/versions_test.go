@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const placeholder = `"00000000000000000000000000000000-1"`
@@ -163,4 +164,16 @@ func TestALinkToAFailingHostIsNotKept(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAChecksumOfPlainlyUnevenPartsIsUsed(t *testing.T) {
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		size := map[string]string{"": "9", "1": "4", "2": "5"}[r.FormValue("partNumber")]
+		answer(200, "", "ETag", `"d8399932ce6023ac3365f50fbbcde132-2"`, "Content-Length", size, "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "2")(w, r)
+	})
+	var bug error
+	if key := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}).Files[0].Key; key.Kind == source.URL {
+		bug = fmt.Errorf("any bytes would pass for %s", key)
+	}
+	knownissue.Expect(t, bug)
 }

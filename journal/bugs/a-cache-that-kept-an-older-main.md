@@ -13,7 +13,7 @@ Otherwise it printed a note and succeeded. The question is only which of two com
 
 - Published tags have an order, and the pull asks for it. A commit that has no live tag was unpublished, unless some site is silent. Then the node must say that it knows so.
 - A ref is now dated by the answer that it came from, as the hub's client's is. A remembered listing has its date too. If the dates do not
-  settle it, as after `cp -r` of a cache, the pull compares when the fleet had each of the two commits from the hub.
+  settle it, as after `cp -r` of a cache, the pull compares when the fleet had each of the two commits from the hub, and [fails if that is no help](a-copied-cache-kept-an-older-main.md).
 - If the hub now names a third commit, and the dates say nothing, the pull starts over with that.
 - If nobody answers, it exits 5 with the files in place.
 

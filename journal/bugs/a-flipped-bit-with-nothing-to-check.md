@@ -14,6 +14,6 @@ Found by: a review of the limits against the promises.
 - A second read would catch damage that happens once, and not what a proxy has cached or the server's disk has done. It takes two copies from the origin, against a bound of 1.3, so it
   would break a promise on every such pull. The slack would pay for a quarter of the file, and leave none for faults.
 - A checksum of parts says nothing without their sizes, and a presigned URL allows no question about them. Sizes can be guessed, but a mismatch then means a wrong guess as likely as a wrong bit.
-- Where the first and last parts show that the sizes differ, the store could tell them all. A key of version 1 has room for one size only, so that checksum stays unused. This one is a limit of the format, and could be observed.
+- Where the first and last parts show that the sizes differ, the store could tell them all. A key of version 1 has room for one size only, so that checksum stays unused. This one is a limit of the format, and could be observed: `TestAChecksumOfPlainlyUnevenPartsIsUsed` is expected to fail. A new kind of key would cure it, but nodes of 0.2.0 refuse a listing that has one.
 
 `#sha256=` on the URL, or a whole-object checksum in the store, closes all three.

@@ -6,11 +6,9 @@ Found by: an independent test of the endpoint.
 
 **Cause.** Every response kept its file for two more seconds, so that a fetch would outlive a redirect.
 
-**Fix.** Only a fetch that is unfinished lingers. A file that has been sent is given back, and that comes before its last byte, since a quick client would otherwise
-win the race. Keeping the delay for ranges was weighed, but then a client that downloads in chunks meets the same 507.
+**Fix.** A file that has been sent whole is given back, and that comes before its last byte, since a quick client would otherwise win the race.
+After a range it [still lingers](range-readers-evicted-each-other.md), and whoever needs its room waits for that.
 
 **Other places checked.** A range that is read from other machines takes no room here, and still lingers.
-
-**Cost.** Ranges that do not overlap in time each open the file again.
 
 **Test.** `TestAFileThatHasBeenSentMakesRoomForTheNext`.

@@ -10,6 +10,4 @@ Found by: an independent test of the clients.
 
 **Other places checked.** In the hub's cache a blob is named for its content, and has no note.
 
-**Cost.** The client hashes those files once more.
-
 **Test.** `TestTheHubClientsNoteGoesWithTheFileThatItDescribed`.

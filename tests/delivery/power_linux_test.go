@@ -44,7 +44,10 @@ func TestManySmallFilesSurviveAPowerCutAsTheirCommandEnds(t *testing.T) {
 			for _, command := range [][]string{{"pull", id, "--to", filepath.Join(root.Home, "got")}, {"path", id}} {
 				folder := me.Run(0, "kettle", command...).Stdout
 				cutPower(c, root, n, image)
-				me.Run(0, "diff", "-r", "--exclude=.cache", original, folder)
+				if filesystem == "ext4" && command[0] == "pull" { // No attribute has room for this pull's record.
+					me.Run(0, "sh", "-c", `cd "$0" && rm .cache/huggingface/.kettle-pull-* && rmdir -p .cache/huggingface`, folder)
+				}
+				me.Run(0, "diff", "-r", original, folder)
 			}
 		})
 	}

@@ -19,3 +19,21 @@ func TestAPullWithNothingToWriteNeedsNoRightToWrite(t *testing.T) {
 		alice.Run(7, "kettle", "pull", public.Name, flag, place)
 	}
 }
+
+func TestAFileStaysIfTheHubClientsNoteOfItCannotGo(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	alice, name := c.User(aliceUID).With("HF_ENDPOINT="+c.Hub.URL(cluster.Site)), public.Files[0].Path
+	alice.Run(0, "sh", "-c", "n=m/.cache/huggingface/download; mkdir -p $n; echo old | tee m/$0 >$n/$0.metadata; chmod a-w $n", name)
+	for range 2 {
+		alice.Run(7, "kettle", "pull", public.Name, "--to", "m")
+		alice.Run(0, "grep", "-x", "old", "m/"+name)
+	}
+}
+
+func TestRootsJobLeavesAUsersLocksToThatUser(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	alice := c.User(aliceUID)
+	alice.Run(0, "sh", "-c", "umask 002; mkdir -p cache/models--org--mine")
+	c.Me().With("HF_ENDPOINT="+c.Hub.URL(cluster.Site), "HF_HUB_CACHE="+alice.Home+"/cache").Run(0, "kettle", "run", public.Name, "--", "true")
+	alice.Run(0, "mkdir", "cache/.locks/models--org--new", "cache/.locks/models--org--mine/lock")
+}

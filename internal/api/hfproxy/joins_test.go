@@ -180,3 +180,16 @@ func TestAKillLosesNothingThatWasSent(t *testing.T) {
 		t.Errorf("after a save, the files are %v", files)
 	}
 }
+
+func TestAReaderKeepsItsFileBetweenRanges(t *testing.T) {
+	w := newWorld(t, func(_ *hub.Config, t *timing) { t.nextRange = time.Hour })
+	for span, want := range map[string]int{"0-": 0, "0-999": 1, "-8": 1} {
+		w.restart()
+		w.do("GET "+branchURL, "Range: bytes="+span)
+		w.mirror.loans.mu.Lock()
+		if got := len(w.mirror.loans.open); got != want {
+			t.Errorf("after the range %s, %d files are on loan", span, got)
+		}
+		w.mirror.loans.mu.Unlock()
+	}
+}

@@ -66,13 +66,14 @@ type timing struct {
 	branch    time.Duration // for which a branch is taken not to have moved
 	detail    time.Duration // that the hub gets to answer a question which the listing answers in part
 	report    time.Duration // that a job waits for its daemon to record a download
+	nextRange time.Duration // for which a reader of ranges keeps its file
 	drain     time.Duration // that responses get to finish when the node stops
 }
 
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
 var usualTiming = timing{
 	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second, earlyRate: earlyRate,
-	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second,
+	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second, nextRange: linger,
 }
 
 // New returns a mirror of a node's hub.

@@ -168,10 +168,16 @@ func (t *transfer) fromStore(deadline <-chan time.Time) error {
 		leave(linger)
 		return err
 	}
-	// The file is given back before the last byte goes, since the client may then at once need its room for the next.
+	// The loan is settled before the last byte goes, since the client may then at once need room for its next file.
 	body := &allButLast{to: t, left: t.span.end - t.span.start - t.sent}
 	err := t.sendLoan(loan, body)
-	if leave(0); err == nil {
+	if t.span.end-t.span.start == t.span.size {
+		leave(0)
+	} else { // Otherwise readers of two files could evict each other's between any two ranges.
+		t.node.ExpectRoom(t.timing.nextRange)
+		leave(t.timing.nextRange)
+	}
+	if err == nil {
 		_, err = t.Write(body.last)
 	}
 	return err

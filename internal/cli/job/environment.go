@@ -4,11 +4,14 @@ package job
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/api/hfproxy"
@@ -170,12 +173,28 @@ func shareLocks(cache, root, repo string) {
 		return
 	}
 	defer func() { _ = users.Close() }()
-	// Whoever may write to the repository must be able to take its locks.
-	if like, err := os.Stat(filepath.Join(root, repo)); err == nil && (vfs.Ours(like) || like.Mode()&0o022 != 0) {
-		for _, dir := range []string{locks, filepath.Join(locks, repo)} {
-			if users.Mkdir(dir, 0o777) == nil && os.Geteuid() != 0 {
-				_ = users.Chmod(dir, like.Mode()) // Not every filesystem has modes.
-			}
-		}
+	makeFolderLike(users, locks, root)
+	makeFolderLike(users, filepath.Join(locks, repo), filepath.Join(root, repo))
+}
+
+// makeFolderLike makes a missing folder that is open to the same users as another, or else makes none.
+func makeFolderLike(in *os.Root, name, other string) {
+	like, err := os.Stat(other)
+	if err != nil || in.Mkdir(name, 0o777) != nil {
+		return
+	}
+	dir, err := in.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = dir.Close() }()
+	if _, err := dir.Readdirnames(1); !errors.Is(err, io.EOF) { // It may have been swapped for one that is not ours to give away.
+		return
+	}
+	owner := like.Sys().(*syscall.Stat_t)
+	_ = dir.Chmod(like.Mode()) // Not every filesystem has modes.
+	byGroup := dir.Chown(-1, int(owner.Gid)) == nil && like.Mode()&0o020 != 0
+	if dir.Chown(int(owner.Uid), -1) != nil && !vfs.Ours(like) && !byGroup && like.Mode()&0o002 == 0 {
+		_ = in.Remove(name)
 	}
 }

@@ -94,7 +94,10 @@ func (a *answer) isRememberedAsLater(ctx context.Context, other string, taken ti
 	if err == nil && !known.Remembered { // The hub is back.
 		return false, fmt.Errorf("%s %w", a.pull.request.Target, errOvertaken)
 	}
-	return known.Listing.Commit == other && known.Listing.Taken.Before(taken), nil
+	if known.Listing.Commit == other && !known.Listing.Taken.Before(taken) { // Somebody may have asked for it by its hash.
+		return false, a.undecided(other, errors.New("the hub is failing"))
+	}
+	return known.Listing.Commit == other, nil
 }
 
 // isLaterTag is isLaterThan for a published name.

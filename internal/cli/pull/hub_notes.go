@@ -7,24 +7,34 @@ import (
 	"os"
 	"path"
 	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // hubNotes is where the hub's client keeps what it knows about a folder. No identifier covers it, and unlike the rest of
 // .cache, it does not stop that client from uploading the folder.
 const hubNotes = ".cache/huggingface"
 
-// dropHubNote removes what the hub's client has noted about a path. The client believes its note unless the file is newer,
-// and a hard link is as old as the node's download.
-func (f *folder) dropHubNote(rel string) error {
+// dropHubNote removes what the hub's client has noted about a path, if that is of other content. The client believes its
+// note unless the file is newer, and a hard link is as old as the node's download.
+func (f *folder) dropHubNote(e source.Entry) error {
 	if !f.hasHubNotes {
 		return nil
 	}
-	dir, err := openExisting(f.path, path.Join(hubNotes, "download", path.Dir(rel)))
+	dir, err := openExisting(f.path, path.Join(hubNotes, "download", path.Dir(e.Path)))
 	if err != nil {
 		return ignoreAbsent(err)
 	}
 	defer dir.close()
-	if err := dir.root.Remove(path.Base(rel) + ".metadata"); err != nil {
+	name := path.Base(e.Path) + ".metadata"
+	if note, _, err := dir.openRegular(name); err == nil {
+		text, _ := io.ReadAll(io.LimitReader(note, 1<<10)) // Its lines are a commit, an ETag and a time.
+		if _ = note.Close(); strings.Contains(string(text), "\n"+hfcache.BlobName(e)+"\n") {
+			return nil
+		}
+	}
+	if err := dir.root.Remove(name); err != nil {
 		return ignoreAbsent(err)
 	}
 	return dir.file.Sync()

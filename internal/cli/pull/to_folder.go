@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -245,11 +246,11 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 		}
 	}
 	isNew := !f.has(e.Path) // A file that is right already may be replaced too, by a link.
-	staleNote := f.dropHubNote(e.Path)
-	method, err := put()
-	if err == nil && method != Present {
-		err = vfs.Problem(staleNote)
+	if err := f.dropHubNote(e); err != nil && !isReadOnly(filepath.Join(f.path, path.Dir(e.Path))) {
+		return "", errcode.New(errcode.Disk, "cannot remove the hub client's note on %q, which would mislead it: %w; remove %s, or choose another folder",
+			e.Path, err, filepath.Join(f.path, hubNotes, "download"))
 	}
+	method, err := put()
 	if err == nil && isNew && method != Present {
 		f.written.Store(e.Path, nil)
 	}

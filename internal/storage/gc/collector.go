@@ -66,6 +66,9 @@ type Collector struct {
 	atRisk      atomic.Bool
 	doubted     chan struct{} // wakes Scrub
 
+	// expected is the time by which a file that is only lingering will be free.
+	expected atomic.Pointer[time.Time]
+
 	holds      *hold.Set
 	deliveries deliveryNotes
 

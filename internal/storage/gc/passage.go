@@ -23,12 +23,13 @@ func (g *Collector) Passage(ctx context.Context, keys []source.Key) (fit []sourc
 	if short, err := g.cfg.Store.Shortage(storage.Need{Files: keys}); err != nil || !short.Any() {
 		return nil, nil //nolint:nilerr // Stored files need no room, and opening any other gives the error.
 	}
-	err := g.onDuty(ctx, func() (err error) {
+	search := func() (err error) {
 		if err = g.host.CloseAbandoned(ctx); err == nil {
 			fit, err = g.passageOnDuty(keys)
 		}
 		return err
-	})
+	}
+	err := g.untilExpected(func() error { return g.onDuty(ctx, search) })
 	return fit, err
 }
 

@@ -102,12 +102,32 @@ func (g *Collector) needOfPull(key source.Key) demand {
 	}
 }
 
+// ExpectRoom says that a file's last user will let go of it after some time, unless it is needed again. A request that finds
+// no room meanwhile waits for that, once.
+func (g *Collector) ExpectRoom(after time.Duration) {
+	g.expected.Store(new(time.Now().Add(after + freeingTime)))
+}
+
 // withRoom calls take, which sets room aside, and again after making the room if there was none.
 func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand, yielding ...inventory.Release) error {
 	defer offer(g.nudge, struct{}{})
 	if err := take(); !errcode.Is(err, errcode.NoSpace) {
 		return err
 	}
+	return g.untilExpected(func() error { return g.evictFor(ctx, take, wanted, yielding) })
+}
+
+// untilExpected repeats a search for room while it fails, and what [Collector.ExpectRoom] has announced so far may yet come.
+func (g *Collector) untilExpected(search func() error) error {
+	for expected := g.expected.Load(); ; time.Sleep(roomPause) {
+		last := expected == nil || time.Now().After(*expected)
+		if err := search(); last || !errcode.Is(err, errcode.NoSpace) || errors.Is(err, ErrUnwanted) || errors.Is(err, ErrReadByPeers) {
+			return err
+		}
+	}
+}
+
+func (g *Collector) evictFor(ctx context.Context, take func() error, wanted demand, yielding []inventory.Release) error {
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again, soon bool
 		err := g.onDuty(ctx, func() (err error) {
