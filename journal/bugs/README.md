@@ -151,6 +151,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two AWS settings were ignored](two-aws-settings-were-ignored.md)
 - [Uneven parts were called corrupt](uneven-parts-were-called-corrupt.md)
 - [What the rule for resumes cannot see](what-the-rule-for-resumes-cannot-see.md)
+- [`doctor` hung with the disk](doctor-hung-with-the-disk.md)
+- [`doctor` passed an unfinished change of keys](doctor-passed-an-unfinished-change-of-keys.md)
 
 ## storage and delivery
 
