@@ -65,7 +65,10 @@ func TestSpotMachinesTakeNoVoteWhileTheLastingOnesAreStopped(t *testing.T) {
 	each(spot, func(m *machine) { m.cfg.Spot = true })
 	each(s.machines, (*machine).start)
 	s.found(lasting[0])
-	each(s.machines, s.stop)
+	s.run(time.Second)
+	each(lasting, (*machine).leave)
+	s.run(5 * time.Second)
+	each(spot, s.stop)
 	each(lasting, (*machine).start)
 	s.mustPublish(lasting[0], "v1")
 }

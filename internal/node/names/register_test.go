@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -46,12 +47,20 @@ func TestSpotMachinesKeepNoReleaseWhileTheLastingOnesAreStopped(t *testing.T) {
 		f.agree(f.machines, f.machines...)
 		f.stop(lasting...)
 		f.agree(spot, spot...)
-		if err := f.publish(spot[1], "v2"); err == nil || len(keepersOf(spot)) > 0 {
-			f.t.Fatalf("a publish has ended with %v, and %d spot machines keep the release", err, len(keepersOf(spot)))
+		done := make(chan Outcome, 1)
+		go func() {
+			outcome, _ := spot[1].Publish(f.t.Context(), source.Target{Repo: target.Repo, Revision: "v2"}, release.ID, files, func(string) {})
+			done <- outcome
+		}()
+		if time.Sleep(time.Minute); len(done) > 0 {
+			f.t.Fatalf("the publish has ended with %+v", <-done)
 		}
 		f.start(lasting...)
 		f.agree(f.machines, f.machines...)
-		f.mustPublish(spot[1], "v2")
+		keepers := (<-done).Keepers
+		if len(keepers) != 2 || slices.ContainsFunc(keepers, func(a wire.Addr) bool { return slices.Contains(addrsOf(spot), a) }) {
+			f.t.Errorf("it is kept on %v", keepers)
+		}
 	})
 }
 
