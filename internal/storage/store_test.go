@@ -156,6 +156,20 @@ func TestTwinsFollowAFileToItsOwnInode(t *testing.T) {
 	}
 }
 
+func TestTheTwinOfAPublishedFileLeavesADeliveryToo(t *testing.T) {
+	fs := vfs.OS{}
+	store := openStore(t, fs, t.TempDir())
+	twin, published := openFile(t, store, small.gitKey()), openFile(t, store, small.key)
+	small.finish(t, twin)
+	small.finish(t, published)
+	check(t, twin.Close())
+	check(t, os.Link(twin.Path(), filepath.Join(t.TempDir(), "delivered")))
+	store.Published = func(key source.Key) bool { return key == small.key }
+	if _, err := published.Isolate(t.Context()); err != nil || store.Exposed(small.gitKey()) {
+		t.Errorf("the twin has stayed with the delivery (%v)", err)
+	}
+}
+
 func TestABadTwinIsNotShared(t *testing.T) {
 	fake := vfstest.New()
 	store := openStore(t, fake, dataDir)

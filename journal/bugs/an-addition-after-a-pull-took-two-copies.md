@@ -12,4 +12,4 @@ Found by: an independent test of kept files.
 
 **Elsewhere.** Recorded runs had seen a keeper's file share an inode with a delivery as `publish` exited. Becoming a keeper moved only the SHA-256 key, so a twin under its name in git stayed with the delivery, which is all that their check needs. Keepers now take the same way. Those runs were not repeated.
 
-**The test.** `TestAddingWhatWasJustPulledTakesOneCopy`.
+**The test.** `TestAddingWhatWasJustPulledTakesOneCopy`, `TestTheTwinOfAPublishedFileLeavesADeliveryToo`.

@@ -392,8 +392,11 @@ func (r *record) owed(c *call, during span) bool {
 // errand reports whether a call that gets no files has what it needs.
 func (r *record) errand(c *call, during span) bool {
 	switch c.Do {
-	case "add":
-		return c.code != denied || len(c.Flags) > 0 || !r.knownAsPrivate(c)
+	case "add": // A machine that is being retired takes none.
+		drained := r.called(span{0, c.to}, func(other *call) bool {
+			return other.on == c.on && (other.Do == "retire" || other.Do == "drain" && other.to > c.from-grace)
+		})
+		return !drained && (c.code != denied || len(c.Flags) > 0 || !r.knownAsPrivate(c))
 	case "gc": // Like ls, it refuses while the record of pins or of a published release is damaged.
 		return !r.happened(c.on, span{0, c.to}, damage...)
 	case "verify":
