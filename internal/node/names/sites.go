@@ -27,8 +27,8 @@ type poller struct {
 	introduced, reached bool
 	recalled            wire.Position
 	// These describe the last poll. It is answered only if the site's voters did.
-	tried, answered, seedless bool
-	keepers                   []wire.Keeper
+	tried, answered, divided bool
+	keepers                  []wire.Keeper
 	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
 	overdue bool
 }
@@ -124,12 +124,12 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.seedless, p.overdue = len(reply.Seedless) > 0, false
+	p.divided, p.overdue = len(reply.Divided) > 0, false
 }
 
-// pollSites has every other site polled, now or later, and returns those that do not answer, and those that lack
-// their seeds. Requests that come together share one poll.
-func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []string) {
+// pollSites has every other site polled, now or later, and returns those that do not answer, and those that may be
+// divided. Requests that come together share one poll.
+func (c *coordinator) pollSites(ctx context.Context) (unanswered, divided []string) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
@@ -162,12 +162,12 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []str
 		}
 		if !answered {
 			unanswered = append(unanswered, p.site)
-		} else if p.seedless {
-			seedless = append(seedless, p.site)
+		} else if p.divided {
+			divided = append(divided, p.site)
 		}
 		c.guard.Unlock()
 	}
-	return unanswered, seedless
+	return unanswered, divided
 }
 
 // silentSites returns those that did not answer their last poll.
