@@ -209,6 +209,8 @@ type NameReply struct {
 	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
 	// Divided are those that have lost so many machines that those may be going on with another table.
 	Divided []string `cbor:"23,keyasint,omitempty"`
+	// Full is set if the sender's site binds no tags, because its voters' disks are full.
+	Full bool `cbor:"30,keyasint,omitzero"`
 	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
 	Candidates []Keeper `cbor:"6,keyasint,omitempty"`
 	// Lasting says whether its Beside counts as a lasting machine.

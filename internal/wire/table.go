@@ -100,6 +100,8 @@ type Standing struct {
 	Stayed bool `cbor:"16,keyasint,omitzero"`
 	// Inherited is set if its table is from a release that had no epochs, until it knows a founded one.
 	Inherited bool `cbor:"17,keyasint,omitzero"`
+	// Full is set if its disk has room only in the table's reserve.
+	Full bool `cbor:"30,keyasint,omitzero"`
 }
 
 // TablePing gives the sender's standing.

@@ -2,6 +2,7 @@ package names
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -38,6 +39,8 @@ type Stored struct {
 type Write struct {
 	Records [][]byte
 	Note    Note
+	// Least are those of Records on which the note rests. A full disk saves only these.
+	Least [][]byte
 	// All, unless it is nil, has every record that the disk needs. It may take the place of those that the disk has.
 	All [][]byte
 	// CaughtUp is set if the note has this run as a voter. A copy of a disk then counts as an original.
@@ -60,10 +63,16 @@ type tableCopy struct {
 	disk, floor       uint64
 	provenance        wire.Provenance
 	unsaved           [][]byte
+	// owed are those of unsaved that have come in entries of the log. leaptTo is the last position that was reached without those.
+	owed    [][]byte
+	leaptTo wire.Position
+	// full is set from ErrFull until a write has succeeded.
+	full bool
 	// recordsSaved counts the records that have left unsaved.
 	recordsSaved uint64
 	writing      *Write // nil unless one is under way, since wroteAt
 	wroteAt      ticks
+	owedThen     int // how many of owed it has
 	onDisk       Note
 	// failure is that of the last write, at failedAt.
 	failure  error
@@ -93,6 +102,7 @@ func (r *Replica) load(table Table, stored Stored) {
 	}
 	if stored.Unsynced != nil { // It is all written again.
 		r.onDisk, r.unsaved, r.failure = Note{Floor: r.floor}, slices.Clone(r.journal), stored.Unsynced
+		r.leaptTo = r.position
 	}
 }
 
@@ -124,6 +134,9 @@ func (r *Replica) Position() wire.Position { return r.position }
 func (r *Replica) reach(position wire.Position) {
 	if !position.After(r.position) {
 		return
+	}
+	if position.After(r.committed()) {
+		r.leaptTo = position
 	}
 	if position.Epoch != r.position.Epoch {
 		r.leaveGroup()
@@ -162,12 +175,19 @@ func (r *Replica) failing() bool {
 // save starts a write if the disk is behind.
 func (r *Replica) save() {
 	note := r.note()
-	behind := len(r.unsaved) > 0 || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position) || note.Stayed != r.onDisk.Stayed
+	due := len(r.unsaved) > 0
+	if r.full {
+		due = r.now-r.failedAt >= retryTime // There may be room again.
+	}
+	behind := due || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position) || note.Stayed != r.onDisk.Stayed
 	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
 		return
 	}
 	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: listed(note.Position, r.self.Run)}
-	r.wroteAt = r.now
+	if r.writing.Least = r.writing.Records; r.mayDefer() {
+		r.writing.Least = slices.Clip(r.owed)
+	}
+	r.wroteAt, r.owedThen = r.now, len(r.owed)
 	compacting := r.lines > 2*r.compacted+spareLines
 	if compacting {
 		r.compact()
@@ -199,8 +219,10 @@ func (r *Replica) allRecords() [][]byte {
 func (r *Replica) Saved(err error) {
 	written := r.writing
 	r.writing, r.failure, r.failedAt = nil, err, r.now
-	if err == nil {
-		r.onDisk = written.Note
+	if full := errors.Is(err, ErrFull); full || err == nil {
+		r.onDisk, r.owed, r.failure, r.full = written.Note, r.owed[r.owedThen:], nil, full
+	}
+	if written.SavedWhole(err) {
 		r.unsaved = r.unsaved[len(written.Records):]
 		r.recordsSaved += uint64(len(written.Records))
 		r.lines += len(written.Records) + 1
@@ -215,5 +237,9 @@ func (r *Replica) Saved(err error) {
 
 // Saving returns how many records this run has saved, how many it has been given to save, and the last write's failure.
 func (r *Replica) Saving() (saved, given uint64, _ error) {
-	return r.recordsSaved, r.recordsSaved + uint64(len(r.unsaved)), r.failure
+	failure := r.failure
+	if r.full {
+		failure = cmp.Or(failure, ErrFull)
+	}
+	return r.recordsSaved, r.recordsSaved + uint64(len(r.unsaved)), failure
 }

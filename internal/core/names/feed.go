@@ -112,6 +112,7 @@ func (r *Replica) awaitsCall() bool {
 // differs reports whether two standings differ in what a coordinator acts on.
 func differs(a, b wire.Standing) bool {
 	return a.Self != b.Self || a.Retiring != b.Retiring || a.Failing != b.Failing || a.Promised != b.Promised || a.Floor != b.Floor ||
+		a.Full != b.Full ||
 		a.Stayed != b.Stayed || a.Led != b.Led || a.Leader != b.Leader || a.Term != b.Term || !slices.Equal(a.Position.Voters, b.Position.Voters)
 }
 

@@ -250,7 +250,7 @@ func (r *Replica) apply(e *raftpb.Entry) {
 	g.setApplied(next.position)
 	if next.position.After(r.position) {
 		g.withheld = append(g.withheld, next)
-		r.unsaved = append(r.unsaved, next.records...)
+		r.unsaved, r.owed = append(r.unsaved, next.records...), append(r.owed, next.records...)
 	}
 }
 

@@ -13,6 +13,7 @@
 // disks. The first epoch starts in the same way, and keeps names only if the operator has founded the site.
 //
 //	copy.go      this machine's table, and saving it
+//	full.go      saving only what is needed, on a full disk
 //	feed.go      following, and being followed
 //	requests.go  commands and reads, on their way to the leader and back
 //	group.go     driving Raft
@@ -83,6 +84,8 @@ type Status struct {
 	Lasting bool
 	// Divided is as in Site.
 	Divided bool
+	// Full is set on a coordinator whose voters have room only for a few more changes.
+	Full bool
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
@@ -202,7 +205,7 @@ func (r *Replica) Tick() {
 func (r *Replica) Idle() bool {
 	following := r.convener == nil && r.upstream.answered && len(r.used) == 1
 	bystander := !r.votes() && !r.leader().IsValid() && !r.courted() && r.promised.Compare(r.position.Epoch) <= 0
-	return !r.active || following && bystander && r.failure == nil && len(r.requests) == 0
+	return !r.active || following && bystander && r.failure == nil && !r.full && len(r.requests) == 0
 }
 
 // Receive takes a message from a ForTable link.
@@ -252,7 +255,7 @@ func (r *Replica) Status() Status {
 	leader, trouble := r.outlook()
 	status := Status{
 		Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters),
-		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided,
+		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided, Full: r.mostVotersAreFull(),
 	}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status
@@ -280,7 +283,7 @@ func (r *Replica) standing() wire.Standing {
 	s := wire.Standing{
 		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failing(),
 		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
-		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited,
+		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited, Full: r.full,
 	}
 	s.Withheld = s.Position.After(r.position)
 	if r.owner != r.cfg.Self {

@@ -46,6 +46,7 @@ func (r *Replica) rank(machines []wire.Standing, count int, sitting []wire.Incar
 	if r.register.hasLasting() || slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
 		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Spot })
 	}
+	machines = preferRoomy(machines)
 	inRack := map[string]int{}
 	for len(best) < count && len(machines) > 0 {
 		next := slices.MinFunc(machines, func(a, b wire.Standing) int {

@@ -70,6 +70,8 @@ func (s *Service) serveChange(ctx context.Context, request wire.NameChange) (rep
 	change, err := registry.ReadChange(request.Command)
 	switch _, own, _ := s.findCoordinator(); {
 	case err != nil:
+	case !request.Relay && change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
+		err = s.errFull()
 	case !request.Relay:
 		err = s.commit(ctx, func(string) {}, change)
 	case own == nil:

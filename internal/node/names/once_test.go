@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,10 +104,10 @@ func TestAChangeOfOrdersThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
 	})
 }
 
-// moodyDisk is a real one whose syncs may be slow.
+// moodyDisk is a real one whose syncs may be slow, and whose files may be unable to grow.
 type moodyDisk struct {
 	vfs.OS
-	slow atomic.Bool
+	slow, full atomic.Bool
 }
 
 type moodyFile struct {
@@ -117,6 +118,13 @@ type moodyFile struct {
 func (d *moodyDisk) Open(path string, access vfs.Access) (vfs.File, error) {
 	file, err := d.OS.Open(path, access)
 	return moodyFile{file, d}, err
+}
+
+func (f moodyFile) WriteAt(p []byte, offset int64) (int, error) {
+	if info, _ := f.Stat(); f.disk.full.Load() && offset+int64(len(p)) > info.Size {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
 }
 
 func (f moodyFile) Sync() error {

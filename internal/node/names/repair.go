@@ -117,7 +117,10 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		c.short, c.lost = len(notice.Warnings), lost
 	}
 	c.mu.Unlock()
-	c.post(notice.Wanted, abridge(notice.Warnings))
+	if notice.Warnings = abridge(notice.Warnings); c.replica.Status().Full {
+		notice.Warnings = append(notice.Warnings, c.errFull().Error())
+	}
+	c.post(notice.Wanted, notice.Warnings)
 	c.give(orders[:min(len(orders), maxOrders)])
 }
 

@@ -27,8 +27,8 @@ type poller struct {
 	introduced, reached bool
 	recalled            wire.Position
 	// These describe the last poll. It is answered only if the site's voters did.
-	tried, answered, divided bool
-	keepers                  []wire.Keeper
+	tried, answered, divided, full bool
+	keepers                        []wire.Keeper
 	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
 	overdue bool
 }
@@ -124,6 +124,7 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
+	p.full = reply.Full
 	p.divided, p.overdue = len(reply.Divided) > 0, false
 }
 
@@ -184,6 +185,9 @@ func (c *coordinator) silentSites() (sites []string) {
 
 // refer has a proposal bound by the first site that answers, if that comes before this one in order of name.
 func (c *coordinator) refer(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
+	if c.replica.Status().Full {
+		return wire.NameReply{}, c.errFull()
+	}
 	first := c.firstSite()
 	if first == nil {
 		return wire.NameReply{}, nil
@@ -194,13 +198,18 @@ func (c *coordinator) refer(ctx context.Context, proposal wire.Binding) (wire.Na
 	return wire.NameReply{Bound: reply.Bound}, err
 }
 
-// firstSite returns the first site, in order of name, that answers. It is nil if that is this one.
+func (s *Service) errFull() error {
+	return errcode.New(errcode.Unavailable,
+		"the disks of the voters of site %s are full, so it binds no tags; unpublish something, or make room on them", s.cfg.Site)
+}
+
+// firstSite returns the first site, in order of name, that answers and has room. It is nil if that is this one.
 func (c *coordinator) firstSite() *poller {
 	sites := c.enlist()
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	for _, p := range sites {
-		if p.site <= c.cfg.Site && (p.answered || !p.tried) {
+		if p.site <= c.cfg.Site && (p.answered && !p.full || !p.tried) {
 			return p
 		}
 	}

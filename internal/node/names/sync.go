@@ -74,7 +74,7 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wir
 				reply.Divided = append(reply.Divided, s.cfg.Site)
 			}
 			if ask.Keepers {
-				reply.Keepers = c.keepersForOtherSites()
+				reply.Keepers, reply.Full = c.keepersForOtherSites(), s.replica.Status().Full
 			}
 			return reply, nil
 		},

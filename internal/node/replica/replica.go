@@ -172,10 +172,11 @@ func (s *Service) write(ctx context.Context) {
 			w = <-s.writes
 		}
 		err := s.log.Save(w)
-		if s.mark.Renew(); err == nil && w.CaughtUp {
+		if s.mark.Renew(); w.CaughtUp && w.SavedWhole(err) {
 			s.mark.Adopt()
 		}
-		if err != nil && !failing && !errcode.Is(err, errcode.NoSpace) { // A full disk is said often enough elsewhere.
+		full := errcode.Is(err, errcode.NoSpace) || errors.Is(err, names.ErrFull)
+		if err != nil && !failing && !full { // A full disk is said often enough elsewhere.
 			s.cfg.Log.Warn("cannot save published names; they are kept in memory until the disk takes them", "error", err)
 		}
 		failing = err != nil

@@ -15,8 +15,10 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"reflect"
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -35,6 +37,8 @@ type Log struct {
 	records int
 	// linked is set once the file's name is known to be durable.
 	linked bool
+	// note is that of the last write, if that succeeded.
+	note *names.Note
 }
 
 type line struct {
@@ -86,10 +90,13 @@ func Create(fsys vfs.FS, data string, records [][]byte) error {
 		return err
 	}
 	stored.Note.Inherited = true
-	return l.Save(names.Write{Records: records, Note: stored.Note})
+	if err := l.Save(names.Write{Records: records, Least: records, Note: stored.Note}); !errors.Is(err, names.ErrFull) {
+		return err
+	}
+	return nil
 }
 
-// Save makes a write durable. After an error, the next write must begin with the same records.
+// Save makes a write durable. After an error, the next write must begin with the same records. See also [names.ErrFull].
 func (l *Log) Save(w names.Write) error {
 	if !l.linked {
 		if err := l.fs.Mkdir(filepath.Dir(l.path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -97,13 +104,18 @@ func (l *Log) Save(w names.Write) error {
 		}
 	}
 	// Compacting needs room for a second file. Without that, the log grows into its reserve.
-	if w.All == nil || l.replace(w.All, w.Note) != nil {
-		if err := l.append(l.path, w.Records, w.Note); err != nil {
-			l.linked = false
-			return vfs.Problem(err)
-		}
+	if w.All != nil && l.replace(w.All, w.Note) == nil {
+		return vfs.Problem(l.link())
 	}
-	return vfs.Problem(l.link())
+	full, err := l.append(l.path, w)
+	if err != nil {
+		l.linked, l.note = false, nil
+		return vfs.Problem(err)
+	}
+	if err := l.link(); err != nil || !full {
+		return vfs.Problem(err)
+	}
+	return names.ErrFull
 }
 
 func (l *Log) link() error {
@@ -122,7 +134,10 @@ func (l *Log) replace(records [][]byte, note names.Note) error {
 		return err
 	}
 	next := Log{fs: l.fs, path: l.path}
-	err := next.append(draft, records, note)
+	full, err := next.append(draft, names.Write{Records: records, Least: records, Note: note})
+	if full { // The old file has a reserve, and this one has none.
+		err = names.ErrFull
+	}
 	if err == nil {
 		err = l.fs.Rename(draft, l.path)
 	}
@@ -134,32 +149,42 @@ func (l *Log) replace(records [][]byte, note names.Note) error {
 	return nil
 }
 
-func (l *Log) append(path string, records [][]byte, note names.Note) error {
+// lines returns the text of some records and their note.
+func (l *Log) lines(records [][]byte, note names.Note) []byte {
 	text := []byte("\n") // It ends a line that a power cut has torn.
 	for _, r := range records {
 		text = append(text, record.Line(line{Record: r})...)
 	}
-	text = append(text, record.Line(line{Note: &note, After: l.records + len(records)})...)
-	end := l.end + int64(len(text))
+	return append(text, record.Line(line{Note: &note, After: l.records + len(records)})...)
+}
 
+// append writes all records if half of the reserve is left after them. Otherwise the disk is full, and it writes the least.
+func (l *Log) append(path string, w names.Write) (full bool, _ error) {
 	file, err := l.fs.Open(path, vfs.Update)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil || info.Size < l.end {
-		return cmp.Or(err, errShrunk)
+		return false, cmp.Or(err, errShrunk)
+	}
+	records, text := w.Records, l.lines(w.Records, w.Note)
+	if end := l.end + int64(len(text)); info.Size < end+reserve/2 {
+		_, err := file.WriteAt(make([]byte, end+reserve-info.Size), info.Size) // A full disk gives what it can.
+		if full = errcode.Is(vfs.Problem(err), errcode.NoSpace); full {
+			records, text = w.Least, l.lines(w.Least, w.Note)
+		}
+	}
+	if len(records) == 0 && reflect.DeepEqual(l.note, &w.Note) {
+		return full, nil
 	}
 	if _, err := file.WriteAt(text, l.end); err != nil {
-		return err
-	}
-	if size := max(info.Size, end); size < end+reserve/2 {
-		_, _ = file.WriteAt(make([]byte, end+reserve-size), size) // A full disk gives what it can.
+		return full, err
 	}
 	if err := file.Sync(); err != nil {
-		return err
+		return full, err
 	}
-	l.end, l.records = end, l.records+len(records)
-	return nil
+	l.end, l.records, l.note = l.end+int64(len(text)), l.records+len(records), &w.Note
+	return full, nil
 }

@@ -32,7 +32,8 @@ func records(first, last uint64) (all [][]byte) {
 func write(from, to uint64) names.Write {
 	voter := wire.Incarnation{Addr: netip.MustParseAddrPort("10.0.0.1:7400"), Run: 1, Disk: 1}
 	position := wire.Position{Epoch: wire.Epoch{Number: 1}, Index: to, Term: 1, Voters: []wire.Incarnation{voter}}
-	return names.Write{Records: records(from+1, to), Note: names.Note{Owner: voter.Addr, Disk: 1, Position: position}}
+	all := records(from+1, to)
+	return names.Write{Records: all, Least: all, Note: names.Note{Owner: voter.Addr, Disk: 1, Position: position}}
 }
 
 func compaction(from, to uint64) names.Write {
@@ -153,10 +154,9 @@ func TestAFullDiskStillTakesChanges(t *testing.T) {
 	log, _ := open(t, fsys, 0)
 	save(t, log, write(0, 1))
 	fsys.SetFree(0)
-	save(t, log, compaction(1, 2))
-	index := uint64(2)
-	err := log.Save(write(index, index+1))
-	for ; err == nil; err = log.Save(write(index, index+1)) {
+	index := uint64(1)
+	err := log.Save(compaction(1, 2))
+	for ; err == nil || errors.Is(err, names.ErrFull); err = log.Save(write(index, index+1)) {
 		index++
 	}
 	if !errcode.Is(err, errcode.NoSpace) || index < 50 {

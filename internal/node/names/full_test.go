@@ -1,0 +1,99 @@
+package names
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// savedTable returns what a machine's disk has.
+func (f *fleet) savedTable(m *machine) *registry.Table {
+	synctest.Wait()
+	_, stored, err := tablelog.Open(m.disk, m.config.Data)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	var table registry.Table
+	for _, record := range stored.Records {
+		table.MergeRecord(record)
+	}
+	return &table
+}
+
+// longRun returns more publishes than the reserve of a table takes.
+func longRun() (steps []wire.Binding) {
+	for i := range 400 {
+		step := registry.Unpublished(release)
+		step.Name, step.Tag = "team/other", strconv.Itoa(i)
+		steps = append(steps, step)
+	}
+	return steps
+}
+
+func TestASiteWithFullDisksCanUnpublishWhateverAnotherPublishes(t *testing.T) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
+		disk.full.Store(true)
+		steps := longRun()
+		if _, err := there[0].commitEverywhere(f.t.Context(), ignore, registry.Commits(steps)...); err != nil {
+			f.t.Fatal(err)
+		}
+		f.mustPublish(there[1], "v2") // The full site is the first by name.
+		if time.Sleep(callTimeout); len(here[0].warnings()) == 0 {
+			f.t.Error("the full site does not warn")
+		}
+		if err := f.unpublish(here[1]); err != nil {
+			f.t.Fatal(err)
+		}
+		unsaved := slices.DeleteFunc(slices.Clone(here), func(m *machine) bool {
+			b, _ := f.savedTable(m).Get(registry.Key(release))
+			return !b.Live()
+		})
+		if len(unsaved) > 1 {
+			f.t.Errorf("%v have not saved the unpublish", addrsOf(unsaved))
+		}
+
+		disk.full.Store(false)
+		time.Sleep(callTimeout)
+		for _, m := range here {
+			if f.savedTable(m).Digest() != there[0].table.Digest() {
+				f.t.Errorf("%s has room again, and has not saved the rest", m.config.Self)
+			}
+		}
+		f.mustPublish(here[1], "v3")
+	})
+}
+
+func TestVotersWithFullDisksGiveWayToMachinesWithRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFleet(t), &moodyDisk{}
+		site := f.addSite("here", 5)
+		for _, m := range site[:3] {
+			m.disk = disk
+		}
+		f.boot(site...)
+		disk.full.Store(true)
+		site[0].learn(longRun()...)
+		time.Sleep(callTimeout)
+		f.mustPublish(site[4], "v1")
+	})
+}
+
+func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *testing.T) {
+	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
+		disk.full.Store(true)
+		there[0].learn(longRun()...)
+		f.restart(here...)
+		knownissue.Expect(f.t, f.unpublish(here[1]))
+		disk.full.Store(false)
+		if err := f.unpublish(here[1]); err != nil {
+			f.t.Error(err)
+		}
+	})
+}
