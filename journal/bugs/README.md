@@ -81,6 +81,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An ordered identifier lost its listing](an-ordered-identifier-lost-its-listing.md)
 - [An ordered identifier was not counted as kept](an-ordered-identifier-was-not-counted.md)
 - [Decay in kept files went unseen](decay-in-kept-files-went-unseen.md)
+- [A full log that ended Python's commands](a-full-log-that-ended-pythons-commands.md)
+- [A publish that hid an identifier](a-publish-that-hid-a-local-identifier.md)
+- [Names that lost a site whose seeds were off](names-that-lost-a-site-without-seeds.md)
 
 ## storage and delivery
 
