@@ -314,7 +314,7 @@ func (n *Node) openCollector(files *storage.Store) {
 	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
-		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Drained: n.names.Drained,
+		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
 	}, collectorHost{n})
 	n.openFiles.collector = n.collector
 	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
