@@ -153,6 +153,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [What the rule for resumes cannot see](what-the-rule-for-resumes-cannot-see.md)
 - [`doctor` hung with the disk](doctor-hung-with-the-disk.md)
 - [`doctor` passed an unfinished change of keys](doctor-passed-an-unfinished-change-of-keys.md)
+- [Other sites that spent the room for an unpublish](other-sites-that-spent-the-reserve.md)
 
 ## storage and delivery
 
