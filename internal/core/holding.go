@@ -236,7 +236,7 @@ func (n *Node) Use(key source.Key) (wanted, traded bool) {
 	if h == nil {
 		return false, false
 	}
-	return h.want.Any(), h.open && (h.sealing || n.swarm.Held(key) == nil || n.swarm.Shared(key))
+	return h.want.Any(), h.open && (h.sealing || n.swarm.Held(key) == nil || n.swarm.Traded(key))
 }
 
 // Close closes a file now, unless it is wanted, so that it can be removed from

@@ -76,6 +76,10 @@ type Config struct {
 	Collect func(session wire.Link, m wire.Message) bool
 	// Tunnel, if set, is given each Tunnel from the session with a peer. It must not call back.
 	Tunnel func(peer wire.Addr, event *wire.Tunnel)
+	// OpenStalled, if set, returns for how long calls of Host.Open have waited for the disk, with no progress in any.
+	OpenStalled func() time.Duration
+	// ReadStalled is as in swarm.Config.
+	ReadStalled func(source.Key) time.Duration
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
 	// limit.
 	MaxOpenFiles int
@@ -141,7 +145,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
 		Self: cfg.Site.Self, Site: cfg.Site.Name, Rack: cfg.Site.Rack, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
-		EnsureOpen: n.EnsureOpen, Returned: n.Returned,
+		EnsureOpen: n.EnsureOpen, Returned: n.Returned, ReadStalled: cfg.ReadStalled,
 	})
 	n.swarm.Wake(now)
 	n.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)

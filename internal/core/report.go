@@ -61,6 +61,7 @@ func (n *Node) report() {
 		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
+	report.Stalled = n.cfg.OpenStalled != nil && n.cfg.OpenStalled() > n.cfg.Site.DeadAfter
 	if term != r.term {
 		report.Term = term
 	}

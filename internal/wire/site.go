@@ -232,6 +232,8 @@ type Report struct {
 	Banned     []Addr   `cbor:"5,keyasint,omitempty"`
 	// Suspects are peers from which the member has long had no answer to its requests.
 	Suspects []Addr `cbor:"6,keyasint,omitempty"`
+	// Stalled is set if the member is opening stored files, and its disk has given nothing for them in --dead-after.
+	Stalled bool `cbor:"21,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// Uplink is the member's verdict on its own.

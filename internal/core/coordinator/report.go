@@ -24,6 +24,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 		c.forgetSession(m)
 	}
 	c.tracker.Accuse(m, r.Banned, r.Suspects)
+	c.tracker.SetStalled(m, r.Stalled)
 	if c.tracker.UpdateInventory(m, r.Inventory) {
 		c.urgent = true
 	}

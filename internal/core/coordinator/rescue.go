@@ -27,12 +27,16 @@ const (
 	// stallTime is how long a member of a rack may gain none of the pieces that the site has, before it is made a gateway
 	// whatever its mates are doing. It is as long again for each gateway that the rack has.
 	stallTime = 1500 * time.Millisecond
+	// Once a file has been wanted for reserveWait, a starved member is sent to reservesPerReport more of its stored copies.
+	reserveWait       = 2 * time.Second
+	reservesPerReport = 2
 )
 
 // spread has the last two samples of the pieces that the site holds of one file. Expected is the older one: those
 // pieces have had time to spread, so every member ought to be able to get them.
 type spread struct {
 	expected, latest *bitset.BitSet
+	began            time.Time
 	// searches counts those since the last sample, by rack. Nil stands for the whole site.
 	searches map[*availability.Rack]int
 	resorted map[*availability.Rack]bool
@@ -59,7 +63,7 @@ func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 		}
 		s := w.files[f]
 		if s == nil {
-			s = &spread{latest: f.None(), stalls: map[*availability.Rack]stall{}}
+			s = &spread{began: now, latest: f.None(), stalls: map[*availability.Rack]stall{}}
 		}
 		s.expected, s.latest = s.latest.Intersection(once), once
 		s.searches, s.resorted = map[*availability.Rack]int{}, map[*availability.Rack]bool{}
@@ -73,18 +77,34 @@ func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 // rescueAll looks for holders of the files that the member is starved of. It runs at each report, since only then is
 // it certain what the member holds.
 func (w *meeting) rescueAll() {
-	searched := 0
+	var searched []*availability.Holding
 	for _, h := range w.member.Starved() {
 		s := w.files[h.File()]
 		if s == nil || (h.State != wire.Doubted && s.expected.DifferenceCardinality(h.Held()) == 0) {
 			continue
 		}
 		if w.rescue(h, s) {
-			searched++
+			searched = append(searched, h)
 		}
-		if searched == rescuesPerReport {
-			return
+		if len(searched) == rescuesPerReport {
+			break
 		}
+	}
+	w.tryReserves(searched)
+}
+
+// tryReserves has a member that gets nothing from the holders of some files dial others that merely store one of them.
+// Only a few stored copies are made holdings, and it may be cut off from just those.
+func (w *meeting) tryReserves(starved []*availability.Holding) {
+	starved = slices.DeleteFunc(starved, func(h *availability.Holding) bool {
+		return w.member.Supplied(h.Want.Release) || w.now.Sub(w.files[h.File()].began) < reserveWait || !h.File().HasReserves()
+	})
+	if len(starved) == 0 {
+		return
+	}
+	f := starved[w.rand.IntN(len(starved))].File()
+	if reserves := f.DrawReserves(w.rand, reservesPerReport); len(reserves) > 0 {
+		w.send(w.member.Addr, &wire.Introduce{Key: f.Key, Partners: reserves})
 	}
 }
 

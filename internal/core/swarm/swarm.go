@@ -61,6 +61,8 @@ type Config struct {
 	EnsureOpen func(source.Key)
 	// Returned is told how a lease from another site ended.
 	Returned func(wire.Return)
+	// ReadStalled, if set, returns for how long the disk has held up an upload of a file, or else all uploads.
+	ReadStalled func(source.Key) time.Duration
 }
 
 // Swarm is one node's state for trading all of its open files. The link to a neighbour carries every file that either
@@ -226,7 +228,15 @@ func (s *Swarm) Held(key source.Key) *bitset.BitSet {
 	return nil
 }
 
-// Shared reports whether any neighbour is trading in a file.
+// Traded reports whether a file is shared with a neighbour that is getting on with its download, of whichever file. One
+// that has frozen goes on wanting it for ever.
+func (s *Swarm) Traded(key source.Key) bool {
+	return s.Shared(key) && slices.ContainsFunc(s.files[key].views, func(v *view) bool {
+		return min(s.now.Sub(v.opened), s.now.Sub(v.neighbour.traded), s.now.Sub(v.neighbour.delivered)) < idleAfter
+	})
+}
+
+// Shared reports whether this node and any neighbour want a file of each other.
 func (s *Swarm) Shared(key source.Key) bool {
 	return s.files[key] != nil && len(s.files[key].views) > 0
 }

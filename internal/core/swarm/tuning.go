@@ -78,6 +78,8 @@ const (
 	deprioritiseTime = 3 * time.Second
 	// dropAfter is how long a link may owe data and send none before it is closed.
 	dropAfter = 10 * time.Second
+	// idleAfter is how long a neighbour may take nothing before the files that it wants may be evicted.
+	idleAfter = 2 * dropAfter
 	// linger is how long an unused link stays open, in case the next file of a release needs it.
 	linger = 3 * time.Second
 )

@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,17 +17,20 @@ const maxAccused = 64
 func (t *Tracker) Accuse(m *Member, accused, suspects []wire.Addr) {
 	accused = slices.Clone(accused[:min(len(accused), maxAccused)])
 	suspects = suspects[:min(len(suspects), maxAccused)]
-	var waitedFor, givenUp []wire.Addr
+	var waitedFor []wire.Addr
+	var debts map[wire.Addr]*debt
+	if len(suspects) > 0 {
+		debts = map[wire.Addr]*debt{}
+	}
 	for _, addr := range suspects {
-		if slices.Contains(m.givenUp, addr) {
-			givenUp = append(givenUp, addr)
+		if debts[addr] = cmp.Or(m.debts[addr], &debt{}); debts[addr].givenUp {
+			accused = append(accused, addr)
 		} else {
 			waitedFor = append(waitedFor, addr)
 		}
 	}
-	accused = append(accused, givenUp...)
 	changed := !slices.Equal(accused, m.accused) || len(waitedFor) != len(m.suspects)
-	if m.accused, m.suspects, m.givenUp = accused, waitedFor, givenUp; changed {
+	if m.accused, m.suspects, m.debts = accused, waitedFor, debts; changed {
 		m.recount()
 	}
 }
@@ -87,4 +91,9 @@ func (f *File) believed(chargesOf func(*Member) []wire.Addr) (charged []*Holding
 		}
 	}
 	return charged
+}
+
+// Suspected reports whether some member that waits for the file has long had nothing from the given one.
+func (f *File) Suspected(m *Member) bool {
+	return slices.ContainsFunc(f.sums.lists[asAccuser], func(h *Holding) bool { return h.Member.debts[m.Addr] != nil })
 }

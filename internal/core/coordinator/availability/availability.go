@@ -93,11 +93,16 @@ type Member struct {
 
 	present bool
 	dormant bool
-	// accused and suspects are other members, by this one's word. givenUp are the suspects that count as accused.
-	accused, suspects, givenUp []wire.Addr
-	holdings                   map[source.Key]*Holding
-	starved                    []*Holding
-	supplied                   bag[uint64]
+	stalled bool
+	// debt is its own, while it is dormant or stalled.
+	debt debt
+	// accused and suspects are other members, by this one's word. debts has the suspects', also of those that the operator
+	// has given up, which count as accused.
+	accused, suspects []wire.Addr
+	debts             map[wire.Addr]*debt
+	holdings          map[source.Key]*Holding
+	starved           []*Holding
+	supplied          bag[uint64]
 	// pieces and wants are sums over holdings.
 	pieces, wants int
 	stored        row
@@ -230,6 +235,9 @@ func (t *Tracker) Changed() []source.Key {
 
 // SetPresent records whether a member can be reached.
 func (t *Tracker) SetPresent(m *Member, present bool) {
+	if m.dormant {
+		m.debt = debt{}
+	}
 	m.present, m.dormant = present, false
 	if present {
 		t.unpause(m)

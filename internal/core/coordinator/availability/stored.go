@@ -2,6 +2,7 @@ package availability
 
 import (
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -205,6 +206,30 @@ func (t *Tracker) StoredCopies(f *File) int {
 		}
 	}
 	return n
+}
+
+// HasReserves reports whether members store copies of the file that have not been made holdings.
+func (f *File) HasReserves() bool { return f.tracker.index.holders(f.fingerprint) > 0 }
+
+// DrawReserves returns up to so many of those members that are present, at random. They are of different racks, and a rack
+// with one copy is as likely as one with hundreds, since a fault often takes a whole rack.
+func (f *File) DrawReserves(random *rand.Rand, count int) (drawn []wire.Addr) {
+	var racks []string
+	byRack := map[string][]wire.Addr{}
+	slot, stored := f.tracker.index.slots[f.fingerprint]
+	for _, m := range f.tracker.order {
+		if stored && m.present && m.stored.state(slot) != wire.Gone {
+			if byRack[m.Rack] == nil {
+				racks = append(racks, m.Rack)
+			}
+			byRack[m.Rack] = append(byRack[m.Rack], m.Addr)
+		}
+	}
+	for _, i := range random.Perm(len(racks))[:min(count, len(racks))] {
+		mates := byRack[racks[i]]
+		drawn = append(drawn, mates[random.IntN(len(mates))])
+	}
+	return drawn
 }
 
 // HoldsAlone reports whether the member at an address may have a whole file that no present member has.

@@ -3,23 +3,47 @@ package availability
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A holder can be alive and yet out of reach for a long time: it is dormant, because it has been paused for longer than
-// a silent machine lives, or it is a suspect, because a member that waits for it gets nothing. Its pieces stay paid.
-// They are only withheld, and the budget says how many of them may be fetched again.
+// A holder can be alive and yet out of reach for a long time. It is dormant if it has been paused for longer than a silent
+// machine lives, stalled if its disk has hung for as long, and a suspect if a member that waits for it gets nothing. Its
+// pieces stay paid. They are only withheld, and the budget says how many of them may be fetched again.
+
+// debt is the wait for a member that is out of reach. It spans files and pulls, and only the member's progress ends it.
+type debt struct {
+	since   time.Time // when a file was first planned around it
+	givenUp bool      // by the operator
+}
+
+// overdue reports whether the wait is over. The first call starts it.
+func (d *debt) overdue(now time.Time, patience time.Duration) bool {
+	if d.since.IsZero() {
+		d.since = now
+	}
+	return d.givenUp || now.Sub(d.since) > patience
+}
 
 // Reach is a file as it looks without the holders that are out of reach.
 type Reach struct {
-	// Tally leaves those holders out, also of Paid.
+	// Away are those holders' holdings. Tally leaves them out, also of Paid.
+	Away  []*Holding
 	Tally *Tally
-	// Withheld are the pieces that only they are known to hold, and Holders are those members.
+	// Withheld are the pieces that only they may hold, and Holders are those members. Both leave out the members that
+	// have been waited for long enough.
 	Withheld *bitset.BitSet
 	Holders  []*Member
+}
+
+// SetStalled records whether a member's disk has hung while it opens files, so that its unproven copies will stay so.
+func (t *Tracker) SetStalled(m *Member, stalled bool) {
+	if m.stalled != stalled {
+		m.stalled, m.debt = stalled, debt{}
+	}
 }
 
 // SetDormant says that a silent member is no longer waited for, except for what it is known to hold.
@@ -45,22 +69,45 @@ func (m *Member) Dormant() bool { return m.dormant }
 // Idle reports whether the member is known to receive no pieces, although it does not report.
 func (m *Member) Idle() bool { return m.Left || m.dormant }
 
-// GiveUpSuspects takes the operator's word that the present suspects are lost. They then count as accused.
+// GiveUpSuspects takes the operator's word that the present suspects and the stalled members are lost. The suspects then
+// count as accused.
 func (t *Tracker) GiveUpSuspects() {
 	for _, m := range t.order {
+		m.debt.givenUp = m.stalled
+		for _, d := range m.debts {
+			d.givenUp = true
+		}
 		if len(m.suspects) > 0 {
-			m.givenUp = slices.Concat(m.givenUp, m.suspects)
 			m.accused, m.suspects = slices.Concat(m.accused, m.suspects), nil
 			m.recount()
 		}
 	}
 }
 
-// Reach returns the file without its holders that are out of reach, or nil if it has none.
-func (f *File) Reach() *Reach {
+// stuck reports whether the holding is a copy that a hung disk keeps from being checked.
+func (h *Holding) stuck() bool { return h.Member.stalled && h.State == wire.Unproven }
+
+// overdue reports whether a holding that is out of reach has been waited for long enough, by the site or by one of the askers.
+func (h *Holding) overdue(now time.Time, patience time.Duration, askers []*Holding) bool {
+	over := (h.Member.dormant || h.stuck()) && h.Member.debt.overdue(now, patience)
+	for _, asker := range askers {
+		if d := asker.Member.debts[h.Member.Addr]; d != nil && d.overdue(now, patience) {
+			over = true
+		}
+	}
+	return over
+}
+
+// Reach returns the file without its holders that are out of reach, or nil if it has none. Patience is how long each is waited for.
+func (f *File) Reach(now time.Time, patience time.Duration) *Reach {
 	full := f.Tally()
 	suspects := f.believed(func(m *Member) []wire.Addr { return m.suspects })
 	suspects = slices.DeleteFunc(suspects, func(h *Holding) bool { return !h.Usable() })
+	for _, h := range full.Unproven {
+		if h.stuck() && !slices.Contains(suspects, h) {
+			suspects = append(suspects, h)
+		}
+	}
 	away := slices.Clip(suspects)
 	for _, h := range f.list(asSilent) {
 		if h.Member.dormant {
@@ -79,10 +126,15 @@ func (f *File) Reach() *Reach {
 	for as := asWanter; as <= asSealed && len(suspects) > 0; as++ {
 		rest.lists[as] = slices.DeleteFunc(slices.Clone(rest.lists[as]), func(h *Holding) bool { return slices.Contains(suspects, h) })
 	}
-	r := &Reach{Tally: rest.tally(f), Withheld: f.None()}
+	r := &Reach{Away: away, Tally: rest.tally(f), Withheld: f.None()}
 	alone := full.Paid.Difference(r.Tally.Paid)
+	accusers := slices.DeleteFunc(slices.Clone(f.sums.lists[asAccuser]), func(h *Holding) bool { return slices.Contains(suspects, h) })
 	for _, h := range away {
-		if pieces := alone.Intersection(h.Held()); pieces.Any() {
+		pieces := alone
+		if h.State != wire.Unproven || h.Member.dormant {
+			pieces = alone.Intersection(h.Held())
+		}
+		if !h.overdue(now, patience, accusers) && pieces.Any() {
 			r.Withheld.InPlaceUnion(pieces)
 			r.Holders = append(r.Holders, h.Member)
 		}

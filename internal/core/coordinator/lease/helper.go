@@ -214,7 +214,7 @@ func (p *plan) useHelpers(n *need, team *team, s *wire.Source, size int) bool {
 		}
 		return p.sharesHub(m, team)
 	}
-	members := p.recruit(n.Key, team, min(size, n.Layout.Pieces()), fit)
+	members := p.recruit(n, team, min(size, n.Layout.Pieces()), fit)
 	if len(members)+len(team.invited) == 0 {
 		return false
 	}
@@ -229,23 +229,25 @@ func (p *plan) sharesHub(m *availability.Member, team *team) bool {
 }
 
 // recruit returns the holdings of a file's helpers that are fit for a job, and invites others until there are size.
-func (p *plan) recruit(
-	key source.Key, team *team, size int, fit func(*availability.Member) bool,
-) []*availability.Holding {
+func (p *plan) recruit(n *need, team *team, size int, fit func(*availability.Member) bool) []*availability.Holding {
+	key := n.Key
 	suits := func(m *availability.Member) bool {
 		return p.helpers.offers[m].Cache >= key.Layout().PieceLength && !p.now.Before(team.barred[m]) && fit(m)
 	}
 	var members []*availability.Holding
-	sound := 0
+	sound, away := 0, 0
 	for _, h := range helpersOf(p.cfg.Tracker.File(key)) {
-		if h.Usable() && suits(h.Member) {
+		if h.Usable() && slices.Contains(n.away, h) {
+			away++
+		} else if h.Usable() && suits(h.Member) {
 			members = append(members, h)
 			sound += flag(!p.fetchers.deprioritised(p.now, h.Member))
 		}
 	}
 	// A helper that is accused of giving nothing can clear itself only by giving a piece, so it needs a lease first.
 	for _, h := range helpersOf(p.cfg.Tracker.File(key)) {
-		if len(members) == 0 && h.Member.Present() && suits(h.Member) {
+		owes := slices.Contains(n.away, h) && h.Held().Any()
+		if len(members) == 0 && h.Member.Present() && suits(h.Member) && !owes {
 			members = append(members, h)
 		}
 	}
@@ -256,11 +258,12 @@ func (p *plan) recruit(
 		}
 	}
 	// Slow helpers are replaced, but a slow origin must not draw in the whole site.
-	short := min(size-sound, 2*size-len(members)) - len(team.invited)
+	short := min(size-sound, 2*size-len(members)-away) - len(team.invited)
 	if short <= 0 || p.Blocked != "" {
 		return members
 	}
-	for _, m := range p.volunteers() {
+	trusted := slices.DeleteFunc(slices.Clone(p.volunteers()), n.Suspected)
+	for _, m := range append(trusted, p.volunteers()...) {
 		if _, invited := team.invited[m]; short > 0 && !invited && m.Holding(key) == nil && suits(m) {
 			team.invited[m] = p.now
 			p.cfg.Send(m.Addr, &wire.Help{Key: key})

@@ -34,6 +34,8 @@ type need struct {
 	// pause is set if the origin has throttled the token of everyone who could fetch the file.
 	pause *pause
 
+	// away are the holdings that are out of reach.
+	away []*availability.Holding
 	// withheldBy are the holders that the tally leaves out, and lastPart is set if all that they hold may be fetched
 	// again; see allowForWithheld.
 	withheldBy []*availability.Member

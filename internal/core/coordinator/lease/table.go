@@ -102,7 +102,7 @@ type watch struct {
 	lentMissing time.Time
 	// turnBegan is when the file was last given a turn; see agenda.
 	turnBegan time.Time
-	// withheldSince is since when the file has waited for holders that are out of reach, or zero.
+	// withheldSince is since when the file has waited for holders that are out of reach, or zero; see suspectWait.
 	withheldSince time.Time
 	// auditedAt is when the last audit at the origin came back.
 	auditedAt    time.Time

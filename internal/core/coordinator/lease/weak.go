@@ -63,7 +63,7 @@ func (p *plan) relieveWeakAskers(n *need) {
 		return
 	}
 	trials := p.trialsLeft()
-	helpers := p.recruit(n.Key, team, min(uplink.MinSlots, n.Layout.Pieces()), func(m *availability.Member) bool {
+	helpers := p.recruit(n, team, min(uplink.MinSlots, n.Layout.Pieces()), func(m *availability.Member) bool {
 		return !slow(m) && (m.Uplink.Proven || trials || m.Holding(n.Key) != nil) && p.sharesHub(m, team)
 	})
 	if len(helpers) > 0 || (early && len(team.invited) > 0) {

@@ -2,25 +2,32 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // suspectWait is how long a suspect has to deliver a file before the site plans without it. The suspicion may date from
 // an earlier file, and from a fault that is over.
 const suspectWait = 3 * time.Second
 
-// allowForWithheld plans a file without its holders that are out of reach, once nothing else is left to fetch. Their
+// allowForWithheld plans a file without its holders that are out of reach, once nothing else can be fetched. Their
 // pieces cost slack like those of any silent member. But they have been waited for long enough to be a tail, so a file
 // that has no slack, or a last part that fits under the origin bound, is fetched again even so. After Config.GiveUpAfter
 // they are dead, and so is the rest.
 func (p *plan) allowForWithheld(n *need) {
-	var reach *availability.Reach
-	if n.tally.Paid.All() {
-		reach = n.Reach()
+	// A holder is out of reach only once it has supplied nothing for Config.DeadAfter.
+	reach := n.Reach(p.now, p.cfg.GiveUpAfter-p.cfg.DeadAfter)
+	if reach != nil {
+		n.away = reach.Away
 	}
-	if reach == nil || len(reach.Tally.Wanters) == 0 {
+	// What only a cache holds keeps the rest from being fetched; see aheadOfAskers.
+	blocks := func(h *availability.Holding) bool {
+		return h.Helping == wire.Cached && !reach.Tally.Once.IsSuperSet(h.Held())
+	}
+	if reach == nil || len(reach.Tally.Wanters) == 0 || (!n.tally.Paid.All() && !slices.ContainsFunc(n.away, blocks)) {
 		n.watch.withheldSince = time.Time{}
 		return
 	}
@@ -31,9 +38,7 @@ func (p *plan) allowForWithheld(n *need) {
 		return
 	}
 	free := n.tally.Paid.Difference(reach.Tally.Paid)
-	// A holder is out of reach only once it has supplied nothing for Config.DeadAfter.
-	givenUp := p.now.Sub(n.watch.withheldSince) > p.cfg.GiveUpAfter-p.cfg.DeadAfter
-	waits := !n.Key.Tiny() && !givenUp
+	waits := !n.Key.Tiny()
 	if waits {
 		free.InPlaceDifference(reach.Withheld)
 	}

@@ -1,0 +1,114 @@
+package lease_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// cancel ends a member's pull of a file.
+func (s *site) cancel(m *member, key source.Key) {
+	delete(m.wants, key)
+	s.hold(m, key, 0, 0)
+}
+
+func TestTheWaitForASuspectOutlastsPullsAndFiles(t *testing.T) {
+	s, first, second := newSite(2), wiretest.Key(1, 100), wiretest.Key(2, 100)
+	asker, holder := s.members[0], s.members[1]
+	holder.cutOff = true
+	s.hold(holder, first, 0, 100)
+	s.hold(holder, second, 0, 100)
+	pull := func(key source.Key, patience time.Duration) bool {
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.want(key, asker)
+		s.Tracker.Need(s.now, s.Tracker.File(key), asker.Member)
+		s.pass(patience)
+		s.cancel(asker, key)
+		s.pass(time.Second)
+		return asker.held[key].All()
+	}
+	if pull(first, s.GiveUpAfter*2/3) {
+		t.Fatal("the holder was given up too soon")
+	}
+	if !pull(first, s.GiveUpAfter*2/3) {
+		t.Error("a second pull waited all over again")
+	}
+	if !pull(second, 15*time.Second) {
+		t.Error("another file waited all over again")
+	}
+}
+
+func TestASuspectThatHasSuppliedAPieceIsWaitedForAfresh(t *testing.T) {
+	s, file := newSite(2), wiretest.Key(1, 100)
+	asker, holder := s.members[0], s.members[1]
+	holder.cutOff = true
+	s.hold(holder, file, 0, 100)
+	s.want(file, asker)
+	for range 2 {
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.pass(s.GiveUpAfter * 2 / 3)
+		s.Tracker.Accuse(asker.Member, nil, nil)
+	}
+	if s.sent[file] > 30 {
+		t.Errorf("the origin sent %d pieces of 100 again", s.sent[file])
+	}
+}
+
+func TestAMemberWhoseDiskHangsAsItChecksACopyIsGivenUp(t *testing.T) {
+	for name, end := range map[string]func(*site){
+		"in time":         func(s *site) { s.pass(s.GiveUpAfter) },
+		"by the operator": func(s *site) { s.Tracker.GiveUpSuspects() },
+	} {
+		s, file := newSite(2), wiretest.Key(1, 100)
+		asker, holder := s.members[0], s.members[1]
+		s.Tracker.Update(holder.Member, wire.Holding{Key: file, State: wire.Unproven})
+		s.want(file, asker)
+		if s.pass(2 * s.GiveUpAfter); s.asked > 0 {
+			t.Fatalf("%s: a check that is only slow was not waited for", name)
+		}
+		s.Tracker.SetStalled(holder.Member, true)
+		if s.pass(time.Minute); s.sent[file] != 25 {
+			t.Errorf("%s: the origin sent %d pieces, and the slack is 25", name, s.sent[file])
+		}
+		if why := asker.notice.Waiting; !strings.Contains(why, holder.Addr.String()) || !strings.Contains(why, "give-up") {
+			t.Errorf("%s: the asker is told %q", name, why)
+		}
+		end(s)
+		s.Tracker.SetStalled(holder.Member, true)
+		if s.pass(15 * time.Second); !asker.held[file].All() {
+			t.Errorf("%s: the asker has %d pieces, and is told %q", name, asker.held[file].Count(), asker.notice.Waiting)
+		}
+	}
+}
+
+func TestPausedFetchersLeaveNoPieceUnrequested(t *testing.T) {
+	for pieces := 12; pieces <= 40; pieces++ {
+		for ticks := range time.Duration(3) {
+			s, file := newSite(5), wiretest.Key(1, pieces)
+			paused := s.members[:2]
+			s.want(file, paused...)
+			s.pass(ticks * tick)
+			s.plan()
+			requested := wiretest.Run(file, 0, 0)
+			for _, m := range paused {
+				s.silence(m)
+				requested.InPlaceUnion(m.held[file])
+				for _, l := range m.leases {
+					requested.InPlaceUnion(wiretest.Run(file, l.First, l.First+l.Count))
+				}
+			}
+			s.want(file, s.members[2:]...)
+			s.Blocked = "a delay, in place of a slow origin"
+			s.pass(3 * time.Second)
+			s.Blocked = ""
+			s.pass(30 * time.Second)
+			if requested.InPlaceUnion(s.members[2].held[file]); !requested.All() {
+				t.Errorf("paused after %d ticks: only %d pieces of %d were ever requested", ticks, requested.Count(), pieces)
+			}
+		}
+	}
+}
