@@ -13,6 +13,8 @@ func TestAPeerKeepsAFileFromEvictionOnlyWhileItReads(t *testing.T) {
 	first, next := wiretest.Key(0, 1), wiretest.Key(1, 1)
 	p.Receive(peer, &wire.Bitfield{Key: first, Wants: true, Ask: true})
 	p.Receive(peer, &wire.Bitfield{Key: next, Wants: true, Ask: true})
+	p.run(time.Second)
+	p.Fetched(first, 0)
 	for range 12 {
 		p.run(5 * time.Second)
 		if _, traded := p.Use(next); !traded {

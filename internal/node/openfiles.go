@@ -42,6 +42,8 @@ type openFiles struct {
 
 	troubles diskTroubles
 	recovery recovery
+	// opens and uploads are what waits for the disk to open a file, and to read a piece for a peer.
+	opens, uploads diskWaits
 	// lastDoubt is when a stored piece was last complained of, or could not be sent.
 	lastDoubt atomic.Pointer[time.Time]
 }
@@ -154,7 +156,8 @@ func (s *openFiles) open(sl *slot, create bool) {
 	ctx := storage.InRelease(sl.ctx, s.releaseSize(sl.key))
 	s.turnsOf(sl.key).Take(s.loop.Queue, func() {
 		var err error
-		sl.file, err = open(ctx, sl.key)
+		defer s.opens.end(s.opens.begin(sl.key))
+		sl.file, err = open(storage.WithProgress(ctx, s.opens.progress), sl.key)
 		s.conclude(sl, func() { s.opened(sl, create, err) })
 	})
 }

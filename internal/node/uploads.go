@@ -44,6 +44,9 @@ type sending struct {
 
 // ReadChunk has the file checked if the piece cannot be read right.
 func (s *sending) ReadChunk(offset, length int64) (data chunk.Buffer, err error) {
+	waits := &s.openFiles.uploads
+	defer waits.end(waits.begin(s.piece.Key))
+	defer waits.progress()
 	if !s.checked && s.openFiles.wary() && !s.Sound(s.piece.Index) {
 		err = storage.ErrChanged
 	} else {

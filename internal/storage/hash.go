@@ -51,6 +51,7 @@ func eachSpan(ctx context.Context, src io.ReaderAt, offset, length, step int64, 
 		if n, err := src.ReadAt(span, offset); n < len(span) {
 			return &readError{offset, err}
 		}
+		noteProgress(ctx)
 		if err := use(span, offset); err != nil {
 			return err
 		}

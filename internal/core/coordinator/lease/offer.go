@@ -34,8 +34,9 @@ const (
 	lateElsewhere          // it should have come from another site, or another fetcher, by now
 )
 
-// offer proposes the file's most urgent run of pieces that its budget allows, or returns nil.
-func (p *plan) offer(n *need) *offer {
+// offer proposes the file's most urgent run of pieces that its budget allows, or returns nil. It consumes the set of
+// lacking pieces to choose from.
+func (p *plan) offer(n *need, pieces *bitset.BitSet) *offer {
 	if p.wholeOnly(n) {
 		return &offer{need: n, lease: wire.Lease{Key: n.Key, Count: n.Layout.Pieces()}}
 	}
@@ -48,7 +49,6 @@ func (p *plan) offer(n *need) *offer {
 		limit = 1
 	}
 	o := &offer{need: n}
-	pieces := p.wanting(n)
 	from := uint(0)
 	pieces.InPlaceDifference(n.returnable)
 	// While the origin is down, the pieces of the leases that test it count as lacking. Each gets its time even so.

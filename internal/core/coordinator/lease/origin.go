@@ -216,8 +216,15 @@ func (p *plan) prudentOffer(n *need) *offer {
 	if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {
 		return nil
 	}
-	if o := p.offer(n); o != nil && p.prudent(n, o.lease) {
+	o := p.offer(n, p.wanting(n))
+	if o == nil || p.prudent(n, o.lease) {
 		return o
+	}
+	// A second fetch that is too risky must not hold up the pieces that have yet to have their first.
+	if fresh := n.lacking.Difference(n.budget.Paid); fresh.Any() && !p.underway(n) {
+		if o = p.offer(n, fresh); o != nil && p.prudent(n, o.lease) {
+			return o
+		}
 	}
 	return nil
 }

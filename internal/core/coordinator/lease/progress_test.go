@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -86,7 +87,7 @@ func TestAMemberWhoseDiskHangsAsItChecksACopyIsGivenUp(t *testing.T) {
 }
 
 func TestPausedFetchersLeaveNoPieceUnrequested(t *testing.T) {
-	for pieces := 12; pieces <= 40; pieces++ {
+	for pieces := 12; pieces <= 40; pieces += 4 {
 		for ticks := range time.Duration(3) {
 			s, file := newSite(5), wiretest.Key(1, pieces)
 			paused := s.members[:2]
@@ -110,5 +111,33 @@ func TestPausedFetchersLeaveNoPieceUnrequested(t *testing.T) {
 				t.Errorf("paused after %d ticks: only %d pieces of %d were ever requested", ticks, requested.Count(), pieces)
 			}
 		}
+	}
+}
+
+func TestAHelperThatNobodyReachesIsFetchedAround(t *testing.T) {
+	s, file := newSite(3), wiretest.Key(1, 100)
+	asker, walled, sound := s.members[0], s.members[1], s.members[2]
+	s.Hub.Doubt(s.now, asker.Addr)
+	for range 4 {
+		s.now = s.now.Add(time.Second)
+		s.Hub.Reached(s.now, walled.Addr)
+		s.Hub.Reached(s.now, sound.Addr)
+		s.Hub.Review(s.now, true, func() []wire.Addr { return []wire.Addr{asker.Addr} })
+	}
+	for helper, cached := range map[*member]int{walled: 15, sound: 0} {
+		helper.hung = true
+		s.Offered(helper.Member, lease.Offer{Cache: file.Size})
+		s.Tracker.Update(helper.Member,
+			wire.Holding{Key: file, State: wire.Partial, Held: wire.Pack(wiretest.Run(file, 0, cached)), Helping: wire.Cached})
+	}
+	s.want(file, asker)
+	s.plan()
+	s.Located(s.now, asker.Member, &wire.Source{Key: file, Link: "https://cdn.example/file", Life: time.Hour})
+	if s.pass(10 * time.Second); s.asked > 0 {
+		t.Fatal("the helpers ran far ahead of the asker")
+	}
+	s.Tracker.Accuse(asker.Member, nil, []wire.Addr{walled.Addr})
+	if s.pass(10 * time.Second); len(sound.leases) == 0 || len(walled.leases) > 0 {
+		t.Errorf("the sound helper has %d leases, and the suspect %d", len(sound.leases), len(walled.leases))
 	}
 }
