@@ -14,3 +14,6 @@ One function turns debts into what may be fetched again, and `give-up` marks the
 - Time limits in place of progress. A check of 2 TB on a slow disk takes longer than any limit that would help.
 
 **What it leaves.** A new coordinator starts the debts afresh, and an asker forgets a suspicion after five minutes in which it waits for nothing. Both cost time, and no bytes.
+
+**A surprise.** The report's new flag first failed two simulations that never set it, `TestFilesFinishInOrderWithoutIdlingALoneHolder` and `TestARackGoesOnWithoutAllItsGateways`. The simulation charges a message by its size
+in memory, so each report grew by four bytes that no real one has. The flag now sits beside another, where it takes no room. Those two speed targets evidently hold for their schedules, and not for every one.

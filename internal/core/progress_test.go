@@ -14,6 +14,8 @@ func TestAPeerKeepsAFileFromEvictionOnlyWhileItReads(t *testing.T) {
 	p.Receive(peer, &wire.Bitfield{Key: first, Wants: true, Ask: true})
 	p.Receive(peer, &wire.Bitfield{Key: next, Wants: true, Ask: true})
 	p.run(time.Second)
+	p.host.wrongDigest = func() bool { return false }
+	p.host.files[first].held.Set(0)
 	p.Fetched(first, 0)
 	for range 12 {
 		p.run(5 * time.Second)

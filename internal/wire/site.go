@@ -232,8 +232,6 @@ type Report struct {
 	Banned     []Addr   `cbor:"5,keyasint,omitempty"`
 	// Suspects are peers from which the member has long had no answer to its requests.
 	Suspects []Addr `cbor:"6,keyasint,omitempty"`
-	// Stalled is set if the member is opening stored files, and its disk has given nothing for them in --dead-after.
-	Stalled bool `cbor:"21,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// Uplink is the member's verdict on its own.
@@ -250,6 +248,8 @@ type Report struct {
 	Roster uint64 `cbor:"9,keyasint,omitzero"`
 	// Saving is set while the member's roster has yet to reach its disk.
 	Saving bool `cbor:"10,keyasint,omitzero"`
+	// Stalled is set if the member is opening stored files, and its disk has given nothing for them in --dead-after.
+	Stalled bool `cbor:"21,keyasint,omitzero"`
 	// Receipts lists, in a session's first report, the member's receipts for files that it does not have.
 	Receipts []Receipt `cbor:"8,keyasint,omitempty"`
 }
