@@ -18,15 +18,17 @@ type poller struct {
 	site string
 	// seeds are where to call, and contacts where the other site has said to.
 	seeds, contacts []wire.Addr
-	wake            chan struct{}
+	// caller is the node of that site which last polled this one.
+	caller []wire.Addr
+	wake   chan struct{}
 	// next is closed when the poll that starts next has ended.
 	next chan struct{}
 	// introduced is set once the site has been asked what it knows of this one, and reached once it has said.
 	introduced, reached bool
 	recalled            wire.Position
 	// These describe the last poll. It is answered only if the site's voters did.
-	tried, answered, seedless bool
-	keepers                   []wire.Keeper
+	tried, answered, divided bool
+	keepers                  []wire.Keeper
 	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
 	overdue bool
 }
@@ -51,6 +53,15 @@ func (c *coordinator) enlist() (sites []*poller) {
 		sites = append(sites, c.sites[site])
 	}
 	return sites
+}
+
+// polledBy notes where another site can be found, even if all its seeds are gone.
+func (c *coordinator) polledBy(link wire.Link) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	if p := c.sites[link.Site()]; p != nil && link.Peer().IsValid() {
+		p.caller = []wire.Addr{link.Peer()}
+	}
 }
 
 // keepPolling polls a site now and then, and at once when the table has changed. It ends with the role.
@@ -113,12 +124,12 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.seedless, p.overdue = len(reply.Seedless) > 0, false
+	p.divided, p.overdue = len(reply.Divided) > 0, false
 }
 
-// pollSites has every other site polled, now or later, and returns those that do not answer, and those that lack
-// their seeds. Requests that come together share one poll.
-func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []string) {
+// pollSites has every other site polled, now or later, and returns those that do not answer, and those that may be
+// divided. Requests that come together share one poll.
+func (c *coordinator) pollSites(ctx context.Context) (unanswered, divided []string) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
@@ -151,12 +162,12 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered, seedless []str
 		}
 		if !answered {
 			unanswered = append(unanswered, p.site)
-		} else if p.seedless {
-			seedless = append(seedless, p.site)
+		} else if p.divided {
+			divided = append(divided, p.site)
 		}
 		c.guard.Unlock()
 	}
-	return unanswered, seedless
+	return unanswered, divided
 }
 
 // silentSites returns those that did not answer their last poll.
@@ -214,7 +225,7 @@ func (c *coordinator) callSite(ctx context.Context, p *poller, call func(context
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
 	c.guard.Lock()
-	order := distinct(p.contacts, p.seeds)
+	order := distinct(p.contacts, p.seeds, p.caller)
 	c.guard.Unlock()
 	err = errSilent
 	for tries := len(order); tries > 0 && ctx.Err() == nil; tries-- {

@@ -14,11 +14,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// convertBindings copies the log of bindings into the table that the voters keep. The table has no position, so the site founds
-// its voters on the union of a majority's tables, and later arrivals merge into that. The keepers' promises need no change.
+// convertBindings copies the log of bindings into the table that the voters keep. The table has no position, so the site starts
+// its voters on the union of its machines' tables. The keepers' promises need no change.
 func convertBindings(f Folder) error {
 	table, err := readNames(f)
-	if err != nil || table.Empty() {
+	// The file of the earlier electorate shows that the site had a namespace, even if this machine has heard of no tag.
+	_, unused := os.Lstat(filepath.Join(f.Data, "names", "votes"))
+	if err != nil || table.Empty() && unused != nil {
 		return err
 	}
 	return tablelog.Create(f.FS, f.Data, slices.Collect(table.Records()))

@@ -88,11 +88,11 @@ func TestAMemberWhoseDiskHangsAsItChecksACopyIsGivenUp(t *testing.T) {
 
 func TestPausedFetchersLeaveNoPieceUnrequested(t *testing.T) {
 	for pieces := 12; pieces <= 40; pieces += 4 {
-		for ticks := range time.Duration(3) {
+		for ticks := range 3 {
 			s, file := newSite(5), wiretest.Key(1, pieces)
 			paused := s.members[:2]
 			s.want(file, paused...)
-			s.pass(ticks * tick)
+			s.pass(time.Duration(ticks) * tick)
 			s.plan()
 			requested := wiretest.Run(file, 0, 0)
 			for _, m := range paused {
