@@ -1,0 +1,143 @@
+package lease_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// cancel ends a member's pull of a file.
+func (s *site) cancel(m *member, key source.Key) {
+	delete(m.wants, key)
+	s.hold(m, key, 0, 0)
+}
+
+func TestTheWaitForASuspectOutlastsPullsAndFiles(t *testing.T) {
+	s, first, second := newSite(2), wiretest.Key(1, 100), wiretest.Key(2, 100)
+	asker, holder := s.members[0], s.members[1]
+	holder.cutOff = true
+	s.hold(holder, first, 0, 100)
+	s.hold(holder, second, 0, 100)
+	pull := func(key source.Key, patience time.Duration) bool {
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.want(key, asker)
+		s.Tracker.Need(s.now, s.Tracker.File(key), asker.Member)
+		s.pass(patience)
+		s.cancel(asker, key)
+		s.pass(time.Second)
+		return asker.held[key].All()
+	}
+	if pull(first, s.GiveUpAfter*2/3) {
+		t.Fatal("the holder was given up too soon")
+	}
+	if !pull(first, s.GiveUpAfter*2/3) {
+		t.Error("a second pull waited all over again")
+	}
+	if !pull(second, 15*time.Second) {
+		t.Error("another file waited all over again")
+	}
+}
+
+func TestASuspectThatHasSuppliedAPieceIsWaitedForAfresh(t *testing.T) {
+	s, file := newSite(2), wiretest.Key(1, 100)
+	asker, holder := s.members[0], s.members[1]
+	holder.cutOff = true
+	s.hold(holder, file, 0, 100)
+	s.want(file, asker)
+	for range 2 {
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.pass(s.GiveUpAfter * 2 / 3)
+		s.Tracker.Accuse(asker.Member, nil, nil)
+	}
+	if s.sent[file] > 30 {
+		t.Errorf("the origin sent %d pieces of 100 again", s.sent[file])
+	}
+}
+
+func TestAMemberWhoseDiskHangsAsItChecksACopyIsGivenUp(t *testing.T) {
+	for name, end := range map[string]func(*site){
+		"in time":         func(s *site) { s.pass(s.GiveUpAfter) },
+		"by the operator": func(s *site) { s.Tracker.GiveUpSuspects() },
+	} {
+		s, file := newSite(2), wiretest.Key(1, 100)
+		asker, holder := s.members[0], s.members[1]
+		s.Tracker.Update(holder.Member, wire.Holding{Key: file, State: wire.Unproven})
+		s.want(file, asker)
+		if s.pass(2 * s.GiveUpAfter); s.asked > 0 {
+			t.Fatalf("%s: a check that is only slow was not waited for", name)
+		}
+		s.Tracker.SetStalled(holder.Member, true)
+		if s.pass(time.Minute); s.sent[file] != 25 {
+			t.Errorf("%s: the origin sent %d pieces, and the slack is 25", name, s.sent[file])
+		}
+		if why := asker.notice.Waiting; !strings.Contains(why, holder.Addr.String()) || !strings.Contains(why, "give-up") {
+			t.Errorf("%s: the asker is told %q", name, why)
+		}
+		end(s)
+		s.Tracker.SetStalled(holder.Member, true)
+		if s.pass(15 * time.Second); !asker.held[file].All() {
+			t.Errorf("%s: the asker has %d pieces, and is told %q", name, asker.held[file].Count(), asker.notice.Waiting)
+		}
+	}
+}
+
+func TestPausedFetchersLeaveNoPieceUnrequested(t *testing.T) {
+	for pieces := 12; pieces <= 40; pieces += 4 {
+		for ticks := range 3 {
+			s, file := newSite(5), wiretest.Key(1, pieces)
+			paused := s.members[:2]
+			s.want(file, paused...)
+			s.pass(time.Duration(ticks) * tick)
+			s.plan()
+			requested := wiretest.Run(file, 0, 0)
+			for _, m := range paused {
+				s.silence(m)
+				requested.InPlaceUnion(m.held[file])
+				for _, l := range m.leases {
+					requested.InPlaceUnion(wiretest.Run(file, l.First, l.First+l.Count))
+				}
+			}
+			s.want(file, s.members[2:]...)
+			s.Blocked = "a delay, in place of a slow origin"
+			s.pass(3 * time.Second)
+			s.Blocked = ""
+			s.pass(30 * time.Second)
+			if requested.InPlaceUnion(s.members[2].held[file]); !requested.All() {
+				t.Errorf("paused after %d ticks: only %d pieces of %d were ever requested", ticks, requested.Count(), pieces)
+			}
+		}
+	}
+}
+
+func TestAHelperThatNobodyReachesIsFetchedAround(t *testing.T) {
+	s, file := newSite(3), wiretest.Key(1, 100)
+	asker, walled, sound := s.members[0], s.members[1], s.members[2]
+	s.Hub.Doubt(s.now, asker.Addr)
+	for range 4 {
+		s.now = s.now.Add(time.Second)
+		s.Hub.Reached(s.now, walled.Addr)
+		s.Hub.Reached(s.now, sound.Addr)
+		s.Hub.Review(s.now, true, func() []wire.Addr { return []wire.Addr{asker.Addr} })
+	}
+	for helper, cached := range map[*member]int{walled: 15, sound: 0} {
+		helper.hung = true
+		s.Offered(helper.Member, lease.Offer{Cache: file.Size})
+		s.Tracker.Update(helper.Member,
+			wire.Holding{Key: file, State: wire.Partial, Held: wire.Pack(wiretest.Run(file, 0, cached)), Helping: wire.Cached})
+	}
+	s.want(file, asker)
+	s.plan()
+	s.Located(s.now, asker.Member, &wire.Source{Key: file, Link: "https://cdn.example/file", Life: time.Hour})
+	if s.pass(10 * time.Second); s.asked > 0 {
+		t.Fatal("the helpers ran far ahead of the asker")
+	}
+	s.Tracker.Accuse(asker.Member, nil, []wire.Addr{walled.Addr})
+	if s.pass(10 * time.Second); len(sound.leases) == 0 || len(walled.leases) > 0 {
+		t.Errorf("the sound helper has %d leases, and the suspect %d", len(sound.leases), len(walled.leases))
+	}
+}
