@@ -32,6 +32,7 @@ The doubts from `--bootstrap-expect`, from missing seeds and from copied folders
 
 So an eighth of the register may stay off, and only if every other disk was following the voters to its last moment. To mislead that, all the voters must be rolled back unnoticed, and every other
 machine that starts must have been rolled back too, or have crashed or been cut off before the change. A change is also lost if every disk that had it is rolled back, which no rule can notice.
+One recorded run did that: five voters of seven were rolled back, and the other two had been killed half a second before the publish ended.
 
 ## What it costs
 

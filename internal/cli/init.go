@@ -20,6 +20,7 @@ site, on any machine, when most of its daemons are running. Until then the site
 neither binds nor denies a tag, because machines with empty disks cannot tell a
 new site from one whose other machines are out of reach. Pulls, additions and
 standing orders do not need it, nor does a site that an earlier release set up.
+But a site with a namespace vouches for no list of orders until it is founded.
 
 On a site that has been founded, it changes nothing and exits 0. But do not run it
 from a script at every start: machines that have lost their disks would found a

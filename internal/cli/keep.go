@@ -186,7 +186,8 @@ func runListOrders(cmd *cobra.Command, opts keepOptions) error {
 		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeOrders(report.Orders)))
 	}
 	if err == nil && len(report.Unanswered) > 0 {
-		err = errcode.New(errcode.Unavailable, "%s did not answer, so the list may be incomplete", pull.NameSites(report.Unanswered))
+		err = errcode.New(errcode.Unavailable, "%s did not answer, so the list may be incomplete; `kettle status` there says why",
+			pull.NameSites(report.Unanswered))
 	}
 	return err
 }

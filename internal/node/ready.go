@@ -33,6 +33,9 @@ func (n *Node) Ready(ctx context.Context) error {
 	if isolated != "" {
 		return errors.New(isolated)
 	}
+	if n.table.Rejoining() {
+		return errors.New("this node has just started, and has yet to catch up with the voters on published names")
+	}
 	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.
 	probe := n.diskProbe.DoChan("", func() (any, error) { return nil, probeDisk(n.cfg.Data) })
 	select {

@@ -12,4 +12,4 @@ Found by: the project's own tests, as a known issue.
 
 **Elsewhere.** Short identifiers use the same list.
 
-**The test.** `TestASiteDeniesNoAdditionOfAFewMachinesThatHaveGoneOnWithNewcomers`, `TestOnlyAGoodbyeWithNothingKeptLeavesNoDoubt`.
+**The test.** `TestASiteDeniesNoAdditionOfAFewMachinesThatHaveGoneOnWithNewcomers`, `TestAMachineThatKeptNothingIsRememberedUntilItIsBackOrGivenUp`.

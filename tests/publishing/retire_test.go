@@ -25,6 +25,7 @@ func TestOnlyAMachineThatKeptNothingOfItsOwnIsForgotten(t *testing.T) {
 	})
 	f.kettle(5, asker, "pull", id, "--to", f.Me().Home, "--timeout", "3s")
 	adder.Boot()
+	f.Await("it is back", func() bool { return strings.Contains(asker.Status(), `"members":3,`) })
 	f.kettle(0, asker, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
 	f.kettle(3, asker, "pull", strings.Repeat("ab", 32), "--to", f.Me().Home, "--timeout", "1m")
 }

@@ -60,6 +60,7 @@ func TestAnIdentifierIsNotUnknownJustBecauseItsHolderWasGivenUp(t *testing.T) {
 		return strings.Contains(f.kettle(unavailable, asker, "pull", id, "--timeout", "3s", "--to", f.Me().Home).Stderr, holder.Listen)
 	})
 	holder.Boot()
+	f.Gather()
 	f.expect(asker, id, "one")
 }
 

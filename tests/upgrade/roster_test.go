@@ -34,6 +34,7 @@ func TestAnUpgradedSiteRemembersItsMembersAndAMachineThatHasLeft(t *testing.T) {
 		kettle(c.Nodes[1], 0, "pull", "org/model", "--to", "model", "--timeout", "1m")
 		kettle(c.Nodes[1], 5, "pull", id, "--to", "early", "--timeout", "3s")
 		adder.Upgrade()
+		c.Gather()
 		kettle(c.Nodes[1], 0, "pull", id, "--to", "late", "--timeout", "1m")
 		kettle(c.Nodes[1], 3, "pull", strings.Repeat("ab", 32), "--to", "never", "--timeout", "1m")
 	})

@@ -7,8 +7,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A machine that has left is forgotten only if it has said that it keeps nothing, with a goodbye or as it was drained. Any other may be the
-// only one that knows an identifier: it may have gone on in a site of its own (minority.go), or the others may remove what they shared with it.
+// A machine that has left is forgotten only if it was drained, and keeps nothing. Any other may be the
+// only one that knows an identifier: even after a goodbye it may go on in a site of its own (minority.go), or the others may remove what they shared with it.
 // So the edition lists it as away until its disk is back, at that address or at another, or the operator gives it up.
 
 // Away returns the machines that are away.
@@ -20,7 +20,7 @@ func (r *Roster) MayKnowMore(now time.Time) bool {
 	return r.AwaitsKeeper(now) || r.edition.Away.Any() || r.edition.Secession.Awaited > 0 || r.count(mayKnow) > 0
 }
 
-func (m *Entry) leftEmpty() bool { return m.keeps == 0 && (m.left || m.drained) }
+func (m *Entry) leftEmpty() bool { return m.keeps == 0 && m.drained }
 
 // AwaitsKeeper is MayKnowMore for the machines that are worth waiting for: members that may be restarting with files of their own.
 func (r *Roster) AwaitsKeeper(now time.Time) bool {

@@ -67,12 +67,14 @@ func TestMachinesThatSwapTheirAddressesLeaveNoDoubt(t *testing.T) {
 	}
 }
 
-func TestOnlyAGoodbyeWithNothingKeptLeavesNoDoubt(t *testing.T) {
+func TestAMachineThatKeptNothingIsRememberedUntilItIsBackOrGivenUp(t *testing.T) {
 	net := settled(5, 0)
 	net.nodes[3].keeps, net.nodes[4].keeps = 0, 0
 	net.pass(time.Second)
 	net.stop(t, 0, 4)
-	net.wantDoubt(t, "after a goodbye", false)
+	net.wantDoubt(t, "after a goodbye", true)
+	net.start(4)
+	net.wantDoubt(t, "once it is back", false)
 	net.kill(3)
 	net.wantDoubt(t, "after a crash", true)
 	net.leaders()[0].GiveUp(net.now)

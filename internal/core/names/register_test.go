@@ -219,3 +219,27 @@ func TestAnUpgradedMajorityWaitsWhileOthersRunTheEarlierRelease(t *testing.T) {
 		t.Error("the site needs founding")
 	}
 }
+
+func TestARollingRestartThatWaitsOnlyForReadinessNeedsNoMachineThatWasLost(t *testing.T) {
+	for _, size := range []int{3, 4, 6} {
+		s := running(t, size, 1)
+		left := s.machines[1:]
+		s.machines[0].cutPower()
+		s.settle(left...)
+		for _, end := range []func(*machine){s.stop, (*machine).kill, s.stop, (*machine).kill} {
+			for _, m := range left {
+				end(m)
+				m.start()
+				s.await("it is ready", func() bool { return !m.Rejoining() })
+			}
+		}
+		s.mustPublish(left[0], "v2")
+	}
+}
+
+func TestAMachineBecomesReadyThoughItsVotersWait(t *testing.T) {
+	s := running(t, 3, 1)
+	each(s.machines, (*machine).cutPower)
+	each(s.machines[:2], (*machine).start)
+	s.await("it is ready", func() bool { return !s.machines[0].Rejoining() && !s.machines[1].Rejoining() })
+}

@@ -103,6 +103,8 @@ type Replica struct {
 	retiring bool
 	// knewLeader is [wire.Standing.Led].
 	knewLeader bool
+	// resumed is set if the disk knew of voters at the start.
+	resumed bool
 	// retiredAt is when retiring was set, and courtedAt when a leader last asked for this machine's standing.
 	retiredAt, courtedAt ticks
 	// candidates are the machines that a coordinator put forward as voters, at nominatedAt.
@@ -127,7 +129,8 @@ func New(cfg Config, table Table, stored Stored, host Host, random *rand.Rand) *
 	r.load(table, stored)
 	r.self = wire.Incarnation{Addr: cfg.Self, Run: r.draw(), Disk: r.disk}
 	r.serial = r.draw()
-	r.active = r.position.Index > 0 || len(r.journal) > 0
+	r.resumed = r.position.Index > 0
+	r.active = r.resumed || len(r.journal) > 0
 	return r
 }
 
@@ -139,6 +142,10 @@ func (r *Replica) Use() { r.active = true }
 
 // Active reports whether names are known to be in use.
 func (r *Replica) Active() bool { return r.active }
+
+// Rejoining reports whether this daemon has only just restarted, and has yet to hear a leader. If another restarted now, the site might
+// have to wait for its whole register. It ends in any case, since a site that waits for its voters must still be able to restart.
+func (r *Replica) Rejoining() bool { return r.resumed && !r.knewLeader && r.now < rejoinTime }
 
 // SetRetiring says whether the machine is stopping or drained, so that another should have its vote.
 func (r *Replica) SetRetiring(retiring bool) {
@@ -205,7 +212,7 @@ func (r *Replica) Tick() {
 func (r *Replica) Idle() bool {
 	following := r.convener == nil && r.upstream.answered && len(r.used) == 1
 	bystander := !r.votes() && !r.leader().IsValid() && !r.courted() && r.promised.Compare(r.position.Epoch) <= 0
-	return !r.active || following && bystander && r.failure == nil && !r.full && len(r.requests) == 0
+	return !r.active || !r.Rejoining() && following && bystander && r.failure == nil && !r.full && len(r.requests) == 0
 }
 
 // Receive takes a message from a ForTable link.

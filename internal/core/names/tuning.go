@@ -32,6 +32,8 @@ const (
 	giveUpTime = 5 * second
 	// longPause is the shortest pause in which that can happen, less the time for which the site may have been electing.
 	longPause = giveUpTime - electionTime
+	// rejoinTime is how long a daemon that has restarted may take to hear a leader before it counts as ready without one.
+	rejoinTime = 15 * second
 	// hungTime is how long a write may take before its disk counts as failing.
 	hungTime = 30 * second
 	// idleTime is how long a link is kept that nobody uses or follows.

@@ -253,6 +253,11 @@ func (r *Replica) handOver(heirs []wire.Incarnation) bool {
 	return false
 }
 
+func (r *Replica) isRejoining(addr wire.Addr) bool {
+	s, ok := r.fresh(addr)
+	return ok && !s.Led
+}
+
 // courted reports whether a leader may be thinking of this machine as a voter.
 func (r *Replica) courted() bool { return r.now-r.courtedAt < freshTime }
 
@@ -264,6 +269,8 @@ func (r *Replica) Needed() bool {
 		return false
 	case r.nominatedAt > r.retiredAt && len(r.candidates) == 0:
 		return false // The whole site is stopping.
+	case r.knewLeader && slices.ContainsFunc(addrs(r.position.Voters), r.isRejoining):
+		return true // That one may need this daemon's word that no later voters were chosen.
 	case r.nominatedAt > r.retiredAt && len(r.candidates) < fewestVoters && r.votes() &&
 		len(r.committed().Voters)+len(r.committed().Outgoing) == fewestVoters && slices.Contains(addrs(r.position.Voters), r.candidates[0]):
 		return false // It keeps its vote, since only the other voter stays.

@@ -76,6 +76,9 @@ type Draft struct {
 
 // PublishDraft is Publish, and makes the second copy while it waits for a draft to be final.
 func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(reason string)) (Outcome, error) {
+	if err := s.awaitFounding(ctx, waiting); err != nil {
+		return Outcome{}, err
+	}
 	target, id, files := draft.Target, draft.ID, draft.Files
 	listing := source.Listing{Files: files}
 	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: listing.Sum()}

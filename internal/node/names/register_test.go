@@ -189,3 +189,18 @@ func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut(t *testing.
 	onSite(t, 7, func(f *fleet, site []*machine) { bug = f.hideOrder(site) })
 	knownissue.Expect(t, bug)
 }
+
+func TestAPublishInASiteThatIsNotFoundedLeavesNothingKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.founded["here"] = true
+		site := f.addSite("here", 3)
+		f.boot(site...)
+		if err := f.publish(site[1], "v1"); err == nil || len(keepersOf(site)) > 0 {
+			t.Errorf("it has ended with %v, and %d machines keep it", err, len(keepersOf(site)))
+		}
+		if err := f.drainBriefly(site[1]); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -52,6 +52,16 @@ func (s *Service) withMajority(ctx context.Context, waiting func(reason string))
 	return d, err
 }
 
+// awaitFounding comes before any copy is promised, since only the voters of a founded site could free that again.
+func (s *Service) awaitFounding(ctx context.Context, waiting func(reason string)) error {
+	return retry(ctx, waiting, func() error {
+		if s.cfg.Self.IsValid() && !s.replica.Status().Founded && s.agree(ctx) != nil {
+			return s.errNoMajority()
+		}
+		return nil
+	})
+}
+
 // withVoters waits until this node has all that its site's voters have committed, whether or not the site has been founded.
 func (s *Service) withVoters(ctx context.Context, waiting func(reason string)) error {
 	return retry(ctx, waiting, func() error {

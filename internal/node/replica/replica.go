@@ -380,6 +380,13 @@ func (s *Service) Status() Status {
 	return s.replica.Status()
 }
 
+// Rejoining is [names.Replica.Rejoining].
+func (s *Service) Rejoining() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cfg.Self.IsValid() && s.replica.Rejoining()
+}
+
 // Position is [names.Replica.Position].
 func (s *Service) Position() wire.Position {
 	s.mu.Lock()
