@@ -415,7 +415,7 @@ func (r *record) errand(c *call, during span) bool {
 			return i != c.on && !r.crowded(i, during)
 		})
 		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during) &&
-			r.speaks(r.trial.Machines[c.on].Site, during)
+			r.speaks(r.trial.Machines[c.on].Site, during) && !r.awaitsRegister(c, during)
 	}
 	return false
 }

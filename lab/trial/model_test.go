@@ -70,6 +70,13 @@ func (x *story) publishWithout(seed bool) {
 	x.timesOut()
 }
 
+// publishAfter is publishWithout after an earlier fault on both other machines. The call says why it has waited.
+func (x *story) publishAfter(fault, said string) {
+	x.publishWithout(false)
+	x.fault(fault, 40*s, 41*s, 0, 1)
+	x.last.said = said
+}
+
 // refusedAdd makes the last call an add that is refused, after a private add on some machine.
 func (x *story) refusedAdd(on int, private string) {
 	large := func(name string) history.Release {
@@ -165,6 +172,9 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.last.Do, x.last.By, x.last.code, x.last.got = "pull", "id", 0, map[string]string{shard: "second"}
 		}},
 		{"a publish that waits for a seed", "its floor", func(x *story) { x.publishWithout(true) }},
+		{"one that waits for it after the rest have restarted", "", func(x *story) { x.publishAfter("restart", "kettle give-up") }},
+		{"one that does not say what to run", "its floor", func(x *story) { x.publishAfter("restart", "why") }},
+		{"one that waits although they were only slow", "its floor", func(x *story) { x.publishAfter("throttle", "kettle give-up") }},
 		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"

@@ -110,8 +110,7 @@ func (r *record) forgotten(change *call, by time.Duration) bool {
 }
 
 // speaks reports whether a site must have a majority for names. It need not while machines are off, if they went off too many
-// at once, left only one, or went before the site had got over another fault; or if a later fault can have ended most voters' runs.
-// Only their return or the operator helps then.
+// at once, or before the site had got over another fault. Only their return or the operator helps then.
 func (r *record) speaks(site int, during span) bool {
 	members := r.trial.site(site)
 	inSite := func(i int) bool { return slices.Contains(members, i) }
@@ -122,14 +121,30 @@ func (r *record) speaks(site int, during span) bool {
 		near := span{off.from - grace, off.from + r.trial.Silence + restartGrace}
 		left, before := r.on(site, span{off.from, off.from + time.Second}), r.on(site, span{off.from - 2, off.from - 1})
 		tooMany := off.Do != "shut-down" && off.Do != "retire" && 2*len(left) <= len(before)
-		return tooMany || len(left) < 2 || slices.ContainsFunc(r.events, func(e *happening) bool {
-			struck := len(slices.DeleteFunc(slices.Clone(e.On), func(i int) bool { return !inSite(i) }))
-			if e != off && e.overlaps(span{off.from, during.to}) && struck > 1 && 2*struck > min((len(left)-1)|1, 5) {
-				return true
-			}
+		return tooMany || slices.ContainsFunc(r.events, func(e *happening) bool {
 			return e != off && e.overlaps(near) && !strings.HasPrefix(e.Do, "hub-") &&
 				(e.Do == overload || e.Do == "split" || slices.ContainsFunc(e.On, inSite))
 		})
+	})
+}
+
+// awaitsRegister reports whether a call says that it waits for the operator, and may: a machine of its site is off and not drained, and
+// it left only one, or at least two others have stopped since.
+func (r *record) awaitsRegister(c *call, during span) bool {
+	site := r.trial.Machines[c.on].Site
+	endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
+	return strings.Contains(c.said, "kettle give-up") && slices.ContainsFunc(r.events, func(off *happening) bool {
+		inSite := slices.ContainsFunc(off.On, func(i int) bool { return slices.Contains(r.trial.site(site), i) })
+		if !inSite || !slices.Contains(power, off.Do) || off.Do == "retire" || !off.overlaps(during) {
+			return false
+		}
+		left, stopped := r.on(site, span{off.from, off.from + time.Second}), 0
+		for _, i := range left {
+			if r.happened(i, span{off.from, during.to}, endings...) {
+				stopped++
+			}
+		}
+		return len(left) < 2 || stopped > 1
 	})
 }
 

@@ -217,6 +217,7 @@ func TestUnpublishWaitsForTwoDisks(t *testing.T) {
 	}
 	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s")
 	f.Await("status names the step", func() bool { return strings.Contains(f.here[2].Status(), "kettle give-up") })
+	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "kettle give-up")
 
 	f.Must(os.Remove(log(f.here[1])))
 	f.kettle(0, f.here[2], "unpublish", "team/policy@v1")

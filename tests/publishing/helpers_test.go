@@ -36,6 +36,8 @@ var impostor = hub.Repo{Name: "team/policy", Files: []hub.File{{Path: "config.js
 type fleet struct {
 	*cluster.Cluster
 	here, there []*cluster.Node
+	// thinned is set by a test in which a third of a site vanishes, and nobody gives that up.
+	thinned bool
 }
 
 func start(t *testing.T, here, there int, flags ...string) *fleet {
@@ -74,11 +76,11 @@ func start(t *testing.T, here, there int, flags ...string) *fleet {
 	return f
 }
 
-// answersForNames reports whether a node hears from every site. One that has lost a third of its machines denies no
-// name even then, and gives that as the reason only then.
-func answersForNames(n *cluster.Node) bool {
-	r := n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none", "--timeout", "5s")()
-	return r.Code == notFound || r.Code == unavailable && strings.Contains(r.Stderr, "have vanished")
+// answersForNames reports whether a node hears from every site, and has no doubt.
+func answersForNames(n *cluster.Node) bool { return askForNoSuchTag(n).Code == notFound }
+
+func askForNoSuchTag(n *cluster.Node) cluster.Result {
+	return n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none", "--timeout", "5s")()
 }
 
 func remote(site string, nodes []*cluster.Node) string {

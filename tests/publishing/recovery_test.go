@@ -21,7 +21,10 @@ func (f *fleet) awaitVoters(nodes []*cluster.Node) {
 			saved := state.ReadRoster(n.Data, cluster.Site)
 			return len(saved.Members) == len(nodes) && saved.Edition.Number != 0
 		})
-		f.Await("the site answers for names", func() bool { return answersForNames(n) })
+		f.Await("the site answers for names", func() bool {
+			r := askForNoSuchTag(n)
+			return r.Code == notFound || f.thinned && strings.Contains(r.Stderr, "have vanished")
+		})
 	}
 }
 
@@ -152,6 +155,7 @@ func TestPullsTagsAndPublishingOutlastTheEventsOfASitesLife(t *testing.T) {
 		"losing machines one at a time": {4, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			for ; len(site) > 2; site = site[1:] {
 				site[0].Kill()
+				f.thinned = len(site) == 3
 				f.awaitVoters(site[1:])
 			}
 			return site

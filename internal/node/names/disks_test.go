@@ -309,14 +309,17 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *te
 		later := []*machine{site[0], f.addSite("here", 1)[0]}
 		f.start(later[1])
 		f.agree(later, later...)
-		latest := "v1"
 		if f.publish(later[1], "v2") == nil {
-			latest = "v2"
+			f.t.Fatal("one voter has confirmed a tag")
 		}
 		f.stop(later[1])
 		f.wipe(site[0])
 		f.startWithout(site, 2)
-		f.wantLatest(site[1], latest)
+		f.wantLatest(site[1], "v1")
+		f.start(later[1])
+		f.agree(f.machines, f.machines...)
+		f.mustPublish(later[1], "v2")
+		f.wantLatest(site[1], "v2")
 	})
 }
 

@@ -41,8 +41,12 @@ func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 1)
 		f.wantLatest(site[0], "")
-		if err := f.unpublish(site[1]); !errors.Is(err, context.DeadlineExceeded) {
-			f.t.Errorf("an unpublish ended with %v", err)
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		var said string
+		_, err := site[1].Unpublish(ctx, target, func(reason string) { said = reason })
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(said, "kettle init") {
+			f.t.Errorf("an unpublish ended with %v, and had said: %s", err, said)
 		}
 	})
 }
@@ -119,8 +123,14 @@ func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T
 			f.boot(there...)
 			f.isolateTwoWiped(site, 2)
 			f.wantNoVoice(site[0])
+			f.move(1, there...) // It reaches only the wiped machines.
 			f.agree(site, site[2:]...)
 			f.mustPublish(site[3], "v4")
+			time.Sleep(time.Minute)
+			if tag := f.lookUp(there[0], "v4"); tag != "" {
+				f.t.Errorf("in the other site, v4 is %q", tag)
+			}
+			f.move(0, there...)
 			f.move(0, site...)
 			f.agree(site, site...)
 			time.Sleep(time.Minute) // The other site finds a machine that answers.

@@ -339,7 +339,7 @@ func TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp(t *testing.
 	}
 }
 
-func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testing.T) {
+func TestACleanRestartThatBeginsWithTheCoordinatorWaitsForALostMachine(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
 		time.Sleep(callTimeout)
@@ -352,7 +352,7 @@ func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testin
 	})
 }
 
-func TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost(t *testing.T) {
+func TestACleanRestartInAnyOrderWaitsForAMachineThatWasJustLost(t *testing.T) {
 	for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}} {
 		onSite(t, 5, func(f *fleet, site []*machine) {
 			f.move(1, site[4])
