@@ -186,3 +186,18 @@ func (r *Replica) Alone() bool {
 	return r.convener != nil && len(r.site.Members) == 1 && r.site.Majority && len(r.position.Voters) <= 1 && r.led() &&
 		!slices.ContainsFunc(r.register.disks, func(e registration) bool { return e.Disk != r.disk })
 }
+
+// WhyUnrelieved says what a drained machine that still votes is waiting for.
+func (r *Replica) WhyUnrelieved() string {
+	const votes = "this machine still votes on published names; if that lasts, "
+	var others []wire.Addr
+	for _, e := range r.register.disks {
+		if !slices.Contains(addrs(r.position.Voters), e.Addr) {
+			others = append(others, e.Addr)
+		}
+	}
+	if len(others) == 0 {
+		return votes + "start another lasting machine of the site"
+	}
+	return votes + "bring back " + list(distinct(others)) + orGiveUp
+}

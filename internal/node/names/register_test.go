@@ -204,3 +204,24 @@ func TestAPublishInASiteThatIsNotFoundedLeavesNothingKept(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainThatWaitsForALostMachineNamesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		f.boot(site...)
+		f.kill(site[2])
+		f.agree(site[:2], site[:2]...)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var said string
+		_, err := site[1].Drain(ctx, false, func(reason string) { said = reason })
+		if err == nil || !strings.Contains(said, site[2].config.Self.String()) || !strings.Contains(said, "kettle give-up") {
+			t.Errorf("it has ended with %v, and had said: %s", err, said)
+		}
+		site[0].giveUp()
+		if err := f.drainBriefly(site[1]); err != nil {
+			t.Error(err)
+		}
+	})
+}

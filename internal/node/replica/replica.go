@@ -293,14 +293,18 @@ func (s *Service) Retire(ctx context.Context, waiting func(reason string)) error
 			return err
 		}
 		var ofVote, ofRegister, alone bool
-		s.do(func(r *names.Replica) { ofVote, ofRegister = r.Relieved(); alone = r.Alone() })
+		var why string
+		s.do(func(r *names.Replica) {
+			ofVote, ofRegister = r.Relieved()
+			alone, why = r.Alone(), r.WhyUnrelieved()
+		})
 		if ofVote && ofRegister || alone {
 			return nil
 		}
 		if ask = (*names.Replica).Resign; ofRegister {
 			ask = (*names.Replica).Read
 		}
-		waiting("this machine still votes on published names; if that lasts, start another lasting machine of the site")
+		waiting(why)
 		select {
 		case <-ctx.Done():
 		case <-time.After(names.TickTime):
