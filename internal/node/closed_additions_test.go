@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
@@ -145,9 +146,25 @@ func TestAnEvictedFileOfAPresignedURLCannotBeAddedForAll(t *testing.T) {
 		os.Remove(path)
 	}
 	n.start()
+	if marks := must(filepath.Glob(filepath.Join(n.cfg.Data, "marks", fmt.Sprint("*-", mib, "*")))); len(marks) > 0 {
+		t.Fatalf("the file's marks have outlasted it: %q", marks)
+	}
 	for range 2 {
 		if _, err := n.Add(t.Context(), []node.Addition{s.addition("model.bin", false)}, false); !errcode.Is(err, errcode.Denied) {
 			t.Errorf("the addition ended with %v", err)
 		}
+	}
+}
+
+func TestAFileThatWasAddedWithAPrivateOneCanBeAddedForAll(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []bool{false, true} {
+		s := startBaitedSite(t, 1)
+		n := s.nodes[0]
+		must(n.tryPull(t.Context(), privateBase, "guest"))
+		if id := must(n.Add(t.Context(), s.folder(false), true)); removed {
+			must(n.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: []string{id.String()}}, inventory.Caller{Operator: true}))
+		}
+		n.pull(must(n.Add(t.Context(), s.folder(false)[1:], true)).String(), 1)
 	}
 }

@@ -379,6 +379,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.core.SetKeeps(n.keptDigest())
 	n.core.SetDrained(n.names.Drained())
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
+	n.loop.Work(func() { n.openBound(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	if !n.cfg.embedded() {
 		n.loop.Work(func() { n.orders.Run(n.loop.Context()) })

@@ -80,7 +80,7 @@ func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publisher
 // bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
 func (n *Node) Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
-) (names.Outcome, error) {
+) (_ names.Outcome, err error) {
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
@@ -98,7 +98,11 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	if err != nil {
 		return names.Outcome{}, err
 	}
-	n.listings.OpenImported(in.listing.Files) // before the keepers take their copies, and the marks with them
+	defer func() {
+		if err == nil {
+			n.listings.OpenImported(source.Keys(in.listing.Files))
+		}
+	}()
 	n.offerLarge(in.listing.Files)
 	check := func(ctx context.Context) error {
 		if err := in.checkOriginals(ctx); err != nil {
@@ -208,6 +212,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 		return nil, err
 	}
 	defer room.Release()
+	defer n.closeUntilBound(files)()
 	type sealedFile struct {
 		path     string
 		key      source.Key

@@ -121,3 +121,22 @@ func TestAMirrorNeedOnlyAnswerAPlainGET(t *testing.T) {
 		}
 	}
 }
+
+func TestAMirrorNeedHaveOnlyOneOfManyQuantizations(t *testing.T) {
+	for _, listed := range []int{4, 200} {
+		files := []string{plainFile("README.md", int64(len(content)))}
+		for i := range listed {
+			files = append(files, plainFile(fmt.Sprintf("q%03d.gguf", i), int64(len(content))))
+		}
+		lookup(t, newClient(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case strings.Contains(r.URL.Path, "/revision/"):
+				fmt.Fprintf(w, `{"sha":%q}`, commit)
+			case strings.Contains(r.URL.Path, "/tree/"):
+				fmt.Fprint(w, page(files...))
+			default:
+				servesOnly("README.md q003.gguf")(w, r)
+			}
+		})), repo)
+	}
+}

@@ -10,8 +10,8 @@ anyone who listed their digests.
 **The fix.** [Imports are closed until they are opened](../closed-until-opened.md), so a failed one opens nothing. `--private` also closes a stored file
 that no public release has, whatever left it there. Each start closes what 0.2.0 left open in this way.
 
-**Other places checked.** A `publish` that fails while it stores its files leaves them closed too. Once they are all stored it opens them, since the keepers copy
-their marks; its user has then said that they are for everyone. When a repository turns private and the marks cannot be written, they hold in memory and are written with the next change,
+**Other places checked.** [`publish`](a-refused-publish-left-its-files-open.md) had the same mistake.
+When a repository turns private and the marks cannot be written, they hold in memory and are written with the next change,
 ahead of the refusal itself. So a restart loses both or neither, and the next refusal closes the files again.
 
 **The tests.** `TestAnAdditionThatFailsOpensNothing`, `TestAnAdditionThatSucceedsOpensWhatAFailedOneLeft` and `TestAStartClosesWhatEarlierAdditionsLeftOpen`.

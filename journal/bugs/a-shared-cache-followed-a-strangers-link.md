@@ -11,6 +11,9 @@ Refusing all links below the cache was rejected, because users move a repository
 
 **Other places checked.** Every write, sweep and prune of a pull opens its folder there, `--to` included. Root also followed a stranger's link to a closed folder beside it, and no longer does.
 
-**The cost.** The static program sees only the groups in `/etc/group`, and that of the link. A colleague's link to a folder that they may write through another group or an ACL is refused; name the folder itself.
+**A first fix read only modes and `/etc/group`**, as an independent test of it found. It refused honest links, whose maker wrote by an ACL or a directory's group, or was root seen from a user namespace. It also took an ACL's mask for the group's rights.
+ACLs are now read, and a link is trusted where only the caller or root can write. A link in its maker's own folder, in which the caller cannot write, has the benefit of the doubt about groups (`TestWhereAnotherUserIsTakenToWrite`).
+
+**The cost.** A link in a shared folder is refused if its maker writes only by a group that is neither in `/etc/group` nor the link's own. Name the folder itself.
 
 **The test.** `TestAnotherUsersLinkInASharedCacheLeadsOnlyWhereThatUserCanWrite`.

@@ -13,6 +13,7 @@ has, its own or pulled, which closes what 0.2.0 left open.
 
 **Other places checked.** `add --private`, `add --url`, `publish`, and the download of a URL with no ETag, which are all the imports. A file's other keys follow it.
 
-**The cost.** Such a fine-tune is now known as private, so adding it again by itself is restricted too. The fine-tunes of two different private bases can be added together only with `--private`.
+**A first fix went too far**, as an independent test of it found. It marked the fine-tune as `--private` does, so that its user could never add it for all, even after `rm`. It now has an owner of its own, which a plain `add` may lift
+(`TestAFileThatWasAddedWithAPrivateOneCanBeAddedForAll`).
 
 **The tests.** `TestFilesThatAreAddedWithAPrivateOneAreClosed` and `TestAStartClosesWhatEarlierAdditionsLeftOpen`.

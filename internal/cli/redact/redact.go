@@ -14,6 +14,7 @@ var secrets = []struct {
 }{
 	{regexp.MustCompile(`("[^\s"?]+)\?(?:\\.|[^"\\])+`), "$1?…"},
 	{regexp.MustCompile(`([^\s?])\?[^\s…]\S*`), "$1?…"},
+	{regexp.MustCompile(`([^\s"/:@]):(?:\d*[^\s"/\d\]][^\s"\]]*|\d+)@`), "$1:…@"}, // Digits and then a slash are a port.
 	{regexp.MustCompile(`://[^/\s]*@`), "://…@"},
 	{regexp.MustCompile(`\bhf_[A-Za-z0-9]{30,}`), "hf_…"},
 }

@@ -1,6 +1,7 @@
 package listings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (s *Service) OfferAddition(listing source.Listing, ids map[string]manifest.
 		}
 	}
 	if len(secrets) == 0 {
-		s.OpenImported(listing.Files)
+		s.OpenImported(source.Keys(listing.Files))
 	}
 	return nil
 }
@@ -116,7 +117,7 @@ func (s *Service) OfferAddition(listing source.Listing, ids map[string]manifest.
 // restrict gives each of an addition's secrets that had been evicted back to its source, and closes its other files.
 func (g *gate) restrict(files []source.Entry, secrets map[source.Key][]source.Listing) error {
 	for key, sources := range secrets {
-		if owner := sources[0].Owner(); g.unsettled(key) && owner != (access.Owner{}) {
+		if owner := cmp.Or(sources[0].Owner(), access.Unknown); g.unsettled(key) {
 			keys := g.store.Twins(key)
 			if err := g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owner), g.ledger.Belong(keys, owner))); err != nil {
 				return err
@@ -124,7 +125,7 @@ func (g *gate) restrict(files []source.Entry, secrets map[source.Key][]source.Li
 			g.warn(g.ledger.Settle(keys))
 		}
 	}
-	return g.closeContent(source.Keys(files), g.publicContent(), access.Added)
+	return g.closeContent(source.Keys(files), g.publicContent(), access.Beside)
 }
 
 // secrets returns the private ones among some files. Each has the hub's listings under which it has been delivered here,
@@ -132,12 +133,11 @@ func (g *gate) restrict(files []source.Entry, secrets map[source.Key][]source.Li
 func (g *gate) secrets(files []source.Entry) map[source.Key][]source.Listing {
 	secrets, byRoot := map[source.Key][]source.Listing{}, map[manifest.Hash]source.Key{}
 	for _, e := range files {
-		owners := g.ledger.Owners(e.Key)
-		if len(owners) == 0 {
+		if len(g.ledger.Owners(e.Key)) == 0 {
 			continue
 		}
 		byRoot[e.Root] = e.Key
-		if e.Key.Size >= minSecret && (!g.unsettled(e.Key) || slices.Contains(owners, access.Added)) {
+		if e.Key.Size >= minSecret && !g.openable(e.Key) {
 			secrets[e.Key] = nil
 		}
 	}
@@ -155,7 +155,7 @@ func (g *gate) secrets(files []source.Entry) map[source.Key][]source.Listing {
 			switch own := from.Owner() == (access.Owner{}) || g.mayBelong(e.Key, from.Owner()); {
 			case !from.Private && own:
 				public = append(public, key)
-			case !from.Private:
+			case !from.Private, from.Restricted() && slices.Contains(g.ledger.Owners(key), access.Beside):
 			case key.Size < minSecret && (e.Key != key || from.Restricted()): // The hub keeps small files in git, under other keys.
 			case own && askable:
 				secrets[key] = append(secrets[key], from)

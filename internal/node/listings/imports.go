@@ -3,7 +3,6 @@ package listings
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -28,16 +27,34 @@ func (s *Service) Importing(ctx context.Context) context.Context {
 	})
 }
 
+// ExpectImported closes files that another node has imported and not opened. Their pieces would too, at a sync for each file.
+func (s *Service) ExpectImported(files []source.Key) {
+	s.gate.warn(s.gate.ledger.MarkPrivate(slices.DeleteFunc(files, func(key source.Key) bool {
+		return s.gate.store.Has(key) || len(s.gate.store.Twins(key)) > 0
+	}), access.Unsettled))
+}
+
 // OpenImported makes files anyone's that imports have brought, whoever has listed their digests. Those that were private stay so.
-func (s *Service) OpenImported(files []source.Entry) {
+func (s *Service) OpenImported(files []source.Key) {
 	g := s.gate
 	var keys []source.Key
-	for _, e := range files {
-		keys = append(keys, slices.DeleteFunc(g.store.Twins(e.Key), func(key source.Key) bool {
-			return !g.unsettled(key) || slices.Contains(g.ledger.Owners(key), access.Added)
-		})...)
+	for _, file := range files {
+		keys = append(keys, slices.DeleteFunc(g.store.Twins(file), func(key source.Key) bool { return !g.openable(key) })...)
 	}
-	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(keys, access.Anyone)))
+	// Without one of these, any other owner has come with the bytes, as when a keeper copies a private file.
+	listed := slices.DeleteFunc(slices.Clone(keys), func(key source.Key) bool {
+		return !slices.Contains(g.ledger.Owners(key), access.Unknown) && !slices.Contains(g.ledger.Owners(key), access.Beside)
+	})
+	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(listed, access.Anyone)))
+}
+
+// Openable reports whether OpenImported would change a file.
+func (s *Service) Openable(key source.Key) bool { return s.gate.openable(key) }
+
+// openable reports whether a file is closed only because the user who brought it has not offered it to all.
+func (g *gate) openable(key source.Key) bool {
+	owners := g.ledger.Owners(key)
+	return (slices.Contains(owners, access.Unsettled) || slices.Contains(owners, access.Beside)) && !slices.Contains(owners, access.Added)
 }
 
 func (g *gate) unsettled(key source.Key) bool {
@@ -91,7 +108,7 @@ func (g *gate) closeContent(files []source.Key, public publicContent, owners ...
 	for _, key := range files {
 		if record, _ := g.store.Record(key); record.Sealed && !public.has(record.Root) {
 			keys = append(keys, slices.DeleteFunc(g.store.Twins(key), func(twin source.Key) bool {
-				return len(g.ledger.Owners(twin)) > 0 && !g.unsettled(twin)
+				return len(g.ledger.Owners(twin)) > 0 && !g.openable(twin)
 			})...)
 		}
 	}
@@ -100,17 +117,27 @@ func (g *gate) closeContent(files []source.Key, public publicContent, owners ...
 
 // closeAdditions closes the files of private and restricted additions that are open, as release 0.2.0 could leave them.
 func (g *gate) closeAdditions(kept Kept) {
-	var files []source.Key
-	for item := range g.catalog.Restricted() {
-		files = append(files, source.Keys(item.Files)...)
-	}
+	ownerOf := map[source.Key]access.Owner{}
 	additions, _ := kept.Additions() // A table that cannot be read is reported, and the next start tries again.
 	for _, r := range additions {
-		if r.Private {
-			files = slices.AppendSeq(files, maps.Keys(r.Paths))
+		for key := range r.Paths {
+			if r.Private {
+				ownerOf[key] = access.Added
+			}
 		}
 	}
-	if slices.ContainsFunc(files, func(key source.Key) bool { return g.isWhole(key) && len(g.ledger.Owners(key)) == 0 }) {
-		g.warn(g.closeContent(files, g.publicContent(), access.Added))
+	for item := range g.catalog.Restricted() {
+		for _, e := range item.Files {
+			ownerOf[e.Key] = access.Beside
+		}
+	}
+	open := map[access.Owner][]source.Key{}
+	for key, owner := range ownerOf {
+		if g.isWhole(key) && len(g.ledger.Owners(key)) == 0 {
+			open[owner] = append(open[owner], key)
+		}
+	}
+	for owner, files := range open {
+		g.warn(g.closeContent(files, g.publicContent(), owner))
 	}
 }

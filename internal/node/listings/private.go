@@ -65,6 +65,9 @@ func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason s
 		}
 		g.warn(g.ledger.Belong([]source.Key{key}, p.source))
 	}
+	if offered := p.listing.Published != nil || !p.question.Target.ID.IsZero(); offered && !p.listing.Private && g.unsettled(key) {
+		p.service.OpenImported([]source.Key{key}) // Its holder had not opened it yet.
+	}
 	public := !p.listing.Private && p.source != access.Owner{} && !p.listing.Nested()
 	if public && len(g.ledger.Owners(key)) > 0 && !p.Pinned() && !g.ledger.Standing(anyoneAt(p.listing.Target())).Refused {
 		g.warn(g.ledger.Belong([]source.Key{key}, access.Anyone))

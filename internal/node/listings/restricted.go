@@ -71,7 +71,7 @@ func (s *Service) OwnPart(id manifest.Hash) (_ source.Listing, own map[source.Ke
 	l, _ := s.gate.catalog.Search(source.Target{ID: id}, func(item catalog.Item) bool { return item.Restricted() })
 	own = map[source.Key]bool{}
 	for _, e := range l.Files {
-		if owners := s.gate.ledger.Owners(e.Key); slices.Contains(owners, access.Added) || len(owners) == 0 && !s.gate.lacks(e) {
+		if owners := s.gate.ledger.Owners(e.Key); slices.Contains(owners, access.Beside) || len(owners) == 0 && !s.gate.lacks(e) {
 			own[e.Key] = true
 		}
 	}

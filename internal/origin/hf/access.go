@@ -17,7 +17,7 @@ import (
 // A listing may be open to more callers than its files are. This file has the hub show that it serves those.
 
 // maxSubstitutes bounds the files that are tried in place of one that the hub says it lacks.
-const maxSubstitutes = 8
+const maxSubstitutes = 24
 
 // judgeAccess sets who may read a listing's files, and fails if token's holder is not among them.
 func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev revision, token string) error {
@@ -72,16 +72,19 @@ func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token 
 // others, or may hide all that way from a caller without access.
 func (c *Client) proveWithout(ctx context.Context, listing source.Listing, missing source.Entry, files []source.Entry, token string,
 ) (proven bool, _ error) {
-	tried, ofType := 0, map[string]int{}
-	for _, e := range files {
-		if e == missing || ofType[path.Ext(e.Path)] == 2 || tried == maxSubstitutes || openness(e) > max(openness(missing), 1) {
-			continue
+	others := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return e == missing || openness(e) > max(openness(missing), 1) })
+	if len(others) > maxSubstitutes { // A sample cannot show that it serves none, so then even the card counts as a lesser file.
+		sample := make([]source.Entry, maxSubstitutes)
+		for i := range sample {
+			sample[i] = others[i*(len(others)-1)/(maxSubstitutes-1)]
 		}
-		tried++
-		ofType[path.Ext(e.Path)]++
+		others = slices.Compact(slices.Concat(sample, files[len(files)-1:]))
+	}
+	for _, e := range others {
 		if err := c.proveFile(ctx, listing.Locate(e), token); !errcode.Is(err, errcode.FileNotFound) {
 			return err == nil && speaksFor(e, missing), err
 		}
+		httpclient.Progress(ctx)
 	}
 	why := httpclient.Request{Subject: listing.Repo}.Fail(errcode.Denied, "the hub lists its files, but does not serve them (status 404); "+
 		"set HF_TOKEN to a token that may read them, or check the mirror")

@@ -22,6 +22,9 @@ func TestAFloodOfRefusalsIsBoundedAndEndsNothingElse(t *testing.T) {
 	for i := range 100_000 {
 		l.refuse(Caller{name, [16]byte{1, byte(i), byte(i >> 8), byte(i >> 16)}}, start.Add(time.Duration(i)*time.Second), false)
 	}
+	if len(l.standings) > maxStandings || len(l.traces.refused) < 100_000-maxStandings {
+		t.Errorf("%d refusals are kept whole, and %d as traces", len(l.standings), len(l.traces.refused))
+	}
 	if size := len(l.encode()); size > 4<<20 || l.rewrite() != nil {
 		t.Fatalf("the log has %d bytes, or cannot be written", size)
 	}

@@ -18,6 +18,8 @@ type Owner = source.Owner
 var (
 	// Added is the owner of the files that were given to `kettle add --private`.
 	Added = source.OwnerOf("(added)")
+	// Beside is the owner of the files that were added with a private one. Adding them without it opens them.
+	Beside = source.OwnerOf("(beside)")
 	// Unknown is the owner of a file whose mark has been lost.
 	Unknown = source.OwnerOf("(unknown)")
 	// Unsettled owns a file that a user has brought, until the command has settled who may have it. No caller reads by

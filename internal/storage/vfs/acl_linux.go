@@ -114,3 +114,17 @@ func readACL(f *os.File) []aclEntry {
 	_, _ = binary.Decode(value[header:size], binary.LittleEndian, entries) // entries was sized to fit
 	return entries
 }
+
+// aclGrants reports whether the ACL of a folder, which is in a group, gives a user a right before its mask, and whether there is one.
+func aclGrants(folder int, right uint16, uid, group uint32, isIn func(group uint32) bool) (granted, has bool) {
+	fd, err := unix.Openat(folder, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false, false
+	}
+	f := os.NewFile(uintptr(fd), ".")
+	defer func() { _ = f.Close() }()
+	entries := readACL(f)
+	return slices.ContainsFunc(entries, func(e aclEntry) bool {
+		return e.Permissions&right != 0 && (e.Tag == aclNamedUser && e.ID == uid || e.Tag == aclGroup && isIn(group) || e.Tag == aclNamedGroup && isIn(e.ID))
+	}), entries != nil
+}

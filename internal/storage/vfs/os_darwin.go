@@ -127,3 +127,7 @@ func (*View) Close() {}
 
 // Read is false here.
 func (*View) Read(_, _ int64, _ func([]byte) bool) (ok bool) { return false }
+
+func aclGrants(int, uint16, uint32, uint32, func(uint32) bool) (granted, has bool) {
+	return false, false
+}

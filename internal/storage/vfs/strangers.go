@@ -57,7 +57,7 @@ func enterFolder(above int, name string, strangers []stranger, links *int) (int,
 		if err := unix.Fstatat(above, ".", &folder, 0); err != nil {
 			return -1, err
 		}
-		if i := slices.IndexFunc(strangers, func(s stranger) bool { return !s.may(unix.X_OK, &folder) }); i >= 0 {
+		if i := slices.IndexFunc(strangers, func(s stranger) bool { return !s.may(unix.X_OK, above, &folder) }); i >= 0 {
 			return -1, strangers[i].refusal()
 		}
 	}
@@ -75,26 +75,35 @@ func enterFolder(above int, name string, strangers []stranger, links *int) (int,
 	}
 	target := string(text[:n])
 	couldRename := link.Uid == folder.Uid && target != ".." && !strings.Contains(target, "/")
-	if link.Uid == 0 || int(link.Uid) == os.Geteuid() || couldRename {
+	if link.Uid == 0 || int(link.Uid) == os.Geteuid() || couldRename || onlyTrustedWrite(&folder) {
 		return walkFolders(above, target, strangers, links)
 	}
-	maker := makerOf(&link, &folder)
+	maker := makerOf(&link, above, &folder)
 	fd, err := walkFolders(above, target, append(slices.Clip(strangers), maker), links)
-	if err == nil && (unix.Fstat(fd, &end) != nil || !maker.may(unix.W_OK, &end)) && unix.Faccessat(fd, ".", unix.W_OK, 0) == nil {
+	if err == nil && (unix.Fstat(fd, &end) != nil || !maker.may(unix.W_OK, fd, &end)) && unix.Faccessat(fd, ".", unix.W_OK, 0) == nil {
 		_ = unix.Close(fd)
 		return -1, maker.refusal()
 	}
 	return fd, err
 }
 
+// onlyTrustedWrite reports whether only the caller or root can have put a link in a folder. In a user namespace root may go by any number.
+func onlyTrustedWrite(folder *unix.Stat_t) bool {
+	var top unix.Stat_t
+	return folder.Mode&0o022 == 0 && (int(folder.Uid) == os.Geteuid() || unix.Stat("/", &top) == nil && top.Uid == folder.Uid)
+}
+
 // stranger is another user, with those of its groups that are known.
 type stranger struct {
 	uid    uint32
 	groups []string
+	// colleague is set if its link is in its own folder, and not planted in a shared one. It is then taken to be in any group but the
+	// caller's own, since groups may come from a directory that this program cannot ask.
+	colleague bool
 }
 
-func makerOf(link, folder *unix.Stat_t) stranger {
-	s := stranger{uid: link.Uid}
+func makerOf(link *unix.Stat_t, fd int, folder *unix.Stat_t) stranger {
+	s := stranger{uid: link.Uid, colleague: folder.Uid == link.Uid && unix.Faccessat(fd, ".", unix.W_OK, 0) != nil}
 	if u, err := user.LookupId(strconv.Itoa(int(s.uid))); err == nil {
 		s.groups, _ = u.GroupIds() // Fewer groups allow less.
 	}
@@ -104,14 +113,22 @@ func makerOf(link, folder *unix.Stat_t) stranger {
 	return s
 }
 
-// may reports whether the user has a right, such as unix.W_OK, to a folder.
-func (s stranger) may(right uint64, folder *unix.Stat_t) bool {
-	if slices.Contains(s.groups, strconv.Itoa(int(folder.Gid))) {
-		right <<= 3
+func (s stranger) isIn(group uint32) bool {
+	return slices.Contains(s.groups, strconv.Itoa(int(group))) || s.colleague && int(group) != os.Getegid()
+}
+
+// may reports whether the user has a right, such as unix.W_OK, to an open folder.
+func (s stranger) may(right uint16, fd int, folder *unix.Stat_t) bool {
+	if folder.Uid == s.uid || uint64(folder.Mode)&uint64(right) != 0 {
+		return true
 	}
-	return folder.Uid == s.uid || uint64(folder.Mode)&right != 0
+	byGroup := uint64(folder.Mode>>3)&uint64(right) != 0 // With an ACL, these bits are only its mask.
+	if granted, has := aclGrants(fd, right, s.uid, folder.Gid, s.isIn); has {
+		return byGroup && granted
+	}
+	return byGroup && s.isIn(folder.Gid)
 }
 
 func (s stranger) refusal() error {
-	return errors.New("a symbolic link of user " + UserName(int(s.uid)) + " to a folder in which that user cannot write")
+	return errors.New("a symbolic link of " + UserName(int(s.uid)) + " to a folder in which that user is not known to have the right to write")
 }
