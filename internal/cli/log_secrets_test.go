@@ -15,7 +15,7 @@ func TestNoCallerCanPutASecretInTheLog(t *testing.T) {
 		for _, text := range []string{
 			"https://host/w.bin?api_key=SECRET@0123 is pinned", `nothing here is "https://host/w.bin?key=a SECRET"; see ls`,
 			"host/w.bin?SECRET", "https://me:SECRET@host/w.bin", "host/w.bin with hf_" + strings.Repeat("SECRET", 6),
-			"https://me:SECRET/a@host/w.bin", "me:SECRET@host/w.bin", "oci://[::1]:5000/host/w.bin@sha256:0",
+			"https://me:SECRET/a@host/w.bin", "me:SECRET@host/w.bin", "https://[::1]:5000/host/w.bin@sha256:0",
 			"host/w.bin?a=SECRET and host/x?b=SECRET",
 		} {
 			var out strings.Builder
