@@ -117,6 +117,42 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`path` did not start over after a squash](path-did-not-start-over.md)
 - [Private names showed in `ls` and `status`](private-names-showed-in-ls-and-status.md)
 - [The coordinator's clock was held against the hub's](the-coordinators-clock-against-the-hubs.md)
+- [A drain missed a release that it had under another name](a-drain-missed-a-mirrored-release.md)
+- [A held folder stayed closed to its user](a-held-folder-that-stayed-closed.md)
+- [A hold evicted cache, and did not fit](a-hold-evicted-and-did-not-fit.md)
+- [A kill forgot the use of small files](a-kill-forgot-the-use-of-small-files.md)
+- [A pattern of names skipped a silent machine](a-pattern-skipped-a-silent-machine.md)
+- [A pin passed over the newest commit](a-pin-passed-over-the-newest-commit.md)
+- [A read error turned an order's last version into cache](a-read-error-ended-a-stand-in.md)
+- [A command for all machines left out a site](all-left-out-a-site.md)
+- [Verify called a running download damaged](verify-called-a-download-damaged.md)
+- [Verify passed broken holds and orders](verify-passed-broken-holds-and-orders.md)
+- [A copied cache kept an older main](a-copied-cache-kept-an-older-main.md)
+- [A dry run missed small objects](a-dry-run-missed-small-objects.md)
+- [A failing link was kept](a-failing-link-was-kept.md)
+- [A flipped bit with nothing to check](a-flipped-bit-with-nothing-to-check.md)
+- [A login for port 443](a-login-for-port-443.md)
+- [A mirror that ignored "recursive"](a-mirror-that-ignored-recursive.md)
+- [A placeholder ETag gave old weights](a-placeholder-etag-gave-old-weights.md)
+- [A prefix that never rests](a-prefix-that-never-rests.md)
+- [A split GGUF got unloadable names](a-split-gguf-got-unloadable-names.md)
+- [A stale note outlived a retry](a-stale-note-outlived-a-retry.md)
+- [A URL that was being written](a-url-that-was-being-written.md)
+- [A URL's checksum was dropped](a-urls-checksum-was-dropped.md)
+- [An image's layers passed for files](an-images-layers-passed-for-files.md)
+- [An S3 list that went round](an-s3-list-that-went-round.md)
+- [An upload in one part](an-upload-in-one-part.md)
+- [GovCloud shared its buckets' names](govcloud-shared-its-buckets-names.md)
+- [One file was refused for another's path](one-file-refused-for-anothers-path.md)
+- [Pruning took a file that only had another key](pruning-took-a-file-with-another-key.md)
+- [Readers of ranges evicted each other](range-readers-evicted-each-other.md)
+- [Root's job locked a user out of her cache](roots-job-locked-a-user-out.md)
+- [Short-lived objects stopped a pull](short-lived-objects-stopped-a-pull.md)
+- [Two AWS settings were ignored](two-aws-settings-were-ignored.md)
+- [Uneven parts were called corrupt](uneven-parts-were-called-corrupt.md)
+- [What the rule for resumes cannot see](what-the-rule-for-resumes-cannot-see.md)
+- [`doctor` hung with the disk](doctor-hung-with-the-disk.md)
+- [`doctor` passed an unfinished change of keys](doctor-passed-an-unfinished-change-of-keys.md)
 
 ## storage and delivery
 
