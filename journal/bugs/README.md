@@ -161,6 +161,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One hung disk stopped a file for the whole site](one-hung-disk-stopped-a-file-for-the-site.md)
 - [Paused fetchers left the origin idle](paused-fetchers-left-the-origin-idle.md)
 - [The wait for a suspect began again with each file and pull](the-wait-for-a-suspect-began-again.md)
+- [A refused publish left its files open](a-refused-publish-left-its-files-open.md)
 
 ## storage and delivery
 
