@@ -131,9 +131,14 @@ func runPull(cmd *cobra.Command, opts fetchOptions, argument string, dryRun bool
 
 // fetch carries out a pull, and shows its progress.
 func fetch(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argument string) (pull.Held, pull.Result, error) {
+	return fetchShown(ctx, cmd, opts, argument, opts.newDisplay(cmd))
+}
+
+// fetchShown is fetch with the caller's display, which it ends.
+func fetchShown(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argument string, display *progress.Display,
+) (pull.Held, pull.Result, error) {
 	var held pull.Held
 	var result pull.Result
-	display := opts.newDisplay(cmd)
 	err := withPull(ctx, cmd, opts, argument, display, func(p *pull.Pull, node local.Client) (err error) {
 		result, err = p.Run(ctx, node)
 		held = p.Held()

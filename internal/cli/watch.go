@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,16 +13,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/job"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/cli/watch"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
-
-// watchRetry is the pause before a version that could not be had is tried again.
-const watchRetry = 2 * time.Second
 
 type watchOptions struct {
 	fetchOptions
@@ -66,7 +68,7 @@ type watcher struct {
 	address  source.Address
 	news     orders.News
 	printer  *watch.Printer
-	// last is the version that was printed last, and complaint the last error since then.
+	// last is the version of a branch or prefix that was printed last, and complaint the last error since then.
 	last      source.Listing
 	complaint string
 }
@@ -117,54 +119,78 @@ func (w *watcher) await(ctx context.Context, interval time.Duration) {
 
 // followTags prints the tags of a published name until ctx ends.
 func (w *watcher) followTags(ctx context.Context) error {
-	name := w.address.Repo
 	if !source.MeansLatest(w.address.Revision) {
-		return errcode.New(errcode.Invalid, "a tag never changes; watch %s", name)
+		return errcode.New(errcode.Invalid, "a tag never changes; watch %s", w.address.Repo)
 	}
-	for place := watch.NewPlace(w.news.Tags, w.skip); ctx.Err() == nil; {
-		tag, due := place.Next(w.news.Digest, w.news.Tags)
-		if !due {
-			w.await(ctx, 0)
-			continue
-		}
-		err := w.deliver(ctx, source.Target{Repo: name, Revision: tag}, "")
-		w.complain(ctx, err)
-		switch {
-		case err == nil:
-			place.Printed(w.last.Published.Tag)
-		case errcode.Is(err, errcode.Corrupt), errcode.Is(err, errcode.FileNotFound): // Trying again would not help.
-			place.Skip()
-		default:
-			if w.await(ctx, watchRetry); errors.Is(err, context.DeadlineExceeded) {
-				place.Hurry()
-			}
-		}
-	}
+	tags := &watchedName{watcher: w}
+	tags.noteDoubt(w.news)
+	watch.FollowTags(ctx, tags, w.news, w.skip, w.printer.Lines())
 	return ctx.Err()
 }
+
+// watchedName implements watch.Source.
+type watchedName struct {
+	*watcher
+	doubt string // of the last news
+}
+
+func (w *watchedName) Await(ctx context.Context, seen uint64, from *registry.Step) (orders.News, bool) {
+	news, ok := awaitNews(ctx, w.settings.Data, orders.Watch{Target: w.address.Target, Seen: seen, From: from}, 0)
+	if ok {
+		w.noteDoubt(news)
+	}
+	return news, ok
+}
+
+func (w *watchedName) noteDoubt(news orders.News) {
+	before := w.doubt
+	if w.doubt = pull.LaterTagNote(news.Unanswered, news.Caveat); w.doubt != "" && w.doubt != before {
+		w.Note(w.doubt)
+	}
+}
+
+func (w *watchedName) Prepare(tag string) watch.Download {
+	display := w.newDisplay(w.cmd)
+	return watch.Download{Stuck: display.Stuck, Run: func(ctx context.Context) (watch.Line, error) {
+		line, _, err := w.hold(ctx, source.Target{Repo: w.address.Repo, Revision: tag}, display)
+		return line, err
+	}}
+}
+
+func (w *watchedName) Note(text string) { w.cmd.PrintErrln(progress.Printable(text)) }
 
 // followOrigin prints the versions of a branch or a prefix until ctx ends. Only a mistake in the command ends it sooner.
 func (w *watcher) followOrigin(ctx context.Context) error {
-	for ; ctx.Err() == nil; w.await(ctx, w.interval) {
-		now, err := w.resolve(ctx)
+	for {
+		now, err := w.resolve(ctx, w.newDisplay(w.cmd))
 		switch {
-		case err == nil && (w.last.Files == nil || supersedes(now, w.last)):
-			if err = w.deliver(ctx, w.address.Target, now.Listing.Commit); err == nil {
-				w.last.Taken = now.Listing.Taken
-			}
-		case err == nil && now.Remembered:
+		case err != nil:
+		case w.isNew(now):
+			err = w.deliver(ctx, now.Listing)
+		case now.Remembered:
 			err = errcode.New(errcode.Unavailable, "the origin is failing, so there may be a newer version")
+		default:
+			w.last.Taken = now.Listing.Taken
 		}
-		if err != nil && w.last.Files == nil && !errcode.From(err).Passing() && !errcode.Is(err, errcode.NoSpace) {
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, errSuperseded):
+			continue
+		case err != nil && w.last.Files == nil && !errcode.From(err).Passing() && !errcode.Is(err, errcode.NoSpace):
 			return err
 		}
-		w.complain(ctx, err)
+		w.Complain(err)
+		w.await(ctx, w.interval)
 	}
-	return ctx.Err()
 }
 
-func (w *watcher) resolve(ctx context.Context) (now local.Resolved, err error) {
-	display := w.newDisplay(w.cmd)
+func (w *watcher) isNew(now local.Resolved) bool {
+	return w.last.Files == nil || supersedes(now, w.last)
+}
+
+// resolve asks what the target means now, and ends the display.
+func (w *watcher) resolve(ctx context.Context, display *progress.Display) (now local.Resolved, err error) {
 	defer display.Close()
 	err = withNode(ctx, w.settings, display.Waiting, func(node local.Client) error {
 		now, err = resolveOnly(ctx, node, w.address, w.hub.token, display.Waiting)
@@ -173,34 +199,64 @@ func (w *watcher) resolve(ctx context.Context) (now local.Resolved, err error) {
 	return now, err
 }
 
-// deliver holds a target, at a commit if one is given, and has it printed unless it was the last.
-func (w *watcher) deliver(ctx context.Context, target source.Target, commit string) error {
-	opts := w.fetchOptions
-	opts.names = job.Names{} // Those of a surrounding job never move.
-	if commit != "" && target.Repo != "" {
-		opts.names.Add(target.Repo, target.Revision, commit)
-	}
-	limited, cancel, _ := limit(ctx, w.timeout)
-	defer cancel()
-	held, result, err := fetch(limited, w.cmd, opts, target.String())
-	if err != nil {
-		return &errcode.Error{Kind: errcode.From(err).Kind, Message: err.Error(), Cause: errors.Join(err, limited.Err())}
-	}
-	line := watch.Line{Version: wire.SnapshotOf(target, held.Listing).Commit, ID: result.ID, Path: held.Folder, Hold: held.Lock}
-	if held.Listing.Published != nil {
-		if line.Tag = held.Listing.Published.Tag; w.last.Published != nil && w.last.Published.Tag == line.Tag {
-			return held.Lock.Close()
+// errSuperseded ends the download of a version that is stuck, once there is another.
+var errSuperseded = errors.New("there is a newer version")
+
+// deliver holds the version that the target was just found to mean, or a later one, and has it printed. It asks by name, so that
+// the node remembers what the name meant, for outages and pins.
+func (w *watcher) deliver(ctx context.Context, found source.Listing) error {
+	display := w.newDisplay(w.cmd)
+	getting, stop := context.WithCancelCause(ctx)
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		for moved := time.Now(); sleep(getting, time.Second) == nil; {
+			if !display.Stuck() {
+				moved = time.Now()
+			} else if time.Since(moved) >= orders.StallTime {
+				if now, err := w.resolve(getting, progress.ForPeople(io.Discard)); err == nil && supersedes(now, found) {
+					stop(errSuperseded)
+				}
+				w.await(getting, w.interval)
+			}
 		}
+	})
+	line, got, err := w.hold(getting, w.address.Target, display)
+	stop(err)
+	looking.Wait()
+	if err != nil {
+		return context.Cause(getting)
 	}
-	w.last = held.Listing
-	return w.printer.Print(ctx, line)
+	if !w.isNew(got) { // The origin has failed since, or gone back.
+		return line.Hold.Close()
+	}
+	select {
+	case w.printer.Lines() <- line:
+		w.last = got.Listing
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
-// complain reports an error, unless it repeats the last.
-func (w *watcher) complain(ctx context.Context, err error) {
+// hold gets a target within --timeout, and ends the display.
+func (w *watcher) hold(ctx context.Context, target source.Target, display *progress.Display) (watch.Line, local.Resolved, error) {
+	opts := w.fetchOptions
+	opts.names = job.Names{} // Those of a surrounding job never move.
+	limited, cancel, _ := limit(ctx, w.timeout)
+	defer cancel()
+	held, result, err := fetchShown(limited, w.cmd, opts, target.String(), display)
+	if err != nil {
+		return watch.Line{}, local.Resolved{},
+			&errcode.Error{Kind: errcode.From(err).Kind, Message: err.Error(), Cause: errors.Join(err, limited.Err())}
+	}
+	line := watch.Line{Version: wire.SnapshotOf(target, held.Listing).Commit, ID: result.ID, Path: held.Folder, Hold: held.Lock}
+	return line, local.Resolved{Listing: held.Listing, Remembered: result.Remembered}, nil
+}
+
+// Complain reports an error, unless it repeats the last.
+func (w *watcher) Complain(err error) {
 	if err == nil {
 		w.complaint = ""
-	} else if err.Error() != w.complaint && ctx.Err() == nil {
+	} else if err.Error() != w.complaint {
 		w.complaint = err.Error()
 		complain(w.cmd.ErrOrStderr(), err)
 	}

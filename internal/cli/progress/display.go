@@ -113,6 +113,14 @@ func (d *Display) Placed(f pull.File) {
 	d.view.placed(f)
 }
 
+// Stuck reports whether the pull has received nothing lately, and says that it is waiting for something.
+func (d *Display) Stuck() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.meter.frame(time.Now())
+	return f.Rate == 0 && f.Waiting != ""
+}
+
 // Succeed ends the display of a finished pull.
 func (d *Display) Succeed(r pull.Result) { d.end(&r) }
 

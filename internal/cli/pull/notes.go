@@ -76,6 +76,11 @@ func LatestNote(target source.Target, found *source.Publication) string {
 	return withDoubts(found, "a later tag", "The latest tag of "+target.Repo+" is "+found.Tag+".")
 }
 
+// LaterTagNote says why a name may have a later tag than is known. It is empty if there is no doubt.
+func LaterTagNote(unanswered []string, caveat string) string {
+	return withDoubts(&source.Publication{Unanswered: unanswered, Caveat: caveat}, "a later tag")
+}
+
 func withDoubts(found *source.Publication, risk string, sentences ...string) string {
 	if found == nil {
 		return ""

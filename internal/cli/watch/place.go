@@ -4,59 +4,80 @@ package watch
 import (
 	"slices"
 
-	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/node/orders"
 )
 
-// Place is how far a watcher has come through the tags of a name.
-type Place struct {
+// place is how far a watcher has come through the tags of a name.
+type place struct {
 	skip bool
-	// tag is the last that was printed, and sequence that of the last which was printed or skipped, if known.
-	tag      string
-	sequence uint64
-	known    bool
-	// trying is what Next last chose, or zero for the latest. Digest is that of its list.
-	trying wire.Binding
-	digest uint64
-	// settled is the digest of the last list for which the latest tag has been dealt with.
-	settled uint64
+	news orders.News
+	// last is the tag that was printed last. It is nil before the first, unless the name is known to have had no tags.
+	last *registry.Step
+	// first is where the watcher began, and settled has the tags since then that were printed or reported.
+	first   registry.Step
+	settled map[string]bool
+	// refused has the tags that can never be printed, and withdrawn those that were unpublished when the voters last answered.
+	refused, withdrawn map[string]bool
+	// hurried makes the latest tag come next.
+	hurried bool
 }
 
-// NewPlace returns the place of a watcher that starts with some tags published. With skip, it always goes to the latest.
-func NewPlace(tags []wire.Binding, skip bool) *Place {
-	return &Place{skip: skip, known: len(tags) == 0}
+func newPlace(skip bool) *place {
+	return &place{skip: skip, settled: map[string]bool{}, refused: map[string]bool{}, withdrawn: map[string]bool{}}
 }
 
-// Next returns the revision to get, if any, given the live tags with the latest last, and their digest.
-//
-// That is the tag after the last. If there is none, and yet the last is not the latest, it is whatever the fleet says is the latest.
-// The list alone must not take a reader back, because it may come from a daemon that is catching up.
-func (p *Place) Next(digest uint64, tags []wire.Binding) (revision string, due bool) {
-	p.trying, p.digest = wire.Binding{}, digest
-	if i := slices.IndexFunc(tags, func(b wire.Binding) bool { return b.Tag == p.tag }); i >= 0 && !p.known {
-		p.sequence, p.known = tags[i].Sequence, true
-	}
-	if i := slices.IndexFunc(tags, func(b wire.Binding) bool { return b.Sequence > p.sequence }); i >= 0 && p.known && !p.skip {
-		p.trying = tags[i]
-		return p.trying.Tag, true
-	}
-	return source.LatestTag, len(tags) > 0 && tags[len(tags)-1].Tag != p.tag && p.settled != digest
-}
-
-// Printed says which tag the last revision from Next turned out to be.
-func (p *Place) Printed(tag string) {
-	p.Skip()
-	p.tag, p.known = tag, p.trying.Tag != ""
-}
-
-// Skip moves past the last revision from Next.
-func (p *Place) Skip() {
-	if p.trying.Tag == "" {
-		p.settled = p.digest
+// hear takes in news. An old table cannot bring back a tag that the watcher has seen unpublished.
+func (p *place) hear(news orders.News) {
+	if news.Behind {
+		news.Tags = slices.DeleteFunc(slices.Clone(news.Tags), func(s registry.Step) bool { return p.withdrawn[s.Tag] })
 	} else {
-		p.sequence = p.trying.Sequence
+		clear(p.withdrawn)
+		for _, s := range news.Unpublished {
+			p.withdrawn[s.Tag] = true
+		}
+		if p.last == nil && len(news.Tags) == 0 {
+			p.last = &registry.Step{}
+		}
 	}
+	for _, s := range news.Tags {
+		if p.last != nil && s.Tag == p.last.Tag && p.last.After(s) && !slices.Contains(news.Conflicts, s.Tag) {
+			p.last = &s // The other side of a split had published it earlier.
+		}
+	}
+	p.news = news
 }
 
-// Hurry makes the latest tag come next.
-func (p *Place) Hurry() { *p = Place{skip: p.skip} }
+// jumps reports whether the watcher may pass over live tags just now.
+func (p *place) jumps() bool { return p.skip || p.hurried || p.last == nil }
+
+// due returns the tags that are still to be printed, in order: those after the last, or else the latest if the last has been unpublished.
+func (p *place) due() []registry.Step {
+	var due []registry.Step
+	for i, s := range p.news.Tags {
+		if !p.refused[s.Tag] && (p.last == nil || (s.After(*p.last) || i == len(p.news.Tags)-1) && p.news.Supersedes(s, *p.last)) {
+			due = append(due, s)
+		} else if p.last == nil {
+			due = nil // It never starts with a tag that was already old.
+		}
+	}
+	return due
+}
+
+// printed moves the watcher to a tag.
+func (p *place) printed(s registry.Step) {
+	if p.first.Tag == "" {
+		p.first = s
+	}
+	p.last, p.settled[s.Tag], p.hurried = &s, true, false
+}
+
+// leftOut returns those of some tags that the watcher has passed without being asked to, each only once.
+func (p *place) leftOut(steps []registry.Step) (tags []string) {
+	for _, s := range steps {
+		if !p.skip && p.last != nil && s.After(p.first) && p.last.After(s) && !p.settled[s.Tag] {
+			tags, p.settled[s.Tag] = append(tags, s.Tag), true
+		}
+	}
+	return tags
+}

@@ -43,15 +43,8 @@ func NewPrinter(out io.Writer, asJSON bool, linger time.Duration) *Printer {
 	return &Printer{out: out, pipe: pipeOf(out), asJSON: asJSON, linger: linger, lines: make(chan Line)}
 }
 
-// Print waits until the last line has been read, and has Run write the next.
-func (p *Printer) Print(ctx context.Context, line Line) error {
-	select {
-	case p.lines <- line:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+// Lines takes a line for Run to write, whenever the last has been read.
+func (p *Printer) Lines() chan<- Line { return p.lines }
 
 // Run serves until ctx ends or the reader has gone. The holds that are left end with the process.
 func (p *Printer) Run(ctx context.Context) error {

@@ -175,9 +175,7 @@ func (t *Table) sorted(keys []uint64) []wire.Binding {
 		bindings[i], _ = t.Get(key)
 	}
 	slices.SortFunc(bindings, func(a, b wire.Binding) int {
-		// The longer tag comes first, so that step-1000 is later than step-900.
-		return cmp.Or(cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(len(b.Tag), len(a.Tag)),
-			strings.Compare(b.Tag, a.Tag), bytes.Compare(b.Sum[:], a.Sum[:]))
+		return cmp.Or(StepOf(b).Compare(StepOf(a)), bytes.Compare(b.Sum[:], a.Sum[:]))
 	})
 	return bindings
 }

@@ -22,8 +22,8 @@ import (
 const (
 	// checkPause spaces the looks at whether the store still has the files.
 	checkPause = 2 * time.Second
-	// stallTime is how long a version may make no progress before the next of its order starts as well.
-	stallTime = 10 * time.Second
+	// StallTime is how long a version may make no progress before another gets its turn.
+	StallTime = 10 * time.Second
 	// A version that has failed is tried again after firstRetry, and then after twice as long each time, up to lastRetry.
 	firstRetry, lastRetry = time.Second, time.Minute
 )
@@ -216,7 +216,7 @@ func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
 				c.fetch(ctx, g.order, task, k)
 			}
 		}
-		busy = busy || k.cancel != nil && time.Since(k.moved) < stallTime
+		busy = busy || k.cancel != nil && time.Since(k.moved) < StallTime
 	}
 	for id, k := range c.byID {
 		if k.Order == key && k.saved && !g.looked(k.Title.Name) { // The site may have a new name.

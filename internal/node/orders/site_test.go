@@ -26,6 +26,9 @@ import (
 type testSite struct {
 	t        *testing.T
 	machines []*machine
+	// committed has the records that the voters have, and give unless the site is cutOff.
+	committed [][]byte
+	cutOff    bool
 
 	mu      sync.Mutex // guards what follows, and the machines' fields
 	table   registry.Table
@@ -135,6 +138,14 @@ func (s *testSite) Learn(records ...[]byte) {
 
 func (*testSite) CatchUp(context.Context, func(string)) ([]string, error) { return nil, nil }
 
+func (s *testSite) Refresh(context.Context, string) ([]string, string) {
+	if s.cutOff {
+		return []string{"here"}, ""
+	}
+	s.Learn(s.committed...)
+	return nil, ""
+}
+
 func (s *testSite) ChangeOrders(_ context.Context, _ func(string), choose func(*registry.Table) ([]registry.Order, error),
 ) (_ []string, err error) {
 	var orders []registry.Order
@@ -159,7 +170,9 @@ func (s *testSite) CallOrders(ctx context.Context, member wire.Addr, call wire.O
 	return reply, nil, err
 }
 
-func (*testSite) OwnsName(context.Context, string, func(string)) (bool, error) { return false, nil }
+func (*testSite) OwnsName(_ context.Context, repo string, _ func(string)) (bool, error) {
+	return source.Namespace(repo) == "team", nil
+}
 
 func (s *testSite) ResolveOrder(_ context.Context, target source.Target, _ string, _ func(string)) (source.Listing, bool, error) {
 	s.mu.Lock()
