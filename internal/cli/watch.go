@@ -177,7 +177,8 @@ func (w *watcher) followOrigin(ctx context.Context) error {
 			return ctx.Err()
 		case errors.Is(err, errSuperseded):
 			continue
-		case err != nil && w.last.Files == nil && !errcode.From(err).Passing() && !errcode.Is(err, errcode.NoSpace):
+		case errcode.Is(err, errcode.NoSpace), errcode.Is(err, errcode.Changed):
+		case err != nil && w.last.Files == nil && !errcode.From(err).Passing():
 			return err
 		}
 		w.Complain(err)

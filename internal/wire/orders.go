@@ -113,6 +113,8 @@ type OrderReply struct {
 	Trouble   string       `cbor:"2,keyasint,omitzero"`
 	Pending   bool         `cbor:"3,keyasint,omitzero"`
 	Tallies   []OrderTally `cbor:"4,keyasint,omitempty"`
+	// Answered is set if the Trouble is no reason to look again early: the origin has refused, or has listed the organisation.
+	Answered bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Snapshot is one version: what a branch, a published name or an s3:// prefix meant at some time.

@@ -32,7 +32,8 @@ const (
 //
 // A version that is no longer wanted stays kept while it stands in for a newer one that is still on its way. So a machine
 // that has had N whole versions goes on having N, unless their room is all that the newer one lacks. Where fewer than N fit,
-// the newest have the room.
+// the newest have the room. A fetch that a newer version overtakes goes on while it makes progress, or a machine that is slower than
+// the publisher would finish none.
 type copies struct {
 	*Service
 	disk    disk
@@ -50,7 +51,9 @@ type orderedCopy struct {
 	stored
 	// whole is set while the store has every file, and saved while the disk has the record.
 	whole, saved bool
+	reranked     bool               // is set while the disk has another Rank
 	cancel       context.CancelFunc // is set while it is being fetched
+	task         Task               // of the last fetch
 	// older has the IDs of the copies whose room it may take, oldest first. The first standIns of them are no longer wanted.
 	older    []uint64
 	standIns int
@@ -151,10 +154,13 @@ func (c *copies) record(ended []uint64) {
 	for _, id := range ended {
 		c.disk.remove(id)
 	}
-	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole && !k.saved }) {
+	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole && (!k.saved || k.reranked) }) {
 		err := c.disk.save(id, record)
 		c.guard.Lock()
-		c.byID[id].saved, c.byID[id].problem = err == nil, err
+		k := c.byID[id]
+		if k.reranked = err != nil; !k.saved {
+			k.saved, k.problem = err == nil, err
+		}
 		c.guard.Unlock()
 	}
 }
@@ -190,54 +196,6 @@ func (c *copies) review(ctx context.Context, goals []goal) (ended []uint64) {
 	return ended
 }
 
-// pursue starts a goal's next fetch, and returns the IDs of the copies that it needs. Its versions are fetched one at a time, so
-// that the newest has the links and the room first. The caller holds guard.
-func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
-	key, coming := g.order.Key(), 0
-	for _, task := range g.tasks {
-		id := g.id(task)
-		needed = append(needed, id)
-		if c.byID[id] == nil {
-			c.byID[id] = &orderedCopy{stored: stored{Order: key}}
-		}
-		if !c.byID[id].whole {
-			coming++
-		}
-	}
-	standIns, busy := c.standIns(key, needed, coming), false
-	for i, task := range g.tasks {
-		k := c.byID[needed[i]]
-		if k.whole {
-			continue
-		}
-		if k.cancel == nil && !busy && !time.Now().Before(k.retryAt) {
-			k.older, k.standIns = slices.Concat(standIns, g.olderThan(task)), len(standIns)
-			if busy = c.stopFetches(k.rivals()); !busy {
-				c.fetch(ctx, g.order, task, k)
-			}
-		}
-		busy = busy || k.cancel != nil && time.Since(k.moved) < StallTime
-	}
-	for id, k := range c.byID {
-		if k.Order == key && k.saved && !g.looked(k.Title.Name) { // The site may have a new name.
-			needed = append(needed, id)
-		}
-	}
-	return append(needed, standIns...)
-}
-
-// standIns returns the IDs of at most so many of an order's whole copies that are not wanted: the latest ones, oldest first. The
-// caller holds guard.
-func (c *copies) standIns(order uint64, wanted []uint64, limit int) (ids []uint64) {
-	for id, k := range c.byID {
-		if k.Order == order && k.whole && !slices.Contains(wanted, id) {
-			ids = append(ids, id)
-		}
-	}
-	slices.SortFunc(ids, func(a, b uint64) int { return c.byID[a].Arrived.Compare(c.byID[b].Arrived) })
-	return ids[max(len(ids)-limit, 0):]
-}
-
 // stopFetches cancels the fetches of some copies, and reports whether any has yet to give its room back. The caller holds guard.
 func (c *copies) stopFetches(ids []uint64) (running bool) {
 	for _, id := range ids {
@@ -252,7 +210,7 @@ func (c *copies) stopFetches(ids []uint64) (running bool) {
 // fetch starts to get a copy's files. The caller holds guard.
 func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *orderedCopy) {
 	ctx, cancel := context.WithCancel(ctx)
-	k.cancel, k.moved = cancel, time.Now()
+	k.cancel, k.moved, k.task = cancel, time.Now(), task
 	k.held, k.waiting = map[string]int64{}, map[string]string{}
 	c.workers.Go(func() {
 		defer signal(c.wake)

@@ -5,6 +5,7 @@
 //
 //	commands.go  giving, ending and listing orders
 //	copies.go    getting and keeping what the orders ask of this machine
+//	pursue.go    choosing which version to get next, and which stand in for it
 //	stored.go    remembering that across restarts
 //	scout.go     asking the origin for new versions, once for the site
 //	news.go      waiting for a new version, for `kettle watch`
@@ -18,7 +19,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
@@ -191,16 +191,6 @@ func (s *Service) goals(test func(registry.Order) bool) (goals []goal, changed <
 func (g goal) id(t Task) uint64 {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %q %q", g.order.Key(), t.Target, t.Commit, t.Filter.Include, t.Filter.Exclude))
 	return binary.BigEndian.Uint64(sum[:])
-}
-
-// olderThan returns the IDs of the goal's earlier versions of a task's repository, oldest first.
-func (g goal) olderThan(task Task) (ids []uint64) {
-	for _, t := range slices.Backward(g.tasks) {
-		if t.Age > task.Age && strings.EqualFold(t.Target.Repo, task.Target.Repo) {
-			ids = append(ids, g.id(t))
-		}
-	}
-	return ids
 }
 
 // digest is the value for [wire.OrderState.Goal].

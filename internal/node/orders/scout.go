@@ -7,7 +7,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
@@ -22,10 +25,12 @@ import (
 // files in any case.
 
 const (
-	// lookTime bounds one look, and answerTime the wait before the scout says that it is still looking.
+	// lookTime bounds one question to the origin, and answerTime the wait before the scout says that it is still looking.
 	lookTime, answerTime = 2 * time.Minute, 2 * time.Second
 	// sightingLife is how long the outcome of a look waits to be collected.
 	sightingLife = 2 * answerTime
+	// maxLookups is how many repositories of an organisation are looked up at once.
+	maxLookups = 8
 )
 
 // scouts is both sides of that: the coordinator's, and a scout's.
@@ -101,9 +106,12 @@ func (s *scouts) watch(ctx context.Context, o registry.Order) {
 				continue
 			}
 		}
-		if s.send(ctx, scout, o) {
+		switch reply := s.send(ctx, scout, o); {
+		case reply.Trouble == "":
 			wait, backoff = o.Interval, firstRetry
-		} else {
+		case reply.Answered: // Another machine may have a better token.
+			scout, wait, backoff = wire.Addr{}, o.Interval, firstRetry
+		default:
 			scout, wait, backoff = wire.Addr{}, min(backoff, o.Interval), min(2*backoff, lookTime)
 		}
 	}
@@ -124,12 +132,12 @@ func (s *scouts) choose(ctx context.Context, o registry.Order, failed bool) wire
 	return candidates[rand.N(len(candidates))]
 }
 
-// send has a scout make one look, and records what it saw. It reports whether that was everything.
-func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) (ok bool) {
+// send has a scout make one look, and records what it sees meanwhile. It returns the last reply.
+func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) wire.OrderReply {
 	for {
 		reply, _, err := s.fleet.CallOrders(ctx, scout, wire.OrderCall{Look: o.Key()})
 		if ctx.Err() != nil {
-			return false
+			return reply
 		}
 		if err != nil {
 			reply.Trouble = err.Error()
@@ -139,11 +147,10 @@ func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) (o
 		} else if !reply.Pending {
 			s.setTrouble(o.Key(), "")
 		}
-		if !reply.Pending {
-			var records [][]byte
-			s.fleet.Read(func(t *registry.Table) { records = t.Sighted(s.cfg.Site, o, reply.Sightings, time.Now()) })
-			s.fleet.Learn(records...)
-			return reply.Trouble == ""
+		var records [][]byte
+		s.fleet.Read(func(t *registry.Table) { records = t.Sighted(s.cfg.Site, o, reply.Sightings, time.Now()) })
+		if s.fleet.Learn(records...); !reply.Pending {
+			return reply
 		}
 	}
 }
@@ -176,7 +183,7 @@ func (s *scouts) serveLook(ctx context.Context, key uint64) wire.OrderReply {
 		select {
 		case s.requests <- l:
 		case <-ctx.Done():
-			s.finish(l, nil, ctx.Err())
+			s.finish(l, ctx.Err(), false)
 		}
 	}
 	select {
@@ -191,44 +198,68 @@ func (s *scouts) serveLook(ctx context.Context, key uint64) wire.OrderReply {
 	return l.reply
 }
 
-// look asks the origin.
+// look asks the origin. No repository's trouble keeps another from being seen.
 func (s *scouts) look(ctx context.Context, l *look) {
-	ctx, cancel := context.WithTimeout(ctx, lookTime)
-	defer cancel()
-	targets, problem := s.targets(ctx, l.key)
-	var seen []wire.Snapshot
-	for _, target := range targets {
-		listing, remembered, err := s.host.ResolveOrder(ctx, target, "", func(reason string) {
-			s.guard.Lock()
-			defer s.guard.Unlock()
-			l.reply.Trouble = jobs.Clip(reason)
-		})
-		if ctx.Err() != nil || err == nil && remembered { // An old listing must never roll the site back.
-			err = errcode.New(errcode.Unavailable, "the origin is failing, so the newest version of %s is not known", target)
-		}
-		if problem = cmp.Or(problem, err); err == nil {
-			seen = append(seen, wire.SnapshotOf(target, listing))
-		}
+	var o registry.Order
+	var known bool
+	if s.fleet.Read(func(t *registry.Table) { o, known = t.Order(l.key) }); !known || o.Ended {
+		s.finish(l, errcode.New(errcode.Unavailable, "it has not heard of the order yet"), false)
+		return
 	}
-	s.finish(l, seen, problem)
+	targets, unlisted := s.targets(ctx, o)
+	var lookups errgroup.Group
+	lookups.SetLimit(maxLookups)
+	for _, target := range targets {
+		lookups.Go(func() error { return s.lookUp(ctx, l, o, target) })
+	}
+	problem := cmp.Or(unlisted, lookups.Wait())
+	_, many := o.Organisation()
+	s.finish(l, problem, many && unlisted == nil || problem != nil && !errcode.From(problem).Passing())
 }
 
-func (s *scouts) finish(l *look, seen []wire.Snapshot, problem error) {
+// lookUp adds a target's version to a look. A repository of an organisation that is in trouble is left for the next look, once that is due.
+func (s *scouts) lookUp(ctx context.Context, l *look, o registry.Order, target source.Target) error {
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	var troubled atomic.Bool
+	if _, many := o.Organisation(); many {
+		due := time.AfterFunc(max(o.Interval, StallTime), func() {
+			if troubled.Load() {
+				cancel()
+			}
+		})
+		defer due.Stop()
+	}
+	listing, remembered, err := s.host.ResolveOrder(ctx, target, "", func(reason string) {
+		troubled.Store(reason != "")
+		s.guard.Lock()
+		defer s.guard.Unlock()
+		l.reply.Trouble = jobs.Clip(reason)
+	})
+	if ctx.Err() != nil || err == nil && remembered { // An old listing must never roll the site back.
+		return errcode.New(errcode.Unavailable, "the origin is failing, so the newest version of %s is not known", target)
+	}
+	if err == nil {
+		s.guard.Lock()
+		defer s.guard.Unlock()
+		l.reply.Sightings = append(l.reply.Sightings, wire.SnapshotOf(target, listing))
+	}
+	return err
+}
+
+func (s *scouts) finish(l *look, problem error, answered bool) {
 	s.guard.Lock()
 	defer s.guard.Unlock()
-	if l.reply, l.ended = (wire.OrderReply{Sightings: seen}), time.Now(); problem != nil {
+	if l.reply, l.ended = (wire.OrderReply{Sightings: l.reply.Sightings, Answered: answered}), time.Now(); problem != nil {
 		l.reply.Trouble = jobs.Clip(problem.Error())
 	}
 	close(l.done)
 }
 
 // targets returns what to look up for an order. Of an organisation, that is only what has changed by the hub's list.
-func (s *scouts) targets(ctx context.Context, key uint64) (targets []source.Target, _ error) {
-	var o registry.Order
-	var known bool
-	if s.fleet.Read(func(t *registry.Table) { o, known = t.Order(key) }); !known || o.Ended {
-		return nil, errcode.New(errcode.Unavailable, "it has not heard of the order yet")
-	}
+func (s *scouts) targets(ctx context.Context, o registry.Order) (targets []source.Target, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
 	org, many := o.Organisation()
 	if !many {
 		return []source.Target{o.Single()}, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -37,6 +38,9 @@ type testSite struct {
 	// remembered, if set, is the commit that stands in for the hub's answer.
 	remembered     string
 	lookups, calls int
+	// refusals has the errors of some repositories. A lookup waits for as long as it has a passing one.
+	refusals map[string]error
+	lists    int
 }
 
 // machine implements Fleet and Host. Each version has one file, which is named after its commit.
@@ -50,6 +54,8 @@ type machine struct {
 	silent   bool
 	// room, if set, is how many versions fit.
 	room int
+	// seconds is how long a version takes to arrive.
+	seconds int64
 }
 
 // onSite runs a test on a site whose hub has org/model at the commit "a".
@@ -174,7 +180,15 @@ func (*testSite) OwnsName(_ context.Context, repo string, _ func(string)) (bool,
 	return source.Namespace(repo) == "team", nil
 }
 
-func (s *testSite) ResolveOrder(_ context.Context, target source.Target, _ string, _ func(string)) (source.Listing, bool, error) {
+func (s *testSite) ResolveOrder(ctx context.Context, target source.Target, _ string, waiting func(string)) (source.Listing, bool, error) {
+	var err error
+	if s.locked(func() { err = s.refusals[target.Repo] }); err != nil {
+		if errcode.From(err).Passing() {
+			waiting(err.Error())
+			<-ctx.Done()
+		}
+		return source.Listing{}, false, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lookups++
@@ -187,7 +201,7 @@ func listingOf(repo, commit string) source.Listing {
 }
 
 func (s *testSite) Repositories(context.Context, source.Organisation, string) (repos []hf.Repository, _ error) {
-	s.locked(func() { repos = slices.Clone(s.repos) })
+	s.locked(func() { repos, s.lists = slices.Clone(s.repos), s.lists+1 })
 	return repos, nil
 }
 
@@ -206,6 +220,14 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 	listing := listingOf(task.Target.Repo, task.Commit)
 	time.Sleep(time.Second) // The lookup takes time, and the search for room does not.
 	yielding := observer.Listed(listing, listing.Files)
+	var seconds int64
+	m.locked(func() { seconds = m.seconds })
+	for second := range seconds {
+		if err := loop.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		observer.Progress(status.File{Path: "part", Held: second + 1})
+	}
 	var stuck bool
 	kept := m.service.Kept()
 	for _, old := range yielding {

@@ -25,6 +25,8 @@ type stored struct {
 	ID      manifest.Hash   `json:"id,omitzero"`
 	Files   []source.Entry  `json:"files"`
 	Arrived time.Time       `json:"arrived"`
+	// Rank is higher for a later version of the same repository, among this machine's copies for the order.
+	Rank uint64 `json:"rank,omitempty"`
 }
 
 // record describes the copy that a task makes of some files of a listing.
