@@ -5,18 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/node/orders"
@@ -240,26 +243,39 @@ func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err erro
 
 // followBranch deploys the branch's commit, and then each later one. Failures are reported and do not end it, since the
 // next attempt may succeed.
+//
+// A new commit starts at once. If that keeps happening before all machines are done, one older commit at a time goes on beside it.
+// Otherwise a machine that is slower than the publisher would finish none.
 func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
+	var older errgroup.Group
+	older.SetLimit(1)
+	defer func() { _ = older.Wait() }() // Only the newest commit is reported on.
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for ctx.Err() == nil {
+	for behind := false; ctx.Err() == nil; {
 		current, supersede := context.WithCancel(ctx)
 		next := make(chan local.Resolved, 1)
-		deployed := resolved.Listing
+		deployed := resolved
 		watcher.Go(func() {
-			next <- p.awaitCommit(ctx, deployed)
+			next <- p.awaitCommit(ctx, deployed.Listing)
 			supersede()
 		})
-		switch err := p.deploy(current, resolved); {
-		case errcode.Is(err, errcode.Invalid) && ctx.Err() == nil:
+		err := p.deploy(current, deployed)
+		overtaken := err != nil && current.Err() != nil
+		switch {
+		case ctx.Err() != nil:
+		case errcode.Is(err, errcode.Invalid):
 			return err
-		case err != nil && current.Err() == nil:
+		case overtaken && behind:
+			quiet := *p
+			quiet.view, quiet.stallLimit = progress.FleetForPrograms(io.Discard), orders.StallTime
+			older.TryGo(func() error { return quiet.deploy(ctx, deployed) })
+		case err != nil && !overtaken:
 			p.view.Failed(err)
 		}
-		if current.Err() == nil {
+		if behind = overtaken; current.Err() == nil {
 			p.view.Note(fmt.Sprintf("Looking at %s every %s.", p.target, p.interval))
 		}
 		resolved = <-next
@@ -269,11 +285,15 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 
 // awaitCommit returns when the branch has moved on from the deployed listing, or ctx ends.
 func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) local.Resolved {
-	for seen := uint64(0); ; {
-		if news, ok := awaitNews(ctx, p.settings.Data, orders.Watch{Target: p.target, Seen: seen}, p.interval); ok {
-			seen = news.Digest
+	from, interval := stepOf(deployed), p.interval
+	for news := (orders.News{}); ; {
+		if heard, ok := awaitNews(ctx, p.settings.Data, orders.Watch{Target: p.target, Seen: news.Digest, From: from}, interval); ok {
+			news = heard
 		}
 		resolved, err := p.pin(ctx)
+		if interval = p.interval; from != nil && err == nil {
+			interval = 0 // The news has every tag, and may take longer than an interval.
+		}
 		switch listing := resolved.Listing; {
 		case ctx.Err() != nil:
 			return local.Resolved{}
@@ -287,8 +307,16 @@ func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) l
 			p.view.Waiting("")
 			deployed.Taken = listing.Taken
 		}
-		if supersedes(resolved, deployed) {
+		if to := stepOf(resolved.Listing); supersedes(resolved, deployed) && (from == nil || to == nil || news.Supersedes(*to, *from)) {
 			return resolved
 		}
 	}
+}
+
+// stepOf returns the place of a listing among the tags of its name, or nil if it has none.
+func stepOf(l source.Listing) *registry.Step {
+	if l.Published == nil || l.Published.Sequence == 0 {
+		return nil
+	}
+	return &registry.Step{Tag: l.Published.Tag, Sequence: l.Published.Sequence}
 }

@@ -19,6 +19,8 @@ const LatestTag = "latest"
 // Publication says how a published name was resolved.
 type Publication struct {
 	Tag string `json:"tag"`
+	// Sequence is its place among the tags of the name, as in its binding.
+	Sequence uint64 `json:"sequence,omitempty"`
 	// Latest is set if the name was asked for without a tag.
 	Latest bool `json:"latest,omitempty"`
 	// Unanswered are the sites that could not be asked. They may know of a later tag, or of a conflict.

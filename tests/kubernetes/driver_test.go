@@ -96,6 +96,11 @@ func TestAMountedPathTakesNoOtherVolume(t *testing.T) {
 	if got := k.tryPublish(t.Context(), second); got.Code() != codes.AlreadyExists {
 		t.Errorf("another model gets %v", got)
 	}
+	k.killDriver()
+	k.startDriver()
+	if got := k.tryPublish(t.Context(), second); got.Code() != codes.AlreadyExists {
+		t.Errorf("after a restart, another model gets %v", got)
+	}
 	first.Secrets = map[string]string{"token": "renewed"}
 	k.publish(first, codes.OK)
 	k.Holds(first.TargetPath, public.Name)

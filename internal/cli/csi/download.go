@@ -40,7 +40,7 @@ type download struct {
 
 	// done is closed when result or err is set.
 	done   chan struct{}
-	result pull.Result
+	result mount
 	err    error
 	pull   *pull.Pull
 
@@ -50,14 +50,22 @@ type download struct {
 	files   map[source.Key]status.File
 }
 
-func startDownload(daemon local.Client, path string, v volume, log *slog.Logger) *download {
+// startDownload is also given what the path had before a reboot, if anything. A pod keeps its tag even if that has been retired since.
+func startDownload(daemon local.Client, path string, v volume, before mount, log *slog.Logger) *download {
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &download{
 		volume: v, log: log.With("path", path), cancel: cancel, done: make(chan struct{}), files: map[source.Key]status.File{},
 	}
 	go func() {
 		defer close(d.done)
-		d.result, d.err = d.run(ctx, daemon, path)
+		switch result, err := d.run(ctx, daemon, path); {
+		case err == nil:
+			d.result = mount{Choice: v.digest(), Result: result, Published: d.pull.Held().Listing.Published != nil}
+		case pull.IsUnpublished(err) && before.Published && before.Choice == v.digest() && before.isIntact(ctx, daemon, path):
+			d.result = before
+		default:
+			d.err = err
+		}
 	}()
 	return d
 }

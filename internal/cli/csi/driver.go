@@ -35,20 +35,19 @@ type driver struct {
 	daemon local.Client
 	nodeID string
 	log    *slog.Logger
+	mounts mountRecords
 
 	mu sync.Mutex // guards the maps, whose keys are the paths of mounts
 	// busy has the volumes that a call or the sweep is working on. The channel is closed when that ends.
 	busy map[string]chan struct{}
 	// downloads has the volumes that have been asked for, and are not mounted yet.
 	downloads map[string]*download
-	// mounted has what was asked for at each path that this process has mounted.
-	mounted map[string]choice
 }
 
-func newDriver(daemon local.Client, nodeID string, log *slog.Logger) *driver {
+func newDriver(daemon local.Client, nodeID string, mounts mountRecords, log *slog.Logger) *driver {
 	return &driver{
 		daemon: daemon, nodeID: nodeID, log: log, busy: map[string]chan struct{}{}, downloads: map[string]*download{},
-		mounted: map[string]choice{},
+		mounts: mounts,
 	}
 }
 
@@ -93,22 +92,25 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 		d.log.Warn("cannot get a volume's files", "path", path, "error", download.err)
 		return nil, statusOf(download.err)
 	}
-	if err := mountReadOnly(download.result.Path, path); err != nil {
+	if err := d.mounts.at(path).Save(download.result); err != nil {
 		return nil, internal(err)
 	}
-	d.log.Info("mounted a volume", "path", path, "commit", download.result.Commit, "id", download.result.ID)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.mounted[path] = wanted.choice
+	result := download.result.Result
+	if err := mountReadOnly(result.Path, path); err != nil {
+		return nil, internal(err)
+	}
+	d.log.Info("mounted a volume", "path", path, "commit", result.Commit, "id", result.ID)
 	return &spec.NodePublishVolumeResponse{}, nil
 }
 
-// checkRepeat refuses a call that wants other files at a path that is mounted. A driver that has restarted cannot tell, and
-// relies on Kubernetes, which never changes a pod's volumes.
+// checkRepeat refuses a call that wants other files at a path that is mounted. A mount by 0.2.0 has no record. For that it relies
+// on Kubernetes, which never changes a pod's volumes.
 func (d *driver) checkRepeat(path string, wanted choice) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if first, known := d.mounted[path]; known && !reflect.DeepEqual(first, wanted) {
+	switch first, err := d.mounts.at(path).Load(); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return internal(err)
+	case first.Choice != wanted.digest():
 		return status.Errorf(codes.AlreadyExists, "%s has a volume with other attributes; unpublish that first", path)
 	}
 	return nil
@@ -177,7 +179,8 @@ func (d *driver) download(path string, wanted volume) *download {
 	found := d.findDownload(path)
 	if found == nil || !reflect.DeepEqual(found.volume, wanted) {
 		d.endDownload(path)
-		found = startDownload(d.daemon, path, wanted, d.log)
+		before, _ := d.mounts.at(path).Load() // Without it, the volume is a new one.
+		found = startDownload(d.daemon, path, wanted, before, d.log)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.downloads[path] = found
@@ -203,12 +206,9 @@ func (d *driver) endDownload(path string) {
 
 // endHold forgets a volume that is no longer mounted. It leaves a failure to the next sweep.
 func (d *driver) endHold(ctx context.Context, path string) {
-	d.mu.Lock()
-	delete(d.mounted, path)
-	d.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, daemonPatience)
 	defer cancel()
-	if err := d.daemon.EndVolume(ctx, path); err != nil {
+	if err := errors.Join(d.mounts.at(path).Remove(), d.daemon.EndVolume(ctx, path)); err != nil {
 		d.log.Warn("cannot end a volume's hold yet", "path", path, "error", err)
 	}
 }

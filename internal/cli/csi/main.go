@@ -1,8 +1,8 @@
 // Package csi is a Container Storage Interface driver for inline, read-only volumes. A volume is a bind mount of a
 // folder that the machine's daemon holds for it.
 //
-// The driver keeps nothing on disk. The daemon knows each volume's hold by the path of its mount, and the kernel knows
-// which paths are mounted. So either process can restart at any time, and a pod's reads involve neither.
+// The daemon knows each volume's hold by the path of its mount, the kernel knows which paths are mounted, and a record beside
+// the driver's socket says what each was asked to be. So either process can restart at any time, and a pod's reads involve neither.
 package csi
 
 import (
@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -51,8 +52,9 @@ func Main(args []string, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	log := slog.New(slog.NewJSONHandler(stderr, &slog.HandlerOptions{ReplaceAttr: redact.Attr}))
-	d := newDriver(local.Client{Data: *data}, *nodeID, log)
-	if err := serve(ctx, d, strings.TrimPrefix(*socket, "unix://")); err != nil {
+	path := strings.TrimPrefix(*socket, "unix://")
+	d := newDriver(local.Client{Data: *data}, *nodeID, mountRecords(filepath.Dir(path)), log)
+	if err := serve(ctx, d, path); err != nil {
 		log.Error("cannot serve", "error", err)
 		return 1
 	}

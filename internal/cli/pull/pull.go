@@ -167,13 +167,22 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	}
 }
 
-// Confirm fails unless the caller could still have what a pull has brought, as its origin may have taken access away since.
+// Confirm fails unless the caller could still have what a pull has brought, as its origin may have taken access away since. The
+// latest tag of a name will do even if later ones have retired it, but not if the name has been rolled back.
 func (p *Pull) Confirm(ctx context.Context, node local.Client) error {
 	remote, err := p.resolve(ctx, node)
-	if err == nil {
-		remote.Close()
+	unlisted := errors.Is(err, errUnlisted)
+	if unlisted {
+		remote, err = node.Resolve(ctx, p.request.Target, p.request.Token, p.observer.Waiting)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	remote.Close()
+	if now := remote.Listing.Published; unlisted && (now == nil || now.Sequence < p.published.Sequence) {
+		return errcode.New(errcode.Unavailable, "%s@%s %v; try again", p.request.Target.Repo, p.published.Tag, errUnlisted)
+	}
+	return nil
 }
 
 // isDropped reports whether an error says that the planned commit is gone, while the target may still mean another. The hub

@@ -41,7 +41,7 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 		}
 	})
 	listing.Published = &source.Publication{
-		Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
+		Tag: b.Tag, Sequence: b.Sequence, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
 	}
 	return listing, nil
 }

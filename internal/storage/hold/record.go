@@ -59,10 +59,10 @@ func (s *Set) load(h *hold) error {
 	}
 	h.record, h.unread, h.saved = r, false, err == nil
 	s.count(r.Release, 1)
-	// A backup may have been restored without its modes. An ACL shows as the group's right to enter, and no more.
-	if info, err := os.Stat(h.dir); err == nil && r.Release.Private && info.Mode()&0o047 != 0 {
-		if err := errors.Join(os.Chmod(h.dir, 0o700), vfs.AdmitUser(h.dir, r.UID)); err != nil {
-			s.log.Warn("cannot close a private hold to other users than its own", "error", err)
+	if r.Release.Private { // A backup may have been restored without its modes, or without its ACLs.
+		if err := vfs.AdmitUser(h.dir, r.UID); err != nil {
+			err = errors.Join(err, os.Chmod(h.dir, 0o700))
+			s.log.Warn("cannot open a private hold to its own user alone", "error", err)
 		}
 	}
 	return nil

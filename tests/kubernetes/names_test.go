@@ -1,0 +1,68 @@
+package kubernetes
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+// newWorker starts a site with a namespace, and a driver for a spot machine in it.
+func newWorker(t *testing.T) (k *kubelet, trainer, worker *cluster.Node) {
+	c := cluster.New(t, 0)
+	flags := []string{"--namespace", "team", "--bootstrap-expect", "2"}
+	trainer, _, worker = c.Me().Serve(flags...), c.Me().Serve(flags...), c.Me().Serve(append(flags, "--spot")...)
+	c.Settle()
+	return newKubelet(c, worker.Data), trainer, worker
+}
+
+// step publishes a tag whose one file has its name, and retires all others.
+func (k *kubelet) step(n *cluster.Node, tag string) {
+	folder := k.Me().Home
+	k.Must(os.WriteFile(filepath.Join(folder, shard), []byte(tag), 0o644))
+	n.Run(0, "kettle", "publish", "--data", n.Data, folder, "team/policy@"+tag, "--keep", "1")
+}
+
+func (k *kubelet) wantStep(folder, tag string) {
+	k.Helper()
+	if text, err := os.ReadFile(filepath.Join(folder, shard)); string(text) != tag {
+		k.Errorf("the volume has %q, not %s: %v", text, tag, err)
+	}
+}
+
+func TestAVolumeMountsThoughItsTagIsRetiredBetweenTwoCalls(t *testing.T) {
+	k, trainer, worker := newWorker(t)
+	r := k.request("pod", "team/policy")
+	k.step(trainer, "one")
+	worker.Kill()
+	k.publishBriefly(r, "does not answer")
+	worker.Boot()
+	k.Await("the download has ended", func() bool { return strings.Contains(list(worker), "for 1 volume") })
+	k.step(trainer, "two")
+	k.publish(r, codes.OK)
+	k.wantStep(r.TargetPath, "one")
+}
+
+func TestAPodKeepsARetiredTagAcrossAReboot(t *testing.T) {
+	k, trainer, worker := newWorker(t)
+	r := k.request("pod", "team/policy@one")
+	k.step(trainer, "one")
+	k.publish(r, codes.OK)
+	k.step(trainer, "two")
+	k.killDriver()
+	k.Must(unix.Unmount(r.TargetPath, 0))
+	k.startDriver()
+	k.publish(k.request("new", "team/policy@one"), codes.NotFound)
+	k.publish(r, codes.OK)
+	k.wantStep(r.TargetPath, "one")
+
+	k.Must(unix.Unmount(r.TargetPath, 0))
+	held, _ := filepath.Glob(filepath.Join(worker.Data, "holds", "*", "policy", shard))
+	k.Must(os.WriteFile(held[0], []byte("bad"), 0o444))
+	k.publish(r, codes.NotFound)
+}
