@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,7 @@ func (s embeddedState) err() error {
 }
 
 // embed runs a node for as long as use takes.
-func embed(settings config.Settings, use func() error) error {
+func embed(settings config.Settings, use func() error) (err error) {
 	if err := settings.CheckHub(); err != nil {
 		return err
 	}
@@ -66,7 +67,12 @@ func embed(settings config.Settings, use func() error) error {
 	if err := errors.Join(errInput, errOutput, child.Start()); err != nil {
 		return errcode.New(errcode.Unavailable, "no daemon answers, and this command cannot start a node of its own: %w", err)
 	}
-	defer func() { _ = child.Wait() }() // It has said how it ended.
+	var lost error // is set if use has lost the node
+	defer func(began time.Time) {
+		if _ = child.Wait(); lost != nil && mayHaveBeenEnded(child.ProcessState, time.Since(began)) {
+			err = lost
+		}
+	}(time.Now())
 	states := json.NewDecoder(output)
 	hear := func() error {
 		var state embeddedState
@@ -82,7 +88,9 @@ func embed(settings config.Settings, use func() error) error {
 	if err := hear(); err != nil {
 		return err
 	}
-	err := use()
+	if err = use(); errors.Is(err, local.ErrUnreachable) {
+		lost = err
+	}
 	_ = input.Close()
 	_ = child.Process.Signal(syscall.SIGCONT) // It may have been suspended by name, and only the command resumed.
 	if nodeErr := hear(); err != nil && nodeErr != nil {

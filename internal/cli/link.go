@@ -38,9 +38,7 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 			return err
 		}
 		if _, inSite := settings.InSite(); !inSite {
-			if err := awaitResumed(ctx, client, waiting); err != nil {
-				return err
-			}
+			defer outlastSuspension(ctx, client, waiting)()
 		}
 		return use(client)
 	}
@@ -65,17 +63,6 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 			return err
 		}
 	}
-}
-
-// awaitResumed names an embedded node for as long as it is suspended, as by a scheduler that stops every process of a job.
-func awaitResumed(ctx context.Context, client local.Client, waiting func(reason string)) error {
-	pid := client.Suspended(ctx)
-	if pid == 0 {
-		return nil
-	}
-	waiting(fmt.Sprintf("process %d is using %s, and is suspended; resume it or end it", pid, client.Data))
-	_, err := client.Hub(ctx)
-	return err
 }
 
 // originSettings is local.Client.Origins.

@@ -68,6 +68,20 @@ func TestASuspendedPullHoldsUpNoOtherWithoutADaemon(t *testing.T) {
 	c.Holds(filepath.Join(me.Home, "first"), public.Name)
 }
 
+func TestASuspendedJobHoldsUpNoOtherPullWithoutADaemon(t *testing.T) {
+	c, me, first := suspendedPull(t, func(t *testing.T, pull int) int {
+		if err := syscall.Kill(pull, syscall.SIGSTOP); err != nil {
+			t.Fatal(err)
+		}
+		return nodeOf(t, pull)
+	})
+	me.Run(0, "kettle", "pull", public.Name, "--to", "second", "--timeout", "1m")
+	c.Holds(filepath.Join(me.Home, "second"), public.Name)
+	c.Must(first.Process.Signal(syscall.SIGCONT))
+	c.Must(first.Wait())
+	c.Holds(filepath.Join(me.Home, "first"), public.Name)
+}
+
 // This also shows that the node ends with its command, even while it is suspended.
 func TestAPullNamesTheSuspendedNodeOfAnotherCommand(t *testing.T) {
 	c, me, first := suspendedPull(t, nodeOf)
