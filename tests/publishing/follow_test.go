@@ -18,7 +18,7 @@ func TestAFollowingPrefetchLetsASlowMachineFinishSomeStep(t *testing.T) {
 	f.Must(follower.Start())
 	f.Cleanup(func() { _, _ = follower.Process.Kill(), follower.Wait() })
 	whole := func() int {
-		return len(slices.DeleteFunc(f.releases(slow), func(s inventory.Summary) bool { return s.Listed == 0 || s.Sealed < s.Listed }))
+		return len(slices.DeleteFunc(f.releases(slow), func(s inventory.Summary) bool { return s.Sealed != s.Listed }))
 	}
 	f.Await("the first step has arrived", func() bool { return whole() == 1 })
 	for step := 0; whole() == 1; step++ {
