@@ -84,6 +84,39 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A full log that ended Python's commands](a-full-log-that-ended-pythons-commands.md)
 - [A publish that hid an identifier](a-publish-that-hid-a-local-identifier.md)
 - [Names that lost a site whose seeds were off](names-that-lost-a-site-without-seeds.md)
+- [A machine that was cut off stayed ready](a-cut-off-machine-stayed-ready.md)
+- [Publishing waited for a drained voter](a-drained-voter-was-waited-for.md)
+- [A release was confirmed on two spot machines](a-release-on-two-spot-machines.md)
+- [A reused address denied an addition](a-reused-address-denied-an-addition.md)
+- [A second change of address stopped publishing](a-second-move-stopped-publishing.md)
+- [A table that could not be synced counted as saved](a-table-that-was-read-and-not-synced.md)
+- [A site denied what a few machines added behind a cut](an-addition-behind-a-cut-was-denied.md)
+- [A site denied an addition that no disk had noted](an-addition-that-no-disk-had-noted.md)
+- [A rolling upgrade bound a tag twice](an-upgrade-bound-a-tag-twice.md)
+- [An upgrade forgot the tags of stopped machines](an-upgrade-forgot-stopped-machines.md)
+- [Clean stops left one voter](clean-stops-left-one-voter.md)
+- [`drain` let the only voter go](drain-let-the-only-voter-go.md)
+- [Voters that were replaced while read-only hid a tag](read-only-voters-hid-a-tag.md)
+- [`rm` on one machine denied the copy of another](rm-denied-another-machines-copy.md)
+- [Snapshots of the voters hid later tags](snapshots-of-the-voters-hid-tags.md)
+- [Spot machines took all the votes](spot-machines-took-the-votes.md)
+- [A mistyped identifier waited for two minutes](two-minutes-for-a-mistyped-identifier.md)
+- [Voters that all failed to save were never replaced](voters-that-all-failed-to-save.md)
+- [Wiped seeds denied the additions of their site](wiped-seeds-denied-an-addition.md)
+- [Wiped seeds founded a second table](wiped-seeds-founded-a-second-table.md)
+- [A fast clock made a URL's old file the newest](a-fast-clock-made-an-old-url-the-newest.md)
+- [A folder's name forged a line of `ls`](a-folders-name-forged-a-line-of-ls.md)
+- [A neighbour without a route made a URL stale](a-neighbour-without-a-route-made-a-url-stale.md)
+- [A proxy with a bare % was ignored](a-proxy-with-a-percent-sign-was-ignored.md)
+- [A restore left orders and settings open](a-restore-left-orders-and-settings-open.md)
+- [A slow clock undid a refusal](a-slow-clock-undid-a-refusal.md)
+- [An addition died with its private base](an-addition-died-with-its-base.md)
+- [Another hub under the same name answered for the site](another-hub-under-the-same-name.md)
+- [Another site's hub outranked this one's](another-sites-hub-outranked-this-ones.md)
+- [One machine's proxy closed a public repository](one-machines-proxy-closed-a-repository.md)
+- [`path` did not start over after a squash](path-did-not-start-over.md)
+- [Private names showed in `ls` and `status`](private-names-showed-in-ls-and-status.md)
+- [The coordinator's clock was held against the hub's](the-coordinators-clock-against-the-hubs.md)
 
 ## storage and delivery
 

@@ -111,6 +111,10 @@ func startFleet(b *testing.B) (fleet []*machine) {
 			b.Fatal("the sites have not formed")
 		}
 	}
+	for _, m := range fleet[:2] {
+		_, err := m.run("init")
+		check(b, err)
+	}
 	return fleet
 }
 
