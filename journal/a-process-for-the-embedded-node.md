@@ -11,4 +11,4 @@
 | **A child process in a session of its own** | Chosen, and the only one built. It ends when its input closes, and the kernel kills it with its parent. |
 
 **Cost.** One more process for each such command. A suspended pull's download goes on, as it does with a daemon. A scheduler that stops every process of a job still stops the node,
-and the others then name it.
+and the others then name it, and [replace it](bugs/a-suspended-job-stopped-other-commands.md).

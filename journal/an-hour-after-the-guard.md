@@ -16,3 +16,12 @@ The hour is a judgement, and was not measured. The second case is the common one
 file still gives a week, because the whole job may be running.
 
 **Cost.** On a disk with room for one model, the job after a killed one waits or exits 6, unless an epilog runs `kettle unhold`.
+
+**Looked at again, 2027-01-09.** Both outcomes are [known issues](../docs/known-issues/jobs.md), with tests. Curing both needs a mark that every descendant inherits and none can drop. These were reasoned about, and not built:
+
+| Mark | Why not |
+|---|---|
+| A cgroup for each job | An ordinary user under Slurm, or in a container, may not make one. |
+| The cgroup that the job is in | It shows death only where the scheduler gives each job one, and a daemon in a container does not see it. |
+| A PID namespace, whose end kills the workers | It needs root or a user namespace, and changes what MPI and `sudo` see. |
+| A seccomp listener, which hangs up after the last process | It needs `no_new_privs`, which breaks `sudo`, and is lost when the daemon restarts. |

@@ -1,0 +1,11 @@
+# An order kept the older of two versions
+
+Found by: an independent test of watchers and orders
+
+**How it showed.** A machine that had caught up late let step-2 go and kept step-1.
+
+**Cause.** The last to arrive passed for the newest, but the newest is fetched first.
+
+**Fix.** Each copy has a rank, from the order in which the table wants them, which is saved with its record. The hub's times would have depended on the scouts' clocks. An earlier release's records get ranks at the first review.
+
+**Test.** `TestTheLatestVersionStandsInAndNotTheLastToArrive`.
