@@ -184,7 +184,7 @@ func (f *follower) pursue(ctx context.Context, due []registry.Step) {
 	case f.fetching.done == nil:
 	case !slices.ContainsFunc(due, func(s registry.Step) bool { return s.Tag == f.tag }):
 		f.abandon()
-		f.lost = true
+		f.lost = len(due) > 0
 	case f.tag != next && time.Since(f.moved) >= orders.StallTime:
 		f.abandon()
 	default:

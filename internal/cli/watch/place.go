@@ -66,6 +66,9 @@ func (p *place) due() []registry.Step {
 
 // printed moves the watcher to a tag.
 func (p *place) printed(s registry.Step) {
+	if p.last == nil { // The news for a watcher with no place may have gaps, so it asks afresh.
+		p.news = orders.News{}
+	}
 	if p.first.Tag == "" {
 		p.first = s
 	}
