@@ -73,7 +73,7 @@ func (c *copies) lineages(g goal) map[string]*lineage {
 		}
 		switch l := lineages[g.lineageOf(cmp.Or(k.task.Target.Repo, k.Title.Name))]; {
 		case l == nil || slices.Contains(l.wanted, id):
-		case k.whole:
+		case !k.Arrived.IsZero(): // It counts even if it is not whole just now, since its disk may recover.
 			l.standIns = append(l.standIns, id)
 		case k.isComing() && g.id(k.task) == id: // The order may choose other files now.
 			l.finishing = append(l.finishing, id)
