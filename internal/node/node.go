@@ -319,6 +319,7 @@ func (n *Node) openCollector(files *storage.Store, unsaved []kept.Entry) {
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
 		Unsaved: unsaved,
 	}, collectorHost{n})
+	n.openFiles.origin = n.origin
 	n.openFiles.collector = n.collector
 	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
@@ -338,8 +339,8 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
-		MaxOpenFiles: descriptors.StoredFiles(),
-		Compared:     n.listings.Compared, Checkpointed: n.checkpoints.deliver,
+		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.openFiles.opens.stalled, ReadStalled: n.openFiles.uploads.stalledOn,
+		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),

@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -29,6 +30,8 @@ type openFiles struct {
 	log   *slog.Logger
 	// collector makes room for wanted files. It is set last, since it needs openFiles.
 	collector *gc.Collector
+	// origin tells the parts of an object whose checksum needs them.
+	origin *origin.Client
 	// private records which files are private. That fact is sent and received with each piece.
 	private *access.Ledger
 
@@ -42,6 +45,8 @@ type openFiles struct {
 
 	troubles diskTroubles
 	recovery recovery
+	// opens and uploads are what waits for the disk to open a file, and to read a piece for a peer.
+	opens, uploads diskWaits
 	// lastDoubt is when a stored piece was last complained of, or could not be sent.
 	lastDoubt atomic.Pointer[time.Time]
 }
@@ -154,7 +159,8 @@ func (s *openFiles) open(sl *slot, create bool) {
 	ctx := storage.InRelease(sl.ctx, s.releaseSize(sl.key))
 	s.turnsOf(sl.key).Take(s.loop.Queue, func() {
 		var err error
-		sl.file, err = open(ctx, sl.key)
+		defer s.opens.end(s.opens.begin(sl.key))
+		sl.file, err = open(storage.WithProgress(ctx, s.opens.progress), sl.key)
 		s.conclude(sl, func() { s.opened(sl, create, err) })
 	})
 }

@@ -51,6 +51,7 @@ func eachSpan(ctx context.Context, src io.ReaderAt, offset, length, step int64, 
 		if n, err := src.ReadAt(span, offset); n < len(span) {
 			return &readError{offset, err}
 		}
+		noteProgress(ctx)
 		if err := use(span, offset); err != nil {
 			return err
 		}
@@ -152,10 +153,7 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 			copy(found.Digest[:], h.Sum(nil))
 		}
 	case source.Checked:
-		checker := key.Checksum().Checker()
-		if err = stream(ctx, checker, data, 0, key.Size); err == nil && !checker.Matches() {
-			return ErrDigest
-		}
+		return checkChecksum(ctx, key, data)
 	case source.URL:
 	}
 	if err == nil && found != key {

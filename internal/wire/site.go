@@ -250,6 +250,8 @@ type Report struct {
 	Roster uint64 `cbor:"9,keyasint,omitzero"`
 	// Saving is set while the member's roster has yet to reach its disk.
 	Saving bool `cbor:"10,keyasint,omitzero"`
+	// Stalled is set if the member is opening stored files, and its disk has given nothing for them in --dead-after.
+	Stalled bool `cbor:"21,keyasint,omitzero"`
 	// Receipts lists, in a session's first report, the member's receipts for files that it does not have.
 	Receipts []Receipt `cbor:"8,keyasint,omitempty"`
 }

@@ -127,6 +127,40 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A command for all machines left out a site](all-left-out-a-site.md)
 - [Verify called a running download damaged](verify-called-a-download-damaged.md)
 - [Verify passed broken holds and orders](verify-passed-broken-holds-and-orders.md)
+- [A copied cache kept an older main](a-copied-cache-kept-an-older-main.md)
+- [A dry run missed small objects](a-dry-run-missed-small-objects.md)
+- [A failing link was kept](a-failing-link-was-kept.md)
+- [A flipped bit with nothing to check](a-flipped-bit-with-nothing-to-check.md)
+- [A login for port 443](a-login-for-port-443.md)
+- [A mirror that ignored "recursive"](a-mirror-that-ignored-recursive.md)
+- [A placeholder ETag gave old weights](a-placeholder-etag-gave-old-weights.md)
+- [A prefix that never rests](a-prefix-that-never-rests.md)
+- [A split GGUF got unloadable names](a-split-gguf-got-unloadable-names.md)
+- [A stale note outlived a retry](a-stale-note-outlived-a-retry.md)
+- [A URL that was being written](a-url-that-was-being-written.md)
+- [A URL's checksum was dropped](a-urls-checksum-was-dropped.md)
+- [An image's layers passed for files](an-images-layers-passed-for-files.md)
+- [An S3 list that went round](an-s3-list-that-went-round.md)
+- [An upload in one part](an-upload-in-one-part.md)
+- [GovCloud shared its buckets' names](govcloud-shared-its-buckets-names.md)
+- [One file was refused for another's path](one-file-refused-for-anothers-path.md)
+- [Pruning took a file that only had another key](pruning-took-a-file-with-another-key.md)
+- [Readers of ranges evicted each other](range-readers-evicted-each-other.md)
+- [Root's job locked a user out of her cache](roots-job-locked-a-user-out.md)
+- [Short-lived objects stopped a pull](short-lived-objects-stopped-a-pull.md)
+- [Two AWS settings were ignored](two-aws-settings-were-ignored.md)
+- [Uneven parts were called corrupt](uneven-parts-were-called-corrupt.md)
+- [What the rule for resumes cannot see](what-the-rule-for-resumes-cannot-see.md)
+- [`doctor` hung with the disk](doctor-hung-with-the-disk.md)
+- [`doctor` passed an unfinished change of keys](doctor-passed-an-unfinished-change-of-keys.md)
+- [Other sites that spent the room for an unpublish](other-sites-that-spent-the-reserve.md)
+- [A firewalled helper stalled a machine without internet](a-firewalled-helper-stalled-a-machine-without-internet.md)
+- [A holder in reach was never asked](a-holder-in-reach-was-never-asked.md)
+- [A holder with a hung disk said "busy" for ever](a-holder-with-a-hung-disk-said-busy-for-ever.md)
+- [A paused puller kept others from evicting](a-paused-puller-kept-others-from-evicting.md)
+- [One hung disk stopped a file for the whole site](one-hung-disk-stopped-a-file-for-the-site.md)
+- [Paused fetchers left the origin idle](paused-fetchers-left-the-origin-idle.md)
+- [The wait for a suspect began again with each file and pull](the-wait-for-a-suspect-began-again.md)
 
 ## storage and delivery
 
