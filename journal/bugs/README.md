@@ -162,6 +162,23 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Paused fetchers left the origin idle](paused-fetchers-left-the-origin-idle.md)
 - [The wait for a suspect began again with each file and pull](the-wait-for-a-suspect-began-again.md)
 - [A refused publish left its files open](a-refused-publish-left-its-files-open.md)
+- [One failing repository hid the rest of an organisation](a-failing-repository-hid-an-organisation.md)
+- [A gated repository made an order ignore its interval](a-gated-repository-defeated-the-interval.md)
+- [A restarted driver accepted another model at a mounted path](a-restarted-driver-accepted-another-model.md)
+- [A restored private hold was closed to its user](a-restored-private-hold-was-closed-to-its-user.md)
+- [A slow watcher never printed again](a-slow-watcher-never-printed-again.md)
+- [A suspended job stopped every other command](a-suspended-job-stopped-other-commands.md)
+- [A volume of a busy name never mounted](a-volume-of-a-busy-name-never-mounted.md)
+- [A slow machine finished no version of an order](an-order-finished-no-version.md)
+- [An order kept the older of two versions](an-order-kept-the-older-stand-in.md)
+- [An organisation's order let go of a repository's only version](an-organisations-order-dropped-the-only-version.md)
+- [What `watch` fetched was not remembered under its branch](watch-forgot-its-branch.md)
+- [`watch` gave a slow reader an unpublished tag](watch-gave-a-slow-reader-an-unpublished-tag.md)
+- [`watch` left out tags after a pause](watch-left-out-tags-after-a-pause.md)
+- [`watch` left out tags after a restore](watch-left-out-tags-after-a-restore.md)
+- [`watch` printed another tag of the same content](watch-printed-another-tag.md)
+- [`watch --skip` waited for a lost tag](watch-waited-for-a-lost-tag.md)
+- [`watch` went back on a doubtful answer](watch-went-back-on-a-doubtful-answer.md)
 
 ## storage and delivery
 
