@@ -319,6 +319,7 @@ func (n *Node) openCollector(files *storage.Store, unsaved []kept.Entry) {
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
 		Unsaved: unsaved,
 	}, collectorHost{n})
+	n.openFiles.origin = n.origin
 	n.openFiles.collector = n.collector
 	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
 }
