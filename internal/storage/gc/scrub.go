@@ -9,7 +9,7 @@ import (
 
 const (
 	// After reading them all, the node rests for restPerScrub times as long as that took, within these bounds. The first
-	// reading comes minScrubRest after a start, or a machine that restarts often would never make one.
+	// reading comes at the start, since anything may have happened to the disk while the node was off.
 	restPerScrub               = 1000
 	minScrubRest, maxScrubRest = time.Minute, 7 * 24 * time.Hour
 	// A disk that keeps failing is left alone for as long as the last reading took, and at least for doubtPause.
@@ -22,7 +22,7 @@ func (g *Collector) Doubt() { offer(g.doubted, struct{}{}) }
 // Scrub hashes every kept file now and then, until ctx ends. One that has gone bad then no longer counts as whole, so it is
 // fetched again if it is published or ordered, and else warned of.
 func (g *Collector) Scrub(ctx context.Context) {
-	for rest := minScrubRest; ; {
+	for rest := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
 			return

@@ -26,3 +26,18 @@ func TestKeptFilesAreReadEachWeekAndCacheIsNot(t *testing.T) {
 		}
 	})
 }
+
+func TestKeptFilesAreReadAsTheNodeStarts(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("pinned")
+		m.list("org/model", "pinned")
+		m.run(inventory.Pin, "org/model")
+		read := false
+		m.verifying = func() { read = true }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if m.Scrub(ctx); !read {
+			t.Error("damage from while the machine was off would go unseen")
+		}
+	})
+}
