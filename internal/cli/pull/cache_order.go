@@ -76,6 +76,8 @@ func (a *answer) isLaterThan(ctx context.Context, ref hfcache.Ref) (bool, error)
 	switch a.current = false; {
 	case a.follows(ref):
 		return true, nil
+	case now.Listing.Commit == a.commit && ref.Dated() && ref.Written().Sub(now.Listing.Taken) > answerAge:
+		return false, nil
 	case now.Listing.Commit == a.commit:
 		return a.isRememberedAsLater(ctx, ref.Commit, now.Listing.Taken)
 	case err != nil:
@@ -90,9 +92,6 @@ func (a *answer) isRememberedAsLater(ctx context.Context, other string, taken ti
 	known, err := a.lookUp(ctx, other)
 	if isInterrupted(ctx, err) {
 		return false, cmp.Or(ctx.Err(), err)
-	}
-	if err == nil && !known.Remembered { // The hub is back.
-		return false, fmt.Errorf("%s %w", a.pull.request.Target, errOvertaken)
 	}
 	if known.Listing.Commit == other && !known.Listing.Taken.Before(taken) { // Somebody may have asked for it by its hash.
 		return false, a.undecided(other, errors.New("the hub is failing"))

@@ -100,11 +100,14 @@ func TestAfterAPullItsRefNamesThatCommitOrALaterOne(t *testing.T) {
 		node  *history // The cache has step 2.
 		want  byte
 		fails bool
+		// copied gives the ref a date that says nothing, as `cp -r` does.
+		copied bool
 	}{
 		"the branch moves again":            {node: &history{heads: []byte{3, 4}}, want: 4},
 		"a later commit is remembered":      {node: &history{heads: []byte{3}, taken: map[byte]time.Time{3: past.Add(2 * time.Hour)}}, want: 3},
-		"the same, and the ref's time lies": {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past, 3: past.Add(time.Minute)}}, want: 3},
-		"the old one was asked for since":   {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past.Add(time.Minute), 3: past}}, want: 2, fails: true},
+		"the same, and the ref's time lies": {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past, 3: past.Add(time.Minute)}}, want: 3, copied: true},
+		"the old one was asked for since":   {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past.Add(time.Minute), 3: past}}, want: 2, fails: true, copied: true},
+		"another site's answer was later":   {node: &history{heads: []byte{1}, taken: map[byte]time.Time{1: past, 2: past.Add(time.Minute)}}, want: 2},
 		"an earlier commit is remembered":   {node: &history{heads: []byte{1}, taken: map[byte]time.Time{1: past}}, want: 2},
 		"another tag is published":          {node: &history{heads: []byte{3, 4}, live: []byte{2, 3, 4}}, want: 3},
 		"a site is down":                    {node: &history{heads: []byte{3}, live: []byte{2, 3}, unanswered: down}, want: 3},
@@ -117,6 +120,9 @@ func TestAfterAPullItsRefNamesThatCommitOrALaterOne(t *testing.T) {
 			cache := t.TempDir()
 			if err := (&history{heads: []byte{2}}).pull(t, cache, "main"); err != nil {
 				t.Fatal(err)
+			}
+			if now := time.Now().Round(time.Second); c.copied {
+				must(t, os.Chtimes(filepath.Join(cache, "models--org--model", "refs", "main"), now, now))
 			}
 			if err := c.node.pull(t, cache, "main"); (err != nil) != c.fails || c.fails && !errcode.Is(err, errcode.Unavailable) {
 				t.Errorf("the pull ends with %v", err)

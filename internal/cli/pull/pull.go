@@ -130,7 +130,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			if !errors.Is(err, errOvertaken) {
 				return result, err
 			} else if p.drops >= maxRestarts {
-				return Result{}, errcode.New(errcode.Changed, "%v; try again", err)
+				return Result{}, errcode.New(errcode.Unavailable, "%v; try again", err)
 			}
 		}
 		dropped := p.isDropped(err) || errors.Is(err, errOvertaken)
