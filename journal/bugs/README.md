@@ -179,6 +179,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`watch` printed another tag of the same content](watch-printed-another-tag.md)
 - [`watch --skip` waited for a lost tag](watch-waited-for-a-lost-tag.md)
 - [`watch` went back on a doubtful answer](watch-went-back-on-a-doubtful-answer.md)
+- [An outage failed pulls into a shared cache](an-outage-failed-pulls-into-a-shared-cache.md)
 
 ## storage and delivery
 
