@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// Excludes reports whether a pattern of Exclude matches a path.
+func (f Filter) Excludes(path string) bool { return !Filter{Exclude: f.Exclude}.Match(path) }
+
 // Prunes reports whether the patterns are sure to choose nothing below a folder, whose path ends in a slash.
 func (f Filter) Prunes(folder string) bool {
 	covers := func(pattern string) bool {

@@ -22,3 +22,17 @@ func TestAPublishIgnoresWhatItExcludesAndNamesAnEmptyFolder(t *testing.T) {
 	}
 	f.expect(f.here[1], "team/policy", "one")
 }
+
+func TestAPublishRefusesALinkThatMayHideFilesWhichItIncludes(t *testing.T) {
+	f := start(t, 2, 0)
+	elsewhere := f.write(map[string][]byte{"model.bin": []byte("weights")})
+	for _, destination := range []string{elsewhere, "/not/mounted"} {
+		dir := f.write(map[string][]byte{"index.json": []byte("{}")})
+		f.Must(os.Symlink(destination, dir+"/unet"))
+		for _, pattern := range []string{"unet/*", "*.bin", "unet/model.bin"} {
+			f.refused(invalid, f.here[0], "publish "+dir+" team/policy@v1 --include *.json --include "+pattern, "symbolic link")
+		}
+		f.kettle(0, f.here[0], "publish", dir, "team/policy@v1", "--include", "index.json")
+		f.kettle(0, f.here[0], "publish", dir, "team/policy@v1", "--exclude", "unet")
+	}
+}

@@ -39,14 +39,17 @@ func Walk(ctx context.Context, folder string) ([]Entry, error) {
 // Selector chooses among a folder's files by their paths in the release.
 type Selector interface {
 	Match(path string) bool
+	// Excludes reports whether a path is left out by name, and does not merely fail to be chosen.
+	Excludes(path string) bool
 	// Prunes reports whether no path below a folder can match. Its name ends in a slash.
 	Prunes(folder string) bool
 }
 
 type everything struct{}
 
-func (everything) Match(string) bool  { return true }
-func (everything) Prunes(string) bool { return false }
+func (everything) Match(string) bool    { return true }
+func (everything) Excludes(string) bool { return false }
+func (everything) Prunes(string) bool   { return false }
 
 // Found is what a folder has.
 type Found struct {
@@ -93,7 +96,7 @@ func (w *walker) visit(ctx context.Context, folder, prefix string) error {
 			w.LeftOut = append(w.LeftOut, path)
 		case child.IsDir() && !w.Prunes(path+"/"):
 			err = w.visit(ctx, location, path+"/")
-		case !child.IsDir() && w.Match(path):
+		case !child.IsDir() && w.Match(path), child.Type() == fs.ModeSymlink && w.mayHideFiles(location, path):
 			w.Entries, err = appendFile(w.Entries, location, path, child.Type())
 		}
 		if err != nil {
@@ -101,6 +104,15 @@ func (w *walker) visit(ctx context.Context, folder, prefix string) error {
 		}
 	}
 	return nil
+}
+
+// mayHideFiles reports whether a link leads to a folder with paths that could be chosen, or might if it led anywhere.
+func (w *walker) mayHideFiles(location, path string) bool {
+	if w.Excludes(path) || w.Prunes(path+"/") {
+		return false
+	}
+	target, err := os.Stat(location)
+	return err != nil || target.IsDir()
 }
 
 func appendFile(entries []Entry, location, path string, kind fs.FileMode) ([]Entry, error) {
