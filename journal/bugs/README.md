@@ -180,6 +180,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`watch --skip` waited for a lost tag](watch-waited-for-a-lost-tag.md)
 - [`watch` went back on a doubtful answer](watch-went-back-on-a-doubtful-answer.md)
 - [An outage failed pulls into a shared cache](an-outage-failed-pulls-into-a-shared-cache.md)
+- [A quick rolling restart stopped publishing](a-quick-rolling-restart-stopped-publishing.md)
+- [A publish in a site that was not founded kept its room](a-refused-publish-kept-its-room.md)
+- [A site denied what a machine added after its goodbye](an-addition-after-a-goodbye-was-denied.md)
 
 ## storage and delivery
 
