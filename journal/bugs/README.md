@@ -161,6 +161,28 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One hung disk stopped a file for the whole site](one-hung-disk-stopped-a-file-for-the-site.md)
 - [Paused fetchers left the origin idle](paused-fetchers-left-the-origin-idle.md)
 - [The wait for a suspect began again with each file and pull](the-wait-for-a-suspect-began-again.md)
+- [A refused publish left its files open](a-refused-publish-left-its-files-open.md)
+- [One failing repository hid the rest of an organisation](a-failing-repository-hid-an-organisation.md)
+- [A gated repository made an order ignore its interval](a-gated-repository-defeated-the-interval.md)
+- [A restarted driver accepted another model at a mounted path](a-restarted-driver-accepted-another-model.md)
+- [A restored private hold was closed to its user](a-restored-private-hold-was-closed-to-its-user.md)
+- [A slow watcher never printed again](a-slow-watcher-never-printed-again.md)
+- [A suspended job stopped every other command](a-suspended-job-stopped-other-commands.md)
+- [A volume of a busy name never mounted](a-volume-of-a-busy-name-never-mounted.md)
+- [A slow machine finished no version of an order](an-order-finished-no-version.md)
+- [An order kept the older of two versions](an-order-kept-the-older-stand-in.md)
+- [An organisation's order let go of a repository's only version](an-organisations-order-dropped-the-only-version.md)
+- [What `watch` fetched was not remembered under its branch](watch-forgot-its-branch.md)
+- [`watch` gave a slow reader an unpublished tag](watch-gave-a-slow-reader-an-unpublished-tag.md)
+- [`watch` left out tags after a pause](watch-left-out-tags-after-a-pause.md)
+- [`watch` left out tags after a restore](watch-left-out-tags-after-a-restore.md)
+- [`watch` printed another tag of the same content](watch-printed-another-tag.md)
+- [`watch --skip` waited for a lost tag](watch-waited-for-a-lost-tag.md)
+- [`watch` went back on a doubtful answer](watch-went-back-on-a-doubtful-answer.md)
+- [An outage failed pulls into a shared cache](an-outage-failed-pulls-into-a-shared-cache.md)
+- [A quick rolling restart stopped publishing](a-quick-rolling-restart-stopped-publishing.md)
+- [A publish in a site that was not founded kept its room](a-refused-publish-kept-its-room.md)
+- [A site denied what a machine added after its goodbye](an-addition-after-a-goodbye-was-denied.md)
 
 ## storage and delivery
 
