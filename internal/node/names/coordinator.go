@@ -25,8 +25,6 @@ type coordinator struct {
 	// fresh has, for each live binding, until when its keepers may not have reported it. Only run uses it.
 	fresh    map[uint64]time.Time
 	meetings meetings
-	// confirming has the names whose pending bindings are being confirmed.
-	confirming sync.Map
 
 	guard sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
 	// reports are those of the members that have any copy.

@@ -133,6 +133,8 @@ type Service struct {
 	searches singleflight.Group
 	// lists has the lists of files that have just been found and checked, by their sums. A coordinator is asked by every member.
 	lists sync.Map
+	// confirming has the names whose pending bindings are being confirmed.
+	confirming sync.Map
 
 	mu sync.Mutex // guards what follows, and is never held during I/O or a call of replica
 	// listed has when a node that lists each namespace was last heard to.

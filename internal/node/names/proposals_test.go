@@ -216,3 +216,16 @@ func TestTheProposalOfAnEarlierReleaseEndsUnderALeaderThatKnowsNoLapse(t *testin
 		}
 	})
 }
+
+// A machine of 0.2.0 delivers a tentative tag, and as coordinator confirms none.
+func TestAPendingTagThatNoCoordinatorConfirmsIsNeverDenied(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[0], &site[0].aroundVotes, func([]byte, func() ([]byte, error)) ([]byte, error) { return nil, context.Canceled })
+		f.interruptPublish(site[1], true)
+		for i, want := range []string{"", "v2"} {
+			if got := f.lookUp(site[i], "v2"); got != want {
+				f.t.Errorf("on machine %d, v2 is %q", i, got)
+			}
+		}
+	})
+}

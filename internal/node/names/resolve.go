@@ -67,8 +67,8 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 		if ctx.Err() != nil {
 			return b, d, ctx.Err()
 		}
-		if !slices.Contains(d.unanswered, s.cfg.Site) {
-			s.awaitPending(ctx, target)
+		if !slices.Contains(d.unanswered, s.cfg.Site) && !s.awaitPending(ctx, target) {
+			d.unanswered = union(d.unanswered, []string{s.cfg.Site})
 		}
 		settling := (err != nil || slices.Contains(d.unanswered, s.cfg.Site)) && s.noteTrouble()
 		var known bool
