@@ -229,3 +229,17 @@ func TestAPendingTagThatNoCoordinatorConfirmsIsNeverDenied(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublishThatLosesItsTagBetweenItsTwoDecisionsLeavesNoCopy(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
+			defer time.Sleep(time.Second)
+			defer site[0].learn(wire.Binding{Name: target.Repo, Tag: "v2", ID: release.Sum, Sequence: 1}) // from across a split
+			return send()
+		})
+		err := f.publish(site[1], "v2")
+		if time.Sleep(callTimeout); !errcode.Is(err, errcode.Invalid) || len(keepersOfV2(site)) > 0 {
+			f.t.Errorf("it ended with %v, and %v keep its files", err, addrsOf(keepersOfV2(site)))
+		}
+	})
+}

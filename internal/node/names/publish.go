@@ -196,6 +196,10 @@ func (p *publication) secure(ctx context.Context) error {
 
 // release frees the room that is held for a proposal that cannot be bound. If a node does not hear of it, the proposal lapses there.
 func (p *publication) release() {
+	var own wire.Binding
+	if p.read(func(t *registry.Table) { own, _ = t.Publish(registry.IDOf(p.binding)) }); own.Tentative {
+		p.learn(registry.Unpublished(own)) // It has lost its tag.
+	}
 	request := wire.NameRequest{Keep: p.request()}
 	request.Keep.Withdrawn = true
 	_, _ = p.serve(p.ctx, request, nil)
