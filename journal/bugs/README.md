@@ -183,6 +183,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A quick rolling restart stopped publishing](a-quick-rolling-restart-stopped-publishing.md)
 - [A publish in a site that was not founded kept its room](a-refused-publish-kept-its-room.md)
 - [A site denied what a machine added after its goodbye](an-addition-after-a-goodbye-was-denied.md)
+- [A half-upgraded site that disagreed on a tag](a-half-upgraded-site-that-disagreed.md)
 
 ## storage and delivery
 
