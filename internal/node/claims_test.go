@@ -84,7 +84,7 @@ func TestA404ToOneTokenLeavesAPublicRepositoryInMemory(t *testing.T) {
 			return true
 		})
 		if _, err := n.tryPull(t.Context(), model, "stranger"); !errcode.Is(err, errcode.RepoNotFound) ||
-			n.Recalls(target, "") != (status == http.StatusServiceUnavailable) {
+			n.Recalls(target, "") || n.Recalls(target, "stranger") {
 			t.Errorf("with %d for no token, the pull ended with %v, and memory offers it: %v", status, err, n.Recalls(target, ""))
 		}
 	}

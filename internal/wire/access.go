@@ -31,6 +31,8 @@ type Access struct {
 	Revision *Word `cbor:"3,keyasint,omitzero"`
 	// Grants are those of the question's token under that very name.
 	Grants []Grant `cbor:"4,keyasint,omitempty"`
+	// Named is Caller under that very name. A token that was found invalid elsewhere still gets what is public.
+	Named *Word `cbor:"5,keyasint,omitzero"`
 }
 
 // Word is a yes or a refusal.

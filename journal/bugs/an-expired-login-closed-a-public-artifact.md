@@ -8,8 +8,8 @@ Found by: an independent test of origins.
 
 **The fix.** A token's refusal closes a name only if the origin also refuses a caller with none, or the hub itself calls the repository gated.
 
-**Other places checked.** After the hub's 404 to a token, any failure of the anonymous lookup closed the name too, and a test demanded that. An anonymous caller's spent allowance did as well. Neither does now.
+**Other places checked.** An anonymous caller's spent allowance closed the name too, and no longer does. After a 404 to a token, a failure of the anonymous lookup still closes it: changing that [leaked](an-outvoted-refusal-opened-a-private-repository.md).
 
-**The cost.** If a repository turns private and its origin fails between the two requests, what was public of it is still given from memory until the origin answers.
+**The cost.** If a repository turns private and its origin fails between the two requests, what was public of it is still given from memory to other callers until the origin answers.
 
 **The tests.** `TestOneLoginsTroubleClosesNoPublicArtifact` and `TestA404ToOneTokenLeavesAPublicRepositoryInMemory`.

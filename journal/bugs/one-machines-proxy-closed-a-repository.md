@@ -6,13 +6,13 @@ Found by: the project's own list of known issues.
 
 **The cause.** Any refusal of a caller with no token was reported to the fleet.
 
-**The fix.** One without the hub's own error code is judged by the coordinator, against what other members find. It is that machine's alone if another is served, if more find the hub failing, or if one does without that proxy.
+**The fix.** One without the hub's own error code is judged by the coordinator, against what other members find. It is that machine's alone if another is served. At first failures could outvote it too, which [leaked](an-outvoted-refusal-opened-a-private-repository.md) and was undone.
 Otherwise it counts. Ignoring all such refusals was rejected, since a plain mirror gives no others.
 
 **Other places checked.** The endpoint's two direct lookups now have the site confirm such a refusal. For private releases such an answer still counts as the hub's, so that they wait, and a proxy's 401 still ends that token's grants: access fails closed.
 
 **The cost.** Two more requests for each such refusal, and up to four seconds if the hub is silent.
 
-**What stays open.** Other machines may not fetch a caller's URL or artifact, so they cannot check those. In a site of two with no proxy in its settings, one word stands against the other, and the refusal counts.
+**What stays open.** Other machines may not fetch a caller's URL or artifact, so they cannot check those. A refusal still counts while the hub serves nobody, and so does that of a lookup made for others.
 
-**The tests.** `TestABystandersProxyClosesNothing`, `TestARefusalThatMayBeAProxysCountsUnlessOthersSpeakAgainstIt` and `TestOneBystandersRefusalDoesNotKeepMemoryFromOthers`.
+**The tests.** `TestARefusalThatMayBeAProxysCountsUnlessAnotherIsServed`. `TestABystandersProxyClosesNothing` is expected to fail.

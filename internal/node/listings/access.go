@@ -232,33 +232,38 @@ func (s *Service) noteUnheard(answer *wire.Answer, token string) {
 	}
 }
 
-// extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is refused to one token is closed to
-// all only if the hub calls it gated, or the origin refuses a caller with no token too.
+// extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is hidden from one token is closed to
+// all, unless the origin then shows it to a caller with none. One that is denied to a token is closed to all only if the hub calls it
+// gated, or the origin refuses a caller with none too.
 func (s *Service) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
 	refusal, why := refusalIn(err, token), errcode.From(err)
 	switch {
 	case refusal == 0 || why.Local || why.OverAllowance && token == "":
 		return 0
-	case refusal != wire.RepoRefused, token == "", why.Gated && target.Origin() == source.HubOrigin, s.isClosedNow(ctx, target):
+	case refusal != wire.RepoRefused, token == "", why.Gated && target.Origin() == source.HubOrigin,
+		s.isClosedNow(ctx, target, why.Kind == errcode.RepoNotFound):
 		return refusal
 	}
 	return wire.TokenRefused
 }
 
-// isClosedNow reports whether the origin, asked after this call began, keeps a target from callers with no token.
-func (s *Service) isClosedNow(ctx context.Context, target source.Target) bool {
+// isClosedNow reports whether the origin, asked after this call began, keeps a target from callers with no token. If the origin
+// does not say, the answer is presumed.
+func (s *Service) isClosedNow(ctx context.Context, target source.Target, presumed bool) bool {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, anonymousTime) // A later refusal is taken up by noteUnheard.
 	defer cancel()
 	for {
 		listing, remembered, err := s.lookUp(ctx, s.question(target, ""), "", func(string) {})
 		switch {
+		case refusalIn(err, "") != 0 && errcode.From(err).Local: // Another member has been served.
+			return false
 		case err != nil:
-			return s.extentOf(ctx, target, "", err) != 0
+			return presumed || s.extentOf(ctx, target, "", err) != 0
 		case !remembered && (listing.Private || !listing.Allowed.Before(began)):
 			return listing.Private
 		case remembered && loop.Sleep(ctx, progressPause) != nil: // Memory may be standing in for a failure that is over.
-			return false
+			return presumed
 		}
 	}
 }

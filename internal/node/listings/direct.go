@@ -49,9 +49,9 @@ func (s *Service) ResolveFile(ctx context.Context, target source.Target, path, t
 	return s.applyAnswer(ctx, q, token, listing, false, s.doubt(ctx, target, token, err))
 }
 
-// doubt marks an anonymous refusal that a proxy could have given as this machine's own, unless the site's lookup bears it out.
+// doubt marks an anonymous refusal that a proxy could have given as this machine's own, if the site's lookup is served.
 func (s *Service) doubt(ctx context.Context, target source.Target, token string, err error) error {
-	if why := errcode.From(err); token == "" && refusalIn(err, token) == wire.RepoRefused && why.MayBeLocal && !s.isClosedNow(ctx, target) {
+	if why := errcode.From(err); token == "" && refusalIn(err, token) == wire.RepoRefused && why.MayBeLocal && !s.isClosedNow(ctx, target, true) {
 		why.Local = true
 		return why
 	}

@@ -115,9 +115,13 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 	}
 }
 
-// listed notes that the origin has a question's revision.
+// listed notes that the origin has a question's revision, and the commit that it names.
 func (g *gate) listed(q wire.Question, l source.Listing) {
 	g.warn(g.ledger.Allow(revisionOf(q), l.Allowed))
+	if q.Target = l.Target(); g.ledger.Standing(revisionOf(q)).Refused {
+		g.warn(g.ledger.Allow(revisionOf(q), l.Asked))
+		g.refusals.forget(q.Target)
+	}
 }
 
 // refused records that the origin has refused a lookup by some node. It is saved even if this node has no such listing,
@@ -172,7 +176,11 @@ func (g *gate) access(q wire.Question) wire.Access {
 	}
 	caller := callerOf(q.Target, q.Credential)
 	known := wire.Access{Anyone: word(anyoneAt(q.Target)), Caller: word(caller), Revision: word(revisionOf(q))}
-	for _, grant := range g.ledger.Standing(caller).Grants {
+	standing := g.ledger.Standing(caller)
+	if q.Credential != (Credential{}) && !standing.At.IsZero() && !standing.Elsewhere {
+		known.Named = known.Caller
+	}
+	for _, grant := range standing.Grants {
 		if age, current := ageOf(grant.At, now); current {
 			known.Grants = append(known.Grants, wire.Grant{Scope: grant.Scope, Age: age})
 		}
@@ -263,4 +271,13 @@ func (r recent) addAt(key recentKey, at time.Time) {
 func (r recent) has(key recentKey, within time.Duration) bool {
 	added := r.times.Get(key)
 	return added != nil && age(added.Value()) < within
+}
+
+// forget drops what has happened to every caller at a target.
+func (r recent) forget(target source.Target) {
+	for _, key := range r.times.Keys() {
+		if key.target == target {
+			r.times.Delete(key)
+		}
+	}
 }

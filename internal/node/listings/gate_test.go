@@ -22,7 +22,7 @@ func gateIn(t *testing.T, data string) *gate {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &gate{ledger: ledger}
+	return &gate{ledger: ledger, refusals: newRecent()}
 }
 
 // rebooted returns the gate of a data folder whose machine has been started again.
@@ -63,5 +63,30 @@ func TestAListingTakesBackTheRefusalOfItsRevision(t *testing.T) {
 	g.listed(asked, source.Listing{Repo: asked.Target.Repo, Commit: "one", Allowed: time.Now()})
 	if word := g.access(asked).Revision; word.Refused {
 		t.Errorf("the word is %+v", word)
+	}
+}
+
+func TestABranchsListingTakesBackTheRefusalOfItsCommit(t *testing.T) {
+	for refusedAgo, stays := range map[time.Duration]bool{time.Minute: false, 0: true} {
+		g, listed := gateIn(t, t.TempDir()), time.Now().Add(-time.Second)
+		l := source.Listing{Repo: asked.Target.Repo, Commit: "one", Asked: listed, Allowed: listed}
+		commit := wire.Question{Target: l.Target()}
+		g.warn(g.ledger.Refuse(revisionOf(commit), time.Now().Add(-refusedAgo), false))
+		g.listed(asked, l)
+		if word := g.access(commit).Revision; word.Refused != stays {
+			t.Errorf("after a refusal of %v ago, the word is %+v", refusedAgo, word)
+		}
+	}
+}
+
+func TestOnlyARefusalUnderItsNameKeepsATokenFromWhatIsPublic(t *testing.T) {
+	g := gateIn(t, t.TempDir())
+	g.warn(g.ledger.Refuse(access.Caller{Credential: asked.Credential}, time.Now(), false))
+	if word := g.access(asked).Named; word != nil {
+		t.Errorf("for a token that is invalid elsewhere, the word is %+v", word)
+	}
+	g.warn(g.ledger.Refuse(callerOf(asked.Target, asked.Credential), time.Now().Add(-time.Minute), false))
+	if word := g.access(asked).Named; word == nil || !word.Refused {
+		t.Errorf("for one that was refused here, it is %+v", word)
 	}
 }

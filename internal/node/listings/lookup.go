@@ -306,8 +306,7 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	r.loop.Work(func() {
 		defer r.loop.Post(func() { r.lookups-- })
 		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
-		// A refusal must outlast the wait of those for whom it was sought. The coordinator judges one that may be a proxy's.
-		if answer.Problem != nil && !answer.Problem.MayBeLocal {
+		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
 			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
 		}
 		r.loop.Post(func() {

@@ -52,6 +52,8 @@ type Standing struct {
 	booted time.Time
 	// Overruled is when the refusal was heard that a yes has taken back, if there was one.
 	Overruled time.Time
+	// Elsewhere is set if the only refusal is that the credential has been found invalid, under whatever name.
+	Elsewhere bool
 	// Kept is set for a refusal that never shrinks to make room.
 	Kept bool
 	// Grants have the newest last.
@@ -88,7 +90,7 @@ func (l *Ledger) Standing(caller Caller) Standing {
 func (l *Ledger) standing(caller Caller) Standing {
 	s, invalid := l.recorded(caller).Standing, l.recorded(Caller{Credential: caller.Credential})
 	if invalid.Refused && invalid.At.After(s.At) {
-		s.Refused, s.At = true, invalid.At
+		s.Elsewhere, s.Refused, s.At = !s.Refused, true, invalid.At
 	}
 	return s
 }

@@ -27,8 +27,8 @@ func (w word) refusedSince(taken time.Time) bool {
 
 // access joins the replies of one recall; see [wire.Access].
 type access struct {
-	anyone, caller, revision word
-	grants                   map[source.Owner]time.Time
+	anyone, caller, named, revision word
+	grants                          map[source.Owner]time.Time
 }
 
 // add takes a reply that was written between two times. A yes is dated as early as it can be, and a refusal as late.
@@ -47,6 +47,7 @@ func (a *access) add(m wire.Access, asked, arrived time.Time) {
 	}
 	keepLater(&a.anyone, m.Anyone)
 	keepLater(&a.caller, m.Caller)
+	keepLater(&a.named, m.Named)
 	keepLater(&a.revision, m.Revision)
 	for _, g := range m.Grants {
 		if at := asked.Add(-g.Age); at.After(a.grants[g.Scope]) {
@@ -63,7 +64,7 @@ func (a *access) message(now time.Time) wire.Access {
 		}
 		return &wire.Word{Refused: w.refused, Age: now.Sub(w.at)}
 	}
-	m := wire.Access{Anyone: aged(a.anyone), Caller: aged(a.caller), Revision: aged(a.revision)}
+	m := wire.Access{Anyone: aged(a.anyone), Caller: aged(a.caller), Named: aged(a.named), Revision: aged(a.revision)}
 	for scope, at := range a.grants {
 		m.Grants = append(m.Grants, wire.Grant{Scope: scope, Age: now.Sub(at)})
 	}
@@ -138,7 +139,8 @@ func (o *offers) best(a *access) memory {
 		}
 	}
 	consider(&best, o.pinned)
-	if !a.anyone.refusedSince(o.public.taken) && !a.revision.refusedSince(o.public.taken) {
+	shutOut := a.named.refusedSince(o.public.taken) && a.named.at.After(a.anyone.at)
+	if !shutOut && !a.anyone.refusedSince(o.public.taken) && !a.revision.refusedSince(o.public.taken) {
 		consider(&best, o.public)
 	}
 	for _, m := range o.private {

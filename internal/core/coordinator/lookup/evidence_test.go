@@ -19,7 +19,7 @@ var (
 	plainURL = wire.Question{Target: source.Target{URL: "https://server/model.bin"}}
 )
 
-func TestARefusalThatMayBeAProxysCountsUnlessOthersSpeakAgainstIt(t *testing.T) {
+func TestARefusalThatMayBeAProxysCountsUnlessAnotherIsServed(t *testing.T) {
 	const proxied = "hub through proxy"
 	for name, c := range map[string]struct {
 		hubs   []string
@@ -30,8 +30,8 @@ func TestARefusalThatMayBeAProxysCountsUnlessOthersSpeakAgainstIt(t *testing.T) 
 		"others have never got there": {[]string{proxied, "hub", "hub"}, wire.Answer{Problem: down}, false},
 		"one word against another":    {[]string{"hub", "hub"}, wire.Answer{Problem: stated}, false},
 		"another is served":           {[]string{"hub", "hub"}, wire.Answer{Listing: commit("one", 1)}, true},
-		"most find the hub failing":   {[]string{"hub", "hub", "hub"}, wire.Answer{Problem: stated}, true},
-		"it fails without the proxy":  {[]string{proxied, proxied, proxied, "hub"}, wire.Answer{Problem: stated}, true},
+		"most find the hub failing":   {[]string{"hub", "hub", "hub"}, wire.Answer{Problem: stated}, false},
+		"it fails without the proxy":  {[]string{proxied, proxied, proxied, "hub"}, wire.Answer{Problem: stated}, false},
 	} {
 		s := newSite()
 		s.use(c.hubs...)
@@ -44,8 +44,22 @@ func TestARefusalThatMayBeAProxysCountsUnlessOthersSpeakAgainstIt(t *testing.T) 
 	}
 }
 
-func TestOneBystandersRefusalDoesNotKeepMemoryFromOthers(t *testing.T) {
-	for refusing, standsIn := range map[int]bool{1: true, 3: false} {
+func TestSilentWitnessesDoNotOutvoteARefusal(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub")
+	for n := range 3 {
+		s.hub.Reached(s.now, wiretest.Addr(n))
+	}
+	s.ask(branch, 0)
+	s.origin(branch, nil, blocked)
+	s.passUntil(5*time.Second, func() bool { return false })
+	if why := s.answer(0).Problem; why == nil || why.Kind != errcode.Denied || why.Local {
+		t.Errorf("got %#v", why)
+	}
+}
+
+func TestABystandersRefusalKeepsMemoryFromOthers(t *testing.T) {
+	for _, refusing := range []int{1, 3} {
 		s := newSite()
 		s.use("hub", "hub", "hub", "hub")
 		s.ask(branch, 0)
@@ -60,7 +74,7 @@ func TestOneBystandersRefusalDoesNotKeepMemoryFromOthers(t *testing.T) {
 			return s.recalls > 0
 		})
 		s.remember(branch, commit("one", 1), nil, nil, nil)
-		if got, announced := s.answer(0), s.recalls > 1; (got.Listing != nil) != standsIn || announced == standsIn {
+		if got, announced := s.answer(0), s.recalls > 1; got.Listing != nil || !announced {
 			t.Errorf("with %d refused, the asker got %+v after %d recalls", refusing, got, s.recalls)
 		}
 	}
@@ -122,4 +136,18 @@ func TestOneMachinesProxyClosesNoURL(t *testing.T) {
 		bug = errors.New("the member will report its proxy's refusal to the fleet")
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestARefusedTokenGetsNoPublicMemoryUntilEveryoneIsLetInAgain(t *testing.T) {
+	for publicAgo, given := range map[time.Duration]bool{time.Hour: false, time.Second: true} {
+		s := newSite()
+		s.use("hub", "hub", "hub", "hub")
+		s.outage(t)
+		s.remember(branch, commit("one", 1), nil, nil)
+		known := wire.Access{Anyone: &wire.Word{Age: publicAgo}, Named: &wire.Word{Refused: true, Age: time.Minute}}
+		s.Remembered(s.now, wiretest.Addr(3), &wire.Memory{Question: branch, Access: known})
+		if got := s.answer(0); (got.Listing != nil) != given {
+			t.Errorf("public %v ago: got %+v", publicAgo, got)
+		}
+	}
 }

@@ -47,7 +47,7 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 		return memory{}, false // The askers have a working hub that is not the site's.
 	case remote:
 		offered.usual = m.Members > 1
-		offered.trusted = offered.usual && sameHub(m.Hub, r.hub)
+		offered.trusted = offered.usual && (m.Hub == "" || sameHub(m.Hub, r.hub)) // A site of 0.2.0 names no hub.
 	}
 
 	if last := b.history.last(r.hub, target); last != nil {

@@ -160,7 +160,7 @@ func TestASiteWithAnotherHubDoesNotStandInForThisOne(t *testing.T) {
 	s := newSite()
 	s.use("hub", "hub", "hub", "hub")
 	s.outage(t)
-	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2})
+	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2, Hub: "other"})
 	s.remember(branch, commit("true", 1), nil, nil, nil)
 	s.passUntil(3*time.Second, func() bool { return false })
 	wantCommit(t, s.answer(0), "true", true)
@@ -253,6 +253,10 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 		},
 		"another site's, if it is newer": {
 			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2, Hub: "hub"},
+			want: commit("new", 2),
+		},
+		"another site's, if it is newer, from a release that names no hub": {
+			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2},
 			want: commit("new", 2),
 		},
 		"another site's by another address, if the repository has the same identifier": {

@@ -103,7 +103,7 @@ func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wi
 		return false
 	}
 	if o.pending = without(o.pending, from); q.ofHub() {
-		b.addEvidence(&o.evidence, from, answer)
+		o.add(answer)
 	}
 	if why := answer.Problem; why != nil && why.Passing() {
 		o.failing = o.failing || why.Kind == errcode.Throttled

@@ -125,11 +125,6 @@ func (c *Contact) AnsweredSince(member wire.Addr, since time.Time) bool {
 	return w != nil && !w.cutOff && w.heard.After(since)
 }
 
-// EverAnswered reports whether the hub is known to have answered a member at any time.
-func (c *Contact) EverAnswered(member wire.Addr) bool {
-	return c.paths[member] != nil && c.paths[member].answered
-}
-
 // CutOff reports whether a member is known to have no route to the hub.
 func (c *Contact) CutOff(member wire.Addr) bool {
 	return c.paths[member] != nil && c.paths[member].cutOff
