@@ -53,6 +53,8 @@ type Config struct {
 	Kept func(*wire.Keep)
 	// Found, if set, is given the answer to each FindHolders and Crossing.
 	Found func(wire.Message)
+	// Drawn, if set, is given the answer to each Draw.
+	Drawn func(*wire.Draw)
 	// Checkpointed, if set, is given the ID of each call of Node.Checkpoint that the coordinator has answered.
 	Checkpointed func(id uint64)
 	// Compared, if set, is given each CompareReply, and each Compare that this node is to make for another. It must not call back.
@@ -105,6 +107,7 @@ type Node struct {
 	replica     budget.Copy
 	names       jobs.Directory
 	swarm       *swarm.Swarm
+	forwards    forwards
 
 	holdings  map[source.Key]*holding
 	open      []*holding
@@ -148,6 +151,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 		EnsureOpen: n.EnsureOpen, Returned: n.Returned, ReadStalled: cfg.ReadStalled,
 	})
 	n.swarm.Wake(now)
+	n.forwards = forwards{otherHalf: map[wire.Link]wire.Link{}, callers: map[wire.Link]*forwarded{}}
 	n.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)
 	n.reconcile()
 	return n
@@ -237,11 +241,8 @@ func (n *Node) Receive(link wire.Link, msg wire.Message) {
 	switch purpose := link.Purpose(); {
 	case purpose == wire.ForPieces:
 		n.swarm.Receive(link, msg)
-	case purpose == wire.ForRemote && n.coordinator != nil:
-		n.coordinator.ReceiveRemote(n.now, link, msg)
 	case purpose == wire.ForRemote:
-		link.Send(n.election.Info())
-		link.Close()
+		n.receiveRemote(link, msg)
 	case purpose != wire.ForSite || link.Site() != n.cfg.Site.Name:
 		link.Close()
 	case bundled:
@@ -280,9 +281,7 @@ func (n *Node) Closed(link wire.Link, cause wire.Cause) {
 	case wire.ForPieces:
 		n.swarm.Closed(link)
 	case wire.ForRemote:
-		if n.coordinator != nil {
-			n.coordinator.ClosedRemote(link, cause)
-		}
+		n.closedRemote(link, cause)
 	case wire.ForSite:
 		n.election.Closed(n.now, link, cause)
 		n.reconcile()
@@ -331,6 +330,10 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.revoke(msg.ID)
 	case *wire.Introduce:
 		n.swarm.Meet(msg)
+	case *wire.Draw:
+		if n.cfg.Drawn != nil {
+			n.cfg.Drawn(msg)
+		}
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
 	case *wire.Help:

@@ -62,7 +62,7 @@ func (h listingsHost) receive(ctx context.Context, target source.Target, token s
 	}
 	defer func() { _ = body.Close() }()
 	record, err := store.ImportStream(ctx, &watched{
-		body: body, sum: sha256.New(), room: max(size, roomStep),
+		body: h.paceDownload(ctx, body), sum: sha256.New(), room: max(size, roomStep),
 		grow:  func(size int64) error { return h.roomForMore(ctx, size) },
 		admit: admit, reserved: room,
 	})

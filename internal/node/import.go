@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // This file takes a user's files into the store, for `kettle add` and `kettle publish`. There are three steps: room is
@@ -40,6 +41,13 @@ type imported struct {
 func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, show func(percent int64),
 ) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
+	pathBytes := 0
+	for _, f := range files {
+		pathBytes += len(f.Path)
+	}
+	if problem := wire.CheckListing(len(files), pathBytes); problem != nil {
+		return in, problem
+	}
 	plan, err := n.planImports(files)
 	if err != nil {
 		return in, err

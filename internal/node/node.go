@@ -130,13 +130,14 @@ type Node struct {
 	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
 	reloaded atomic.Pointer[Config]
 
-	loop      *loop.Loop
-	core      *core.Node
-	transport *transport.Transport
-	leases    *leases
-	coded     *codedLinks
-	counters  counters
-	meter     *meter.Meter
+	loop       *loop.Loop
+	core       *core.Node
+	transport  *transport.Transport
+	leases     *leases
+	originPace *originPace
+	coded      *codedLinks
+	counters   counters
+	meter      *meter.Meter
 
 	openFiles *openFiles
 	wants     *wants
@@ -236,8 +237,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
+	n.originPace = newOriginPace(n)
 	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, OriginRate: cfg.OriginRate,
+		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
 		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
 		Origin:      client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
 	}, listingsHost{n})
@@ -299,7 +301,7 @@ func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 	cfg, client := n.cfg, n.origin
 	receipts := &receiptFile{loop: n.loop.Queue, cfg: cfg}
 	fetcher := fetch.New(client)
-	fetcher.Pace = n.transport.AwaitDownload
+	fetcher.Pace, fetcher.PaceAudit = n.transport.AwaitDownload, n.originPace.await
 	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
 	sources := &locator{loop: inside, origin: client, openFiles: n.openFiles, log: cfg.Log, locating: map[source.Key]bool{}}
 	n.core = core.New(time.Now(), n.coreConfig(roster, receipts), host{
@@ -342,7 +344,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.openFiles.opens.stalled, ReadStalled: n.openFiles.uploads.stalledOn,
 		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered,
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered, Drawn: n.originPace.answered,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}

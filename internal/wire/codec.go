@@ -47,7 +47,7 @@ var frames = [...]Message{
 	40: Bitfield{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},
 
-	50: Poll{}, 51: SiteStatus{},
+	50: Poll{}, 51: SiteStatus{}, 60: Shun{}, 61: Stray{}, 62: Forward{},
 
 	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Uplink{}, 56: Bringing{}, 57: Exported{},
 
@@ -58,7 +58,7 @@ var frames = [...]Message{
 	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: DemandReply{},
 	197: Crossing{}, 198: CrossingReply{},
 
-	170: Compare{}, 171: CompareReply{},
+	170: Compare{}, 171: CompareReply{}, 175: Draw{},
 
 	95: Help{}, 96: Locate{}, 97: Source{},
 

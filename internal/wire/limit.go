@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/kettle-swarm/kettle/internal/errcode"
+
 // Bounds on what a peer can make a node hold.
 const (
 	// SmallMessage bounds the messages that hold at most one file's bits, or a text.
@@ -12,6 +14,16 @@ const (
 	// maxString bounds a string that is kept, or passed on in a small message.
 	maxString = 16 << 10
 )
+
+// CheckListing returns an error unless a list of so many files, whose paths have so many bytes, can be sent to a peer.
+func CheckListing(files, pathBytes int) *errcode.Error {
+	const entryBytes = 128 // beside the path
+	if size := files*entryBytes + pathBytes; size > MaxMessage-SmallMessage {
+		return errcode.New(errcode.Invalid, "the list of these %d files takes %d MiB, and machines can pass each other only %d; "+
+			"shorten the paths, or divide the folder", files, size>>20+1, MaxMessage>>20)
+	}
+	return nil
+}
 
 // limit returns the longest body that a frame of a type may have. A message with a method limit names its own.
 func limit(frame byte) int {

@@ -46,3 +46,31 @@ type Supplier struct {
 	Held   Bits `cbor:"2,keyasint,omitempty"`
 	Sealed bool `cbor:"3,keyasint,omitzero"`
 }
+
+// MaxShunned bounds a Shun.
+const MaxShunned = 1024
+
+// Shun goes before a Poll, and names the site's suppliers that have lately failed the sender's.
+type Shun struct {
+	Suppliers []Addr `cbor:"1,keyasint,omitempty"`
+}
+
+func (Shun) limit() int { return SmallMessage }
+
+func (m Shun) valid() bool { return len(m.Suppliers) <= MaxShunned }
+
+// Stray follows the SiteStatus of a coordinator that has no majority. The rest of its site may have another.
+type Stray struct{}
+
+func (Stray) limit() int { return SmallMessage }
+
+// Forward is the first message of a link. It asks a member of another site to pass the rest to its coordinator, and
+// back. The member sends it on with the fields set to the caller's.
+type Forward struct {
+	Site string `cbor:"1,keyasint,omitempty"`
+	From Addr   `cbor:"2,keyasint,omitzero"`
+}
+
+func (Forward) limit() int { return SmallMessage }
+
+func (m Forward) valid() bool { return short(m.Site) && (m.From == Addr{} || validAddr(m.From)) }

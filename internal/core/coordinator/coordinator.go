@@ -93,6 +93,8 @@ type Coordinator struct {
 	downloads   []download
 	board       *jobs.Board
 	alarms      []string // warnings about files whose copies have different identifiers
+	// shunned has, by site, the suppliers that its next poll wants others for.
+	shunned map[string][]wire.Addr
 	// checkpoints are waiting for the replicas, oldest first.
 	checkpoints []checkpoint
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
@@ -119,6 +121,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		c.inherit(handover)
 	}
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
+	c.shunned = map[string][]wire.Addr{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
@@ -208,6 +211,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.findHolders(from.Addr, m)
 	case *wire.Crossing:
 		c.cross(from.Addr, m)
+	case *wire.Draw:
+		link.Send(&wire.Draw{ID: m.ID, Wait: c.table.Draw(now, m.Bytes)})
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.Checkpoint:

@@ -12,13 +12,26 @@ import (
 // ReceiveRemote takes a message from a ForRemote link, whichever site opened it.
 func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Message) {
 	c.now = now
+	if c.sites.Scouted(now, link, m) {
+		return
+	}
 	polled := c.sites.On(link)
 	switch m := m.(type) {
 	case *wire.Poll:
 		c.sites.PolledBy(link)
 		c.table.Lend(now, link.Site(), m.Borrows)
 		c.urgent = c.urgent || len(m.Borrows) > 0
-		link.Send(c.siteStatus(m))
+		link.Send(c.siteStatus(m, c.shunned[link.Site()]))
+		delete(c.shunned, link.Site())
+		if !c.roster.Majority() && now.Sub(c.began) > warnBlockedAfter {
+			link.Send(&wire.Stray{})
+		}
+	case *wire.Shun:
+		c.shunned[link.Site()] = m.Suppliers
+	case *wire.Stray:
+		if polled != nil {
+			polled.Stray(now)
+		}
 	case *wire.Recall:
 		c.lookups.Recall(now, link.Site(), m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
@@ -49,13 +62,18 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 
 // ClosedRemote takes the end of a ForRemote link.
 func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
+	delete(c.shunned, link.Site())
 	if polled := c.sites.On(link); polled != nil {
 		polled.Closed(cause)
 	}
 }
 
 // siteStatus answers another site's poll.
-func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
+func (c *Coordinator) siteStatus(poll *wire.Poll, shunned []wire.Addr) *wire.SiteStatus {
+	failed := map[wire.Addr]bool{}
+	for _, addr := range shunned {
+		failed[addr] = true
+	}
 	c.applyRosterChanges()
 	b := &wire.SiteStatus{Rate: c.table.Throughput()}
 	for _, m := range c.replicas.candidates() {
@@ -77,8 +95,10 @@ func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 		}
 		c.prover.ask(c.now, f)
 		lending = lending && len(f.Tally().Sealed) == 0 // A site that has the file fetches nothing.
+		suppliers := federation.Suppliers(f)
+		suppliers = append(suppliers, federation.Substitutes(c.tracker, f, suppliers, failed)...)
 		b.Files = append(b.Files, wire.Availability{
-			Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
+			Key: key, Suppliers: suppliers, Fetching: wire.Pack(c.table.Fetching(f)),
 			Pooling: lending || (!blocked && c.table.Pooling(c.now, f)),
 			Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
 			Unsure: unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid) ||

@@ -146,11 +146,12 @@ func (c *Coordinator) applyRosterChanges() {
 		case membership.Silent:
 			c.workAround(m)
 		case membership.Dormant, membership.Dead:
-			c.table.MarkDead(m)
 			if change.Presence == membership.Dead {
+				c.table.MarkDead(m)
 				c.tracker.MarkDead(m)
 			} else {
 				c.tracker.SetDormant(m)
+				c.table.MarkDormant(m)
 			}
 			c.board.Forget(m.Addr)
 			c.hub.Forget(m.Addr)

@@ -83,6 +83,9 @@ func (b *body) Read(p []byte) (int, error) {
 			if b.fetcher.Pace != nil { // The watchdog is stopped, so this is not taken for a stall.
 				b.fetcher.Pace(b.ctx, n)
 			}
+			if b.job.Audit && b.fetcher.PaceAudit != nil {
+				b.fetcher.PaceAudit(b.ctx, n)
+			}
 			return n, nil
 		}
 		if b.fruitless++; b.ctx.Err() != nil || !errcode.Is(errcode.From(err), errcode.Unavailable) || !b.worthResuming() {

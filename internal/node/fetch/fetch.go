@@ -42,6 +42,8 @@ type Job struct {
 type Fetcher struct {
 	// Pace, if set before the first job, is told of bytes that have arrived, and may delay the next read.
 	Pace func(ctx context.Context, bytes int)
+	// PaceAudit is the same for the bytes of audits, which the coordinator does not count when it grants one.
+	PaceAudit func(ctx context.Context, bytes int)
 
 	origin   Origin
 	patience patience

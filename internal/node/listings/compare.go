@@ -295,10 +295,10 @@ func (r *reader) readPieces(ctx context.Context, first, end int) error {
 	}
 	body = httpclient.Steady(body)
 	defer func() { _ = body.Close() }()
-	began, hasher := time.Now(), manifest.NewPieceHasher(layout)
+	paced, hasher := s.cfg.Pace(ctx, body), manifest.NewPieceHasher(layout)
 	for piece := first; piece < end; piece++ {
 		hasher.Reset()
-		length, err := io.Copy(hasher, io.LimitReader(body, layout.Length(piece)))
+		length, err := io.Copy(hasher, io.LimitReader(paced, layout.Length(piece)))
 		s.loop.Post(func() { s.host.Compared(length) })
 		if err == nil && length < layout.Length(piece) {
 			err = io.ErrUnexpectedEOF
@@ -307,12 +307,6 @@ func (r *reader) readPieces(ctx context.Context, first, end int) error {
 			return err
 		}
 		r.note(piece, hasher.Sum())
-		if rate := s.cfg.OriginRate; rate > 0 {
-			due := time.Duration(float64(layout.Offset(piece)+length-offset) / float64(rate) * float64(time.Second))
-			if err := loop.Sleep(ctx, due-time.Since(began)); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }

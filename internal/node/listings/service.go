@@ -10,6 +10,7 @@ package listings
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -38,13 +39,13 @@ type Config struct {
 	Origins source.Origins
 	// AccessGrace is how long the origin's last yes to a caller lasts in an outage.
 	AccessGrace time.Duration
-	// OriginRate bounds what the site takes from the origin, in bytes a second. Zero means nothing does.
-	OriginRate int64
-	Origin     *origin.Client
-	Store      *storage.Store
-	Catalog    *catalog.Catalog
-	Loop       *loop.Loop
-	Log        *slog.Logger
+	// Pace holds a body from the origin to the rates of the node and of its site.
+	Pace    func(context.Context, io.Reader) io.Reader
+	Origin  *origin.Client
+	Store   *storage.Store
+	Catalog *catalog.Catalog
+	Loop    *loop.Loop
+	Log     *slog.Logger
 }
 
 // Core is the part of core.Node that lookups use. Its methods are called on the loop.

@@ -107,6 +107,13 @@ func (m meeting) countFiles() (files int) {
 	return files
 }
 
+func countPathBytes(files []source.Entry) (bytes int) {
+	for _, e := range files {
+		bytes += len(e.Path)
+	}
+	return bytes
+}
+
 // fail ends the commands of all parts that are waiting, unless the problem is nil.
 func (m meeting) fail(problem *errcode.Error) {
 	for _, p := range m {
@@ -119,6 +126,13 @@ func (m meeting) fail(problem *errcode.Error) {
 func (m meeting) check(call wire.PartCall, now time.Time) *errcode.Error {
 	if m.countFiles()+len(call.Files) > maxJoinedFiles {
 		return errcode.New(errcode.Invalid, "the parts of %s@%s have more than %d files", call.Name, call.Tag, maxJoinedFiles)
+	}
+	pathBytes := countPathBytes(call.Files)
+	for _, p := range m {
+		pathBytes += countPathBytes(p.files)
+	}
+	if problem := wire.CheckListing(m.countFiles()+len(call.Files), pathBytes); problem != nil {
+		return problem
 	}
 	keys := map[string]source.Key{}
 	for _, e := range call.Files {

@@ -66,7 +66,6 @@ func New(config Config) *Client {
 			OnProxyConnectResponse: checkTunnel,
 			DialContext:            dialer.DialContext,
 			TLSHandshakeTimeout:    answerTimeout,
-			ResponseHeaderTimeout:  answerTimeout,
 			MaxResponseHeaderBytes: 256 << 10,
 			DisableCompression:     true,
 			MaxConnsPerHost:        descriptors.PerOrigin(),
@@ -75,7 +74,7 @@ func New(config Config) *Client {
 			IdleConnTimeout:        90 * time.Second,
 		},
 	}
-	c.slow = newSlowServers(c.transport)
+	c.slow = newSlowServers()
 	return c
 }
 
@@ -109,7 +108,7 @@ func (c *Client) Answers(ctx context.Context, at *url.URL) bool {
 
 // Status returns that of a server's answer to a HEAD, with its header, or zero if there is none.
 func (c *Client) Status(ctx context.Context, at *url.URL) (int, http.Header) {
-	resp, err := c.transport.RoundTrip(Request{Method: http.MethodHead}.hop(ctx, at, ""))
+	resp, err := c.exchange(Request{Method: http.MethodHead}.hop(ctx, at, ""), answerTimeout)
 	if err != nil {
 		return 0, nil
 	}

@@ -27,18 +27,16 @@ const (
 
 // slowServers knows which servers are slow, by host and port.
 type slowServers struct {
-	transport *http.Transport // It is the client's own, but for its patience.
-	known     *ttlcache.Cache[string, struct{}]
-	missed    *ttlcache.Cache[string, struct{}] // those that have lately timed out
+	known  *ttlcache.Cache[string, struct{}]
+	missed *ttlcache.Cache[string, struct{}] // those that have lately timed out
 
 	mu     sync.Mutex
 	timed  map[string]context.CancelFunc
 	timers sync.WaitGroup
 }
 
-func newSlowServers(usual *http.Transport) *slowServers {
-	s := &slowServers{transport: usual.Clone(), timed: map[string]context.CancelFunc{}}
-	s.transport.ResponseHeaderTimeout = slowAnswerTimeout
+func newSlowServers() *slowServers {
+	s := &slowServers{timed: map[string]context.CancelFunc{}}
 	s.known = ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxSlow))
 	s.missed = ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxSlow), ttlcache.WithTTL[string, struct{}](slowFor))
 	return s
@@ -57,7 +55,7 @@ func (c *Client) roundTrip(hop *http.Request) (answer *http.Response, _ error) {
 		}
 		return resp, err
 	}
-	resp, err := c.transport.RoundTrip(hop)
+	resp, err := c.exchange(hop, answerTimeout)
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() && hop.Context().Err() == nil {
 		if _, again := c.slow.missed.GetOrSet(hop.URL.Host, struct{}{}); again {
 			c.timeServer(hop)
@@ -69,8 +67,8 @@ func (c *Client) roundTrip(hop *http.Request) (answer *http.Response, _ error) {
 // awaitSlow sends a hop with much patience, and reports whether its answer has needed that.
 func (c *Client) awaitSlow(hop *http.Request) (_ *http.Response, late bool, _ error) {
 	began := time.Now()
-	resp, err := c.slow.transport.RoundTrip(hop)
-	return resp, err == nil && time.Since(began) > c.transport.ResponseHeaderTimeout/2, err
+	resp, err := c.exchange(hop, slowAnswerTimeout)
+	return resp, err == nil && time.Since(began) > answerTimeout/2, err
 }
 
 // timeServer repeats a hop that has timed out, unless its server is being timed already. It takes no more than one byte
@@ -113,5 +111,4 @@ func (s *slowServers) close() {
 	}
 	s.mu.Unlock()
 	s.timers.Wait()
-	s.transport.CloseIdleConnections()
 }

@@ -100,6 +100,11 @@ func (b *Book) WriteOff(f *availability.File, pieces *bitset.BitSet) {
 	b.Touch(f.Key)
 }
 
+// Survives is as for a Budget.
+func (b *Book) Survives(key source.Key, loss int64) bool {
+	return b.open(key).spent+loss <= promised(key.Size)
+}
+
 // NoteSent records that the origin has sent some pieces. They stay paid for a while even if their fetcher has lost them
 // already, since it may have passed them on.
 func (b *Book) NoteSent(key source.Key, pieces *bitset.BitSet) { b.open(key).trail.add(pieces) }

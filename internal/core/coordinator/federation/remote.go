@@ -1,5 +1,5 @@
 // Package federation tells one site's coordinator what the other sites have. It polls their coordinators, and finds the
-// new one when that changes (remote.go). It also chooses the members that other sites are told to download from
+// new one when that changes (remote.go) or will not do (detour.go). It also chooses the members that other sites are told to download from
 // (suppliers.go). The sites never have to agree on anything, so none waits for another.
 //
 // The package does no I/O and reads no clock.
@@ -37,11 +37,14 @@ type Site struct {
 	Rate int64
 	// Borrows, if set, returns what the next poll should ask the site to fetch.
 	Borrows func() []wire.Borrow
+	// Failing, if set, returns its suppliers whose last import failed.
+	Failing func() []wire.Addr
 
 	dialer    wire.Dialer
 	seeds     []wire.Addr
-	learnt    []wire.Addr // the successors that its coordinator last named
-	caller    wire.Addr   // the node of that site that last polled this one, until it has been dialled
+	learnt    []wire.Addr  // the successors that its coordinator last named
+	caller    wire.Addr    // the node of that site that last polled this one, until it has been dialled
+	callers   [2]wire.Addr // the last two that did
 	attempts  int
 	link      wire.Link
 	asked     time.Time
@@ -50,6 +53,7 @@ type Site struct {
 	reachable bool
 	trouble   string
 	files     map[source.Key]*Availability
+	detour    detour
 }
 
 // Availability is what another site has of a file.
@@ -108,7 +112,9 @@ func (sites Sites) SetSeeds(seeds map[string][]wire.Addr) {
 func (sites Sites) PolledBy(link wire.Link) {
 	for _, s := range sites {
 		if s.Name == link.Site() {
-			s.caller = link.Peer()
+			if s.caller = link.Peer(); s.callers[0] != s.caller {
+				s.callers = [2]wire.Addr{s.caller, s.callers[0]}
+			}
 		}
 	}
 }
@@ -178,6 +184,11 @@ func (s *Site) ask(now time.Time, keys []source.Key) {
 	if s.Borrows != nil {
 		poll.Borrows = s.Borrows()
 	}
+	if s.Failing != nil && len(keys) > 0 {
+		if failing := s.Failing(); len(failing) > 0 {
+			s.link.Send(&wire.Shun{Suppliers: failing[:min(len(failing), wire.MaxShunned)]})
+		}
+	}
 	s.link.Send(poll)
 	s.asked = now
 	s.pending = true
@@ -205,11 +216,12 @@ func (s *Site) Redirect(now time.Time, info *wire.CoordinatorInfo) {
 	if s.reachable {
 		s.lose(wire.Broken)
 	}
+	member := s.link.Peer()
 	s.link.Close()
 	s.link = nil
 	s.pending = false
 	if info.Coordinator.IsValid() {
-		s.link = s.dialer.Dial(info.Coordinator, s.Name, wire.ForRemote)
+		s.link = s.dialCoordinator(now, info.Coordinator, member)
 		s.ask(now, s.polled)
 	}
 }
@@ -219,7 +231,7 @@ func (s *Site) Read(b *wire.SiteStatus) {
 	s.pending = false
 	s.reachable = true
 	s.trouble = ""
-	s.attempts = 0
+	s.attempts, s.detour.named = 0, wire.Addr{}
 	s.Rate = b.Rate
 	s.learnt = b.Successors
 	s.files = make(map[source.Key]*Availability, len(s.polled))
@@ -268,7 +280,7 @@ func (sites Sites) Warnings() []string {
 // Close ends every link.
 func (sites Sites) Close() {
 	for _, s := range sites {
-		if s.link != nil {
+		if s.detour.recall(); s.link != nil {
 			s.link.Close()
 		}
 	}

@@ -38,6 +38,34 @@ func Suppliers(f *availability.File) []wire.Supplier {
 	return suppliers
 }
 
+// Substitutes returns some more suppliers for a site that the given ones have failed, if the rest do not cover the file.
+func Substitutes(tracker *availability.Tracker, f *availability.File, usual []wire.Supplier, failed map[wire.Addr]bool) (more []wire.Supplier) {
+	if len(failed) == 0 {
+		return nil
+	}
+	uncovered := f.Tally().Once.Clone()
+	for _, s := range usual {
+		if !failed[s.Addr] {
+			uncovered.InPlaceDifference(s.Held.Unpack(f.Layout.Pieces()))
+		}
+	}
+	for c := range tracker.Copies(f.Key) {
+		if uncovered.None() || len(more) == spareSuppliers {
+			break
+		}
+		held := f.All() // A stored copy is proved when it is asked for.
+		if h := c.Member.Holding(f.Key); h != nil && h.State == wire.Partial {
+			held = h.Held()
+		} else if h != nil && h.State == wire.Doubted {
+			continue
+		}
+		if c.Usable && !failed[c.Member.Addr] && uncovered.IntersectionCardinality(held) > 0 {
+			more = append(more, wire.Supplier{Addr: c.Member.Addr, Held: wire.Pack(held), Sealed: c.Sealed})
+		}
+	}
+	return more
+}
+
 // DoubtedSupplier returns a member with a doubted copy of a file, if the site has no sealed one.
 func DoubtedSupplier(f *availability.File) wire.Addr {
 	if tally := f.Tally(); len(tally.Doubted) > 0 && len(tally.Sealed) == 0 {

@@ -91,6 +91,11 @@ func (t *Table) Reserve(now time.Time, site string, bytes int64) time.Duration {
 	return t.importLink(site).bucket.Reserve(now, bytes)
 }
 
+// Draw is Reserve for the origin.
+func (t *Table) Draw(now time.Time, bytes int64) time.Duration {
+	return t.origin.bucket.Reserve(now, bytes)
+}
+
 // route returns the way by which a lease's pieces come.
 func (t *Table) route(l *lease) *uplink.Route {
 	if !l.imports() {

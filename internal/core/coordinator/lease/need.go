@@ -79,6 +79,11 @@ func (p *plan) assess(f *availability.File) *need {
 	n.returnable = p.reviewLent(f, n.watch)
 	n.budget = p.book.Budget(p.now, f, p.knowledge())
 	p.allowForWithheld(n)
+	for _, l := range p.leasesOf[f.Key] {
+		if l.to.Dormant() {
+			n.withheldBy = append(n.withheldBy, l.to)
+		}
+	}
 	want := p.remaining.leadWant(n.tally.Wants)
 	n.release = want.Release
 	if want.Origin {

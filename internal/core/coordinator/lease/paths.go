@@ -66,6 +66,15 @@ func (ps paths) expire(now time.Time) {
 
 func (ps paths) failing(of path) bool { return ps[of] != nil && ps[of].Failing() }
 
+// suppliers returns those of the paths, in order.
+func (ps paths) suppliers() (addrs []wire.Addr) {
+	for of := range ps {
+		addrs = append(addrs, of.supplier)
+	}
+	slices.SortFunc(addrs, wire.Addr.Compare)
+	return slices.Compact(addrs)
+}
+
 // failedLately reports whether a supplier has failed any member lately.
 func (ps paths) failedLately(now time.Time, supplier wire.Addr) bool {
 	for of, t := range ps {

@@ -73,6 +73,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	t.origin.pauses.expire(now, p.remaining)
 	t.fetchers.findLaggards(now)
 	p.revive()
+	t.writeOffDormant()
 	p.noteSilence()
 	for _, f := range t.agenda.files {
 		if len(f.Tally().Wanters) == 0 { // Those who want it are silent, so no holder is to blame for their wait.

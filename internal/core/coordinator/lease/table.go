@@ -120,6 +120,9 @@ func New(cfg Config) *Table {
 		helpers: newHelpers(), unstaffed: map[source.Key]bool{},
 	}
 	t.book = budget.NewBook(cfg.Tracker, func(f *availability.File) *bitset.BitSet { return t.leased(f, (*lease).fetches) })
+	for _, site := range cfg.Sites {
+		site.Failing = func() []wire.Addr { return t.importLink(site.Name).paths.suppliers() }
+	}
 	return t
 }
 
@@ -209,6 +212,16 @@ func (t *Table) Lapse(now time.Time, m *availability.Member) {
 // MarkDead drops a dead member's leases.
 func (t *Table) MarkDead(m *availability.Member) {
 	t.writeOff(func(l *lease) bool { return l.to == m })
+	t.forget(m)
+}
+
+// MarkDormant drops the leases of a member that has long been paused, as far as the origin bound allows.
+func (t *Table) MarkDormant(m *availability.Member) {
+	t.writeOffDormant()
+	t.forget(m)
+}
+
+func (t *Table) forget(m *availability.Member) {
 	delete(t.fetchers.records, m)
 	delete(t.helpers.offers, m)
 	delete(t.helpers.tried, m)

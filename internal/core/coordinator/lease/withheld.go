@@ -49,6 +49,31 @@ func (p *plan) allowForWithheld(n *need) {
 	}
 }
 
+// writeOffDormant drops the leases of dormant members. The origin may have sent all of each into its fetcher's socket. So
+// where fetching those pieces again would pass the bound, the leases stay, and keep them paid until the member is dead.
+func (t *Table) writeOffDormant() {
+	var over []*lease
+	for _, l := range t.leases {
+		if l.to.Dormant() && !t.withholds(l) {
+			over = append(over, l)
+		}
+	}
+	if len(over) > 0 {
+		t.writeOff(func(l *lease) bool { return slices.Contains(over, l) })
+	}
+}
+
+func (t *Table) withholds(l *lease) bool {
+	f := t.cfg.Tracker.File(l.Key)
+	if f == nil || !l.fetches() || l.Key.Tiny() {
+		return false
+	}
+	lost := t.leased(f, func(l *lease) bool { return l.fetches() && l.to.Dormant() })
+	lost.InPlaceDifference(f.Tally().Once)
+	lost.InPlaceDifference(t.leased(f, (*lease).brings))
+	return lost.Any() && !t.book.Survives(l.Key, f.Bytes(lost))
+}
+
 // withheldAdvice names the holder that a file waits for, and the way out.
 func (n *need) withheldAdvice() string {
 	m := n.withheldBy[0]
