@@ -153,6 +153,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [What the rule for resumes cannot see](what-the-rule-for-resumes-cannot-see.md)
 - [`doctor` hung with the disk](doctor-hung-with-the-disk.md)
 - [`doctor` passed an unfinished change of keys](doctor-passed-an-unfinished-change-of-keys.md)
+- [Other sites that spent the room for an unpublish](other-sites-that-spent-the-reserve.md)
+- [A firewalled helper stalled a machine without internet](a-firewalled-helper-stalled-a-machine-without-internet.md)
+- [A holder in reach was never asked](a-holder-in-reach-was-never-asked.md)
+- [A holder with a hung disk said "busy" for ever](a-holder-with-a-hung-disk-said-busy-for-ever.md)
+- [A paused puller kept others from evicting](a-paused-puller-kept-others-from-evicting.md)
+- [One hung disk stopped a file for the whole site](one-hung-disk-stopped-a-file-for-the-site.md)
+- [Paused fetchers left the origin idle](paused-fetchers-left-the-origin-idle.md)
+- [The wait for a suspect began again with each file and pull](the-wait-for-a-suspect-began-again.md)
 
 ## storage and delivery
 
