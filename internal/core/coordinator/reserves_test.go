@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -22,6 +23,35 @@ func TestAStarvedMemberIsToldOfEveryStoredCopyInTime(t *testing.T) {
 	for _, holder := range o.members[1:] {
 		if !slices.Contains(told, holder.Peer()) {
 			t.Errorf("it was never told of %s", holder.Peer())
+		}
+	}
+}
+
+func TestAnotherSiteIsToldOfOtherSuppliersOnceSomeHaveFailed(t *testing.T) {
+	o := storingSite(20, fingerprints(key))
+	other := wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
+	var failed []wire.Addr
+	for range 10 {
+		o.ReceiveRemote(o.now, other, &wire.Shun{Suppliers: failed})
+		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}})
+		for _, s := range wiretest.Take[wire.SiteStatus](other)[0].Files[0].Suppliers {
+			if !slices.Contains(failed, s.Addr) && s.Held.Unpack(pieces).All() {
+				failed = append(failed, s.Addr)
+			}
+		}
+	}
+	if len(failed) != 19 {
+		t.Errorf("only %d of 19 holders were ever named", len(failed))
+	}
+}
+
+func TestAllMembersDrawOnOneOriginRate(t *testing.T) {
+	o := newSite(3)
+	o.Reconfigure(nil, 1000, 0)
+	for i, m := range o.members {
+		o.Receive(o.now, m.Link, &wire.Draw{ID: 1, Bytes: 1000})
+		if wait := wiretest.Take[wire.Draw](m.Link)[0].Wait; wait.Round(time.Second) != time.Duration(i)*time.Second {
+			t.Errorf("member %d has to wait %s", i, wait)
 		}
 	}
 }

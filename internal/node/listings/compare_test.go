@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -60,7 +61,8 @@ func TestAReaderThatIsCutOffStaysWithinTheSlack(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	s := &Service{cfg: Config{Origin: client}, loop: looptest.Start(t)}
+	unpaced := func(_ context.Context, body io.Reader) io.Reader { return body }
+	s := &Service{cfg: Config{Origin: client, Pace: unpaced}, loop: looptest.Start(t)}
 	node := &cutOff{service: s, askedAgain: cancel}
 	s.core, s.host = node, node
 

@@ -228,7 +228,7 @@ func (c *coordinator) callFirstSite(ctx context.Context, p *poller, call func(co
 }
 
 // callSite calls the nodes of another site in turn, until one answers. The one that answered is tried first next time,
-// and one that did not is tried last.
+// and one that did not, or could not speak for its site, is tried last.
 func (c *coordinator) callSite(ctx context.Context, p *poller, call func(context.Context, peer) (wire.NameReply, error),
 ) (reply wire.NameReply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
@@ -243,7 +243,9 @@ func (c *coordinator) callSite(ctx context.Context, p *poller, call func(context
 		}
 		order = append(order[1:], order[0])
 	}
-	if err == nil && len(reply.Contacts) > 0 {
+	if err == nil && slices.Contains(reply.Unanswered, p.site) { // It may be cut off from the rest of its site.
+		order = append(slices.DeleteFunc(distinct(order, reply.Contacts), func(addr wire.Addr) bool { return addr == order[0] }), order[0])
+	} else if err == nil && len(reply.Contacts) > 0 {
 		order = reply.Contacts
 	}
 	c.guard.Lock()

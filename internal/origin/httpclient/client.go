@@ -43,8 +43,10 @@ type Client struct {
 	hub       *url.URL
 	transport *http.Transport
 	slow      *slowServers
-	origins   source.Origins
-	answered  func(status int)
+	// These are answerTimeout and slowAnswerTimeout, except in tests.
+	patience, slowPatience time.Duration
+	origins                source.Origins
+	answered               func(status int)
 }
 
 // New returns a client. It honours the variables of environment.go.
@@ -74,7 +76,7 @@ func New(config Config) *Client {
 			IdleConnTimeout:        90 * time.Second,
 		},
 	}
-	c.slow = newSlowServers()
+	c.slow, c.patience, c.slowPatience = newSlowServers(), answerTimeout, slowAnswerTimeout
 	return c
 }
 
@@ -108,7 +110,7 @@ func (c *Client) Answers(ctx context.Context, at *url.URL) bool {
 
 // Status returns that of a server's answer to a HEAD, with its header, or zero if there is none.
 func (c *Client) Status(ctx context.Context, at *url.URL) (int, http.Header) {
-	resp, err := c.exchange(Request{Method: http.MethodHead}.hop(ctx, at, ""), answerTimeout)
+	resp, err := c.exchange(Request{Method: http.MethodHead}.hop(ctx, at, ""), c.patience)
 	if err != nil {
 		return 0, nil
 	}

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// headerBeat is the step in which the wait for a response's headers is counted.
-const headerBeat = 250 * time.Millisecond
+// headerSteps is in how many steps the wait for a response's headers is counted. A pause of any length costs one.
+const headerSteps = 20
 
 // headerTimeoutError is a net.Error.
 type headerTimeoutError struct{}
@@ -31,9 +31,9 @@ func (c *Client) exchange(hop *http.Request, patience time.Duration) (*http.Resp
 		case <-written:
 		case <-over:
 		}
-		for range patience / headerBeat {
+		for range headerSteps {
 			select {
-			case <-time.After(headerBeat):
+			case <-time.After(patience / headerSteps):
 			case <-over:
 				return
 			}

@@ -55,7 +55,7 @@ func (c *Client) roundTrip(hop *http.Request) (answer *http.Response, _ error) {
 		}
 		return resp, err
 	}
-	resp, err := c.exchange(hop, answerTimeout)
+	resp, err := c.exchange(hop, c.patience)
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() && hop.Context().Err() == nil {
 		if _, again := c.slow.missed.GetOrSet(hop.URL.Host, struct{}{}); again {
 			c.timeServer(hop)
@@ -67,8 +67,8 @@ func (c *Client) roundTrip(hop *http.Request) (answer *http.Response, _ error) {
 // awaitSlow sends a hop with much patience, and reports whether its answer has needed that.
 func (c *Client) awaitSlow(hop *http.Request) (_ *http.Response, late bool, _ error) {
 	began := time.Now()
-	resp, err := c.exchange(hop, slowAnswerTimeout)
-	return resp, err == nil && time.Since(began) > answerTimeout/2, err
+	resp, err := c.exchange(hop, c.slowPatience)
+	return resp, err == nil && time.Since(began) > c.patience/2, err
 }
 
 // timeServer repeats a hop that has timed out, unless its server is being timed already. It takes no more than one byte

@@ -27,23 +27,21 @@ func served(t *testing.T, respond func(w io.Writer, pause func(time.Duration) bo
 	server := &url.URL{Scheme: "http", Host: "origin"}
 	c := New(Config{Hub: server})
 	t.Cleanup(c.Close)
-	for _, transport := range []*http.Transport{c.transport, c.slow.transport} {
-		transport.Proxy = nil
-		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-			ours, theirs := net.Pipe()
-			go func() {
-				defer theirs.Close()
-				if _, err := http.ReadRequest(bufio.NewReader(theirs)); err != nil {
-					return
-				}
-				respond(theirs, func(d time.Duration) bool {
-					_ = theirs.SetReadDeadline(time.Now().Add(d))
-					_, err := theirs.Read(make([]byte, 1))
-					return err != io.EOF //nolint:errorlint // A pipe wraps nothing.
-				})
-			}()
-			return ours, nil
-		}
+	c.transport.Proxy = nil
+	c.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go func() {
+			defer theirs.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(theirs)); err != nil {
+				return
+			}
+			respond(theirs, func(d time.Duration) bool {
+				_ = theirs.SetReadDeadline(time.Now().Add(d))
+				_, err := theirs.Read(make([]byte, 1))
+				return err != io.EOF //nolint:errorlint // A pipe wraps nothing.
+			})
+		}()
+		return ours, nil
 	}
 	return c, Request{URL: server}
 }

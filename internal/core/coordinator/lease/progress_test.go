@@ -141,3 +141,31 @@ func TestAHelperThatNobodyReachesIsFetchedAround(t *testing.T) {
 		t.Errorf("the sound helper has %d leases, and the suspect %d", len(sound.leases), len(walled.leases))
 	}
 }
+
+func TestWhatAPausedFetcherWasSentStaysPaidUntilItIsDead(t *testing.T) {
+	for leased, again := range map[int]int{40: 0, 28: 28} { // The slack is not spent on what it could not finish.
+		s, file := newSite(2), wiretest.Key(1, 100)
+		paused, asker := s.members[0], s.members[1]
+		s.want(file, paused, asker)
+		var leases []wire.Lease
+		for first := 0; first < leased; first += 2 {
+			leases = append(leases, wire.Lease{ID: wire.LeaseID(first + 1), Key: file, First: first, Count: 2})
+		}
+		s.Adopt(s.now, paused.Member, leases)
+		s.silence(paused)
+		s.pass(time.Minute)
+		s.Tracker.SetDormant(paused.Member)
+		s.MarkDormant(paused.Member)
+		asker.Reported = s.now.Add(time.Hour)
+		if s.pass(time.Minute); s.sent[file] != 100-leased+again {
+			t.Errorf("with %d pieces under lease, the origin sent %d more", leased, s.sent[file])
+		}
+		if why := asker.notice.Waiting; strings.Contains(why, paused.Addr.String()) != (again < leased) {
+			t.Errorf("with %d pieces under lease, the asker is told %q", leased, why)
+		}
+		s.markDead(paused)
+		if s.pass(time.Minute); !asker.held[file].All() {
+			t.Errorf("with %d pieces under lease, the file never came", leased)
+		}
+	}
+}

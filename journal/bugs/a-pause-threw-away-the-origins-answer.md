@@ -1,0 +1,13 @@
+# A pause threw away the origin's answer
+
+Found by: an independent test of stalls and the origin bound.
+
+**How it showed.** A daemon was paused for 15 s just after it had asked for a tiny file. The hub sent that twice.
+
+**The cause.** The HTTP transport's timeout for headers ran through the pause, and on waking beat the answer that lay in the socket.
+
+**The fix.** Kettle counts that wait itself, in twenty steps, so a pause costs one. Slow servers no longer need a transport of their own.
+
+**Other places checked.** The timers of bodies already work so. Those of dialling and of the handshake cost no bytes.
+
+**The tests.** `TestAPauseDoesNotCountAgainstTheOriginsAnswer`.
