@@ -331,9 +331,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.Introduce:
 		n.swarm.Meet(msg)
 	case *wire.Draw:
-		if n.cfg.Drawn != nil {
-			n.cfg.Drawn(msg)
-		}
+		tell(n.cfg.Drawn, msg)
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
 	case *wire.Help:
@@ -349,13 +347,9 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 			n.cfg.Found(msg)
 		}
 	case *wire.Keep:
-		if n.cfg.Kept != nil {
-			n.cfg.Kept(msg)
-		}
+		tell(n.cfg.Kept, msg)
 	case *wire.Checkpoint:
-		if n.cfg.Checkpointed != nil {
-			n.cfg.Checkpointed(msg.ID)
-		}
+		tell(n.cfg.Checkpointed, msg.ID)
 	case *wire.CompareReply, *wire.Compare:
 		if n.cfg.Compared != nil {
 			n.cfg.Compared(msg)
@@ -377,9 +371,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.Recall:
 		n.host.Recall(msg.Question)
 	case *wire.Correction:
-		if n.cfg.Correct != nil {
-			n.cfg.Correct(msg)
-		}
+		tell(n.cfg.Correct, msg)
 	case *wire.Probe:
 		n.probeHub()
 	case *wire.Answer:
@@ -394,6 +386,13 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		}
 	case *wire.Command, *wire.CommandResult, *wire.MachineList, *wire.Holdups:
 		n.operations(msg)
+	}
+}
+
+// tell calls a function of the Config, if that is set.
+func tell[T any](listener func(T), news T) {
+	if listener != nil {
+		listener(news)
 	}
 }
 

@@ -43,6 +43,7 @@ func TestAComparisonKeepsToReloadedRates(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startSite(t, repo(config), 1).nodes[0]
+			must(n.Add(t.Context(), additionOf(t, []byte("A first addition waits for the site.")), false))
 			limit(&n.cfg)
 			if err := n.Reload(n.cfg); err != nil {
 				t.Fatal(err)

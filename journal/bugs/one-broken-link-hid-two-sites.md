@@ -11,3 +11,5 @@ Found by: an independent test of several sites.
 **Other places checked.** Names already go through any member. A coordinator that reaches no node of the other site has no such way round, since its own members do not call for it.
 
 **The tests.** `TestACoordinatorOutOfReachIsPolledThroughAMember` and `TestAMemberForwardsAnotherSitesPolls`.
+
+**A first attempt failed** on real daemons. Once one site's polls were forwarded, the other called their sender back at every attempt, and so never asked a member. The caller now gets every other turn.

@@ -30,6 +30,7 @@ func TestACoordinatorOutOfReachIsPolledThroughAMember(t *testing.T) {
 	member, coordinator := wiretest.Addr(1), wiretest.Addr(2)
 	forwarded := map[wire.Link]bool{}
 	b := pollFor([]wire.Addr{coordinator, member}, func(sites federation.Sites, now time.Time, link *wiretest.Link) {
+		sites.PolledBy(wiretest.NewLink(coordinator, "b", wire.ForRemote)) // It has found its own way round.
 		switch forwarded[link] = forwarded[link] || len(wiretest.Take[wire.Forward](link)) > 0; {
 		case link.Peer() == coordinator:
 		case forwarded[link]:

@@ -40,20 +40,21 @@ type Site struct {
 	// Failing, if set, returns its suppliers whose last import failed.
 	Failing func() []wire.Addr
 
-	dialer    wire.Dialer
-	seeds     []wire.Addr
-	learnt    []wire.Addr  // the successors that its coordinator last named
-	caller    wire.Addr    // the node of that site that last polled this one, until it has been dialled
-	callers   [2]wire.Addr // the last two that did
-	attempts  int
-	link      wire.Link
-	asked     time.Time
-	pending   bool
-	polled    []source.Key
-	reachable bool
-	trouble   string
-	files     map[source.Key]*Availability
-	detour    detour
+	dialer     wire.Dialer
+	seeds      []wire.Addr
+	learnt     []wire.Addr  // the successors that its coordinator last named
+	caller     wire.Addr    // the node of that site that last polled this one, until it has been dialled
+	callers    [2]wire.Addr // the last two that did
+	calledBack bool         // the last attempt was at the caller
+	attempts   int
+	link       wire.Link
+	asked      time.Time
+	pending    bool
+	polled     []source.Key
+	reachable  bool
+	trouble    string
+	files      map[source.Key]*Availability
+	detour     detour
 }
 
 // Availability is what another site has of a file.
@@ -166,7 +167,8 @@ func (s *Site) poll(now time.Time, keys []source.Key) {
 	}
 	if s.link == nil {
 		addrs := slices.Concat(s.learnt, s.seeds)
-		if s.caller.IsValid() {
+		// The caller gets only every other turn, since its polls may come by a way that does not lead back.
+		if s.calledBack = s.caller.IsValid() && (!s.calledBack || len(addrs) == 0); s.calledBack {
 			addrs, s.caller = []wire.Addr{s.caller}, wire.Addr{}
 		}
 		if len(addrs) == 0 {
