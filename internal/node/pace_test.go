@@ -43,13 +43,17 @@ func TestAComparisonKeepsToReloadedRates(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startSite(t, repo(config), 1).nodes[0]
-			must(n.Add(t.Context(), additionOf(t, []byte("A first addition waits for the site.")), false))
+			add := func(size int) {
+				file := n.write(fmt.Sprint(size), make([]byte, size))
+				must(n.Add(t.Context(), []node.Addition{{Path: "model.bin", File: file, URL: serveZeros(t, size, `"1"`)}}, false))
+			}
+			add(1) // A new site's first comparison waits in any case.
 			limit(&n.cfg)
 			if err := n.Reload(n.cfg); err != nil {
 				t.Fatal(err)
 			}
-			file, began := n.write("model.bin", make([]byte, 2*mib)), time.Now()
-			must(n.Add(t.Context(), []node.Addition{{Path: "model.bin", File: file, URL: serveZeros(t, 2*mib, `"1"`)}}, false))
+			began := time.Now()
+			add(2 * mib)
 			wantPaced(t, began, 2*mib, mib)
 		})
 	}

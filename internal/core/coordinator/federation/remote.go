@@ -176,7 +176,9 @@ func (s *Site) poll(now time.Time, keys []source.Key) {
 			return
 		}
 		s.link = s.dialer.Dial(addrs[s.attempts%len(addrs)], s.Name, wire.ForRemote)
-		s.attempts++
+		if !s.calledBack {
+			s.attempts++
+		}
 	}
 	s.ask(now, keys)
 }
