@@ -8,7 +8,7 @@ Found by: an independent test of stalls and the origin bound.
 
 **The fix.** A node reports when the files that it is opening have had nothing from the disk for `--dead-after`. Its unproven copies then count as [out of reach](../waits-measure-progress.md): the slack is spent, pulls name it, and `--give-up-after` or `give-up` ends the wait.
 
-**Other places checked.** Imports, borrowing and audits wait by the same test, and are cured with it. A wanted file that is still opening already got no lease. A suspect's unproven copy was fetched again at once, and is now waited for.
+**Other places checked.** Imports, borrowing and audits wait by the same test, and are cured with it. Other sites are no longer told to wait for such a copy. A wanted file that is still opening already got no lease. A suspect's unproven copy was fetched again at once, and is now waited for.
 
 **The tests.** `TestAMemberWhoseDiskHangsAsItChecksACopyIsGivenUp`, `TestADiskThatHangsInACheckStopsNoOtherMachine` and `TestACheckThatOutlastsGiveUpAfterCostsNoCopy`.
 

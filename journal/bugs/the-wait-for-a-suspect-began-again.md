@@ -8,6 +8,6 @@ Found by: an independent test of stalls and the origin bound.
 
 **The fix.** It is [timed on the suspicion](../waits-measure-progress.md), which ends when the suspect gives a piece. Each file still leaves it three seconds to do so.
 
-**Other places checked.** Paused holders are now timed in the same way. The old clock also ran on when one suspicion ended and another began, which gave a holder up too soon.
+**Other places checked.** Pulls shorter than `--dead-after` never even made a suspect, and their waits now add up. Paused holders are now timed in the same way. The old clock also ran on when one suspicion ended and another began, which gave a holder up too soon.
 
-**The tests.** `TestTheWaitForASuspectOutlastsPullsAndFiles` and `TestASuspectThatHasSuppliedAPieceIsWaitedForAfresh`.
+**The tests.** `TestTheWaitForASuspectOutlastsPullsAndFiles`, `TestBriefPullsAddUpToASuspicion` and `TestASuspectThatHasSuppliedAPieceIsWaitedForAfresh`.

@@ -100,7 +100,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll, shunned []wire.Addr) *wire.Sit
 		b.Files = append(b.Files, wire.Availability{
 			Key: key, Suppliers: suppliers, Fetching: wire.Pack(c.table.Fetching(f)),
 			Pooling: lending || (!blocked && c.table.Pooling(c.now, f)),
-			Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
+			Proving: f.Proving() || f.Searching(),
 			Unsure: unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid) ||
 				f.MayBeStored() && !f.Tally().Once.All(),
 			Waiting: len(f.Tally().Wanters) > 0 && !f.Tally().Once.All(), Imports: wire.Pack(c.table.Imports(f)),

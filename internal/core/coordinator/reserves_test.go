@@ -55,3 +55,14 @@ func TestAllMembersDrawOnOneOriginRate(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherSiteIsNotToldToWaitForAHungDisk(t *testing.T) {
+	o, other := newSite(3), wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
+	for _, stalled := range []bool{false, true} {
+		o.Receive(o.now, o.members[1].Link, &wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Unproven}}, Stalled: stalled})
+		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}})
+		if file := wiretest.Take[wire.SiteStatus](other)[0].Files[0]; file.Proving == stalled || !file.Unsure {
+			t.Errorf("stalled %v: %+v", stalled, file)
+		}
+	}
+}

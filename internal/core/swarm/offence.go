@@ -98,5 +98,6 @@ func (s *Swarm) Charges() (faulty, silent []wire.Addr) {
 }
 
 func (s *Swarm) expireOffenders() {
+	maps.DeleteFunc(s.unsettled, func(_ wire.Addr, v noProgressTimer) bool { return s.now.Sub(v.last) > banTime })
 	maps.DeleteFunc(s.offenders, func(_ wire.Addr, o *offender) bool { return s.now.Sub(o.last) > banTime })
 }

@@ -24,3 +24,16 @@ func TestAHolderWhoseDiskHasHungDoesNotSayBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestBriefPullsAddUpToASuspicion(t *testing.T) {
+	r, holder := newRig(4, 0, 1), wiretest.Addr(1)
+	for range 4 {
+		r.Want(r.key, wire.Want{Release: 1})
+		r.pass(deadAfter/3, func() { r.Meet(&wire.Introduce{Key: r.key, Peers: []wire.Addr{holder}, Rescue: true}) })
+		r.Want(r.key, wire.Want{})
+		r.pass(time.Second, nil)
+	}
+	if len(r.Banned()) != 1 {
+		t.Error("the wait began again with each pull")
+	}
+}

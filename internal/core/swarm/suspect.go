@@ -37,6 +37,8 @@ func (s *Swarm) await(f *file, addr wire.Addr) {
 	v, known := f.noProgress[addr]
 	if known {
 		v.waited += min(s.now.Sub(v.last), maxGap)
+	} else {
+		v.waited = s.unsettled[addr].waited
 	}
 	v.last = s.now
 	switch {
@@ -47,6 +49,17 @@ func (s *Swarm) await(f *file, addr wire.Addr) {
 	case known || len(f.noProgress) < maxOffenders:
 		f.noProgress[addr] = v
 	}
+}
+
+// setWaitsAside ends a file's waits, for the next pull to go on with. Pulls that time out early would otherwise never
+// make a suspect.
+func (s *Swarm) setWaitsAside(f *file) {
+	for addr, v := range f.noProgress {
+		if v.waited > s.unsettled[addr].waited {
+			s.unsettled[addr] = v
+		}
+	}
+	clear(f.noProgress)
 }
 
 // pursueSuspects keeps asking the suspects for pieces. The coordinator no longer introduces them, and any piece that
@@ -86,6 +99,7 @@ func (n *neighbour) resetNoProgress() {
 
 // clearSuspicion is called when a peer has sent a good piece, or has answered with Busy.
 func (s *Swarm) clearSuspicion(addr wire.Addr) {
+	delete(s.unsettled, addr)
 	if o := s.offenders[addr]; o != nil {
 		o.suspect = false
 	}

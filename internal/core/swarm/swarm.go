@@ -78,7 +78,9 @@ type Swarm struct {
 	neighbours []*neighbour
 	imports    []*importJob
 	offenders  map[wire.Addr]*offender
-	pursued    time.Time // when the suspects were last asked
+	// unsettled has the waits that the end of a pull cut short.
+	unsettled map[wire.Addr]noProgressTimer
+	pursued   time.Time // when the suspects were last asked
 
 	requests uint32    // the last request ID
 	wants    uint64    // the last file.place
@@ -152,6 +154,7 @@ func New(cfg Config) *Swarm {
 	return &Swarm{
 		Config: cfg, rack: crc32.ChecksumIEEE([]byte(cfg.Rack)), slots: minSlots,
 		files: map[source.Key]*file{}, releases: map[uint64]*release{}, offenders: map[wire.Addr]*offender{},
+		unsettled: map[wire.Addr]noProgressTimer{},
 	}
 }
 
@@ -204,7 +207,7 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f.hasBase = want.HasBase
 	f.release = s.releaseOf(want.Release)
 	if f.wants() != before {
-		clear(f.noProgress)
+		s.setWaitsAside(f)
 		s.wants++
 		f.began, f.place = s.now, s.wants
 		s.announce(f)

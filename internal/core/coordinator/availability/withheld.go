@@ -87,6 +87,11 @@ func (t *Tracker) GiveUpSuspects() {
 // stuck reports whether the holding is a copy that a hung disk keeps from being checked.
 func (h *Holding) stuck() bool { return h.Member.stalled && h.State == wire.Unproven }
 
+// Proving reports whether some member is checking its copy of the file, and its disk has not hung.
+func (f *File) Proving() bool {
+	return slices.ContainsFunc(f.Tally().Unproven, func(h *Holding) bool { return !h.stuck() })
+}
+
 // overdue reports whether a holding that is out of reach has been waited for long enough, by the site or by one of the askers.
 func (h *Holding) overdue(now time.Time, patience time.Duration, askers []*Holding) bool {
 	over := (h.Member.dormant || h.stuck()) && h.Member.debt.overdue(now, patience)
