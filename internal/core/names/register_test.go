@@ -65,7 +65,10 @@ func TestSpotMachinesTakeNoVoteWhileTheLastingOnesAreStopped(t *testing.T) {
 	each(spot, func(m *machine) { m.cfg.Spot = true })
 	each(s.machines, (*machine).start)
 	s.found(lasting[0])
-	each(s.machines, s.stop)
+	s.run(time.Second)
+	each(lasting, (*machine).leave)
+	s.run(5 * time.Second)
+	each(spot, s.stop)
 	each(lasting, (*machine).start)
 	s.mustPublish(lasting[0], "v1")
 }
@@ -215,4 +218,28 @@ func TestAnUpgradedMajorityWaitsWhileOthersRunTheEarlierRelease(t *testing.T) {
 	if s.mustResolve(s.machines[1], "v1"); !s.machines[1].Status().Founded {
 		t.Error("the site needs founding")
 	}
+}
+
+func TestARollingRestartThatWaitsOnlyForReadinessNeedsNoMachineThatWasLost(t *testing.T) {
+	for _, size := range []int{3, 4, 6} {
+		s := running(t, size, 1)
+		left := s.machines[1:]
+		s.machines[0].cutPower()
+		s.settle(left...)
+		for _, end := range []func(*machine){s.stop, (*machine).kill, s.stop, (*machine).kill} {
+			for _, m := range left {
+				end(m)
+				m.start()
+				s.await("it is ready", func() bool { return !m.Rejoining() })
+			}
+		}
+		s.mustPublish(left[0], "v2")
+	}
+}
+
+func TestAMachineBecomesReadyThoughItsVotersWait(t *testing.T) {
+	s := running(t, 3, 1)
+	each(s.machines, (*machine).cutPower)
+	each(s.machines[:2], (*machine).start)
+	s.await("it is ready", func() bool { return !s.machines[0].Rejoining() && !s.machines[1].Rejoining() })
 }

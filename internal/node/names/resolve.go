@@ -41,7 +41,7 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 		}
 	})
 	listing.Published = &source.Publication{
-		Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
+		Tag: b.Tag, Sequence: b.Sequence, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
 	}
 	return listing, nil
 }
@@ -67,8 +67,8 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 		if ctx.Err() != nil {
 			return b, d, ctx.Err()
 		}
-		if !slices.Contains(d.unanswered, s.cfg.Site) {
-			s.awaitPending(ctx, target)
+		if !slices.Contains(d.unanswered, s.cfg.Site) && !s.awaitPending(ctx, target) {
+			d.unanswered = union(d.unanswered, []string{s.cfg.Site})
 		}
 		settling := (err != nil || slices.Contains(d.unanswered, s.cfg.Site)) && s.noteTrouble()
 		var known bool
