@@ -11,6 +11,11 @@ import (
 
 // installAll seals staged data under all its keys, of which the first is the SHA256 key.
 func (s *Store) installAll(ctx context.Context, keys []source.Key, in staged) (records []Record, _ error) {
+	end, err := s.beginInstall(ctx, keys[0])
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	twins := s.Twins(keys[0])
 	isNew := len(twins) == 0 && s.acquireNew(keys)
 	for _, key := range keys {
@@ -31,6 +36,26 @@ func (s *Store) installAll(ctx context.Context, keys []source.Key, in staged) (r
 		in.path = s.supersede(in.path, key)
 	}
 	return records, nil
+}
+
+// beginInstall waits until no other import is installing the same content. One key is linked from another's name, which
+// must not be replaced at that moment.
+func (s *Store) beginInstall(ctx context.Context, content source.Key) (end func(), _ error) {
+	done := make(chan struct{})
+	for {
+		other, taken := s.installing.LoadOrStore(content, done)
+		if !taken {
+			return func() {
+				s.installing.Delete(content)
+				close(done)
+			}, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // supersede removes a temporary name once a key has its inode, and returns a name that is left. The other keys would take

@@ -83,6 +83,7 @@ type Store struct {
 	readers, firstReaders *semaphore.Weighted
 	nameSyncs             nameSyncs
 	temps                 atomic.Int64 // numbers temporary names
+	installing            sync.Map     // see beginInstall
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
 	// opened.
