@@ -1,0 +1,39 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+func TestAPrefixThatIsHalfReplacedGivesNoMix(t *testing.T) {
+	s := &store{pageSize: 1000, objects: map[string]string{"run/1": "old", "run/2": "old"}}
+	s.objects["run/1"] = "new" // The second shard is on its way, which the store does not show.
+	files, err := s.lookUp(t, "s3://b/run/")
+	var bug error
+	if err == nil && files["1"] == etagOf("new") && files["2"] == etagOf("old") {
+		bug = errors.New("the listing has a shard of each version")
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAPrefixThatKeepsGrowingOnTwoPagesCanBePulled(t *testing.T) {
+	s := &store{pageSize: 4, objects: map[string]string{}}
+	for i := range 5 {
+		s.objects[fmt.Sprint("run/m", i)] = "1"
+	}
+	s.after = func(r *http.Request) {
+		if n := len(s.objects); r.Method == http.MethodGet && r.FormValue("continuation-token") == "" {
+			s.objects[fmt.Sprint("run/a", n)], s.objects[fmt.Sprint("run/z", n)] = "1", "1"
+		}
+	}
+	_, err := s.lookUp(t, "s3://b/run/")
+	if err != nil && !errors.Is(err, source.ErrUnsettled) {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, err)
+}

@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// readBeside returns an error if a large file cannot be checked while the reads of so many others hang.
+func readBeside(t *testing.T, hung int) (stuck error) {
+	synctest.Test(t, func(t *testing.T) {
+		readers, layout := NewReaders(), manifest.LayoutOf(64*stripeLength)
+		thaw := make(chan struct{})
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		defer close(thaw)
+		for range hung {
+			checks.Go(func() { _ = eachStripe(t.Context(), layout, readers, func(stripe) error { <-thaw; return nil }) })
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if eachStripe(ctx, layout, readers, func(stripe) error { return nil }) != nil {
+			stuck = errors.New("a sound file got no reader in an hour")
+		}
+	})
+	return stuck
+}
+
+func TestOneHungFileStopsNoOtherCheck(t *testing.T) { check(t, readBeside(t, 1)) }
+
+func TestTwoHungFilesStopNoOtherCheck(t *testing.T) { knownissue.Expect(t, readBeside(t, 2)) }
+
+func TestAFileThatHasBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
+	fake, s := vfstest.New(), newSample(fourPieces)
+	f := openFile(t, openStore(t, fake, dataDir), s.key)
+	s.write(t, f, 0)
+	fake.SetFree(0)
+	err := put(f, 1, nil, s.piece(1))
+	if err != nil && !errcode.Is(err, errcode.NoSpace) {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, err)
+}

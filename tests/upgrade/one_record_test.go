@@ -1,0 +1,30 @@
+package upgrade
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+func TestAFileAndAFolderOfItThatAnEarlierReleaseAddedAreTwoAdditions(t *testing.T) {
+	c := cluster.New(t, 0)
+	n := c.Me().Running(cluster.Format3).Serve()
+	n.Run(0, "sh", "-c", "mkdir folder; head -c 2M /dev/urandom >folder/w.bin")
+	folder, file := kettle(n, 0, "add", "folder").Stdout, kettle(n, 0, "add", "folder/w.bin").Stdout
+	if folder == file {
+		t.Fatalf("both have the identifier %s", file)
+	}
+	n.Stop()
+	n.Upgrade()
+	wantKept(c, n, "2.0 MiB added")
+
+	kettle(n, 0, "rm", file)
+	var bug error
+	if status := kettle(n, 0, "status").Stdout; !strings.Contains(status, "2.0 MiB added") {
+		bug = fmt.Errorf("removing the file has ended the folder's addition: %s", status)
+	}
+	knownissue.Expect(t, bug)
+}
