@@ -16,16 +16,21 @@ import (
 
 // debt is the wait for a member that is out of reach. It spans files and pulls, and only the member's progress ends it.
 type debt struct {
-	since   time.Time // when a file was first planned around it
-	givenUp bool      // by the operator
+	waited  time.Duration // in which some wanted piece was to be had from nobody else
+	counted time.Time
+	givenUp bool // by the operator
 }
 
-// overdue reports whether the wait is over. The first call starts it.
+// maxDebtGap is the most that one round of planning adds to a debt. In a longer gap, nothing was asked of the member.
+const maxDebtGap = time.Second
+
+// overdue counts the time since the last call as waited, and reports whether the wait is over.
 func (d *debt) overdue(now time.Time, patience time.Duration) bool {
-	if d.since.IsZero() {
-		d.since = now
+	if !d.counted.IsZero() {
+		d.waited += min(now.Sub(d.counted), maxDebtGap)
 	}
-	return d.givenUp || now.Sub(d.since) > patience
+	d.counted = now
+	return d.givenUp || d.waited > patience
 }
 
 // Reach is a file as it looks without the holders that are out of reach.
@@ -139,7 +144,7 @@ func (f *File) Reach(now time.Time, patience time.Duration) *Reach {
 		if h.State != wire.Unproven || h.Member.dormant {
 			pieces = alone.Intersection(h.Held())
 		}
-		if !h.overdue(now, patience, accusers) && pieces.Any() {
+		if pieces.Any() && !h.overdue(now, patience, accusers) {
 			r.Withheld.InPlaceUnion(pieces)
 			r.Holders = append(r.Holders, h.Member)
 		}

@@ -169,3 +169,27 @@ func TestWhatAPausedFetcherWasSentStaysPaidUntilItIsDead(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspectIsTimedOnlyWhileItIsWaitedFor(t *testing.T) {
+	for _, meanwhile := range []string{"nothing is wanted", "it has none of what is wanted"} {
+		s, file, other := newSite(2), wiretest.Key(1, 100), wiretest.Key(2, 100)
+		asker, holder := s.members[0], s.members[1]
+		holder.cutOff = true
+		s.hold(holder, file, 0, 100)
+		s.want(file, asker)
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.pass(time.Minute)
+		s.cancel(asker, file)
+		if meanwhile != "nothing is wanted" {
+			s.hold(holder, other, 0, 0)
+			s.want(other, asker)
+			s.Blocked = "a delay, in place of a slow origin"
+		}
+		s.pass(s.GiveUpAfter)
+		s.Blocked = ""
+		s.want(file, asker)
+		if s.pass(time.Minute); s.sent[file] > 30 {
+			t.Errorf("after a time in which %s, the origin sent %d pieces of 100 again", meanwhile, s.sent[file])
+		}
+	}
+}
