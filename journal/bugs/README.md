@@ -192,6 +192,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One stray machine hid its site](one-stray-machine-hid-its-site.md)
 - [Repairs and comparisons ignored the rates](side-reads-ignored-the-rates.md)
 - [A folder of identical files could not be added](a-folder-of-identical-files-could-not-be-added.md)
+- [An old suspicion cost a copy](an-old-suspicion-cost-a-copy.md)
 
 ## storage and delivery
 
