@@ -10,7 +10,7 @@ FUZZTIME ?= 30s
 TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
 # The newest version in the changelog. Give a package between releases its own, such as VERSION=0.3.0-dev.1.
-VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
+VERSION ?= $(shell sed -n 's/^## \([0-9][0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
 BUILD := github.com/kettle-swarm/kettle/internal/cli/build
 STAMP = -X $(BUILD).release=$(VERSION) -X $(BUILD).commit=$(shell git rev-parse HEAD 2>/dev/null)
 # A release depends on the commit and the Go version alone, so that anyone can check its checksums.
