@@ -216,3 +216,30 @@ func TestTheProposalOfAnEarlierReleaseEndsUnderALeaderThatKnowsNoLapse(t *testin
 		}
 	})
 }
+
+// A machine of 0.2.0 delivers a tentative tag, and as coordinator confirms none.
+func TestAPendingTagThatNoCoordinatorConfirmsIsNeverDenied(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[0], &site[0].aroundVotes, func([]byte, func() ([]byte, error)) ([]byte, error) { return nil, context.Canceled })
+		f.interruptPublish(site[1], true)
+		for i, want := range []string{"", "v2"} {
+			if got := f.lookUp(site[i], "v2"); got != want {
+				f.t.Errorf("on machine %d, v2 is %q", i, got)
+			}
+		}
+	})
+}
+
+func TestAPublishThatLosesItsTagBetweenItsTwoDecisionsLeavesNoCopy(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
+			defer time.Sleep(time.Second)
+			defer site[0].learn(wire.Binding{Name: target.Repo, Tag: "v2", ID: release.Sum, Sequence: 1}) // from across a split
+			return send()
+		})
+		err := f.publish(site[1], "v2")
+		if time.Sleep(callTimeout); !errcode.Is(err, errcode.Invalid) || len(keepersOfV2(site)) > 0 {
+			f.t.Errorf("it ended with %v, and %v keep its files", err, addrsOf(keepersOfV2(site)))
+		}
+	})
+}
