@@ -22,6 +22,9 @@ func cutPower(c *cluster.Cluster, u cluster.User, n *cluster.Node, image string)
 	c.Must(errors.Join(unix.IoctlSetPointerInt(int(home.Fd()), shutDown, withoutFlush), home.Close()))
 	n.Kill()
 	c.Await("the filesystem to be unused", func() bool { return unix.Unmount(u.Home, 0) == nil })
+	// Another test's mount namespace may still have the dead filesystem, and mount would use that again for the same file.
+	c.Must(exec.CommandContext(c.Context(), "cp", "--sparse=always", image, image+".next").Run())
+	c.Must(os.Rename(image+".next", image))
 	c.Must(exec.CommandContext(c.Context(), "mount", "-o", "loop", image, u.Home).Run())
 	n.Boot()
 }
