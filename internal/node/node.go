@@ -394,11 +394,10 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	n.loop.Work(func() {
-		<-ctx.Done()
+	defer context.AfterFunc(ctx, func() {
 		n.table.Leave() // It needs the links, and so the loop.
 		stop()
-	})
+	})()
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {
 		watcher.observe(now, n.core)
 		n.leases.fetcher.SetCutOff(n.core.CutOff())

@@ -18,7 +18,7 @@ func (s *site) awaitRosters(nodes ...*node) {
 	for _, n := range nodes {
 		s.await("the roster is saved", func() bool {
 			saved := state.ReadRoster(n.data(), siteName)
-			return len(saved.Members) == len(nodes) && saved.Edition.Number != 0
+			return len(saved.Members) == len(nodes) && len(saved.Unconfirmed) == 0 && saved.Edition.Number != 0
 		})
 	}
 }

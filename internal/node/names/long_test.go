@@ -8,8 +8,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-func (e *wireEnd) Progress() int64       { return e.arrived.Load() }
-func (*wireEnd) Delivery() wire.Delivery { return wire.Delivery{} }
+func (e *wireEnd) Progress() int64 { return e.arrived.Load() }
+
+func (e *wireEnd) Delivery() wire.Delivery {
+	if e.other == nil {
+		return wire.Delivery{}
+	}
+	return wire.Delivery{Acknowledged: e.other.arrived.Load()}
+}
 
 // deliver has a message arrive, unless it is long and the link ends first. The caller holds the fleet's mu.
 func (e *wireEnd) deliver(m wire.Message) {

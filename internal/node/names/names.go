@@ -204,7 +204,7 @@ func (s *Service) Run(ctx context.Context) {
 		s.spawn(s.follow)
 		s.spawn(s.copies.maintain)
 		s.spawn(s.copies.watch)
-		s.spawn(s.searchCache)
+		s.searchCache()
 	}
 	<-s.ctx.Done()
 	s.mu.Lock() // No worker starts after this.

@@ -119,7 +119,7 @@ func (s *Service) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.copies.run(ctx) })
 	workers.Go(func() { s.scouts.run(ctx) })
-	workers.Go(func() { s.report(ctx) })
+	s.report(ctx)
 	workers.Wait()
 }
 
