@@ -191,6 +191,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One broken link hid two sites from each other](one-broken-link-hid-two-sites.md)
 - [One stray machine hid its site](one-stray-machine-hid-its-site.md)
 - [Repairs and comparisons ignored the rates](side-reads-ignored-the-rates.md)
+- [A folder of identical files could not be added](a-folder-of-identical-files-could-not-be-added.md)
 
 ## storage and delivery
 
