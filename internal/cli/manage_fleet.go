@@ -68,6 +68,9 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 	return cmp.Or(fleetVerdict(opts.request, report), err)
 }
 
+// sureStart is how many digits name a private release on several machines. Their versions are not reported, so they cannot be compared.
+const sureStart = 12
+
 // completeAcrossFleet writes out the starts of versions in a request that changes stores. No machine can tell by itself that such a
 // start means another release on the next one.
 func completeAcrossFleet(cmd *cobra.Command, opts *manageOptions) error {
@@ -83,6 +86,9 @@ func completeAcrossFleet(cmd *cobra.Command, opts *manageOptions) error {
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		names[i], err = inventory.Complete(names[i], versions)
+		if err == nil && len(versions) > 0 && source.IsShortID(strings.ToLower(names[i])) && len(names[i]) < sureStart {
+			err = errcode.New(errcode.Invalid, "%s may mean another private release on each machine; give at least %d digits", names[i], sureStart)
+		}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -86,7 +87,7 @@ func (s *site) succeed(pulls []*pull) {
 	var worst time.Duration
 	for _, p := range pulls {
 		worst = max(worst, p.ended.Sub(p.began))
-		if entries, _ := os.ReadDir(p.dir); p.ProcessState.Success() && len(entries) != len(s.files) {
+		if entries := p.delivered(); p.ProcessState.Success() && len(entries) != len(s.files) {
 			s.Errorf("%s holds %v", p.dir, entries)
 		}
 		for line := range strings.Lines(p.out.String()) {
@@ -98,6 +99,17 @@ func (s *site) succeed(pulls []*pull) {
 	}
 	size := float64(s.files.size())
 	s.Logf("worst wait %.1f s, origin %.2f times", worst.Seconds(), float64(s.bytes(""))/size)
+}
+
+// delivered lists the pull's folder, without a .cache that has only the record of a pull.
+func (p *pull) delivered() []os.DirEntry {
+	entries, _ := os.ReadDir(p.dir)
+	count := func(pattern string) int {
+		found, _ := filepath.Glob(filepath.Join(p.dir, pattern))
+		return len(found)
+	}
+	onlyRecord := count(".cache/*") == 1 && count(".cache/*/*") == 1 && count(".cache/huggingface/.kettle-pull-*") == 1
+	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == ".cache" && onlyRecord })
 }
 
 // identify compares a reported identifier with what `kettle hash` first gave for that path.

@@ -3,27 +3,22 @@
 package operations
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAStartThatMeansAnotherPrivateAdditionOnEachMachineRemovesNeither(t *testing.T) {
 	s, far := newFleet(t)
-	var start string
+	var ids []string
 	for i, text := range []string{"weights 165", "weights 16848"} { // Their identifiers have seven digits in common.
 		path := filepath.Join(t.TempDir(), "model.bin")
 		s.check(os.WriteFile(path, []byte(text), 0o600))
-		start = regexp.MustCompile(`[0-9a-f]{64}`).FindString(s.nodes[i].run(0, "add", "--private", path))[:7]
+		ids = append(ids, regexp.MustCompile(`[0-9a-f]{64}`).FindString(s.nodes[i].run(0, "add", "--private", path)))
 	}
-	var bug error
-	if said := far.run(0, "rm", start, "--all"); strings.Contains(said, "Found on 2 of") { // It should exit 2.
-		bug = fmt.Errorf("both were removed: %s", said)
+	s.contains(far.run(2, "rm", ids[0][:7], "--all"), "12 digits")
+	for _, id := range ids {
+		s.contains(far.run(0, "rm", id[:12], "--all"), "Found on 1 of")
 	}
-	knownissue.Expect(t, bug)
 }
