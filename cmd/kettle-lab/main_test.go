@@ -110,7 +110,7 @@ func TestARunEndsWhileADiskIsFrozen(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	if p := h.Pulls[1]; p.Node != "main-1" || p.Complete() {
-		t.Errorf("the pull on the frozen disk is %+v", p)
+		t.Errorf("the pull on the frozen disk is %+v\n%s", p, out)
 	}
 }
 

@@ -64,3 +64,6 @@ the one on 48 are now one test on 144, which allows 30% to be late where the lar
 That test then failed on its worst run, at 1.633 times the floor against 1.625. The limit had been copied from the test on 48 seeds, and three times the seeds meet it three times as often. On 600 seeds, 1e4ae05 had 142 late,
 9 over 1.45 and a worst of 1.62; this release had 138, 7 and 1.78. So the tail is the same, and the test would fail about one draw in five. One run of the 144 may now take up to twice the floor.
 A tail of 2% passes that in 21% of draws, and passed the test on 48 in 38%.
+
+Encoded sizes were tried again with the fixes that followed 0.2.0, and again not kept. Seed 303 with `--helpers` passed, on what is now another schedule. Every check of a promise passed, and two of speed failed, each on seed 3:
+a coordinator resigned in `TestARackGoesOnWithoutAllItsGateways/throttle`, and `TestACoordinatorOnAWeakUplinkStepsDown` took 1.34 times the floor. Neither was traced.
