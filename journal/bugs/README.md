@@ -193,6 +193,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Repairs and comparisons ignored the rates](side-reads-ignored-the-rates.md)
 - [A folder of identical files could not be added](a-folder-of-identical-files-could-not-be-added.md)
 - [An old suspicion cost a copy](an-old-suspicion-cost-a-copy.md)
+- [A dead filesystem was mounted again](a-dead-filesystem-was-mounted-again.md)
+- [A start that meant two private additions](a-start-that-meant-two-private-additions.md)
+- [Three failures of a full run](three-failures-of-a-full-run.md)
 
 ## storage and delivery
 
