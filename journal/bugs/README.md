@@ -184,6 +184,18 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A publish in a site that was not founded kept its room](a-refused-publish-kept-its-room.md)
 - [A site denied what a machine added after its goodbye](an-addition-after-a-goodbye-was-denied.md)
 - [A half-upgraded site that disagreed on a tag](a-half-upgraded-site-that-disagreed.md)
+- [A long list of files never left its machine](a-long-list-of-files-never-left-its-machine.md)
+- [A pause threw away the origin's answer](a-pause-threw-away-the-origins-answer.md)
+- [A paused fetcher passed the origin bound](a-paused-fetcher-passed-the-bound.md)
+- [Another site named only three suppliers](another-site-named-only-three-suppliers.md)
+- [One broken link hid two sites from each other](one-broken-link-hid-two-sites.md)
+- [One stray machine hid its site](one-stray-machine-hid-its-site.md)
+- [Repairs and comparisons ignored the rates](side-reads-ignored-the-rates.md)
+- [A folder of identical files could not be added](a-folder-of-identical-files-could-not-be-added.md)
+- [An old suspicion cost a copy](an-old-suspicion-cost-a-copy.md)
+- [A dead filesystem was mounted again](a-dead-filesystem-was-mounted-again.md)
+- [A start that meant two private additions](a-start-that-meant-two-private-additions.md)
+- [Three failures of a full run](three-failures-of-a-full-run.md)
 
 ## storage and delivery
 

@@ -141,3 +141,55 @@ func TestAHelperThatNobodyReachesIsFetchedAround(t *testing.T) {
 		t.Errorf("the sound helper has %d leases, and the suspect %d", len(sound.leases), len(walled.leases))
 	}
 }
+
+func TestWhatAPausedFetcherWasSentStaysPaidUntilItIsDead(t *testing.T) {
+	for leased, again := range map[int]int{40: 0, 28: 28} { // The slack is not spent on what it could not finish.
+		s, file := newSite(2), wiretest.Key(1, 100)
+		paused, asker := s.members[0], s.members[1]
+		s.want(file, paused, asker)
+		var leases []wire.Lease
+		for first := 0; first < leased; first += 2 {
+			leases = append(leases, wire.Lease{ID: wire.LeaseID(first + 1), Key: file, First: first, Count: 2})
+		}
+		s.Adopt(s.now, paused.Member, leases)
+		s.silence(paused)
+		s.pass(time.Minute)
+		s.Tracker.SetDormant(paused.Member)
+		s.MarkDormant(paused.Member)
+		asker.Reported = s.now.Add(time.Hour)
+		if s.pass(time.Minute); s.sent[file] != 100-leased+again {
+			t.Errorf("with %d pieces under lease, the origin sent %d more", leased, s.sent[file])
+		}
+		if why := asker.notice.Waiting; strings.Contains(why, paused.Addr.String()) != (again < leased) {
+			t.Errorf("with %d pieces under lease, the asker is told %q", leased, why)
+		}
+		s.markDead(paused)
+		if s.pass(time.Minute); !asker.held[file].All() {
+			t.Errorf("with %d pieces under lease, the file never came", leased)
+		}
+	}
+}
+
+func TestASuspectIsTimedOnlyWhileItIsWaitedFor(t *testing.T) {
+	for _, meanwhile := range []string{"nothing is wanted", "it has none of what is wanted"} {
+		s, file, other := newSite(2), wiretest.Key(1, 100), wiretest.Key(2, 100)
+		asker, holder := s.members[0], s.members[1]
+		holder.cutOff = true
+		s.hold(holder, file, 0, 100)
+		s.want(file, asker)
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.pass(time.Minute)
+		s.cancel(asker, file)
+		if meanwhile != "nothing is wanted" {
+			s.hold(holder, other, 0, 0)
+			s.want(other, asker)
+			s.Blocked = "a delay, in place of a slow origin"
+		}
+		s.pass(s.GiveUpAfter)
+		s.Blocked = ""
+		s.want(file, asker)
+		if s.pass(time.Minute); s.sent[file] > 30 {
+			t.Errorf("after a time in which %s, the origin sent %d pieces of 100 again", meanwhile, s.sent[file])
+		}
+	}
+}
