@@ -196,6 +196,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A dead filesystem was mounted again](a-dead-filesystem-was-mounted-again.md)
 - [A start that meant two private additions](a-start-that-meant-two-private-additions.md)
 - [Three failures of a full run](three-failures-of-a-full-run.md)
+- [A commit that was asked for early was withheld](a-commit-asked-for-early-was-withheld.md)
+- [An outvoted refusal opened a private repository](an-outvoted-refusal-opened-a-private-repository.md)
 
 ## storage and delivery
 
