@@ -9,12 +9,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	// drawsPerSecond is how often a node that reads outside any lease tells the coordinator.
-	drawsPerSecond = 4
-	// drawShare is the most that it takes of the site's rate. It goes ahead of leases, which must not stop.
-	drawShare = 0.9
-)
+// drawsPerSecond is how often a node that reads outside any lease tells the coordinator.
+const drawsPerSecond = 4
 
 // originPace applies --origin-rate to the reads that no lease has paid for, which are audits and comparisons.
 type originPace struct {
@@ -50,7 +46,7 @@ func (p *originPace) await(ctx context.Context, bytes int) {
 	draw, began := &wire.Draw{ID: p.draw, Bytes: p.owed}, time.Now()
 	p.owed = 0
 	p.node.loop.Post(func() { p.node.core.Send(draw) })
-	_ = loop.Sleep(ctx, time.Duration(float64(draw.Bytes)/drawShare/float64(rate)*float64(time.Second)))
+	_ = loop.Sleep(ctx, time.Duration(float64(draw.Bytes)/float64(rate)*float64(time.Second)))
 	select {
 	case reply := <-p.replies:
 		if reply.ID == draw.ID {

@@ -6,7 +6,7 @@ Found by: an independent test of the operator's tools.
 
 **The cause.** The rates were applied to leases, and each other reader had its own pacing or none.
 
-**The fix.** All of those readers take from the node's live download limit. Audits and comparisons also `Draw` on the coordinator's bucket four times a second, so the origin rate holds for the site, and not only for each reader. Each takes at most nine tenths of it. With a coordinator of the last release, only the node's own reads count.
+**The fix.** All of those readers take from the node's live download limit. Audits and comparisons also `Draw` on the coordinator's bucket four times a second, so the origin rate holds for the site, and not only for each reader. Together they leave half of it to any leases. With a coordinator of the last release, only the node's own reads count.
 
 **Other places checked.** There is no other caller of `Origin.Open`. A URL with no ETag stays outside `--origin-rate`, as the guide says.
 

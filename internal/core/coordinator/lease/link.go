@@ -91,9 +91,9 @@ func (t *Table) Reserve(now time.Time, site string, bytes int64) time.Duration {
 	return t.importLink(site).bucket.Reserve(now, bytes)
 }
 
-// Draw is Reserve for the origin.
+// Draw counts bytes that have come from the origin outside any lease, and returns how long their reader must wait.
 func (t *Table) Draw(now time.Time, bytes int64) time.Duration {
-	return t.origin.bucket.Reserve(now, bytes)
+	return t.origin.bucket.Draw(now, bytes)
 }
 
 // route returns the way by which a lease's pieces come.

@@ -193,3 +193,25 @@ func TestASuspectIsTimedOnlyWhileItIsWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsOutsideLeasesShareTheOriginRateWithThem(t *testing.T) {
+	const rate, seconds = 4 << 20, 20
+	for _, readers := range []int{1, 2, 8} {
+		s, file := configure(lease.Config{Site: "a", OriginRate: rate}, 1), wiretest.Key(1, 400)
+		s.want(file, s.members[0])
+		next, drawn := make([]time.Time, readers), int64(0)
+		for range seconds * time.Second / tick {
+			for i := range next {
+				if !s.now.Before(next[i]) {
+					next[i] = s.now.Add(max(s.Draw(s.now, rate/4), time.Second/4))
+					drawn += rate / 4
+				}
+			}
+			s.pass(tick)
+		}
+		leased := int64(s.sent[file]) * file.Layout().PieceLength
+		if all := int64(rate * seconds); min(leased, drawn) < all/3 || leased+drawn > all*6/5 {
+			t.Errorf("of %d bytes, %d readers took %d, and leases %d", all, readers, drawn, leased)
+		}
+	}
+}

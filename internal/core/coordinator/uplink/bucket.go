@@ -16,6 +16,7 @@ type Bucket struct {
 	Rate int64
 
 	tokens   float64 // bytes, at most a burst's worth
+	drawn    float64 // bytes from Draw that have yet to be earned
 	refilled time.Time
 }
 
@@ -23,14 +24,36 @@ type Bucket struct {
 // the new rate could take hours.
 func (b *Bucket) SetRate(rate int64) {
 	if rate != b.Rate {
-		b.Rate, b.tokens = rate, 0
+		b.Rate, b.tokens, b.drawn = rate, 0, 0
 	}
 }
 
 // Refill adds what has been earned since the last call.
 func (b *Bucket) Refill(now time.Time) {
-	b.add(float64(b.Rate) * min(now.Sub(b.refilled), burst).Seconds())
+	gap, share := now.Sub(b.refilled), b.drawShare()
+	earned := float64(b.Rate) * min(gap, burst).Seconds()
+	b.add(earned - min(b.drawn, share*earned))
+	b.drawn = max(0, b.drawn-share*float64(b.Rate)*gap.Seconds())
 	b.refilled = now
+}
+
+// drawShare returns how much of the rate goes to draws, however many they are. They leave half to leases that need it.
+func (b *Bucket) drawShare() float64 {
+	if b.tokens <= 0 {
+		return 0.5
+	}
+	return 1
+}
+
+// Draw counts bytes that were read outside any lease, and returns the least time that it takes to earn the earlier ones.
+func (b *Bucket) Draw(now time.Time, bytes int64) (wait time.Duration) {
+	if b.Rate == 0 {
+		return 0
+	}
+	b.Refill(now)
+	wait = time.Duration(b.drawn / float64(b.Rate) * float64(time.Second))
+	b.drawn += float64(bytes)
+	return wait
 }
 
 // Pieces returns how many pieces of some length a lease may have now.
