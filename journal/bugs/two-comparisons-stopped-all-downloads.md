@@ -11,3 +11,5 @@ Found by: an independent attempt to break the fixes for waits.
 **Other places checked.** Audits and `add --url` draw in the same way. Ranges from other sites go ahead of imports on purpose.
 
 **The tests.** `TestReadsOutsideLeasesShareTheOriginRateWithThem`.
+
+**A first attempt** told readers to wait as if they had the whole rate, so eight of them ran four seconds ahead of it.

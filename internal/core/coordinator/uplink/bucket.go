@@ -45,13 +45,16 @@ func (b *Bucket) drawShare() float64 {
 	return 1
 }
 
-// Draw counts bytes that were read outside any lease, and returns the least time that it takes to earn the earlier ones.
+// Draw counts bytes that were read outside any lease, and returns about how long it takes to earn the earlier ones.
 func (b *Bucket) Draw(now time.Time, bytes int64) (wait time.Duration) {
 	if b.Rate == 0 {
 		return 0
 	}
 	b.Refill(now)
 	wait = time.Duration(b.drawn / float64(b.Rate) * float64(time.Second))
+	if b.tokens < 0 { // Leases are being repaid too.
+		wait *= 2
+	}
 	b.drawn += float64(bytes)
 	return wait
 }
