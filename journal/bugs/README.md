@@ -198,6 +198,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Three failures of a full run](three-failures-of-a-full-run.md)
 - [A commit that was asked for early was withheld](a-commit-asked-for-early-was-withheld.md)
 - [An outvoted refusal opened a private repository](an-outvoted-refusal-opened-a-private-repository.md)
+- [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 
 ## storage and delivery
 
