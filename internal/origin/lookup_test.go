@@ -38,6 +38,7 @@ func TestHostileListings(t *testing.T) {
 		want errcode.Kind
 	}{
 		"sound":             {answer(200, page(a, `{"type":"directory","path":"d"}`, plainFile("d/b", 0))), ""},
+		"empty folder":      {answer(200, page(a, `{"type":"directory","path":"d"}`)), ""},
 		"parent":            {answer(200, page(a, plainFile("../b", 1))), errcode.Invalid},
 		"absolute":          {answer(200, page(a, plainFile("/etc/b", 1))), errcode.Invalid},
 		"duplicate":         {answer(200, page(a, a)), errcode.Invalid},

@@ -2,7 +2,9 @@ package origin
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -176,4 +179,91 @@ func TestAChecksumOfPlainlyUnevenPartsIsUsed(t *testing.T) {
 		bug = fmt.Errorf("any bytes would pass for %s", key)
 	}
 	knownissue.Expect(t, bug)
+}
+
+// datedNow serves a file whose date is that of each answer, a second after the last.
+func datedNow(t *testing.T, etag, text func(second int64) string) source.Target {
+	var seconds atomic.Int64
+	return source.Target{URL: serve(t, func(w http.ResponseWriter, r *http.Request) {
+		now := time.Unix(1e9+seconds.Add(1), 0).UTC()
+		w.Header().Set("ETag", etag(now.Unix()))
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		http.ServeContent(w, r, "", now, strings.NewReader(text(now.Unix())))
+	}) + "/a.bin"}
+}
+
+func everySecond(text string) func(int64) string { return func(int64) string { return text } }
+
+func quotedSecond(second int64) string { return fmt.Sprintf(`"%x"`, second) }
+
+func TestAPlaceholderThatIsAlwaysDatedNowComesIfItsBytesStandStill(t *testing.T) {
+	t.Parallel()
+	for want, text := range map[errcode.Kind]func(int64) string{"": everySecond("weights"), errcode.Unavailable: quotedSecond} {
+		t.Run(string(want), func(t *testing.T) {
+			t.Parallel()
+			c, target := newClient(t, "http://hub.invalid"), datedNow(t, everySecond(placeholder), text)
+			if _, err := c.Lookup(t.Context(), target, "", nil); !errors.Is(err, httpfile.ErrUnversioned) {
+				t.Fatalf("the lookup gave %v", err)
+			}
+			body, err := c.Files.Download(t.Context(), target, "", 0)
+			must(t, err)
+			defer body.Close()
+			got, err := io.ReadAll(body)
+			if wantKind(t, err, want); err == nil && string(got) != "weights" {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
+
+func TestAFileWhoseETagIsMadeOfThePresentComes(t *testing.T) {
+	t.Parallel()
+	_, bug := newClient(t, "http://hub.invalid").Lookup(t.Context(), datedNow(t, quotedSecond, everySecond("weights")), "", nil)
+	if errors.Is(bug, httpfile.ErrUnversioned) {
+		bug = nil
+	} else if bug != nil && !strings.Contains(bug.Error(), "#sha256=") {
+		t.Errorf("no way out is named: %v", bug)
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAMadeUpETagOfOnePartRefusesNoSoundFile(t *testing.T) {
+	server := serve(t, answer(200, "", "ETag", `"4cddbe3d149dc74cf5262740e01f4eb2-1"`, "Content-Length", "9",
+		"Server", "MinIO", "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "1"))
+	var bug error
+	if key := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}).Files[0].Key; key.Kind == source.Checked {
+		checker := key.Checksum().Checker()
+		if fmt.Fprint(checker, "123456789"); !checker.Matches() {
+			bug = fmt.Errorf("the sound file does not match %s", key)
+		}
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAFolderThatAMirrorDeniesIsEmptyOnlyIfTheCommitSaysSo(t *testing.T) {
+	for siblings, want := range map[string]errcode.Kind{
+		`{"rfilename":"a"}`: "", `{"rfilename":"a"},{"rfilename":"d/b"}`: errcode.Unavailable, "": errcode.Invalid,
+	} {
+		mux, tree := http.NewServeMux(), "/api/models/org/model/tree/"+commit
+		mux.Handle("/api/models/org/model/revision/main", answer(200, `{"sha":"`+commit+`","private":false,"siblings":[`+siblings+`]}`))
+		mux.Handle(tree, answer(200, page(plainFile("a", 1), `{"type":"directory","path":"d"}`)))
+		mux.Handle(tree+"/d", answer(404, "", "X-Error-Code", "EntryNotFound"))
+		_, err := newClient(t, serve(t, mux.ServeHTTP)).Lookup(t.Context(), repo, "", nil)
+		wantKind(t, err, want)
+	}
+}
+
+func TestAChecksumTellsVersionsOfAPlaceholderApart(t *testing.T) {
+	for header, rest := range map[string]string{"X-Amz-Checksum-Crc32": "AAAAA==", "X-Amz-Checksum-Sha256": strings.Repeat("A", 42) + "="} {
+		version := func(checksum string) string {
+			server := serve(t, answer(200, "", "ETag", placeholder, "Content-Length", "9", header, checksum, "X-Amz-Checksum-Type", "FULL_OBJECT"))
+			l, err := newClient(t, "http://hub.invalid").Lookup(t.Context(), source.Target{URL: "s3://bucket/a.bin"}, fmt.Sprintf(`{"endpoint":%q}`, server), nil)
+			must(t, err)
+			return l.ObjectsSum().String()
+		}
+		first, elsewhere, other := version("B"+rest), version("B"+rest), version("C"+rest)
+		if first != elsewhere || first == other {
+			t.Errorf("by %s, the version is %s, at another address %s, and with other bytes %s", header, first, elsewhere, other)
+		}
+	}
 }

@@ -42,12 +42,25 @@ func SplitS3(url string) (bucket, key string) {
 	return bucket, key
 }
 
+// IsPlaceholder reports whether an ETag is all zeros, apart from a count of parts. Stores in front of a filesystem give
+// such an ETag to every version of every file.
+func IsPlaceholder(etag string) bool {
+	digits, _, _ := strings.Cut(strings.Trim(etag, `"`), "-")
+	return digits == strings.Repeat("0", 32)
+}
+
 // ObjectsSum is a digest of the paths, sizes and versions of a listing from an object store. Unlike Sum, it does not
 // depend on the address by which the store was reached.
 func (l Listing) ObjectsSum() manifest.Hash {
 	sum := sha256.New()
 	for _, e := range l.Files {
-		_, _ = fmt.Fprintf(sum, "%s\x00%d %s\n", e.Path, e.Key.Size, e.ETag+e.Modified)
+		version := e.ETag + e.Modified
+		if IsPlaceholder(e.ETag) && e.Key.Kind == Checked {
+			version += fmt.Sprintf("%x", e.Key.Checksum().Value)
+		} else if IsPlaceholder(e.ETag) && e.Key.Kind == SHA256 {
+			version += e.Key.String()
+		}
+		_, _ = fmt.Fprintf(sum, "%s\x00%d %s\n", e.Path, e.Key.Size, version)
 	}
 	return manifest.Hash(sum.Sum(nil))
 }

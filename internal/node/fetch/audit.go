@@ -82,7 +82,8 @@ func (a *audit) run(ctx context.Context) error {
 	}
 	advice := ""
 	if key := a.job.Location.Key; key.Kind == source.Checked && key.Checksum().Algorithm == source.SumMD5 {
-		advice = "; if it is an S3 store whose ETags are not MD5s, set KETTLE_S3_ETAGS=opaque, or add #sha256=DIGEST to its URL"
+		advice = "; the file may be sound if this is an S3 store whose ETags are not MD5s, such as MinIO with --no-compat: " +
+			"then pull it by s3:// with KETTLE_S3_ETAGS=opaque, or add #sha256=DIGEST to its http(s) URL"
 	}
 	return errcode.New(errcode.Corrupt,
 		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+

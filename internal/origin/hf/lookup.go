@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -98,6 +99,9 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 		listed, err = tree()
 	default:
 		listed, err = c.tree(ctx, r, repo, rev.Commit)
+	}
+	if errors.Is(err, errDeniedFolder) && len(rev.Siblings) > 0 {
+		err = nil // The siblings show below whether a file is missing.
 	}
 	files, unfit := source.Fit(listed)
 	switch listing.Files, listing.Unfit = files, append(unfit, listing.Unfit...); {

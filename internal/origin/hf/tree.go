@@ -27,6 +27,9 @@ const (
 // errMasked marks an entry whose digest the hub hides from the caller.
 var errMasked = errors.New("the digest is masked")
 
+// errDeniedFolder comes with all the other files of a tree. They are the whole commit only if that folder is empty.
+var errDeniedFolder = errors.New("the hub lists a folder, and then does not say what is in it")
+
 var errTooLong = fmt.Errorf("it has over %d files or %d MiB of paths", maxFiles, maxPathBytes>>20)
 
 // treeEntry is one file or folder as the hub lists it.
@@ -50,6 +53,7 @@ type lfsEntry struct {
 // tree returns every file of a commit. Their paths may be anything.
 func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit string) (_ []source.Entry, err error) {
 	list := fileList{folders: []string{""}, entered: map[string]bool{}}
+	var denied error
 	// A mirror may ignore "recursive", so a folder that seems empty is asked about. Git has none.
 	for len(list.folders) > 0 {
 		folder := list.folders[0]
@@ -61,11 +65,13 @@ func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit st
 		if r.URL, err = c.apiURL(repo, "tree", commit, below...); err != nil {
 			return nil, err
 		}
-		if err := c.readTree(ctx, r, &list); err != nil {
+		if err := c.readTree(ctx, r, &list); folder != "" && (errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.RepoNotFound)) {
+			denied = r.Fail(errcode.Invalid, "%w: %.200q; check --hub, or tell whoever runs it", errDeniedFolder, folder)
+		} else if err != nil {
 			return nil, err
 		}
 	}
-	return list.files, nil
+	return list.files, denied
 }
 
 // readTree adds all the pages of one folder to a list.

@@ -107,7 +107,7 @@ func md5InETag(h http.Header) (_ source.Checksum, parts int) {
 	switch encryption := h.Get("X-Amz-Server-Side-Encryption"); {
 	case encryption != "" && encryption != "AES256", h.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") != "":
 	case h.Get("X-Amz-Storage-Class") == "EXPRESS_ONEZONE": // Those buckets make their ETags up.
-	case count != "" && parts < 1, IsPlaceholder(etag):
+	case count != "" && parts < 1, source.IsPlaceholder(etag):
 	default:
 		if sum := (checksumHeader{algorithm: source.SumMD5, hex: true}).decode(etag); sum.Algorithm != 0 {
 			return sum, parts

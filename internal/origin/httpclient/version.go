@@ -3,23 +3,15 @@ package httpclient
 import (
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// IsPlaceholder reports whether an ETag is all zeros, apart from a count of parts. Stores in front of a filesystem give
-// such an ETag to every version of every file.
-func IsPlaceholder(etag string) bool {
-	digits, _, _ := strings.Cut(strings.Trim(etag, `"`), "-")
-	return digits == strings.Repeat("0", 32)
-}
-
 // PlaceholderDate returns source.Entry.Modified for a response.
 func PlaceholderDate(h http.Header) string {
 	modified, err := http.ParseTime(h.Get("Last-Modified"))
-	if err != nil || !IsPlaceholder(StrongETag(h)) {
+	if err != nil || !source.IsPlaceholder(StrongETag(h)) {
 		return ""
 	}
 	return modified.UTC().Format(time.RFC3339)

@@ -106,16 +106,21 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (source.Entry, error) {
 	const mostPauses = 3
 	file, fresh, err := c.probeOnce(ctx, r, address)
+	size := file.Key.Size
 	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
 		pause(ctx, time.Second)
 		before := file
 		file, fresh, err = c.probeOnce(ctx, r, address)
 		fresh = fresh && (file.ETag != before.ETag || file.Modified != before.Modified)
 	}
-	if err == nil && fresh {
-		return file, httpclient.Unsettled(r.Fail(errcode.Unavailable, "the file is being written; waiting for that to end"))
+	switch {
+	case err != nil || !fresh:
+		return file, err
+	case file.Modified != "" && file.Key.Size == size: // The date may be as made up as the ETag. Download goes by the bytes.
+		return source.Entry{Path: file.Path, Key: source.Key{Size: size}}, nil
 	}
-	return file, err
+	return file, httpclient.Unsettled(r.Fail(errcode.Unavailable,
+		"the file is being written; waiting for that to end (if its server only makes up new ETags, add #sha256=DIGEST to the URL)"))
 }
 
 // probeOnce sets fresh if the key rests on an ETag alone, and the file has just been written.
@@ -141,7 +146,7 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 		return file, false, err
 	}
 	sum, err := c.checksum(ctx, r, resp, file, stated > 0 || resp.Request.Method == http.MethodHead)
-	if file.Key = file.Key.With(sum); sum.Algorithm == 0 && httpclient.IsPlaceholder(file.ETag) {
+	if file.Key = file.Key.With(sum); sum.Algorithm == 0 && source.IsPlaceholder(file.ETag) {
 		file.Modified = httpclient.PlaceholderDate(resp.Header)
 		if file.Key = file.Key.At(file.Modified); file.Modified == "" {
 			file.Key = source.Key{Size: file.Key.Size}

@@ -1,9 +1,12 @@
 package httpfile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -141,6 +144,9 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); sum.Algorithm != 0 && parts == 0 {
 		d.checker = sum.Checker()
 		d.body = io.TeeReader(d.body, d.checker)
+	} else if !d.named && httpclient.PlaceholderDate(resp.Header) != "" && httpclient.JustWritten(resp.Header) {
+		d.digest = sha256.New()
+		d.body = io.TeeReader(d.body, d.digest)
 	}
 	return d, nil
 }
@@ -154,6 +160,7 @@ type download struct {
 	resp        *http.Response
 	body        io.Reader
 	checker     *source.Checker // or nil
+	digest      hash.Hash       // set if only a second read can show that the file is not being written
 	stated, got int64
 	named       bool // the URL states its digest
 	putOff      bool // the server was too busy to say whether the file had changed
@@ -184,8 +191,32 @@ func (d *download) judge() error {
 		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
 	case d.putOff:
 		return d.request.Garbled("a file, and was then too busy to say whether it changed on its way")
+	case d.digest != nil:
+		return d.readAgain()
 	}
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
+}
+
+// readAgain returns io.EOF if the file has the same bytes a second later.
+func (d *download) readAgain() error {
+	pause(d.ctx, time.Second)
+	resp, err := d.client.sendPatiently(d.ctx, d.request)
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK {
+		httpclient.Discard(resp)
+		return d.request.Refused(resp)
+	}
+	body, again := httpclient.Steady(d.request.Body(resp, httpclient.UnknownLength)), sha256.New()
+	defer body.Close()
+	if _, err := io.Copy(again, httpclient.ReportProgress(d.ctx, body)); err != nil {
+		return err
+	}
+	if !bytes.Equal(again.Sum(nil), d.digest.Sum(nil)) {
+		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
+	}
+	return io.EOF
 }
 
 // Current implements Body. It takes the same place, and a time or an ETag that is the same.

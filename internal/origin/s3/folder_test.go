@@ -148,12 +148,24 @@ func TestAnOddKeyRefusesOnlyThoseWhoChooseIt(t *testing.T) {
 }
 
 func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
+	t.Run("growing on one page", func(t *testing.T) { chooseAmongLogs(t, "run/log") })
+	t.Run("growing on two pages", func(t *testing.T) { chooseAmongLogs(t, "run/a-log", "run/z-log") })
+}
+
+// chooseAmongLogs looks up a prefix that gains a log of each name with every list.
+func chooseAmongLogs(t *testing.T, logs ...string) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := &store{pageSize: 4, objects: map[string]string{"run/a": "0", "run/b": "0", "run/x": "0", "run/y": "0", "run/z": "0"}}
 		chosen, states := source.Filter{Exclude: []string{"*log*"}}, map[string]bool{}
 		lists := 0
+		folders := map[string]bool{}
 		s.after = func(r *http.Request) {
+			folder := map[string]string{}
+			for key, text := range s.objects {
+				folder[strings.TrimPrefix(key, "run/")] = etagOf(text)
+			}
+			folders[fmt.Sprint(folder)] = true
 			state := ""
 			for _, name := range []string{"a", "b", "x", "y", "z"} {
 				state += etagOf(s.objects["run/"+name])
@@ -161,7 +173,9 @@ func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
 			states[state] = true
 			if r.Method == http.MethodGet && r.FormValue("continuation-token") == "" {
 				lists++
-				s.objects[fmt.Sprint("run/a-log", lists)], s.objects[fmt.Sprint("run/z-log", lists)] = "1", "1"
+				for _, log := range logs {
+					s.objects[fmt.Sprint(log, lists)] = "1"
+				}
 			}
 			if r.Method == http.MethodGet && seed > 0 && random.IntN(4) == 0 {
 				s.objects["run/a"], s.objects["run/z"] = fmt.Sprint(len(states)), fmt.Sprint(len(states))
@@ -175,7 +189,13 @@ func TestWhatIsChosenOfAPrefixThatNeverRestsIsOfOneMoment(t *testing.T) {
 			got += e.ETag
 		}
 		waits := errors.Is(l.Refuse(chosen), source.ErrUnsettled)
-		if err != nil || !waits && !states[got] || waits && seed == 0 || !errors.Is(l.Refuse(source.Filter{}), source.ErrUnsettled) {
+		whole := map[string]string{}
+		for _, e := range l.Files {
+			whole[e.Path] = e.ETag
+		}
+		// Whoever chooses the logs too must wait, unless one page shows the whole folder as it once was.
+		wholeIsRight := errors.Is(l.Refuse(source.Filter{}), source.ErrUnsettled) || len(logs) == 1 && folders[fmt.Sprint(whole)]
+		if err != nil || !waits && !states[got] || waits && seed == 0 || !wholeIsRight {
 			t.Fatalf("with the seed %d, got %+v, %v", seed, l, err)
 		}
 	}

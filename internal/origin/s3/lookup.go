@@ -125,7 +125,7 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			}
 			// A key that ends in a slash stands for a folder, and the hub's client leaves its notes in what it downloads.
 			if !strings.HasSuffix(key, "/") && !strings.Contains("/"+path, "/.cache/huggingface/") {
-				if httpclient.IsPlaceholder(object.ETag) {
+				if source.IsPlaceholder(object.ETag) {
 					object.ETag += object.LastModified
 				}
 				l.unsorted = l.unsorted || path < latest
@@ -227,7 +227,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 		return file, r.Fail(errcode.Invalid, "%w", err)
 	}
 	sum, err := b.checksum(ctx, key, file.Entry, resp)
-	if file.Key = file.Key.With(sum); err == nil && sum.Algorithm == 0 && httpclient.IsPlaceholder(file.ETag) {
+	if file.Key = file.Key.With(sum); err == nil && sum.Algorithm == 0 && source.IsPlaceholder(file.ETag) {
 		if file.Modified = httpclient.PlaceholderDate(resp.Header); file.Modified == "" {
 			return file, unversioned
 		}
