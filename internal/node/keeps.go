@@ -56,7 +56,8 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		left = append(left[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
 	}
 	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned, added or ordered by identifier on it: %s; "+
-		"pull and pin on another machine what you still need, `kettle unpin`, `kettle rm` or `kettle unkeep` it here, and drain again",
+		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again; "+
+		"`kettle unkeep` ends an order on every machine, so first pin its release on each one that is to go on keeping it",
 		english.WordSeries(left, "and"))
 }
 

@@ -10,6 +10,6 @@ Found by: an independent test of the operator's tools.
 
 **The fix.** It reads each held file that is not the store's own inode. An ordered version that has been whole must still be so, unless it has given its room to a newer one.
 
-**What is left.** Of several paths with one content in a hold, it reads one. The reader in the background reads the store's files of a hold, and not its copies. Each `path` and `run` checks them all.
+**What is left.** The reader in the background reads the store's files of a hold, and not its copies. Each `path` and `run` checks them all.
 
 **The test.** `TestVerifyReadsTheCopiesInHeldFolders`, `TestVerifyFindsThatAnOrderedFileHasGone`.

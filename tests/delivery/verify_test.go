@@ -58,3 +58,16 @@ func TestAPinFollowsAPullThatFoundItsFilesInPlace(t *testing.T) {
 	}
 	knownissue.Expect(t, verdict)
 }
+
+func TestVerifyReadsEachOfTheEqualFilesOfAHold(t *testing.T) {
+	n := cluster.New(t, 0).Me().Serve()
+	me := n.With("KETTLE_DATA=" + n.Data)
+	me.Run(0, "sh", "-c", "mkdir twice; head -c 2M /dev/urandom >twice/a; cp twice/a twice/b")
+	id := me.Run(0, "kettle", "add", "twice").Stdout
+	for _, name := range []string{"a", "b"} {
+		held := me.Run(0, "kettle", "path", id).Stdout
+		me.Run(0, "kettle", "verify")
+		me.Run(0, "sh", "-c", `chmod u+w "$0" && rm -f "$0/$1"`, held, name)
+		me.Run(8, "kettle", "verify")
+	}
+}

@@ -9,6 +9,25 @@ import (
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
+func TestARepeatedRemovalEndsNoAdditionOfAnEarlierRelease(t *testing.T) {
+	c := cluster.New(t, 0)
+	n := c.Me().Running(cluster.Format3).Serve()
+	n.Run(0, "sh", "-c", "for d in a b; do mkdir $d; head -c 2M /dev/urandom >$d/w.bin; done")
+	folder, file := kettle(n, 0, "add", "a").Stdout, kettle(n, 0, "add", "b/w.bin").Stdout
+	n.Stop()
+	n.Upgrade()
+	for _, otherWay := range []string{"a/w.bin", "b"} {
+		id := kettle(n, 0, "add", otherWay).Stdout
+		kettle(n, 0, "rm", id)
+		kettle(n, 2, "rm", id)
+	}
+	wantKept(c, n, "4.0 MiB added")
+	kettle(n, 0, "rm", folder)
+	wantKept(c, n, "2.0 MiB added")
+	kettle(n, 0, "rm", file)
+	kettle(n, 3, "rm", file)
+}
+
 func TestAFileAndAFolderOfItThatAnEarlierReleaseAddedAreTwoAdditions(t *testing.T) {
 	c := cluster.New(t, 0)
 	n := c.Me().Running(cluster.Format3).Serve()

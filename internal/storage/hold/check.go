@@ -29,7 +29,7 @@ func (s *Set) Check(ctx context.Context, id string) (damaged []string, _ error) 
 			}
 		}
 	}
-	for key, path := range paths {
+	for path, key := range paths {
 		if path = filepath.Join(folder, path); ctx.Err() == nil && !s.isRight(ctx, key, path) {
 			damaged = append(damaged, path)
 		}
@@ -43,11 +43,16 @@ func (s *Set) Check(ctx context.Context, id string) (damaged []string, _ error) 
 }
 
 // filled returns a hold and its files, unless it has ended or is being filled.
-func (s *Set) filled(id string) (*hold, map[source.Key]string) {
+func (s *Set) filled(id string) (*hold, map[string]source.Key) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	if h := s.holds[id]; h != nil && h.drafts == 0 {
-		return h, maps.Clone(h.Release.Paths)
+		files := map[string]source.Key{}
+		maps.Copy(files, h.Repeats)
+		for key, path := range h.Release.Paths {
+			files[path] = key
+		}
+		return h, files
 	}
 	return nil, nil
 }

@@ -64,7 +64,11 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 	releaseID, _ := listing.ReleaseID() // only a listing without a name needs one
 	release := inventory.NewRelease(listing, nil, releaseID)
 	release.Paths = map[source.Key]string{}
+	repeats := map[string]source.Key{}
 	for _, e := range files {
+		if earlier, repeated := release.Paths[e.Key]; repeated {
+			repeats[earlier] = e.Key
+		}
 		release.Paths[e.Key] = e.Path
 	}
 	volume := terms.Volume != ""
@@ -77,7 +81,7 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 		id = mountedPrefix + id
 	}
 	s.List() // A hold that has ended is not taken up again, with whatever its job has left in it.
-	h, err := s.join(id, uid, release)
+	h, err := s.join(id, uid, release, repeats)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +133,7 @@ func (d *Draft) checkNothingAdded() error {
 }
 
 // join counts one more draft of a hold, which it adds if need be. A record that could not be read must not be replaced.
-func (s *Set) join(id string, uid int, release inventory.Release) (*hold, error) {
+func (s *Set) join(id string, uid int, release inventory.Release, repeats map[string]source.Key) (*hold, error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	err := s.scan()
@@ -148,7 +152,7 @@ func (s *Set) join(id string, uid int, release inventory.Release) (*hold, error)
 		s.count(release, 1)
 	}
 	if h.drafts++; h.drafts == 1 {
-		h.filling = &filling{editors: map[string]int{}}
+		h.filling, h.Repeats = &filling{editors: map[string]int{}}, repeats
 	}
 	return h, nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	records "github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -27,6 +28,8 @@ type record struct {
 	UID int `json:"uid"`
 	// Release has only the files that are held.
 	Release inventory.Release `json:"release"`
+	// Repeats are the held files that Release lacks, since it has one path for each content.
+	Repeats map[string]source.Key `json:"repeats,omitempty"`
 	term
 	Volumes []string `json:"volumes,omitempty"`
 	// Jobs are the names of lock files, so that one which is deleted is missed.
