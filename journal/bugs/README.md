@@ -203,6 +203,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
 - [An empty folder hid a repository](an-empty-folder-hid-a-repository.md)
 - [Two contents had one version](two-contents-had-one-version.md)
+- [A repeated removal ended an earlier addition](a-repeated-removal-ended-an-earlier-addition.md)
+- [Verify skipped the equal files of a hold](verify-skipped-the-equal-files-of-a-hold.md)
 
 ## storage and delivery
 
