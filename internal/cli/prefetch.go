@@ -245,7 +245,8 @@ func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err erro
 // next attempt may succeed.
 //
 // A new commit starts at once. If that keeps happening before all machines are done, one older commit at a time goes on beside it.
-// Otherwise a machine that is slower than the publisher would finish none.
+// Otherwise a machine that is slower than the publisher would finish none. The older one may have taken the room, so if the
+// newest fails, the older is ended and the newest tried again.
 func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -254,6 +255,7 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 	defer func() { _ = older.Wait() }() // Only the newest commit is reported on.
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	var endOlder context.CancelFunc
 	for behind := false; ctx.Err() == nil; {
 		current, supersede := context.WithCancel(ctx)
 		next := make(chan local.Resolved, 1)
@@ -263,6 +265,11 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 			supersede()
 		})
 		err := p.deploy(current, deployed)
+		if err != nil && current.Err() == nil && endOlder != nil {
+			endOlder()
+			_, endOlder = older.Wait(), nil
+			err = p.deploy(current, deployed)
+		}
 		overtaken := err != nil && current.Err() != nil
 		switch {
 		case ctx.Err() != nil:
@@ -271,7 +278,12 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 		case overtaken && behind:
 			quiet := *p
 			quiet.view, quiet.stallLimit = progress.FleetForPrograms(io.Discard), orders.StallTime
-			older.TryGo(func() error { return quiet.deploy(ctx, deployed) })
+			beside, end := context.WithCancel(ctx)
+			if older.TryGo(func() error { defer end(); return quiet.deploy(beside, deployed) }) {
+				endOlder = end
+			} else {
+				end()
+			}
 		case err != nil && !overtaken:
 			p.view.Failed(err)
 		}

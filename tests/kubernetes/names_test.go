@@ -1,6 +1,9 @@
 package kubernetes
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // newWorker starts a site with a namespace, and a driver for a spot machine in it.
@@ -65,4 +69,32 @@ func TestAPodKeepsARetiredTagAcrossAReboot(t *testing.T) {
 	held, _ := filepath.Glob(filepath.Join(worker.Data, "holds", "*", "policy", shard))
 	k.Must(os.WriteFile(held[0], []byte("bad"), 0o444))
 	k.publish(r, codes.NotFound)
+}
+
+func TestAVolumeMountsThoughItsRecordCannotBeWritten(t *testing.T) {
+	k, trainer, _ := newWorker(t)
+	r := k.request("pod", "team/policy")
+	k.step(trainer, "one")
+	draft := fmt.Sprintf("mount-%.16x.new", sha256.Sum256([]byte(r.TargetPath)))
+	k.Must(os.MkdirAll(filepath.Join(filepath.Dir(k.socket), draft, "in-the-way"), 0o755))
+	k.publish(r, codes.OK)
+	k.wantStep(r.TargetPath, "one")
+}
+
+func TestAVolumeDoesNotMountATagThatIsWithdrawnBetweenTwoCalls(t *testing.T) {
+	k, trainer, worker := newWorker(t)
+	r := k.request("pod", "team/policy")
+	k.step(trainer, "bad")
+	worker.Kill()
+	k.publishBriefly(r, "does not answer")
+	worker.Boot()
+	k.Await("the download has ended", func() bool { return strings.Contains(list(worker), "for 1 volume") })
+	trainer.Run(0, "kettle", "unpublish", "--data", trainer.Data, "team/policy@bad")
+	k.step(trainer, "fixed")
+	k.tryPublish(t.Context(), r)
+	var bug error
+	if text, _ := os.ReadFile(filepath.Join(r.TargetPath, shard)); string(text) == "bad" {
+		bug = errors.New("the withdrawn tag is mounted")
+	}
+	knownissue.Expect(t, bug)
 }

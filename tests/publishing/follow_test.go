@@ -31,3 +31,25 @@ func TestAFollowingPrefetchLetsASlowMachineFinishSomeStep(t *testing.T) {
 		})
 	}
 }
+
+// The machine has room for one step. The second is overtaken, and goes on beside the third.
+func TestAFollowingPrefetchGivesTheRoomToTheNewestStep(t *testing.T) {
+	f := start(t, 2, 0)
+	trainer, slow := f.here[0], f.Me().Serve("--spot", "--download-rate", "512KiB", "--quota", "3MiB", "--label", "slow=yes")
+	f.Settle()
+	id := f.publish(trainer, "first", "team/policy@first")
+	follower := trainer.Command("kettle", "prefetch", "--data", trainer.Data, "team/policy", "--label", "slow=yes", "--follow")
+	f.Must(follower.Start())
+	f.Cleanup(func() { _, _ = follower.Process.Kill(), follower.Wait() })
+	for step := range 3 {
+		f.Await("the step has been begun", func() bool {
+			return slices.ContainsFunc(f.releases(slow), func(s inventory.Summary) bool { return s.Version == id[:40] })
+		})
+		id = f.publish(trainer, fmt.Sprint(step), fmt.Sprint("team/policy@step-", step))
+	}
+	f.Await("the last step has arrived", func() bool {
+		return slices.ContainsFunc(f.releases(slow), func(s inventory.Summary) bool {
+			return s.Version == id[:40] && s.Listed > 0 && s.Sealed == s.Listed
+		})
+	})
+}

@@ -93,7 +93,10 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 		return nil, statusOf(download.err)
 	}
 	if err := d.mounts.at(path).Save(download.result); err != nil {
-		return nil, internal(err)
+		d.log.Warn("cannot record a volume, which will count as new after a reboot", "path", path, "error", err)
+		if err := d.mounts.at(path).Remove(); err != nil { // An earlier record would be untrue.
+			return nil, internal(err)
+		}
 	}
 	result := download.result.Result
 	if err := mountReadOnly(result.Path, path); err != nil {
@@ -103,8 +106,8 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 	return &spec.NodePublishVolumeResponse{}, nil
 }
 
-// checkRepeat refuses a call that wants other files at a path that is mounted. A mount by 0.2.0 has no record. For that it relies
-// on Kubernetes, which never changes a pod's volumes.
+// checkRepeat refuses a call that wants other files at a path that is mounted. A mount by 0.2.0, or on a full disk, has no record.
+// For that it relies on Kubernetes, which never changes a pod's volumes.
 func (d *driver) checkRepeat(path string, wanted choice) error {
 	switch first, err := d.mounts.at(path).Load(); {
 	case errors.Is(err, fs.ErrNotExist):

@@ -32,10 +32,10 @@ func (r *Replica) mostVotersAreFull() bool {
 	return r.convener != nil && full > 0 && len(voters)-full < majority(len(voters))
 }
 
-// preferRoomy leaves out the machines whose disks are full, if enough are left.
-func preferRoomy(machines []wire.Standing) []wire.Standing {
+// roomySeats returns the most voters among which those with room on their disks are a majority. Too few with room set no limit.
+func roomySeats(machines []wire.Standing) int {
 	if roomy := slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return s.Full }); len(roomy) >= fewestVoters {
-		return roomy
+		return 2*len(roomy) - 1
 	}
-	return machines
+	return len(machines)
 }

@@ -46,11 +46,12 @@ func (r *Replica) rank(machines []wire.Standing, count int, sitting []wire.Incar
 	if r.register.hasLasting() || slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
 		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Spot })
 	}
-	machines = preferRoomy(machines)
+	count = min(count, roomySeats(machines))
 	inRack := map[string]int{}
 	for len(best) < count && len(machines) > 0 {
 		next := slices.MinFunc(machines, func(a, b wire.Standing) int {
 			return cmp.Or(
+				trueFirst(!a.Full, !b.Full),
 				trueFirst(slices.Contains(seeds, a.Self.Addr), slices.Contains(seeds, b.Self.Addr)),
 				cmp.Compare(inRack[a.Rack], inRack[b.Rack]),
 				trueFirst(slices.Contains(sitting, a.Self), slices.Contains(sitting, b.Self)),

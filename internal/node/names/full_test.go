@@ -97,3 +97,20 @@ func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *
 		}
 	})
 }
+
+func TestAFullVoterKeepsASeatThatNobodyElseCanFill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFleet(t), &moodyDisk{}
+		site := f.addSite("here", 3)
+		site[2].disk = disk
+		f.boot(site...)
+		f.mustPublish(site[0], release.Tag)
+		disk.full.Store(true)
+		site[0].learn(longRun()...)
+		time.Sleep(callTimeout)
+		f.kill(site[1])
+		if err := f.unpublish(site[0]); err != nil {
+			t.Error(err)
+		}
+	})
+}

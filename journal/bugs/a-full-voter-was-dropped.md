@@ -1,0 +1,12 @@
+# A voter with a full disk was dropped
+
+Found by: an independent test of the fix.
+
+2027-01-09
+
+Of three machines, one had a full disk. The site went down to two voters, so the loss of one more machine stopped names and orders.
+
+[An earlier fix](other-sites-that-spent-the-reserve.md) left every full machine out of the ranking once two had room. Now they rank last, and fill the seats that are left, as long as those with room are a majority.
+Without that bound, three full voters of five would refuse publishes. The cost is that such a site has three voters, not five. The coordinator's candidates come from the same ranking.
+
+`TestAFullVoterKeepsASeatThatNobodyElseCanFill` shows it.
