@@ -191,6 +191,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One broken link hid two sites from each other](one-broken-link-hid-two-sites.md)
 - [One stray machine hid its site](one-stray-machine-hid-its-site.md)
 - [Repairs and comparisons ignored the rates](side-reads-ignored-the-rates.md)
+- [A folder of identical files could not be added](a-folder-of-identical-files-could-not-be-added.md)
+- [An old suspicion cost a copy](an-old-suspicion-cost-a-copy.md)
+- [A dead filesystem was mounted again](a-dead-filesystem-was-mounted-again.md)
+- [A start that meant two private additions](a-start-that-meant-two-private-additions.md)
+- [Three failures of a full run](three-failures-of-a-full-run.md)
+- [A commit that was asked for early was withheld](a-commit-asked-for-early-was-withheld.md)
+- [An outvoted refusal opened a private repository](an-outvoted-refusal-opened-a-private-repository.md)
+- [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 
 ## storage and delivery
 

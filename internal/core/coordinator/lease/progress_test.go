@@ -169,3 +169,49 @@ func TestWhatAPausedFetcherWasSentStaysPaidUntilItIsDead(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspectIsTimedOnlyWhileItIsWaitedFor(t *testing.T) {
+	for _, meanwhile := range []string{"nothing is wanted", "it has none of what is wanted"} {
+		s, file, other := newSite(2), wiretest.Key(1, 100), wiretest.Key(2, 100)
+		asker, holder := s.members[0], s.members[1]
+		holder.cutOff = true
+		s.hold(holder, file, 0, 100)
+		s.want(file, asker)
+		s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		s.pass(time.Minute)
+		s.cancel(asker, file)
+		if meanwhile != "nothing is wanted" {
+			s.hold(holder, other, 0, 0)
+			s.want(other, asker)
+			s.Blocked = "a delay, in place of a slow origin"
+		}
+		s.pass(s.GiveUpAfter)
+		s.Blocked = ""
+		s.want(file, asker)
+		if s.pass(time.Minute); s.sent[file] > 30 {
+			t.Errorf("after a time in which %s, the origin sent %d pieces of 100 again", meanwhile, s.sent[file])
+		}
+	}
+}
+
+func TestReadsOutsideLeasesShareTheOriginRateWithThem(t *testing.T) {
+	const rate, seconds = 4 << 20, 20
+	for _, readers := range []int{1, 2, 8} {
+		s, file := configure(lease.Config{Site: "a", OriginRate: rate}, 1), wiretest.Key(1, 400)
+		s.want(file, s.members[0])
+		next, drawn := make([]time.Time, readers), int64(0)
+		for range seconds * time.Second / tick {
+			for i := range next {
+				if !s.now.Before(next[i]) {
+					next[i] = s.now.Add(max(s.Draw(s.now, rate/4), time.Second/4))
+					drawn += rate / 4
+				}
+			}
+			s.pass(tick)
+		}
+		leased := int64(s.sent[file]) * file.Layout().PieceLength
+		if all := int64(rate * seconds); min(leased, drawn) < all/3 || leased+drawn > all*6/5 {
+			t.Errorf("of %d bytes, %d readers took %d, and leases %d", all, readers, drawn, leased)
+		}
+	}
+}

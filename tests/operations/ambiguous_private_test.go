@@ -1,0 +1,24 @@
+//go:build linux
+
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+)
+
+func TestAStartThatMeansAnotherPrivateAdditionOnEachMachineRemovesNeither(t *testing.T) {
+	s, far := newFleet(t)
+	var ids []string
+	for i, text := range []string{"weights 165", "weights 16848"} { // Their identifiers have seven digits in common.
+		path := filepath.Join(t.TempDir(), "model.bin")
+		s.check(os.WriteFile(path, []byte(text), 0o600))
+		ids = append(ids, regexp.MustCompile(`[0-9a-f]{64}`).FindString(s.nodes[i].run(0, "add", "--private", path)))
+	}
+	s.contains(far.run(2, "rm", ids[0][:7], "--all"), "12 digits")
+	for _, id := range ids {
+		s.contains(far.run(0, "rm", id[:12], "--all"), "Found on 1 of")
+	}
+}
