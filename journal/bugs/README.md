@@ -205,6 +205,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two contents had one version](two-contents-had-one-version.md)
 - [A repeated removal ended an earlier addition](a-repeated-removal-ended-an-earlier-addition.md)
 - [Verify skipped the equal files of a hold](verify-skipped-the-equal-files-of-a-hold.md)
+- [A voter with a full disk was dropped](a-full-voter-was-dropped.md)
+- [A volume needed room for its record](a-volume-needed-room-for-its-record.md)
+- [A waiting volume mounts a withdrawn tag](a-waiting-volume-mounts-a-withdrawn-tag.md)
+- [An overtaken version took the room of the newest](an-overtaken-prefetch-took-the-room.md)
 
 ## storage and delivery
 
