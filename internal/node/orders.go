@@ -136,7 +136,12 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 func (n ordersHost) stock(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string,
 	progress func(status.File),
 ) error {
-	sealed := func(e source.Entry, _ storage.Record, _ string) error { return n.collector.Unshare(ctx, e.Key) }
+	sealed := func(e source.Entry, _ storage.Record, _ string) error {
+		if err := n.collector.Unshare(ctx, e.Key); !errcode.Is(err, errcode.NoSpace) {
+			return err
+		}
+		return nil // It is whole, and must be kept all the same. The collector warns of the risk, and goes on trying.
+	}
 	if !target.ID.IsZero() { // Fetch finds its way to the hub.
 		return n.Fetch(ctx, target, listing, files, token, progress, sealed)
 	}

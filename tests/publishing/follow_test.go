@@ -49,7 +49,7 @@ func TestAFollowingPrefetchGivesTheRoomToTheNewestStep(t *testing.T) {
 	}
 	f.Await("the last step has arrived", func() bool {
 		return slices.ContainsFunc(f.releases(slow), func(s inventory.Summary) bool {
-			return s.Version == id[:40] && s.Listed > 0 && s.Sealed == s.Listed
+			return s.Version == id[:40] && s.Listed.Files > 0 && s.Sealed == s.Listed
 		})
 	})
 }
