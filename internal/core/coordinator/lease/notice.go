@@ -107,6 +107,8 @@ func (p *plan) obstacle(n *need) string {
 		why = p.cutOffAdvice(n)
 	case n.pause != nil:
 		why = "no node that answers has them, and " + n.pause.String()
+	case n.lacking.Any() && !p.underway(n) && len(n.withheldBy) > 0 && n.origin.Wastes():
+		why = n.withheldAdvice()
 	case n.origin.Obstacle(p.now) != nil:
 		why = "no node that answers has them, and " + n.origin.Obstacle(p.now).Message
 	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n) && !n.watch.lentMissing.IsZero():

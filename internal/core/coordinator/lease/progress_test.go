@@ -215,3 +215,17 @@ func TestReadsOutsideLeasesShareTheOriginRateWithThem(t *testing.T) {
 		}
 	}
 }
+
+func TestOfALongLeaseOnlyWhatASocketHoldsIsWaitedFor(t *testing.T) {
+	s, file := newSite(2), wiretest.Key(1, 400)
+	paused, asker := s.members[0], s.members[1]
+	s.want(file, paused, asker)
+	s.Adopt(s.now, paused.Member, []wire.Lease{{ID: 1, Key: file, Count: 400}})
+	s.silence(paused)
+	s.Tracker.SetDormant(paused.Member)
+	s.MarkDormant(paused.Member)
+	asker.Reported = s.now.Add(time.Hour)
+	if s.pass(2 * time.Minute); !asker.held[file].All() {
+		t.Errorf("the asker has %d pieces, and is told %q", asker.held[file].Count(), asker.notice.Waiting)
+	}
+}

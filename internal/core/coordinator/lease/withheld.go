@@ -13,6 +13,9 @@ import (
 // an earlier file, and from a fault that is over.
 const suspectWait = 3 * time.Second
 
+// socketsHold is how much of a response can be sent to a process that reads nothing, by Linux's default buffers at both ends.
+const socketsHold = 10 << 20
+
 // allowForWithheld plans a file without its holders that are out of reach, once nothing else can be fetched. Their
 // pieces cost slack like those of any silent member. But they have been waited for long enough to be a tail, so a file
 // that has no slack, or a last part that fits under the origin bound, is fetched again even so. After Config.GiveUpAfter
@@ -49,7 +52,7 @@ func (p *plan) allowForWithheld(n *need) {
 	}
 }
 
-// writeOffDormant drops the leases of dormant members. The origin may have sent all of each into its fetcher's socket. So
+// writeOffDormant drops the leases of dormant members. The origin may have sent each into its fetcher's socket. So
 // where fetching those pieces again would pass the bound, the leases stay, and keep them paid until the member is dead.
 func (t *Table) writeOffDormant() {
 	var over []*lease
@@ -68,10 +71,14 @@ func (t *Table) withholds(l *lease) bool {
 	if f == nil || !l.fetches() || l.Key.Tiny() {
 		return false
 	}
-	lost := t.leased(f, func(l *lease) bool { return l.fetches() && l.to.Dormant() })
-	lost.InPlaceDifference(f.Tally().Once)
-	lost.InPlaceDifference(t.leased(f, (*lease).brings))
-	return lost.Any() && !t.book.Survives(l.Key, f.Bytes(lost))
+	replaced := f.Tally().Once.Union(t.leased(f, (*lease).brings))
+	var lost int64
+	for _, l := range t.leasesOf[l.Key] {
+		if l.fetches() && l.to.Dormant() {
+			lost += min(f.Bytes(f.Run(l.First, l.Count).Difference(replaced)), socketsHold)
+		}
+	}
+	return lost > 0 && !t.book.Survives(l.Key, lost)
 }
 
 // withheldAdvice names the holder that a file waits for, and the way out.
