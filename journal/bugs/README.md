@@ -199,6 +199,16 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A commit that was asked for early was withheld](a-commit-asked-for-early-was-withheld.md)
 - [An outvoted refusal opened a private repository](an-outvoted-refusal-opened-a-private-repository.md)
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
+- [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
+- [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [An empty folder hid a repository](an-empty-folder-hid-a-repository.md)
+- [Two contents had one version](two-contents-had-one-version.md)
+- [A repeated removal ended an earlier addition](a-repeated-removal-ended-an-earlier-addition.md)
+- [Verify skipped the equal files of a hold](verify-skipped-the-equal-files-of-a-hold.md)
+- [A voter with a full disk was dropped](a-full-voter-was-dropped.md)
+- [A volume needed room for its record](a-volume-needed-room-for-its-record.md)
+- [A waiting volume mounts a withdrawn tag](a-waiting-volume-mounts-a-withdrawn-tag.md)
+- [An overtaken version took the room of the newest](an-overtaken-prefetch-took-the-room.md)
 
 ## storage and delivery
 
