@@ -2,17 +2,20 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // wantPaced fails a test if some bytes have come much sooner than a rate allows. A busy machine cannot cause that.
@@ -91,4 +94,30 @@ func TestAFolderWhoseListNoPeerCouldGetIsRefused(t *testing.T) {
 	if _, err := n.Add(t.Context(), files, true); !errcode.Is(err, errcode.Invalid) || !strings.Contains(err.Error(), "shorten the paths") {
 		t.Errorf("got %.200v", err)
 	}
+}
+
+func TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			asked.Store(true)
+			w.Write(make([]byte, 16*mib))
+		}
+	}))
+	t.Cleanup(server.Close)
+	s := startSite(t, repo(config), 1)
+	capped := s.add(func(cfg *node.Config) { cfg.DownloadRate = mib / 4 })
+	s.awaitMembers(2)
+	first, stop := capped.pullInBackground(server.URL + "/model.bin")
+	eventually(t, "the capped machine has begun", asked.Load)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err := s.nodes[0].tryPull(ctx, server.URL+"/model.bin", "")
+	if err != nil && ctx.Err() == nil {
+		t.Error(err)
+	}
+	stop()
+	<-first
+	knownissue.Expect(t, err)
 }

@@ -11,3 +11,5 @@ Found by: an independent test of the operator's tools.
 **Other places checked.** There is no other caller of `Origin.Open`. A URL with no ETag stays outside `--origin-rate`, as the guide says.
 
 **The tests.** `TestARepairKeepsToTheOriginRate`, `TestAComparisonKeepsToReloadedRates`, `TestAURLWithoutAnETagKeepsToTheDownloadRate` and `TestAllMembersDrawOnOneOriginRate`.
+
+**The cost.** Those who share a capped machine's download of a URL with no ETag now wait at its rate. That is [a known issue](../../docs/known-issues/site.md). Taking the download over would begin it again, and has not been tried.
