@@ -210,6 +210,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A waiting volume mounts a withdrawn tag](a-waiting-volume-mounts-a-withdrawn-tag.md)
 - [An overtaken version took the room of the newest](an-overtaken-prefetch-took-the-room.md)
 - [A paused lease of a whole file stopped that file](a-paused-whole-file-lease-stopped-a-file.md)
+- [An order did not keep a held model](an-order-did-not-keep-a-held-model.md)
 
 ## storage and delivery
 
