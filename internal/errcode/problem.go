@@ -58,6 +58,8 @@ type Error struct {
 	Inconclusive bool `json:"inconclusive,omitempty"`
 	// Unpublished is set if the node has heard of the tag or commit that was asked for, and knows that it has ended.
 	Unpublished bool `cbor:"-" json:"unpublished,omitempty"`
+	// Retired is set if the tag that was asked for has been ended only by `publish --keep`.
+	Retired bool `cbor:"-" json:"retired,omitempty"`
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.
 	Source [16]byte `cbor:"60,keyasint,omitzero" json:"-"`

@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // newWorker starts a site with a namespace, and a driver for a spot machine in it.
@@ -92,9 +90,7 @@ func TestAVolumeDoesNotMountATagThatIsWithdrawnBetweenTwoCalls(t *testing.T) {
 	trainer.Run(0, "kettle", "unpublish", "--data", trainer.Data, "team/policy@bad")
 	k.step(trainer, "fixed")
 	k.tryPublish(t.Context(), r)
-	var bug error
 	if text, _ := os.ReadFile(filepath.Join(r.TargetPath, shard)); string(text) == "bad" {
-		bug = errors.New("the withdrawn tag is mounted")
+		t.Error("the withdrawn tag is mounted")
 	}
-	knownissue.Expect(t, bug)
 }

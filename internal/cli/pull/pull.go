@@ -98,6 +98,7 @@ type Pull struct {
 	listed      int                   // files in the listing, chosen or not
 	private     bool
 	published   *source.Publication
+	retired     bool // is set if its tag was found unlisted, and only to make way for later ones
 	destination destination
 
 	mu     sync.Mutex              // guards placed while files are being delivered
@@ -168,7 +169,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 }
 
 // Confirm fails unless the caller could still have what a pull has brought, as its origin may have taken access away since. The
-// latest tag of a name will do even if later ones have retired it, but not if the name has been rolled back.
+// latest tag of a name will do even if later ones have retired it, but not if it was withdrawn or the name has been rolled back.
 func (p *Pull) Confirm(ctx context.Context, node local.Client) error {
 	remote, err := p.resolve(ctx, node)
 	unlisted := errors.Is(err, errUnlisted)
@@ -179,7 +180,7 @@ func (p *Pull) Confirm(ctx context.Context, node local.Client) error {
 		return err
 	}
 	remote.Close()
-	if now := remote.Listing.Published; unlisted && (now == nil || now.Sequence < p.published.Sequence) {
+	if now := remote.Listing.Published; unlisted && (!p.retired || now == nil || now.Sequence < p.published.Sequence) {
 		return errcode.New(errcode.Unavailable, "%s@%s %v; try again", p.request.Target.Repo, p.published.Tag, errUnlisted)
 	}
 	return nil
@@ -230,6 +231,7 @@ func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, err
 		p.observer.Waiting(reason)
 	})
 	if p.plan.Commit != "" && p.published != nil && p.published.Latest && p.request.Commit == "" && IsUnpublished(err) {
+		p.retired = errcode.From(err).Retired
 		return nil, fmt.Errorf("%s@%s %w", target.Repo, p.published.Tag, errUnlisted)
 	}
 	if err != nil {

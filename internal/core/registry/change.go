@@ -23,6 +23,7 @@ type record struct {
 	Head    *Head         `json:"head,omitempty"`
 	Lapse   *Lapse        `json:"lapse,omitempty"`
 	Home    *Home         `json:"home,omitempty"`
+	Retired *PublishID    `json:"retired,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, undoes nothing.
@@ -141,6 +142,9 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 		if changed = t.addText(text); changed {
 			put(&t.lapses, r.Lapse.PublishID, append(t.lapses[r.Lapse.PublishID], r.Lapse.Attempt))
 		}
+	case err == nil && r.Retired != nil:
+		changed = t.addText(text)
+		put(&t.retired, *r.Retired, true)
 	case err == nil && r.Home != nil:
 		if changed = t.addText(text); changed {
 			put(&t.homes, r.Home.Key, append(t.homes[r.Home.Key], *r.Home))

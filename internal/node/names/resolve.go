@@ -71,15 +71,17 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 			d.unanswered = union(d.unanswered, []string{s.cfg.Site})
 		}
 		settling := (err != nil || slices.Contains(d.unanswered, s.cfg.Site)) && s.noteTrouble()
-		var known bool
+		var known, withdrawn bool
 		s.read(func(t *registry.Table) {
 			b, err = t.Resolve(target)
-			known = slices.ContainsFunc(t.Named(target.Repo), func(b wire.Binding) bool {
-				return b.Tag == target.Revision || b.Commit() == target.Revision
-			})
+			for _, b := range t.Named(target.Repo) {
+				if b.Tag == target.Revision || b.Commit() == target.Revision {
+					known, withdrawn = true, withdrawn || !t.Retired(b)
+				}
+			}
 		})
 		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
-			return b, doubt{}, err
+			return b, doubt{}, noteRetirement(err, !withdrawn)
 		}
 		// Even a tag that was unpublished may have been published again.
 		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
@@ -88,7 +90,8 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 		}
 		if absent {
 			why := errcode.From(d.notFound(err))
-			why.Unpublished, err = known, why
+			why.Unpublished = known
+			err = noteRetirement(why, known && !withdrawn)
 		}
 		return b, d, err
 	}
@@ -233,3 +236,13 @@ func (s *Service) Kept() ([]inventory.Release, error) { return s.copies.releases
 
 // Keeps reports whether a file may be part of a release that this node keeps. It does no I/O.
 func (s *Service) Keeps(key source.Key) bool { return s.copies.includes(key) }
+
+// noteRetirement sets [errcode.Error.Retired] on the error, if there is one.
+func noteRetirement(err error, retired bool) error {
+	if err == nil || !retired {
+		return err
+	}
+	why := errcode.From(err)
+	why.Retired = true
+	return why
+}

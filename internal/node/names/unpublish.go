@@ -13,7 +13,7 @@ import (
 // Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once the voters of this site, and of
 // every other site that it does not name, have saved that.
 func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Outcome, error) {
-	return s.end(ctx, waiting, func(t *registry.Table) ([]registry.PublishID, error) {
+	return s.end(ctx, waiting, false, func(t *registry.Table) ([]registry.PublishID, error) {
 		if ids := t.Publishes(target.Repo, target.Revision); len(ids) > 0 {
 			return ids, nil
 		}
@@ -23,7 +23,7 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 
 // Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case.
 func (s *Service) Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Outcome, error) {
-	return s.end(ctx, waiting, func(t *registry.Table) ([]registry.PublishID, error) {
+	return s.end(ctx, waiting, true, func(t *registry.Table) ([]registry.PublishID, error) {
 		var tags []string
 		_, old := t.Newest(target.Repo, keep)
 		for _, b := range old {
@@ -37,7 +37,8 @@ func (s *Service) Retire(ctx context.Context, target source.Target, keep int, wa
 
 // end ends the publishes of one name that choose takes from an up-to-date table. A command chooses only once, since whatever
 // appears later may have been published by somebody who saw the first ones end.
-func (s *Service) end(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.PublishID, error),
+func (s *Service) end(ctx context.Context, waiting func(reason string), retiring bool,
+	choose func(*registry.Table) ([]registry.PublishID, error),
 ) (Outcome, error) {
 	d, err := s.withMajority(ctx, waiting)
 	if err != nil {
@@ -61,6 +62,9 @@ func (s *Service) end(ctx context.Context, waiting func(reason string), choose f
 	if len(tombstones) < len(chosen.Ends) {
 		return Outcome{}, errcode.New(errcode.Unavailable,
 			"the daemon has restarted and no longer knows what it was to unpublish, so that may or may not have happened; run this again")
+	}
+	if retiring {
+		s.replica.Learn(registry.Retirements(chosen.Ends)...)
 	}
 	if d, err = s.commitEverywhere(ctx, waiting, registry.Commits(tombstones)...); err != nil {
 		return Outcome{}, err
