@@ -11,3 +11,5 @@ Found by: an independent test of the fix that gave ordered copies inodes of thei
 **Still open.** The attempts go file by file, and so can evict cache in vain.
 
 **The test.** `TestAnOrderKeepsAHeldModelThatItCannotCopy`.
+
+**A gap in the fix.** An independent test found that the warning and the next try come only with the collector's next round, up to five minutes later, since nothing wakes it. That is open.
