@@ -6,11 +6,13 @@ import (
 )
 
 func TestMissingSeedsRaiseNoDoubtIfTheyCannotBeASecondSite(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(f *fleet, site []*machine) (left []*machine){
 		"one has vanished":       func(f *fleet, site []*machine) []*machine { f.move(1, site[0]); return site[1:] },
 		"both have said goodbye": func(f *fleet, site []*machine) []*machine { f.stop(site[:2]...); return site[2:] },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onSeededSite(t, 2, 0, func(f *fleet, site []*machine) {
 				left := lose(f, site)
 				f.agree(site, left...)
@@ -24,6 +26,7 @@ func TestMissingSeedsRaiseNoDoubtIfTheyCannotBeASecondSite(t *testing.T) {
 }
 
 func TestAMachineThatHasSaidGoodbyeHoldsUpNoFirstPublish(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		left := f.addSite("here", 3)[:2]
@@ -35,6 +38,7 @@ func TestAMachineThatHasSaidGoodbyeHoldsUpNoFirstPublish(t *testing.T) {
 }
 
 func TestATieGoesToTheSittingCoordinator(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		f.move(1, site[2:]...)
 		f.agree(site, site[2:]...)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAConnectionThatLeadsBackToThePublisherMakesNoSecondCopy(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -24,6 +25,7 @@ func TestAConnectionThatLeadsBackToThePublisherMakesNoSecondCopy(t *testing.T) {
 }
 
 func TestAnotherSiteMayBeCalledThroughAForwardedAddress(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 2), f.addSite("there", 2)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.missOne(site)
 		f.wipe(site[1])
@@ -41,6 +42,7 @@ func (f *fleet) restoreOne(site []*machine) {
 }
 
 func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.restoreOne(site)
 		f.agree(site, site[:2]...)
@@ -57,6 +59,7 @@ func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestABackupThatIsRestoredAfterAPowerCutHidesNoTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.restoreOne(site)
 		f.kill(site[0], site[2])
@@ -69,6 +72,7 @@ func TestABackupThatIsRestoredAfterAPowerCutHidesNoTag(t *testing.T) {
 }
 
 func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.kill(site...)
 		image := &machine{config: Config{Data: f.copyDisk(site[0])}}
@@ -90,6 +94,7 @@ func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
 
 // Copies of two running voters' disks come back at new addresses with the third voter, which has missed v2.
 func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		clones := f.addSite("here", 2)
 		for i, m := range clones {
@@ -107,6 +112,7 @@ func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
 }
 
 func TestASiteThatIsStoppedMayBeCopiedToNewMachines(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.stop(site...)
 		moved := f.addSite("here", len(site))
@@ -135,6 +141,7 @@ func (f *fleet) startWithout(back []*machine, expect int) {
 }
 
 func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		for _, m := range site {
 			f.stop(m)
@@ -165,6 +172,7 @@ func (f *fleet) restoreFromAnAbsence(site []*machine, expect int, save func(*mac
 }
 
 func TestBackupsThatAreFewerThanExpectedHideNoLaterTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.restoreFromAnAbsence(site, 3, f.snapshot)
 		f.wantNoVoice(site[1])
@@ -175,6 +183,7 @@ func TestBackupsThatAreFewerThanExpectedHideNoLaterTag(t *testing.T) {
 }
 
 func TestBackupsOfEveryVoterHideNoLaterTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.restoreFromAnAbsence(site, 2, f.backUp)
 		f.wantNoVoice(site[1])
@@ -186,6 +195,7 @@ func TestBackupsOfEveryVoterHideNoLaterTag(t *testing.T) {
 
 // Their disks are those of a site that has shrunk and then lost power.
 func TestSnapshotsOfEveryVotersFilesystemHideNoLaterTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.restoreFromAnAbsence(site, 2, f.snapshot)
 		f.wantNoVoice(site[1])
@@ -221,6 +231,7 @@ func (f *fleet) restoreFromBeforeNames(expect int, save func(*machine) (restore 
 }
 
 func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
+	t.Parallel()
 	for _, expect := range []int{2, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
@@ -234,6 +245,7 @@ func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 }
 
 func TestAnOldGoodbyeInASnapshotOfAFilesystemHidesNoTag(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.wantNoVoice(f.restoreFromBeforeNames(2, f.snapshot)[1])
@@ -241,6 +253,7 @@ func TestAnOldGoodbyeInASnapshotOfAFilesystemHidesNoTag(t *testing.T) {
 }
 
 func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		old, moved := site[2], f.addSite("here", 1)[0]
 		f.move(1, old) // Its address falls silent, so the roster keeps that for a while.
@@ -257,6 +270,7 @@ func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {
 
 // The earliest to stop may have kept nothing then, so that the roster does not have it as away.
 func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ restored, away bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		onSite(t, 3, func(f *fleet, site []*machine) {
 			last, early, earliest := site[0], site[1], site[2]
@@ -287,6 +301,7 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
 }
 
 func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatWasDrained(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		rest := site[:3]
 		if err := f.drainBriefly(site[3]); err != nil {
@@ -303,6 +318,7 @@ func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatWasDrained(t *testing.T) {
 
 // If the first machine confirmed a tag with one that the second does not remember, the loss of its disk would hide that.
 func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		f.stop(site[1])
 		f.agree(site[:1], site[0])
@@ -324,6 +340,7 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *te
 }
 
 func TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced(t *testing.T) {
+	t.Parallel()
 	for replaced := range 2 {
 		onSite(t, 2, func(f *fleet, site []*machine) {
 			f.stop(site[1])
@@ -338,6 +355,7 @@ func TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced(t *testing.T) {
 
 // The other machine has crashed. The roster may or may not have dropped it.
 func TestTheLossOfOneDiskUndoesNoUnpublish(t *testing.T) {
+	t.Parallel()
 	for _, dropped := range []bool{false, true} {
 		onSite(t, 2, func(f *fleet, site []*machine) {
 			unpublish := func() error {
@@ -368,6 +386,7 @@ func TestTheLossOfOneDiskUndoesNoUnpublish(t *testing.T) {
 }
 
 func TestTheLastMachineOfASiteMayUnpublishOnceTheOtherIsGivenUp(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		f.stop(site[1])
 		f.forget(site[0])
@@ -381,6 +400,7 @@ func TestTheLastMachineOfASiteMayUnpublishOnceTheOtherIsGivenUp(t *testing.T) {
 
 // Otherwise the loss of its disk would hide the tag, since the machine that crashed would see only that it is back with a new one.
 func TestOneVoterOfTwoBindsNoTagWithANewMachine(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		f.kill(site[1])
 		later := []*machine{site[0], f.addSite("here", 1)[0]}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestADraftGetsItsSecondCopyAndNoTagUntilItIsFinal(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 2)

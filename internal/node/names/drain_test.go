@@ -13,6 +13,7 @@ import (
 
 // A keeper says that its copy is whole until it has noticed damage.
 func TestADrainHasBothKeepersHashWhatTheMachineHasOnlyPulled(t *testing.T) {
+	t.Parallel()
 	for _, whole := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
@@ -34,6 +35,7 @@ func TestADrainHasBothKeepersHashWhatTheMachineHasOnlyPulled(t *testing.T) {
 }
 
 func TestADrainedMachineHasNoVote(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		if _, err := site[1].Drain(f.t.Context(), false, func(string) {}); err != nil {
 			f.t.Fatal(err)
@@ -45,6 +47,7 @@ func TestADrainedMachineHasNoVote(t *testing.T) {
 }
 
 func TestADrainWaitsForKeepersUnderRepairThatCouldUseItsPart(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)

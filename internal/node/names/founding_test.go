@@ -38,6 +38,7 @@ func onSeededSite(t *testing.T, seeds, expect int, test func(f *fleet, site []*m
 }
 
 func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 1)
 		f.wantLatest(site[0], "")
@@ -52,6 +53,7 @@ func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
 }
 
 func TestAFirstPublishDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -62,6 +64,7 @@ func TestAFirstPublishDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
 }
 
 func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.kill(site...)
 		first := site[2:4]
@@ -73,6 +76,7 @@ func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.
 }
 
 func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 3)
 		f.wantNoVoice(site[1])
@@ -87,6 +91,7 @@ func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem(t *testing.T) {
 }
 
 func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 3)
 		f.move(0, site...)
@@ -100,6 +105,7 @@ func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
 }
 
 func TestWipedMachinesThatIncludeEverySeedBindNoTakenTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		if f.isolateTwoWiped(site, 1); f.publish(site[0], "v1") == nil {
 			f.t.Error("v1 is bound again")
@@ -108,6 +114,7 @@ func TestWipedMachinesThatIncludeEverySeedBindNoTakenTag(t *testing.T) {
 }
 
 func TestWipedMachinesThatAreAsManyAsExpectedDenyNoTag(t *testing.T) {
+	t.Parallel()
 	for _, expect := range []int{0, 2} {
 		onSeededSite(t, 1, expect, func(f *fleet, site []*machine) {
 			f.isolateTwoWiped(site, 1)
@@ -117,6 +124,7 @@ func TestWipedMachinesThatAreAsManyAsExpectedDenyNoTag(t *testing.T) {
 }
 
 func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T) {
+	t.Parallel()
 	for _, expect := range []int{0, 2} {
 		onSeededSite(t, 2, expect, func(f *fleet, site []*machine) {
 			there := f.addSite("there", 1)
@@ -141,6 +149,7 @@ func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T
 }
 
 func TestEmptyDisksThatAreFewerThanExpectedWaitForAMachineThatIsAway(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		back := site[:2]
 		f.wipe(back...)
@@ -153,6 +162,7 @@ func TestEmptyDisksThatAreFewerThanExpectedWaitForAMachineThatIsAway(t *testing.
 }
 
 func TestWipedMachinesWithFewOfTheSeedsFoundNoTable(t *testing.T) {
+	t.Parallel()
 	onSeededSite(t, 3, 3, func(f *fleet, site []*machine) {
 		f.kill(site...) // To the wiped machines, a firewall that rejects looks the same.
 		f.wipe(site[2:]...)
@@ -162,6 +172,7 @@ func TestWipedMachinesWithFewOfTheSeedsFoundNoTable(t *testing.T) {
 }
 
 func TestASiteThatHasShrunkBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -174,6 +185,7 @@ func TestASiteThatHasShrunkBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
 }
 
 func TestASiteThatHasShrunkBelowItsFirstSizeLetsPullsGoToTheHub(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -190,6 +202,7 @@ func TestASiteThatHasShrunkBelowItsFirstSizeLetsPullsGoToTheHub(t *testing.T) {
 }
 
 func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
+	t.Parallel()
 	for _, expect := range []int{0, 3} {
 		onSite(t, 3, func(f *fleet, site []*machine) {
 			f.wipe(site[0])
@@ -202,6 +215,7 @@ func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
 }
 
 func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 5), f.addSite("there", 1)
@@ -219,6 +233,7 @@ func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
 }
 
 func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -236,6 +251,7 @@ func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
 }
 
 func TestASilentSeedDoesNotSlowEveryLookup(t *testing.T) {
+	t.Parallel()
 	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
 		f.move(1, site[0])
 		for _, roster := range [][]*machine{site, site[1:]} {

@@ -38,6 +38,7 @@ func longRun() (steps []wire.Binding) {
 }
 
 func TestASiteWithFullDisksCanUnpublishWhateverAnotherPublishes(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
 		disk.full.Store(true)
 		steps := longRun()
@@ -71,6 +72,7 @@ func TestASiteWithFullDisksCanUnpublishWhateverAnotherPublishes(t *testing.T) {
 }
 
 func TestVotersWithFullDisksGiveWayToMachinesWithRoom(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, disk := newFleet(t), &moodyDisk{}
 		site := f.addSite("here", 5)
@@ -86,6 +88,7 @@ func TestVotersWithFullDisksGiveWayToMachinesWithRoom(t *testing.T) {
 }
 
 func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
 		disk.full.Store(true)
 		there[0].learn(longRun()...)
@@ -99,6 +102,7 @@ func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *
 }
 
 func TestAFullVoterKeepsASeatThatNobodyElseCanFill(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, disk := newFleet(t), &moodyDisk{}
 		site := f.addSite("here", 3)

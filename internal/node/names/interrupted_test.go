@@ -40,6 +40,7 @@ func withCutOffPublish(t *testing.T, test func(f *fleet, site []*machine, first 
 }
 
 func TestAPublishThatLosesItsMajorityDeliversNothingUntilThatIsBack(t *testing.T) {
+	t.Parallel()
 	withCutOffPublish(t, func(f *fleet, site []*machine, first <-chan error) {
 		for _, m := range site[:2] {
 			if b, _, err := m.lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: "v2"}); !errcode.Is(err, errcode.Unavailable) {
@@ -56,6 +57,7 @@ func TestAPublishThatLosesItsMajorityDeliversNothingUntilThatIsBack(t *testing.T
 }
 
 func TestAPublishThatLosesItsMajorityDoesNotSpoilAConfirmedTag(t *testing.T) {
+	t.Parallel()
 	withCutOffPublish(t, func(f *fleet, site []*machine, first <-chan error) {
 		f.mustPublish(site[2], "v2")
 		f.kill(site[2]) // The others must remember who won.
@@ -82,6 +84,7 @@ func TestAPublishThatLosesItsMajorityDoesNotSpoilAConfirmedTag(t *testing.T) {
 }
 
 func TestASiteInWhichMostCannotBeCalledStillPublishes(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 5)

@@ -4,6 +4,7 @@ import "testing"
 
 // Which machines are left with a vote is a race, so the publish may fail.
 func TestTheLossOfOneDiskHidesNoTagAfterAllHaveStoppedAtOnce(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		f.stop(site...)
 		f.boot(site[0], site[3])

@@ -39,6 +39,7 @@ func (e *wireEnd) deliver(m wire.Message) {
 }
 
 func TestATableAndAListThatTakeLongerThanACallStillReachAnotherSite(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		for _, m := range f.machines {
 			set(m, &m.longMessage, 30*time.Second)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEveryMemberLearnsOfANewNamespace(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 8)
@@ -36,6 +37,7 @@ func TestEveryMemberLearnsOfANewNamespace(t *testing.T) {
 }
 
 func TestOnlyKeepersCallOrAreCalledInASiteAtRest(t *testing.T) {
+	t.Parallel()
 	onSite(t, 20, func(f *fleet, site []*machine) {
 		time.Sleep(time.Minute)
 		var before []int64
@@ -52,6 +54,7 @@ func TestOnlyKeepersCallOrAreCalledInASiteAtRest(t *testing.T) {
 }
 
 func TestANamespaceLastsWhileAnyMemberListsIt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -64,6 +67,7 @@ func TestANamespaceLastsWhileAnyMemberListsIt(t *testing.T) {
 }
 
 func TestAMomentWithoutTheCoordinatorCausesNoCalls(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		time.Sleep(time.Minute)
 		m := site[slices.IndexFunc(site, func(m *machine) bool { return !m.copies.has(registry.Key(release)) })]
@@ -77,6 +81,7 @@ func TestAMomentWithoutTheCoordinatorCausesNoCalls(t *testing.T) {
 }
 
 func TestANewCoordinatorLearnsANamespaceFromAnyMember(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -93,6 +98,7 @@ func TestANewCoordinatorLearnsANamespaceFromAnyMember(t *testing.T) {
 
 // A wiped machine can have the table from the voters before any member has told it of the namespace.
 func TestACoordinatorThatKnowsANamespaceOnlyFromTheTableWarnsOfALostRelease(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 2)
@@ -109,6 +115,7 @@ func TestACoordinatorThatKnowsANamespaceOnlyFromTheTableWarnsOfALostRelease(t *t
 }
 
 func TestAMemberThatGetsTwoNoticesAtOnceEndsWithTheLatest(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		m := site[slices.IndexFunc(site, func(m *machine) bool { return !m.copies.has(registry.Key(release)) })]
 		f.kill(m)
@@ -123,6 +130,7 @@ func TestAMemberThatGetsTwoNoticesAtOnceEndsWithTheLatest(t *testing.T) {
 
 // A keeper that is stopping has ended its session, and can still answer a call.
 func TestAKeeperThatHasHungUpIsNotRevivedByItsAnswerToANotice(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		keepers := slices.DeleteFunc(keepersOf(site), func(m *machine) bool { return m == site[0] })
 		keepers[0].Observe(Site{})

@@ -34,6 +34,7 @@ func tagOf(tag string) source.Target { return source.Target{Repo: target.Repo, R
 func ignore(string) {}
 
 func TestAnUnpublishThatIsSentAgainSparesALaterPublish(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var c command
 		for range 2 {
@@ -47,6 +48,7 @@ func TestAnUnpublishThatIsSentAgainSparesALaterPublish(t *testing.T) {
 }
 
 func TestARetirementThatIsSentAgainChoosesNoOtherTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var c command
 		for _, tag := range []string{"v2", "v1"} {
@@ -62,6 +64,7 @@ func TestARetirementThatIsSentAgainChoosesNoOtherTag(t *testing.T) {
 }
 
 func TestAPublishThatIsSentAgainUndoesNoUnpublish(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var c command
 		if _, err := site[1].Publish(c.request(f.t), tagOf("v2"), release.ID, files, ignore); err != nil {
@@ -78,6 +81,7 @@ func TestAPublishThatIsSentAgainUndoesNoUnpublish(t *testing.T) {
 }
 
 func TestAChangeOfOrdersThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
 	order := registry.Order{StandingOrder: wire.StandingOrder{Target: "org/model@main", Newest: 1, Interval: time.Minute}}
 	give := func(t *registry.Table) ([]registry.Order, error) {
 		given, err := t.Give(order, time.Now())
@@ -153,6 +157,7 @@ func onTwoSites(t *testing.T, test func(f *fleet, here, there []*machine, disk *
 }
 
 func TestSlowVotersOnlyDelayAChange(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
 		disk.slow.Store(true)
 		f.mustPublish(here[1], "v2")
@@ -164,6 +169,7 @@ func TestSlowVotersOnlyDelayAChange(t *testing.T) {
 }
 
 func TestAnUnpublishNamesASiteThatHasNotSavedIt(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []bool{false, true} {
 		onTwoSites(t, func(f *fleet, _, there []*machine, disk *moodyDisk) {
 			disk.slow.Store(slow)
@@ -175,6 +181,7 @@ func TestAnUnpublishNamesASiteThatHasNotSavedIt(t *testing.T) {
 }
 
 func TestAnUnpublishSparesAPublishThatCameAfterItWhenASiteAnswersLate(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		setClosed := func(closed bool) {
 			for _, m := range there {

@@ -32,6 +32,7 @@ func (f *fleet) publishShards(site []*machine, first int) {
 }
 
 func TestPartsThatArePublishedAgainOutliveAnUnpublishThatTheyHaveNotSeen(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		f.publishShards(here, 2)
 		f.move(1, there...)
@@ -46,6 +47,7 @@ func TestPartsThatArePublishedAgainOutliveAnUnpublishThatTheyHaveNotSeen(t *test
 }
 
 func TestAPartThatIsPublishedAgainHasBothCopiesHashed(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		f.publishShards(site, 2)
 		for _, repeater := range site {
@@ -68,6 +70,7 @@ func TestAPartThatIsPublishedAgainHasBothCopiesHashed(t *testing.T) {
 }
 
 func TestPartsThatLackFilesAreNotTheContentOfTheirTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.publishShards(site, 2)
 		for _, r := range f.inTwoParts(site, shards[:1], shards[3:]) {
@@ -80,6 +83,7 @@ func TestPartsThatLackFilesAreNotTheContentOfTheirTag(t *testing.T) {
 }
 
 func TestAPartThatIsSentAgainUndoesNoUnpublish(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var c command
 		send := func() error {
@@ -100,6 +104,7 @@ func TestAPartThatIsSentAgainUndoesNoUnpublish(t *testing.T) {
 }
 
 func TestAPartIsNotEndedByAnEarlierUnpublishThatItsMachineHearsOfLate(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		f.move(1, there...)
 		f.publishShards(here, 2)
@@ -115,6 +120,7 @@ func TestAPartIsNotEndedByAnEarlierUnpublishThatItsMachineHearsOfLate(t *testing
 }
 
 func TestAPartOfATagFromAnEarlierReleaseMayBeRepeatedAlone(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		whole := source.Listing{Files: shards}
 		old := wire.Binding{Name: target.Repo, Tag: "v2", Sum: whole.Sum(), Sequence: 1, Generation: 2}

@@ -68,6 +68,7 @@ func slowCopies(site []*machine, d time.Duration) {
 }
 
 func TestPartsInTwoSitesMakeOneReleaseAndMayBeRepeated(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 2), f.addSite("there", 2)
@@ -87,6 +88,7 @@ func TestPartsInTwoSitesMakeOneReleaseAndMayBeRepeated(t *testing.T) {
 }
 
 func TestPartsThatDisagreeAreRefusedAndUseNoTagUp(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		a, b := shard("a", 'a'), shard("b", 'b')
 		for says, second := range map[string]func() *rank{
@@ -105,6 +107,7 @@ func TestPartsThatDisagreeAreRefusedAndUseNoTagUp(t *testing.T) {
 }
 
 func TestNoPartOfARunThatHasCrashedEntersTheNextRunsRelease(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		interrupted := f.startPart(site[1], 2, 3, shard("b", 'x'))
 		f.startPart(site[3], 3, 3, shard("c", 'y'))
@@ -119,6 +122,7 @@ func TestNoPartOfARunThatHasCrashedEntersTheNextRunsRelease(t *testing.T) {
 }
 
 func TestAPartWhoseMachineDiesDuringTheCopyCanBeReplaced(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		slowCopies(site, time.Hour)
 		a, b := shard("a", 'a'), shard("b", 'b')
@@ -132,6 +136,7 @@ func TestAPartWhoseMachineDiesDuringTheCopyCanBeReplaced(t *testing.T) {
 }
 
 func TestPartsOutliveTheirCoordinator(t *testing.T) {
+	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		slowCopies(site, 5*time.Second)
 		a, b := shard("a", 'a'), shard("b", 'b')
@@ -145,6 +150,7 @@ func TestPartsOutliveTheirCoordinator(t *testing.T) {
 }
 
 func TestPartsThatArePublishedAgainRestoreAReleaseThatHasLostBothKeepers(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		a, b := shard("a", 'a'), shard("b", 'b')
 		f.startPart(site[3], 2, 2, b)

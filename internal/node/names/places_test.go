@@ -14,6 +14,7 @@ import (
 )
 
 func TestAReleaseStaysInItsSiteAfterAnotherHasKeptItThroughACut(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		tags := strings.Fields("a b c d e f g")
 		for _, tag := range tags {
@@ -40,6 +41,7 @@ func TestAReleaseStaysInItsSiteAfterAnotherHasKeptItThroughACut(t *testing.T) {
 }
 
 func TestAReleaseReturnsToItsSiteAfterBothKeepersThereWereLost(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		set(there[1], &there[1].cache, files)
 		lost := keepersOf(here)
@@ -53,6 +55,7 @@ func TestAReleaseReturnsToItsSiteAfterBothKeepersThereWereLost(t *testing.T) {
 }
 
 func TestMachinesOfOneRackThatPublishATagAtOnceEachNameAKeeperInAnother(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 4)
@@ -95,6 +98,7 @@ func (d *dyingDisk) Open(path string, access vfs.Access) (vfs.File, error) {
 }
 
 func TestACopyOnADiskThatFailsOrHangsIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, hang := range []time.Duration{0, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			f, disk := newFleet(t), &dyingDisk{hang: func() { pause(t.Context(), hang, nil) }}

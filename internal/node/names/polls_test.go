@@ -10,6 +10,7 @@ import (
 )
 
 func TestALookupThatIsCancelledDoesNotChangeWhichSiteBindsTags(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, _, there []*machine, _ *moodyDisk) {
 		f.move(1, there...) // For a moment this is the same as a long link.
 		ctx, cancel := context.WithTimeout(f.t.Context(), 100*time.Millisecond)
@@ -22,6 +23,7 @@ func TestALookupThatIsCancelledDoesNotChangeWhichSiteBindsTags(t *testing.T) {
 }
 
 func TestASiteWhoseSeedsAreOffIsFoundByItsOwnPolls(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there, seed := f.addSite("here", 2), f.addSite("there", 2), f.addSite("there", 1)

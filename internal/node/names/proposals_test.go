@@ -58,6 +58,7 @@ func (f *fleet) restart(site ...*machine) {
 }
 
 func TestATagThatIsBoundAfterItsKeepersHaveRestartedHasTwoCopies(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		late := f.interruptPublish(site[1], false)
 		f.restart(site...)
@@ -71,6 +72,7 @@ func TestATagThatIsBoundAfterItsKeepersHaveRestartedHasTwoCopies(t *testing.T) {
 }
 
 func TestCopiesThatWereFreedAreNeverBoundWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		late := f.interruptPublish(site[1], false)
 		for _, m := range site {
@@ -93,6 +95,7 @@ func TestCopiesThatWereFreedAreNeverBoundWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestAPublisherThatWasPausedUntilItsProposalLapsedGoesOn(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var paused atomic.Bool
 		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
@@ -109,6 +112,7 @@ func TestAPublisherThatWasPausedUntilItsProposalLapsedGoesOn(t *testing.T) {
 }
 
 func TestAnUnpublishSparesTheCopiesOfAPublishThatIsAboutToBeBound(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.mustPublish(site[1], "v2")
 		late := f.interruptPublish(site[1], false)
@@ -126,6 +130,7 @@ func TestAnUnpublishSparesTheCopiesOfAPublishThatIsAboutToBeBound(t *testing.T) 
 }
 
 func TestARecordThatOnlyOneDiskHasSavedSpoilsNoConfirmedTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		records, _ := site[0].table.Decide(f.interruptPublish(site[1], false))
 		f.kill(site...)
@@ -149,6 +154,7 @@ func TestARecordThatOnlyOneDiskHasSavedSpoilsNoConfirmedTag(t *testing.T) {
 }
 
 func TestATagWhosePublisherDiesAsItIsBoundAppearsInItsPlace(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.interruptPublish(site[1], true)
 		f.mustPublish(site[2], "v3")
@@ -160,6 +166,7 @@ func TestATagWhosePublisherDiesAsItIsBoundAppearsInItsPlace(t *testing.T) {
 }
 
 func TestAPublishThatIsDrainedWhileItsAnswerIsLostDoesNotPassForRefused(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
 			_, _ = send()
@@ -175,6 +182,7 @@ func TestAPublishThatIsDrainedWhileItsAnswerIsLostDoesNotPassForRefused(t *testi
 }
 
 func TestAPublishThatLosesARaceInAnotherSiteIsRefused(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
 		var won registry.Table // The loser's site has yet to hear of this.
 		won.Merge(wire.Binding{Name: target.Repo, Tag: "v2", ID: release.Sum, Sequence: 1})
@@ -191,6 +199,7 @@ func TestAPublishThatLosesARaceInAnotherSiteIsRefused(t *testing.T) {
 }
 
 func TestAnInterruptedPublishDoesNotLongKeepTheFilesOfAnUnpublishedTag(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.mustPublish(site[1], "v2")
 		f.interruptPublish(site[1], false)
@@ -204,6 +213,7 @@ func TestAnInterruptedPublishDoesNotLongKeepTheFilesOfAnUnpublishedTag(t *testin
 }
 
 func TestTheProposalOfAnEarlierReleaseEndsUnderALeaderThatKnowsNoLapse(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		set(site[2], &site[2].aroundVotes, func([]byte, func() ([]byte, error)) ([]byte, error) {
 			_, answer := site[0].table.Decide([]byte("{}"))
@@ -219,6 +229,7 @@ func TestTheProposalOfAnEarlierReleaseEndsUnderALeaderThatKnowsNoLapse(t *testin
 
 // A machine of 0.2.0 delivers a tentative tag, and as coordinator confirms none.
 func TestAPendingTagThatNoCoordinatorConfirmsIsNeverDenied(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		set(site[0], &site[0].aroundVotes, func([]byte, func() ([]byte, error)) ([]byte, error) { return nil, context.Canceled })
 		f.interruptPublish(site[1], true)
@@ -231,6 +242,7 @@ func TestAPendingTagThatNoCoordinatorConfirmsIsNeverDenied(t *testing.T) {
 }
 
 func TestAPublishThatLosesItsTagBetweenItsTwoDecisionsLeavesNoCopy(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		set(site[1], &site[1].aroundVotes, func(_ []byte, send func() ([]byte, error)) ([]byte, error) {
 			defer time.Sleep(time.Second)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestAPublishDoesNotLackRoomWhileAMachineIsAwayForAMoment(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -35,6 +36,7 @@ func TestAPublishDoesNotLackRoomWhileAMachineIsAwayForAMoment(t *testing.T) {
 }
 
 func TestACoordinatorThatCannotDialHoldsUpNoPublish(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.kill(site[0])
 		time.Sleep(callTimeout)
@@ -61,6 +63,7 @@ func (f *fleet) publishAround(m *machine, meanwhile func()) error {
 }
 
 func TestAPublishThatIsDrainedAfterItsTagIsBoundDoesNotPassForRefused(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		err := f.publishAround(site[1], func() {
 			_ = site[1].copies.setDrained(true)
@@ -81,6 +84,7 @@ func TestAPublishThatIsDrainedAfterItsTagIsBoundDoesNotPassForRefused(t *testing
 }
 
 func TestAPublishSucceedsOnlyIfItsTagIsLive(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		err := f.publishAround(site[1], func() { site[1].learn(registry.Unpublished(site[1].tagged("v2")[0])) })
 		if !errcode.Is(err, errcode.RevisionNotFound) {
@@ -90,6 +94,7 @@ func TestAPublishSucceedsOnlyIfItsTagIsLive(t *testing.T) {
 }
 
 func TestAPublishEndsWithTheBindingOnTheDisksOfTwoKeepersInTwoRacks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 12)
@@ -105,6 +110,7 @@ func TestAPublishEndsWithTheBindingOnTheDisksOfTwoKeepersInTwoRacks(t *testing.T
 }
 
 func TestOnlyLastingMachinesKeepAReleaseUnlessAllAreSpot(t *testing.T) {
+	t.Parallel()
 	for _, lasting := range []int{0, 1, 2} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
@@ -126,6 +132,7 @@ func TestOnlyLastingMachinesKeepAReleaseUnlessAllAreSpot(t *testing.T) {
 }
 
 func TestAPublishSaysThatTheVotersAreMissingWhileItsCopyIsMade(t *testing.T) {
+	t.Parallel()
 	onSite(t, 8, func(f *fleet, site []*machine) {
 		isVoter := func(m *machine) bool { return slices.Contains(site[0].voter.Status().Voters, m.config.Self) }
 		rest := slices.DeleteFunc(slices.Clone(site), isVoter)
@@ -150,6 +157,7 @@ func TestAPublishSaysThatTheVotersAreMissingWhileItsCopyIsMade(t *testing.T) {
 
 // The publisher has died, so only the table can tell the keeper.
 func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		bound, abandoned := release, release
 		bound.Tag, bound.Sequence = "v2", 0
@@ -181,6 +189,7 @@ func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
 
 // The request waits in the socket of a machine that is paused, and its publisher gives up.
 func TestABindThatOutlivesItsCopiesBindsNothing(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 3), f.addSite("there", 3)
@@ -202,6 +211,7 @@ func TestABindThatOutlivesItsCopiesBindsNothing(t *testing.T) {
 }
 
 func TestAPublishNeedsNoClockThatAgreesWithTheLeaders(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)

@@ -19,6 +19,7 @@ import (
 // Wherever the membership could be fooled, these tests let it say that it has a majority.
 
 func TestMachinesWithOldDisksDoNotSpeakForTheSite(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		for size := 4; size >= 2; size-- { // Machines are lost one at a time.
 			f.kill(site[size])
@@ -41,6 +42,7 @@ func TestMachinesWithOldDisksDoNotSpeakForTheSite(t *testing.T) {
 }
 
 func TestAMinorityNeitherBindsNorAnswersHoweverItsRosterShrinks(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		most, rack := site[:3], site[3:]
 		f.move(1, rack...)
@@ -53,6 +55,7 @@ func TestAMinorityNeitherBindsNorAnswersHoweverItsRosterShrinks(t *testing.T) {
 }
 
 func TestAPublishThatFindsNoKeeperInAMinorityNamesTheWayOut(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[0])
 		time.Sleep(callTimeout)
@@ -68,6 +71,7 @@ func TestAPublishThatFindsNoKeeperInAMinorityNamesTheWayOut(t *testing.T) {
 }
 
 func TestVotersThatCouldNotSaveATagDoNotDenyItAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		failing := site[2:]
 		for _, m := range failing { // They answer, and cannot save.
@@ -90,6 +94,7 @@ func TestVotersThatCouldNotSaveATagDoNotDenyItAfterAPowerCut(t *testing.T) {
 }
 
 func TestAnUnpublishThatBeginsInAMinorityEndsWhatTheMajorityKnows(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.missOne(site)
 		f.mustPublish(site[2], "v1")
@@ -108,6 +113,7 @@ func TestAnUnpublishThatBeginsInAMinorityEndsWhatTheMajorityKnows(t *testing.T) 
 }
 
 func TestAnUnpublishSucceedsOnAMachineThatCannotSaveIt(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		log := site[2].config.Data + "/names/table"
 		if err := os.Remove(log); err != nil || os.Mkdir(log, 0o700) != nil {
@@ -120,6 +126,7 @@ func TestAnUnpublishSucceedsOnAMachineThatCannotSaveIt(t *testing.T) {
 }
 
 func TestAGoodbyeWhoseAnswerIsLostGivesNamesNoSecondVoice(t *testing.T) {
+	t.Parallel()
 	for _, heard := range []bool{false, true} {
 		onSite(t, 5, func(f *fleet, site []*machine) {
 			leaver, far := site[2], site[2:]
@@ -139,6 +146,7 @@ func TestAGoodbyeWhoseAnswerIsLostGivesNamesNoSecondVoice(t *testing.T) {
 }
 
 func TestVotersThatJoinAfterACutGiveNamesNoSecondVoice(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{2, 3} { // The third is a machine that has joined just before the cut.
 		onSite(t, size, func(f *fleet, site []*machine) {
 			far := slices.Concat(site[1:], f.addSite("here", 3-size))
@@ -158,6 +166,7 @@ func TestVotersThatJoinAfterACutGiveNamesNoSecondVoice(t *testing.T) {
 }
 
 func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.missOne(site)
 		f.stop(site[1])
@@ -169,6 +178,7 @@ func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {
 
 // The first of two was paused and given up. When it wakes, it still takes itself for the coordinator of a majority.
 func TestAVoterThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		paused, rest := site[0], slices.Concat(site[1:], f.addSite("here", 1))
 		f.move(1, paused)
@@ -194,6 +204,7 @@ func TestAVoterThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
 
 // Two of three are cut off, and go on running.
 func TestARunningMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
+	t.Parallel()
 	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		hung, rest := site[:2], slices.Concat(site[2:], f.addSite("here", 1))
@@ -213,6 +224,7 @@ func TestARunningMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
 
 // The coordinator must not take the refusals for the end of the second machine's daemon.
 func TestASiteOfThreeOutlivesACrashJustAfterAFirewall(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.mu.Lock()
 		site[0].forwarded = map[wire.Addr]*machine{site[1].config.Self: {fleet: f}}
@@ -229,6 +241,7 @@ func TestASiteOfThreeOutlivesACrashJustAfterAFirewall(t *testing.T) {
 }
 
 func TestAMemberThatCannotBeCalledDoesNotHoldUpAFirstStart(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -240,6 +253,7 @@ func TestAMemberThatCannotBeCalledDoesNotHoldUpAFirstStart(t *testing.T) {
 }
 
 func TestASiteRecoversByItself(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		size  int
 		event func(f *fleet, site []*machine) (left []*machine)
@@ -289,6 +303,7 @@ func TestASiteRecoversByItself(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onSite(t, c.size, func(f *fleet, site []*machine) {
 				left := c.event(f, site)
 				f.agree(left, left...)
@@ -301,6 +316,7 @@ func TestASiteRecoversByItself(t *testing.T) {
 
 // Snapshots of these machines' disks would look the same, if the last had come back and published since.
 func TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		size  int
 		event func(f *fleet, site []*machine) (left []*machine)
@@ -328,6 +344,7 @@ func TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp(t *testing.
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onSite(t, c.size, func(f *fleet, site []*machine) {
 				left := c.event(f, site)
 				f.agree(left, left...)
@@ -340,6 +357,7 @@ func TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp(t *testing.
 }
 
 func TestACleanRestartThatBeginsWithTheCoordinatorWaitsForALostMachine(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
 		time.Sleep(callTimeout)
@@ -353,6 +371,7 @@ func TestACleanRestartThatBeginsWithTheCoordinatorWaitsForALostMachine(t *testin
 }
 
 func TestACleanRestartInAnyOrderWaitsForAMachineThatWasJustLost(t *testing.T) {
+	t.Parallel()
 	for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}} {
 		onSite(t, 5, func(f *fleet, site []*machine) {
 			f.move(1, site[4])
@@ -371,6 +390,7 @@ func TestACleanRestartInAnyOrderWaitsForAMachineThatWasJustLost(t *testing.T) {
 }
 
 func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheVoters(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.move(1, site[0])
 		site[2].Observe(Site{})
@@ -382,6 +402,7 @@ func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheVoters(t *testing.T) {
 }
 
 func TestPublishingOutlastsTheLossOfOneOfThreeVotersAsAnotherRestarts(t *testing.T) {
+	t.Parallel()
 	var bug error
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		voters := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool {
@@ -400,6 +421,7 @@ func TestPublishingOutlastsTheLossOfOneOfThreeVotersAsAnotherRestarts(t *testing
 
 // A firewall refuses connections between the first two machines, and each still reaches most voters.
 func TestVotersThatRefuseEachOtherGiveNoOldAnswer(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		all := f.addSite("here", 6)

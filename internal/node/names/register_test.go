@@ -38,6 +38,7 @@ func (f *fleet) drainBriefly(m *machine) error {
 }
 
 func TestSpotMachinesKeepNoReleaseWhileTheLastingOnesAreStopped(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, lasting []*machine) {
 		spot := f.addSite("here", 3)
 		for _, m := range spot {
@@ -65,6 +66,7 @@ func TestSpotMachinesKeepNoReleaseWhileTheLastingOnesAreStopped(t *testing.T) {
 }
 
 func TestTheLastMachineThatRunsIsNotDrainedUntilAnotherHasItsVote(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -87,6 +89,7 @@ func TestTheLastMachineThatRunsIsNotDrainedUntilAnotherHasItsVote(t *testing.T) 
 }
 
 func TestAVoterIsNotDrainedWhileItsSiteWaitsForAnother(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 5)
@@ -100,6 +103,7 @@ func TestAVoterIsNotDrainedWhileItsSiteWaitsForAnother(t *testing.T) {
 }
 
 func TestTheOnlyMachineOfASiteMayBeDrained(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 1)
@@ -111,6 +115,7 @@ func TestTheOnlyMachineOfASiteMayBeDrained(t *testing.T) {
 }
 
 func TestOrdersNeedNoFoundingAndAreNone(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.founded["here"] = true
@@ -132,6 +137,7 @@ func TestOrdersNeedNoFoundingAndAreNone(t *testing.T) {
 
 // Three of five are cut off, and go on running.
 func TestARunningMajorityThatAThirdOfItsSiteHasGivenUpIsInDoubt(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		most, rest := site[:3], site[3:]
 		f.move(1, rest...)
@@ -147,6 +153,7 @@ func TestARunningMajorityThatAThirdOfItsSiteHasGivenUpIsInDoubt(t *testing.T) {
 }
 
 func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 1)
 		if _, err := site[1].Expand(f.t.Context(), release.ID.String()[:12], [16]byte{}, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
@@ -171,6 +178,7 @@ func (f *fleet) hideOrder(site []*machine) error {
 }
 
 func TestASiteThatHasLostAThirdDoubtsItsListOfOrders(t *testing.T) {
+	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		if err := f.hideOrder(site); err != nil {
 			f.t.Error(err)
@@ -185,12 +193,14 @@ func TestASiteThatHasLostAThirdDoubtsItsListOfOrders(t *testing.T) {
 
 // They see what a new site sees, in which orders need no founding.
 func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
+	t.Parallel()
 	var bug error
 	onSite(t, 7, func(f *fleet, site []*machine) { bug = f.hideOrder(site) })
 	knownissue.Expect(t, bug)
 }
 
 func TestAPublishInASiteThatIsNotFoundedLeavesNothingKept(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.founded["here"] = true
@@ -206,6 +216,7 @@ func TestAPublishInASiteThatIsNotFoundedLeavesNothingKept(t *testing.T) {
 }
 
 func TestADrainThatWaitsForALostMachineNamesIt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)

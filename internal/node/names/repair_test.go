@@ -37,6 +37,7 @@ func crowded(t *testing.T, size int, delay time.Duration) (f *fleet, first, seco
 }
 
 func TestALostCopyIsReplacedHoweverManyBetterMachinesRefuseIt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _, second, spare := crowded(t, 25, time.Second)
 		f.kill(second)
@@ -48,6 +49,7 @@ func TestALostCopyIsReplacedHoweverManyBetterMachinesRefuseIt(t *testing.T) {
 }
 
 func TestADrainFindsTheOneMachineThatDoesNotRefuse(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, first, _, _ := crowded(t, 8, refusalTime/2)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
@@ -59,6 +61,7 @@ func TestADrainFindsTheOneMachineThatDoesNotRefuse(t *testing.T) {
 }
 
 func TestAKeepersRebootLeavesTheCopiesInTwoRacks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -82,6 +85,7 @@ func TestAKeepersRebootLeavesTheCopiesInTwoRacks(t *testing.T) {
 }
 
 func TestAListThatNoKeeperCouldReadAtItsStartIsReadAgain(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		key := registry.Key(release)
 		paths := []string{site[0].folder.PromisePath(key), site[1].folder.PromisePath(key)}
@@ -107,6 +111,7 @@ func TestAListThatNoKeeperCouldReadAtItsStartIsReadAgain(t *testing.T) {
 }
 
 func TestOneCopysProgressDoesNotHideAnothersStall(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		m := f.addSite("here", 1)[0]
@@ -151,6 +156,7 @@ func decay(machines ...*machine) (damaged func() int) {
 }
 
 func TestNobodyReliesOnACopyWithoutAFreshHash(t *testing.T) {
+	t.Parallel()
 	key := registry.Key(release)
 	for name, c := range map[string]struct {
 		rely      func(f *fleet, keepers []*machine)
@@ -164,6 +170,7 @@ func TestNobodyReliesOnACopyWithoutAFreshHash(t *testing.T) {
 		"a second publish": {func(f *fleet, keepers []*machine) { f.mustPublish(keepers[0], "v1") }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			onSite(t, 3, func(f *fleet, site []*machine) {
 				time.Sleep(time.Minute)
 				keepers := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return !m.copies.has(key) })
@@ -177,6 +184,7 @@ func TestNobodyReliesOnACopyWithoutAFreshHash(t *testing.T) {
 }
 
 func TestASpareCopyIsKeptUntilTheOthersHaveBeenHashed(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		key := registry.Key(release)
 		keeps := func(m *machine) bool { return m.copies.has(key) }
@@ -202,6 +210,7 @@ func TestASpareCopyIsKeptUntilTheOthersHaveBeenHashed(t *testing.T) {
 }
 
 func TestAMachineThatCannotKeepAReleaseIsStillItsSource(t *testing.T) {
+	t.Parallel()
 	for _, drained := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
@@ -230,6 +239,7 @@ func noRoom(context.Context, []source.Entry, func()) error {
 }
 
 func TestALostCopyIsReplacedHoweverManyBetterMachinesStall(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _, second, spare := crowded(t, 10, time.Hour)
 		f.kill(second)
@@ -246,6 +256,7 @@ func TestALostCopyIsReplacedHoweverManyBetterMachinesStall(t *testing.T) {
 }
 
 func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 8)
@@ -265,6 +276,7 @@ func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
 }
 
 func TestAnAbandonedPublishDoesNotFailTheNextForLackOfRoom(t *testing.T) {
+	t.Parallel()
 	for _, heard := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
@@ -299,6 +311,7 @@ func TestAnAbandonedPublishDoesNotFailTheNextForLackOfRoom(t *testing.T) {
 }
 
 func TestASiteGoesOnPublishingWhileItLooksForManyReleasesOfAnother(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -318,6 +331,7 @@ func TestASiteGoesOnPublishingWhileItLooksForManyReleasesOfAnother(t *testing.T)
 }
 
 func TestAPublishSucceedsAsSoonAsRoomHasBeenMade(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 2)
@@ -338,6 +352,7 @@ func TestAPublishSucceedsAsSoonAsRoomHasBeenMade(t *testing.T) {
 }
 
 func TestRepeatedLooksAtTheCacheRestHoweverQuickTheyAre(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const releases = 20
 		f := newFleet(t)
@@ -365,6 +380,7 @@ func TestRepeatedLooksAtTheCacheRestHoweverQuickTheyAre(t *testing.T) {
 }
 
 func TestALostCopyIsReplacedWithoutTheVoters(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 9)
@@ -382,6 +398,7 @@ func TestALostCopyIsReplacedWithoutTheVoters(t *testing.T) {
 }
 
 func TestAKeeperThatIsMarkedAsSpotHandsItsCopyOver(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		marked := keepersOf(site)[1]
 		f.kill(marked)
@@ -396,6 +413,7 @@ func TestAKeeperThatIsMarkedAsSpotHandsItsCopyOver(t *testing.T) {
 }
 
 func TestEveryMemberWarnsOfALostKeeperUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	onSite(t, 7, func(f *fleet, site []*machine) {
 		time.Sleep(time.Minute)
 		f.move(1, keepersOf(site)[1])
@@ -411,6 +429,7 @@ func TestEveryMemberWarnsOfALostKeeperUntilItIsReplaced(t *testing.T) {
 }
 
 func TestAKeeperScrubsItsCopy(t *testing.T) {
+	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		time.Sleep(time.Minute)
 		damaged := decay(site[0])
@@ -428,6 +447,7 @@ func TestAKeeperScrubsItsCopy(t *testing.T) {
 }
 
 func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 5)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		v2 := release // Nobody has its list of files.
 		v2.Tag, v2.Sequence, v2.Generation = "v2", 9, 2
@@ -29,6 +30,7 @@ func TestANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T) {
 
 // A download that is waiting for a file asks Withdrawn about its listing, and ends with that error.
 func TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		ctx, quiet := f.t.Context(), func(string) {}
 		v2, other := source.Target{Repo: target.Repo, Revision: "v2"}, slices.Clone(files)
@@ -53,6 +55,7 @@ func TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T)
 }
 
 func TestATagThatIsBoundAgainLaterDoesNotBecomeTheLatest(t *testing.T) {
+	t.Parallel()
 	for _, confirmed := range []bool{false, true} { // in a publish that an upgrade cut short, or in a site that is cut off
 		for _, nonce := range []uint32{0, 1} { // for the same call of publish, or for another
 			onSite(t, 3, func(f *fleet, site []*machine) {
@@ -68,6 +71,7 @@ func TestATagThatIsBoundAgainLaterDoesNotBecomeTheLatest(t *testing.T) {
 }
 
 func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		expand := func() error {
 			_, err := site[1].Expand(context.Background(), "0123456789", [16]byte{}, func(string) {})
@@ -88,6 +92,7 @@ func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
 }
 
 func TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
 		f.agree(site[:2], site[:2]...)
@@ -100,6 +105,7 @@ func TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway(t *testing.T) {
 }
 
 func TestAKnownTagResolvesWithNeitherVotersNorACoordinator(t *testing.T) {
+	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.kill(site...)
 		f.start(site[0])

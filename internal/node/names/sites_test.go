@@ -13,6 +13,7 @@ import (
 )
 
 func TestTheTagThatWasPublishedLastInASplitIsTheLatest(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		east, west := f.addSite("east", 2), f.addSite("west", 2)
@@ -48,6 +49,7 @@ func TestTheTagThatWasPublishedLastInASplitIsTheLatest(t *testing.T) {
 }
 
 func TestASiteWhoseSeedsDoNotResolveDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 2)
@@ -65,6 +67,7 @@ func TestASiteWhoseSeedsDoNotResolveDoesNotAnswer(t *testing.T) {
 
 // The silent site may have published it again.
 func TestAnUnpublishedTagIsNotDeniedWhileASiteDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 2)
@@ -85,6 +88,7 @@ func TestAnUnpublishedTagIsNotDeniedWhileASiteDoesNotAnswer(t *testing.T) {
 
 // The other site has published the same files again behind a firewall, which is lifted as the unpublish begins to spread.
 func TestAnUnpublishEndsWhatASiteThatAnswersLateHasPublished(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 2), f.addSite("there", 2)
@@ -125,6 +129,7 @@ func TestAnUnpublishEndsWhatASiteThatAnswersLateHasPublished(t *testing.T) {
 
 // The other side of a split has published the tag again.
 func TestAnUnpublishEndsOnlyThePublishesThatItHasSeen(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 2), f.addSite("there", 2)
@@ -147,6 +152,7 @@ func TestAnUnpublishEndsOnlyThePublishesThatItHasSeen(t *testing.T) {
 }
 
 func TestASiteWithoutItsVotersStillHearsOfAnothersTags(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		here, there := f.addSite("here", 3), f.addSite("there", 2)

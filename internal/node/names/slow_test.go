@@ -11,6 +11,7 @@ import (
 )
 
 func TestCopiesThatAllSeemStalledForAWhileStillEndAPublishAndADrain(t *testing.T) {
+	t.Parallel()
 	for _, silence := range []time.Duration{stallTime + 10*time.Second, 4 * stallTime} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestANodeThatCannotSpeakForItsSiteIsCalledLast(t *testing.T) {
+	t.Parallel()
 	stray, sound := wiretest.Addr(1), wiretest.Addr(2)
 	c, p := &coordinator{}, &poller{site: "b", seeds: []wire.Addr{stray}, contacts: []wire.Addr{stray, sound}}
 	var reply wire.NameReply
