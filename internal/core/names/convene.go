@@ -124,7 +124,7 @@ func (r *Replica) tickConvener() {
 	}
 	founding := c.heirs || r.inherited || r.now < c.initUntil || r.sites.recalled.Epoch.Founded()
 	if c.overruled = founding && !r.position.Epoch.Founded() || stuck != ""; c.overruled || !r.led() {
-		c.trouble = cmp.Or(r.convene(stuck), "the voters on published names have no leader; run `kettle doctor` on them")
+		c.trouble = cmp.Or(r.convene(stuck), NoLeader)
 		return
 	}
 	if r.now-c.ledAt > 1 {

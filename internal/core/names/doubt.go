@@ -15,6 +15,9 @@ const orGiveUp = ", or run `kettle give-up` if that is lost for good"
 const Unfounded = "this site has not been founded, so it neither binds nor denies a tag; if it is new, run `kettle init` once, " +
 	"and otherwise bring back the machines that have its names"
 
+// NoLeader is the trouble of a site that lacks no machine, and has yet to finish an election or to start an epoch.
+const NoLeader = "the voters on published names have no leader; run `kettle doctor` on them"
+
 func isCopy(s wire.Standing) bool { return s.Provenance >= wire.Copied }
 func isHeir(s wire.Standing) bool { return s.Inherited }
 func wasLed(s wire.Standing) bool { return s.Led }

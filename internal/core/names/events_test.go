@@ -170,6 +170,24 @@ func TestALeaderThatTheCoordinatorCannotReachIsRelieved(t *testing.T) {
 	s.mustPublish(coordinator, "v2")
 }
 
+// The leader steps down during the pause, and then asks for the vote of one that still takes it for the leader.
+func TestTwoVotersElectALeaderSoonAfterOneWasPaused(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newSite(t, seed, 2, 2)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		m := s.machines[seed%2]
+		m.paused = true
+		s.run(time.Second + s.upTo(3*time.Second))
+		m.resume()
+		answered := false
+		m.resolve("v1", func(binding) { answered = true })
+		if !s.within(2500*time.Millisecond, func() bool { return answered }) {
+			t.Errorf("seed %d has no answer, %v", seed, s)
+		}
+	}
+}
+
 func TestACoordinatorThatCannotDialIsCalled(t *testing.T) {
 	s := newSite(t, 1, 7, 1)
 	s.machines[0].mute = true

@@ -153,6 +153,9 @@ func (r *Replica) step(from *peer, envelope *wire.TableRaft) {
 	}
 	g := r.group
 	g.addrs[m.GetFrom()] = from.addr
+	if m.GetType() == raftpb.MsgPreVote && m.GetFrom() == g.node.BasicStatus().Lead {
+		_ = g.node.ForgetLeader() // It has stepped down, and a voter that has a leader refuses every candidate.
+	}
 	_ = g.node.Step(m) // It refuses answers from former voters.
 	if status := g.node.BasicStatus(); m.GetFrom() == status.Lead || m.GetType() == raftpb.MsgVote && m.GetFrom() == status.GetVote() {
 		g.resetElection(r.random)
@@ -264,8 +267,10 @@ func (r *Replica) noteRole() {
 		r.pingVoters()
 		r.repeatRequests(0)
 	case !leading && g.lead != nil:
+		if g.resetElection(r.random); g.lead.term == status.GetTerm() { // Nobody has taken its place.
+			g.suspectLeader(r.random)
+		}
 		g.lead = nil
-		g.resetElection(r.random)
 	}
 }
 

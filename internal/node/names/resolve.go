@@ -62,7 +62,7 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 	if !s.cfg.Self.IsValid() {
 		return b, d, errNoDaemon
 	}
-	for deadline := time.Now().Add(siteTimeout); ; {
+	for began := time.Now(); ; {
 		d, err = s.refresh(ctx)
 		if ctx.Err() != nil {
 			return b, d, ctx.Err()
@@ -85,7 +85,7 @@ func (s *Service) lookUp(ctx context.Context, target source.Target) (b wire.Bind
 		}
 		// Even a tag that was unpublished may have been published again.
 		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
-		if len(d.unanswered) > 0 && (absent || settling) && time.Now().Before(deadline) && pause(ctx, retryPause, nil) {
+		if len(d.unanswered) > 0 && (absent || settling) && time.Since(began) < d.patience() && pause(ctx, retryPause, nil) {
 			continue
 		}
 		if absent {
@@ -167,9 +167,19 @@ type doubt struct {
 	unanswered []string // sites
 	// trouble says why this site is among them, if that is known.
 	trouble string
+	// slow is set if it is among them although it waits for no machine and no operator.
+	slow bool
 	// caveat is set if there may be a second site under one name, and says how to rule that out.
 	caveat  string
 	divided []string // the sites of which that is so
+}
+
+// patience returns how long a lookup tries to be rid of the doubt. Voters that lack nobody are only slow.
+func (d doubt) patience() time.Duration {
+	if d.slow {
+		return slowVotersTime
+	}
+	return siteTimeout
 }
 
 // caveat is that of a refresh in which every site has answered.

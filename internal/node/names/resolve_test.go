@@ -115,3 +115,19 @@ func TestAKnownTagResolvesWithNeitherVotersNorACoordinator(t *testing.T) {
 		}
 	})
 }
+
+func TestALookupWaitsForVotersThatAreOnlySlow(t *testing.T) {
+	t.Parallel()
+	onTwoSites(t, func(f *fleet, here, _ []*machine, disk *moodyDisk) {
+		disk.slow.Store(true)
+		unpublished := make(chan error)
+		go func() { unpublished <- f.unpublish(here[1]) }()
+		time.Sleep(retryPause)
+		if got := f.lookUp(here[2], "v9"); got != "none" {
+			f.t.Errorf("v9 is %q", got)
+		}
+		if err := <-unpublished; err != nil {
+			f.t.Error(err)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -18,6 +19,7 @@ var errNoDaemon = errcode.New(errcode.Unavailable,
 func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 	if s.agree(ctx) != nil {
 		d.unanswered, d.trouble = []string{s.cfg.Site}, s.trouble()
+		d.slow = d.trouble == "" || d.trouble == corenames.NoLeader
 	}
 	heard, err := s.consult(ctx, wire.NameSync{Sites: true}, 0)
 	if err != nil {

@@ -20,6 +20,8 @@ const (
 	memberTimeout = 2 * time.Second
 	siteTimeout   = memberTimeout + 2*time.Second
 	callTimeout   = siteTimeout + 2*time.Second
+	// slowVotersTime is how long a lookup that would otherwise fail waits for voters that are in reach, as on busy machines.
+	slowVotersTime = 20 * time.Second
 	// retryPatience is how long a request waits for a peer that failed to answer the last time. It is enough for one
 	// that is back, and keeps a dead one from slowing every pull.
 	retryPatience = 500 * time.Millisecond
