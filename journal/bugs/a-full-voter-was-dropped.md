@@ -11,4 +11,10 @@ Without that bound, three full voters of five would refuse publishes. The cost i
 
 `TestAFullVoterKeepsASeatThatNobodyElseCanFill` shows it.
 
-**Still open.** This only puts it off. On real daemons the voter is now dropped after about 67 tags in place of 25, and 0.2.0 drops it after 167. By reading, a spent reserve makes the disk count as failing, which `rank` leaves out.
+**That only put it off.** On real daemons the voter was then dropped after about 67 tags in place of 25. Its reserve was spent, so its disk counted as failing, and the ranking left those out. `status` said nothing.
+Now a failing machine ranks after the full ones, under the same bound, and every member's `status` names it. While it cannot save, the loss of another voter still stops changes, since none may rest on one disk.
+But they go on as soon as it has room, with no need for the lost machine or for `give-up`.
+
+A failing voter also used to make the leader drop a briefly silent one at once. It still takes part in elections, so there is no such hurry.
+
+`TestAVoterThatHasSpentItsReserveKeepsItsSeatAndIsReported` shows it. Two tests had demanded the drop, and now demand a replacement as soon as there is one.

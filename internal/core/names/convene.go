@@ -268,7 +268,7 @@ func (r *Replica) convene(stuck string) (trouble string) {
 		}
 	}
 	t, founded := n.turnout(), n.latest.Epoch.Founded()
-	heirs := n.count(isHeir)
+	heirs := tally(n.heard, isHeir)
 	givenUp := r.now < c.giveUpUntil && r.now-max(c.ledAt, c.startedAt) > giveUpTime
 	var voters []wire.Incarnation
 	switch c.heirs = heirs > 0; {
@@ -316,15 +316,6 @@ func (n census) running(voters []wire.Incarnation) bool {
 		}
 	}
 	return count >= majority(len(voters)) || len(voters) == 0 && n.latest.Index > 0
-}
-
-func (n census) count(match func(wire.Standing) bool) (count int) {
-	for _, s := range n.heard {
-		if match(s) {
-			count++
-		}
-	}
-	return count
 }
 
 // start has the old voters and the new promise an epoch, and starts it once they have.

@@ -100,7 +100,7 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 		return gone + list(absent) + " may know more; bring it back" + orGiveUp
 	case len(absent) > 0 && witnesses < len(r.register.disks)-len(r.register.disks)/absentOneIn:
 		return "the voters on published names have restarted, perhaps with old disks, and " + list(absent) + " may know more; bring it back" + orGiveUp
-	case t.mostWiped && n.count(wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
+	case t.mostWiped && tally(n.heard, wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
 		return "the last machines to vote on published names (" + list(addrs(n.latest.Voters)) + ") have lost their disks, and no other " +
 			"may have their last changes; restore them, or run `kettle give-up` to go on with what the others know"
 	}

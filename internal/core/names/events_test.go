@@ -269,19 +269,24 @@ func TestGoodbyesJustAfterALossLeaveNoVoteWithTheLostMachine(t *testing.T) {
 	}
 }
 
-func TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes(t *testing.T) {
+func TestADrainedMachineLosesItsVoteAndOneThatCannotSaveIsReplaced(t *testing.T) {
 	s := running(t, 4, 3)
 	s.machines[0].do(func() { s.machines[0].SetRetiring(true) })
 	s.settle(s.machines[1:]...)
 	s.machines[1].full = true
 	s.mustPublish(s.machines[1], "v2")
-	s.settle(s.machines[2:]...)
+	s.run(time.Minute)
+	if voters, _ := s.voters(s.machines[0]); !slices.Equal(voters, s.machines[1:]) {
+		t.Fatalf("a voter has gone, and nobody has its seat, %v", s)
+	}
+	s.machines[0].do(func() { s.machines[0].SetRetiring(false) })
+	s.settle(s.machines[0], s.machines[2], s.machines[3])
 	s.machines[1].full = false
-	s.settle(s.machines[1:]...)
+	s.settle(s.machines[:3]...)
 }
 
 // The leader may hear of the second disk only when it has begun a change of voters that counts on it.
-func TestTwoOfThreeVotersThatCannotSaveLoseTheirVotes(t *testing.T) {
+func TestOneOfTwoVotersThatCannotSaveGivesWayToTheOnlySpare(t *testing.T) {
 	for seed := range uint64(100) {
 		s := newSite(t, seed, 4, 1)
 		each(s.machines, (*machine).start)
@@ -290,7 +295,12 @@ func TestTwoOfThreeVotersThatCannotSaveLoseTheirVotes(t *testing.T) {
 		s.random.Shuffle(3, func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 		each(voters[:2], fill)
 		s.mustPublish(voters[2], "v1")
-		s.settle(voters[2], others[0])
+		s.await("the sound machines are most of the voters", func() bool {
+			now, _ := s.voters(others[0])
+			p := others[0].Position()
+			return len(now) == 3 && len(p.Outgoing) == 0 && slices.Contains(now, voters[2]) && slices.Contains(now, others[0]) &&
+				!p.After(voters[2].disk.Note.Position) && !p.After(others[0].disk.Note.Position)
+		})
 	}
 }
 

@@ -2,7 +2,6 @@ package names
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -21,21 +20,23 @@ func (w Write) SavedWhole(err error) bool {
 // mayDefer reports whether the disk's next note will be true once it has the records that are owed.
 func (r *Replica) mayDefer() bool { return !r.leaptTo.After(r.onDisk.Position) }
 
-// mostVotersAreFull reports whether the next entry would have to go into some voter's reserve. Only a coordinator hears from them all.
-func (r *Replica) mostVotersAreFull() bool {
-	voters, full := r.position.Voters, 0
-	for _, v := range voters {
-		if p := r.peers[v.Addr]; v.Addr == r.cfg.Self && r.full || p != nil && p.standing.Full {
-			full++
+func roomy(s wire.Standing) bool { return fit(s) && !s.Full }
+
+// votersThat returns the voters whose last standings match. Only a coordinator hears from them all, and on others it returns none.
+func (r *Replica) votersThat(match func(wire.Standing) bool) (voters []wire.Addr) {
+	if r.convener == nil {
+		return nil
+	}
+	for _, addr := range addrs(r.position.Voters) {
+		if p := r.peers[addr]; addr == r.cfg.Self && match(r.standing()) || p != nil && match(p.standing) {
+			voters = append(voters, addr)
 		}
 	}
-	return r.convener != nil && full > 0 && len(voters)-full < majority(len(voters))
+	return voters
 }
 
-// roomySeats returns the most voters among which those with room on their disks are a majority. Too few with room set no limit.
-func roomySeats(machines []wire.Standing) int {
-	if roomy := slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return s.Full }); len(roomy) >= fewestVoters {
-		return 2*len(roomy) - 1
-	}
-	return len(machines)
+// mostVotersAreFull reports whether the next entry would have to go into some voter's reserve.
+func (r *Replica) mostVotersAreFull() bool {
+	voters, full := len(r.position.Voters), len(r.votersThat(func(s wire.Standing) bool { return s.Full }))
+	return full > 0 && voters-full < majority(voters)
 }

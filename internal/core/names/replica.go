@@ -86,6 +86,8 @@ type Status struct {
 	Divided bool
 	// Full is set on a coordinator whose voters have room only for a few more changes.
 	Full bool
+	// Failing are the voters that cannot save, on a coordinator.
+	Failing []wire.Addr
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
@@ -263,6 +265,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters),
 		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided, Full: r.mostVotersAreFull(),
+		Failing: r.votersThat(func(s wire.Standing) bool { return s.Failing }),
 	}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status

@@ -40,17 +40,23 @@ func distinct(addrs []wire.Addr) []wire.Addr {
 func fit(s wire.Standing) bool { return !s.Retiring && !s.Failing }
 
 // rank returns the best few of some machines to be voters, the best first. Spot machines count only if the site has no others.
+//
+// One that cannot save fills a seat that would stay empty, since it still elects, and saves again once it has room. It starts no epoch.
 func (r *Replica) rank(machines []wire.Standing, count int, sitting []wire.Incarnation) (best []wire.Incarnation) {
 	seeds := r.site.Seeds
-	machines = slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return !fit(s) })
-	if r.register.hasLasting() || slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot }) {
+	machines = slices.DeleteFunc(slices.Clone(machines), func(s wire.Standing) bool { return s.Retiring })
+	if r.register.hasLasting() || slices.ContainsFunc(machines, func(s wire.Standing) bool { return !s.Spot && fit(s) }) {
 		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Spot })
 	}
-	count = min(count, roomySeats(machines))
+	if len(sitting) == 0 || tally(machines, fit) < fewestVoters {
+		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Failing })
+	}
+	count = min(count, seatsLedBy(machines, fit), seatsLedBy(machines, roomy))
 	inRack := map[string]int{}
 	for len(best) < count && len(machines) > 0 {
 		next := slices.MinFunc(machines, func(a, b wire.Standing) int {
 			return cmp.Or(
+				trueFirst(!a.Failing, !b.Failing),
 				trueFirst(!a.Full, !b.Full),
 				trueFirst(slices.Contains(seeds, a.Self.Addr), slices.Contains(seeds, b.Self.Addr)),
 				cmp.Compare(inRack[a.Rack], inRack[b.Rack]),
@@ -62,6 +68,23 @@ func (r *Replica) rank(machines []wire.Standing, count int, sitting []wire.Incar
 		machines = slices.DeleteFunc(machines, func(s wire.Standing) bool { return s.Self == next.Self })
 	}
 	return best
+}
+
+// seatsLedBy returns the most voters among which the sound machines are a majority. Too few of those set no limit.
+func seatsLedBy(machines []wire.Standing, sound func(wire.Standing) bool) int {
+	if count := tally(machines, sound); count >= fewestVoters {
+		return 2*count - 1
+	}
+	return len(machines)
+}
+
+func tally(machines []wire.Standing, match func(wire.Standing) bool) (count int) {
+	for _, s := range machines {
+		if match(s) {
+			count++
+		}
+	}
+	return count
 }
 
 func trueFirst(a, b bool) int {
@@ -135,7 +158,7 @@ func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
 		s, ok := r.fresh(v.Addr)
 		switch p := r.peer(v.Addr); {
 		case i >= 0:
-			if answering++; !fit(s) {
+			if answering++; s.Retiring {
 				going++
 			}
 		case ok && (s.Self != v || s.Promised.Compare(g.applied.Epoch) > 0), p.refused:

@@ -60,7 +60,7 @@ func (c *coordinator) run() {
 	for ok := pause(c.ctx, retryPatience, nil); ok; ok = pause(c.ctx, c.tick(beatPause), c.wake) {
 		c.enlist()
 		if !c.inUse() {
-			c.post(nil, nil)
+			c.post(nil, c.diskWarnings())
 		} else if c.countMembers(c.ctx) == nil {
 			c.repair(registry.NewCopyIndex(c.machines()))
 		}

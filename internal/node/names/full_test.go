@@ -3,6 +3,7 @@ package names
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,6 +114,34 @@ func TestAFullVoterKeepsASeatThatNobodyElseCanFill(t *testing.T) {
 		site[0].learn(longRun()...)
 		time.Sleep(callTimeout)
 		f.kill(site[1])
+		if err := f.unpublish(site[0]); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAVoterThatHasSpentItsReserveKeepsItsSeatAndIsReported(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFleet(t), &moodyDisk{}
+		site := f.addSite("here", 3)
+		site[2].disk = disk
+		f.boot(site...)
+		f.mustPublish(site[0], release.Tag)
+		disk.full.Store(true)
+		if err := site[0].commit(t.Context(), ignore, registry.Commits(longRun())...); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * callTimeout)
+		for _, m := range site {
+			voters, warnings := m.voter.Status().Voters, m.warnings()
+			if len(voters) != 3 || len(warnings) != 1 || !strings.Contains(warnings[0], site[2].config.Self.String()) {
+				t.Errorf("the voters are %v, with the warnings %q", voters, warnings)
+			}
+		}
+		f.kill(site[1])
+		time.Sleep(2 * callTimeout)
+		disk.full.Store(false)
 		if err := f.unpublish(site[0]); err != nil {
 			t.Error(err)
 		}

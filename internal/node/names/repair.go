@@ -117,11 +117,20 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		c.short, c.lost = len(notice.Warnings), lost
 	}
 	c.mu.Unlock()
-	if notice.Warnings = abridge(notice.Warnings); c.replica.Status().Full {
-		notice.Warnings = append(notice.Warnings, c.errFull().Error())
-	}
-	c.post(notice.Wanted, notice.Warnings)
+	c.post(notice.Wanted, append(abridge(notice.Warnings), c.diskWarnings()...))
 	c.give(orders[:min(len(orders), maxOrders)])
+}
+
+// diskWarnings says what is wrong with the voters' disks.
+func (c *coordinator) diskWarnings() (warnings []string) {
+	voters := c.replica.Status()
+	if voters.Full && c.inUse() {
+		warnings = append(warnings, c.errFull().Error())
+	}
+	for _, addr := range voters.Failing {
+		warnings = append(warnings, addr.String()+" votes on published names and cannot save them; make room on its disk, mend it, or add a lasting machine")
+	}
+	return warnings
 }
 
 // spread adds the order for a copy in a second rack, or in the release's home, as when that has been down. Those may stay full for
