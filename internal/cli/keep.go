@@ -185,6 +185,9 @@ func runListOrders(cmd *cobra.Command, opts keepOptions) error {
 	default:
 		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeOrders(report.Orders)))
 	}
+	if err == nil && report.Caveat != "" {
+		err = errcode.New(errcode.Unavailable, "the list may be incomplete: %s", report.Caveat)
+	}
 	if err == nil && len(report.Unanswered) > 0 {
 		err = errcode.New(errcode.Unavailable, "%s did not answer, so the list may be incomplete; `kettle status` there says why",
 			pull.NameSites(report.Unanswered))

@@ -98,7 +98,7 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 		return r.doubtRoster(n, !t.mostLost && len(n.heard) >= r.cfg.BootstrapExpect)
 	case len(absent) > 0 && t.mostLost:
 		return gone + list(absent) + " may know more; bring it back" + orGiveUp
-	case len(absent) > 0 && witnesses < len(r.register.disks)-len(r.register.disks)/absentOneIn:
+	case len(absent) > 0:
 		return "the voters on published names have restarted, perhaps with old disks, and " + list(absent) + " may know more; bring it back" + orGiveUp
 	case t.mostWiped && tally(n.heard, wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
 		return "the last machines to vote on published names (" + list(addrs(n.latest.Voters)) + ") have lost their disks, and no other " +
@@ -178,6 +178,19 @@ func (r *Replica) doubtUnfounded(n census) (trouble string) {
 		return fmt.Sprintf(doubt, "its seed "+missing[0].String())
 	}
 	return ""
+}
+
+// lostSeeds returns the absent seeds, if they are enough for doubtUnfounded. With empty disks they would take orders as a new site, and
+// only this side can know better. Seeds that were drained or given up, or were never members, raise no doubt by themselves.
+func (r *Replica) lostSeeds() []wire.Addr {
+	if len(r.absentSeeds) < majority(len(r.site.Seeds)) {
+		return nil
+	}
+	registered := slices.ContainsFunc(r.register.disks, func(e registration) bool { return slices.Contains(r.absentSeeds, e.Addr) })
+	if registered || len(r.register.disks) == 0 && r.site.Departed > 0 {
+		return r.absentSeeds[:min(len(r.absentSeeds), maxVoters)]
+	}
+	return nil
 }
 
 // missingSeeds returns those that have not told of their position. A seed may be another address of some member.

@@ -317,7 +317,7 @@ func TestNoChangeIsConfirmedOnOneDiskOfThree(t *testing.T) {
 	s.await("it is confirmed", func() bool { return confirmed })
 }
 
-func TestAfterAPowerCutEveryVoterAndNearlyAllOthersMatter(t *testing.T) {
+func TestAfterAPowerCutEveryLastingMachineMatters(t *testing.T) {
 	s := running(t, 8, 1)
 	voters, others := s.voters(s.machines[0])
 	s.run(time.Second)
@@ -328,6 +328,8 @@ func TestAfterAPowerCutEveryVoterAndNearlyAllOthersMatter(t *testing.T) {
 	others[0].start()
 	s.mustWait(voters[1], others[1].cfg.Self.String(), "kettle give-up")
 	others[1].start()
+	s.mustWait(voters[1], others[2].cfg.Self.String(), "kettle give-up")
+	s.giveUp(voters[1])
 	s.mustResolve(voters[1], "v1")
 }
 

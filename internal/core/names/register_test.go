@@ -2,12 +2,14 @@ package names_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (s *site) found(m *machine) {
@@ -242,4 +244,50 @@ func TestAMachineBecomesReadyThoughItsVotersWait(t *testing.T) {
 	each(s.machines, (*machine).cutPower)
 	each(s.machines[:2], (*machine).start)
 	s.await("it is ready", func() bool { return !s.machines[0].Rejoining() && !s.machines[1].Rejoining() })
+}
+
+// rollBackOneSide has three voters and a further machine publish v2 behind a cut. The power then fails, and the voters' disks are rolled
+// back. All machines but that one start again.
+func (s *site) rollBackOneSide(voters []*machine, publisher *machine) {
+	snapshots := map[*machine]names.Stored{}
+	each(voters, func(m *machine) { snapshots[m] = m.disk })
+	each(append([]*machine{publisher}, voters...), cutOff)
+	if publisher.daemon == nil {
+		publisher.start()
+	}
+	s.mustPublish(publisher, "v2")
+	s.run(time.Second)
+	each(s.machines, (*machine).cutPower)
+	each(voters, func(m *machine) { m.disk = snapshots[m] })
+	for _, m := range s.machines {
+		if m.side = 0; m != publisher {
+			m.start()
+		}
+	}
+}
+
+func TestAMinorityOfSnapshotsHidesNoTagWhileItsPublisherIsOff(t *testing.T) {
+	s := running(t, 12, 1)
+	voters, others := s.voters(s.machines[0])
+	s.rollBackOneSide(voters[:3], others[0])
+	s.mustWait(voters[0], others[0].cfg.Self.String(), "kettle give-up")
+	others[0].start()
+	s.mustResolve(voters[0], "v2")
+}
+
+func TestSnapshotsHideNoTagOfAMachineThatOnlyTheyHadMet(t *testing.T) {
+	s := newSite(t, 1, 8, 1)
+	known, newcomer := s.machines[:7], s.machines[7]
+	each(known, (*machine).start)
+	s.found(known[0])
+	s.settle(known...)
+	voters, _ := s.voters(known[0])
+	s.rollBackOneSide(voters[:3], newcomer)
+	var bug error
+	known[0].resolve("v2", func(b binding) { bug = fmt.Errorf("v2 is %+v", b) })
+	s.run(time.Minute)
+	knownissue.Expect(t, bug)
+	newcomer.start()
+	s.run(time.Minute)
+	s.mustResolve(known[0], "v2")
 }

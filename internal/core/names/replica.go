@@ -84,6 +84,8 @@ type Status struct {
 	Lasting bool
 	// Divided is as in Site.
 	Divided bool
+	// LostSeeds, on a coordinator, are enough to be keeping orders as a new site.
+	LostSeeds []wire.Addr
 	// Full is set on a coordinator whose voters have room only for a few more changes.
 	Full bool
 	// Failing are the voters that cannot save, on a coordinator.
@@ -98,6 +100,8 @@ type Replica struct {
 	self   wire.Incarnation
 	site   Site
 	now    ticks
+	// absentSeeds are those that a coordinator does not hear.
+	absentSeeds []wire.Addr
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
@@ -189,6 +193,9 @@ func (r *Replica) Observe(site Site) {
 		r.lastCoordinator = site.Coordinator
 	}
 	r.site = site
+	r.absentSeeds = slices.DeleteFunc(slices.Clone(site.Seeds), func(seed wire.Addr) bool {
+		return r.convener == nil || slices.Contains(site.Members, seed)
+	})
 }
 
 // Tick lets TickTime pass.
@@ -265,7 +272,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters),
 		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided, Full: r.mostVotersAreFull(),
-		Failing: r.votersThat(func(s wire.Standing) bool { return s.Failing }),
+		Failing: r.votersThat(func(s wire.Standing) bool { return s.Failing }), LostSeeds: r.lostSeeds(),
 	}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status

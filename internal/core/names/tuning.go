@@ -47,8 +47,6 @@ const (
 	fewestVoters = 2
 	// maxRegistered is how many disks are enough for the register. Beyond that only voters are entered, so a large site's joins cost no writes.
 	maxRegistered = 64
-	// absentOneIn is the share of the register that may stay off after a power cut.
-	absentOneIn = 8
 	// spareCandidates is how many more machines the leader keeps in touch with, so that it can replace a voter at once.
 	spareCandidates = 2
 	// maxCalls is how many members a coordinator calls in one tick.

@@ -2,6 +2,8 @@ package names
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -24,17 +26,32 @@ func (s *Service) Read(f func(*registry.Table)) (changed <-chan struct{}) { retu
 func (s *Service) Learn(records ...[]byte) { s.replica.Learn(records...) }
 
 // CatchUp brings the table up to date with the fleet, and returns the sites that did not answer, or not with all their sides.
-func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, _ error) {
+// For the latter, the caveat says what to do.
+func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, caveat string, _ error) {
+	d, err := s.doubtOrders(ctx, waiting)
+	return append(d.unanswered, d.divided...), d.caveat, err
+}
+
+// doubtOrders is catchUp for an answer about standing orders.
+func (s *Service) doubtOrders(ctx context.Context, waiting func(reason string)) (doubt, error) {
 	d, err := s.catchUp(ctx, waiting)
-	return append(d.unanswered, d.divided...), err
+	// A seed may have rejoined a moment ago, or be looking for a new coordinator.
+	for began := time.Now(); err == nil && len(d.lostSeeds) > 0 && time.Since(began) < memberTimeout && pause(ctx, retryPause, nil); {
+		d, err = s.catchUp(ctx, waiting)
+	}
+	if d.caveat == "" && len(d.lostSeeds) > 0 {
+		d.divided = []string{s.cfg.Site}
+		d.caveat = fmt.Sprintf("most seeds of site %s are absent, and may have taken orders as a new site; bring back %s, "+
+			"or run `kettle give-up` if that is lost for good", s.cfg.Site, strings.Trim(fmt.Sprint(d.lostSeeds), "[]"))
+	}
+	return d, err
 }
 
 // ChangeOrders has the voters commit the records that choose returns from an up-to-date table, or else those that the
 // command has planned already. It returns the other sites that have yet to save them.
 func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.Order, error),
 ) (unanswered []string, err error) {
-	before, err := s.catchUp(ctx, waiting) // Until then, this node may not know that the site has voters.
-	if err != nil {
+	if _, err := s.catchUp(ctx, waiting); err != nil { // Until then, this node may not know that the site has voters.
 		return nil, err
 	}
 	if err := s.withVoters(ctx, waiting); err != nil {
@@ -42,9 +59,7 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 	}
 	orders := plan.Of(ctx).Orders
 	if orders == nil {
-		if s.read(func(t *registry.Table) { orders, err = choose(t) }); errcode.Is(err, errcode.FileNotFound) {
-			return nil, doubt{caveat: before.caveat}.notFound(err)
-		} else if err != nil {
+		if orders, err = s.chooseOrders(ctx, waiting, choose); err != nil {
 			return nil, err
 		}
 		if err := plan.Settle(ctx, func(p *plan.Plan) { p.Orders = orders }); err != nil {
@@ -60,6 +75,23 @@ func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string),
 		return nil, err
 	}
 	return d.unanswered, retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
+}
+
+// chooseOrders calls choose. It says that there is no such order only after it has heard from all who could have taken one.
+func (s *Service) chooseOrders(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.Order, error),
+) (orders []registry.Order, err error) {
+	try := func(t *registry.Table) { orders, err = choose(t) }
+	if s.read(try); !errcode.Is(err, errcode.FileNotFound) {
+		return orders, err
+	}
+	d, err := s.doubtOrders(ctx, waiting)
+	if err != nil {
+		return nil, err
+	}
+	if s.read(try); errcode.Is(err, errcode.FileNotFound) {
+		err = d.notFound(err)
+	}
+	return orders, err
 }
 
 // CallOrders calls a member of this site, or starts from this node if the call has a reach.

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -171,7 +172,7 @@ func (f *fleet) hideOrder(site []*machine) error {
 	_, refusal := site[0].ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
 		return []registry.Order{{StandingOrder: someOrder, Generation: 1}}, nil
 	})
-	if unanswered, err := site[3].CatchUp(f.t.Context(), func(string) {}); refusal == nil && err == nil && len(unanswered) == 0 {
+	if unanswered, _, err := site[3].CatchUp(f.t.Context(), func(string) {}); refusal == nil && err == nil && len(unanswered) == 0 {
 		return errors.New("an order is confirmed, and the rest of the site would leave it out with no warning")
 	}
 	return nil
@@ -183,9 +184,7 @@ func TestASiteThatHasLostAThirdDoubtsItsListOfOrders(t *testing.T) {
 		if err := f.hideOrder(site); err != nil {
 			f.t.Error(err)
 		}
-		if _, err := site[3].ChangeOrders(f.t.Context(), func(string) {}, func(*registry.Table) ([]registry.Order, error) {
-			return nil, errcode.New(errcode.FileNotFound, "there is no such order")
-		}); !errcode.Is(err, errcode.Unavailable) {
+		if err := f.endNoSuchOrder(site[3]); !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("an unkeep ends with %v", err)
 		}
 	})
@@ -194,8 +193,41 @@ func TestASiteThatHasLostAThirdDoubtsItsListOfOrders(t *testing.T) {
 // They see what a new site sees, in which orders need no founding.
 func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
 	t.Parallel()
+	onSite(t, 7, func(f *fleet, site []*machine) {
+		giveSeeds(site, site[:1])
+		if err := f.hideOrder(site); err != nil {
+			f.t.Error(err)
+		}
+		f.wantLatest(site[3], "v2")
+		if _, caveat, _ := site[3].CatchUp(f.t.Context(), ignore); !strings.Contains(caveat, site[0].config.Self.String()) {
+			f.t.Errorf("the caveat is %q", caveat)
+		}
+		site[3].giveUp()
+		if unanswered, caveat, err := site[3].CatchUp(f.t.Context(), ignore); len(unanswered) > 0 || caveat != "" || err != nil {
+			f.t.Errorf("after give-up, %v have not answered, with the caveat %q: %v", unanswered, caveat, err)
+		}
+	})
+}
+
+// Without a namespace nobody runs init, so they cannot wait for that.
+func TestWipedSeedsOfAFleetWithoutANamespaceDenyNoIdentifier(t *testing.T) {
+	t.Parallel()
 	var bug error
-	onSite(t, 7, func(f *fleet, site []*machine) { bug = f.hideOrder(site) })
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 7)
+		for _, m := range site {
+			m.config.Namespaces = nil
+		}
+		giveSeeds(site, site[:1])
+		f.boot(site...)
+		f.wipe(site[:2]...)
+		f.move(1, site[:2]...)
+		f.boot(site[:2]...)
+		if _, err := site[0].Expand(t.Context(), "0123456789", [16]byte{}, ignore); errcode.Is(err, errcode.FileNotFound) {
+			bug = fmt.Errorf("five machines were not asked, and yet: %w", err)
+		}
+	})
 	knownissue.Expect(t, bug)
 }
 
@@ -235,4 +267,24 @@ func TestADrainThatWaitsForALostMachineNamesIt(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestNoOrderIsDeniedWhileAnotherSiteIsSilent(t *testing.T) {
+	t.Parallel()
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		if err := f.endNoSuchOrder(here[1]); !errcode.Is(err, errcode.FileNotFound) {
+			f.t.Errorf("with both sites, an unkeep ends with %v", err)
+		}
+		f.move(1, there...)
+		if err := f.endNoSuchOrder(here[1]); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("with one, it ends with %v", err)
+		}
+	})
+}
+
+func (f *fleet) endNoSuchOrder(m *machine) error {
+	_, err := m.ChangeOrders(f.t.Context(), ignore, func(*registry.Table) ([]registry.Order, error) {
+		return nil, errcode.New(errcode.FileNotFound, "there is no such order")
+	})
+	return err
 }

@@ -26,7 +26,7 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
 	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
-		d.caveat, d.divided = caveat(heard.Divided), heard.Divided
+		d.caveat, d.divided, d.lostSeeds = caveat(heard.Divided), heard.Divided, heard.LostSeeds
 	}
 	return d, err
 }
@@ -82,7 +82,8 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wir
 			if ask.Sites {
 				reply.Unanswered, reply.Divided = c.pollSites(ctx)
 			}
-			if s.replica.Status().Divided {
+			voters := s.replica.Status()
+			if reply.LostSeeds = voters.LostSeeds; voters.Divided {
 				reply.Divided = append(reply.Divided, s.cfg.Site)
 			}
 			if ask.Keepers {

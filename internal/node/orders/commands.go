@@ -35,6 +35,8 @@ type Report struct {
 	Orders []Standing `json:"orders"`
 	// Unanswered are the sites that have yet to hear of a change, or are missing from a list.
 	Unanswered []string `json:"unanswered,omitempty"`
+	// Caveat is set if one of those has answered, but may have another side.
+	Caveat string `json:"caveat,omitempty"`
 }
 
 // Standing is an order and, in a list, how far each site is with it.
@@ -125,11 +127,12 @@ func (s *Service) isPublished(ctx context.Context, o registry.Order, waiting fun
 
 // List returns the fleet's orders, after catching up with it. Private names are shown only to an operator.
 func (s *Service) List(ctx context.Context, operator bool, waiting func(reason string)) (Report, error) {
-	unanswered, err := s.fleet.CatchUp(ctx, waiting)
+	unanswered, caveat, err := s.fleet.CatchUp(ctx, waiting)
 	if err != nil {
 		return Report{}, err
 	}
 	report, err := s.Survey(ctx, operator)
+	report.Caveat = caveat
 	report.Unanswered = slices.Compact(slices.Sorted(slices.Values(append(unanswered, report.Unanswered...))))
 	return report, err
 }

@@ -63,7 +63,7 @@ func hasTag(steps []registry.Step, tag string) bool {
 func (s *Service) AwaitNews(ctx context.Context, w Watch, waiting func(reason string)) (News, error) {
 	published, err := s.host.OwnsName(ctx, w.Target.Repo, waiting)
 	if published && w.Seen == 0 {
-		_, err = s.fleet.CatchUp(ctx, waiting)
+		_, _, err = s.fleet.CatchUp(ctx, waiting)
 	}
 	for ; err == nil; err = ctx.Err() {
 		var news News

@@ -42,7 +42,7 @@ type Config struct {
 type Fleet interface {
 	Read(f func(*registry.Table)) (changed <-chan struct{})
 	Learn(records ...[]byte)
-	CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, _ error)
+	CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, caveat string, _ error)
 	Refresh(ctx context.Context, name string) (unanswered []string, caveat string)
 	ChangeOrders(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.Order, error),
 	) (unanswered []string, _ error)

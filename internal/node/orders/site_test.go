@@ -142,7 +142,9 @@ func (s *testSite) Learn(records ...[]byte) {
 	}
 }
 
-func (*testSite) CatchUp(context.Context, func(string)) ([]string, error) { return nil, nil }
+func (*testSite) CatchUp(context.Context, func(string)) ([]string, string, error) {
+	return nil, "", nil
+}
 
 func (s *testSite) Refresh(context.Context, string) ([]string, string) {
 	if s.cutOff {

@@ -1,0 +1,20 @@
+# A site left out an order that its wiped seeds had confirmed
+
+Found by: the recorded check.
+
+2027-01-09
+
+**How it showed.** Two machines of seven, the seed among them, were wiped and cut off. `keep` exited 0 there. The other five listed their orders without that one, and exited 0 too.
+
+**The cause.** The two see what a new site sees, and orders need no founding. The five doubted their list only after losing a third of the site.
+
+**The fix.** A new site takes orders only with most of its seeds. So a site that lacks most of its seeds, and has neither drained them nor given them up, says that its list may be incomplete, and names them.
+The two conditions cover each other, whatever the size of either side.
+
+**Elsewhere.** `unkeep` said "no such order" with exit 3 while another site was silent, and on wiped seeds of a fleet with a namespace. It now exits 5 whenever the list would.
+
+**The cost.** While most seeds are down, or the only one, `kettle keep` prints its list and exits 5, and it and `watch` start 2 s later. Orders are still given, ended and followed.
+
+**What is left** is on the wiped side, in a fleet with no namespace. [No rule can mend that](../wrong-answers-that-no-rule-can-mend.md) without a founding.
+
+**The test.** `TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut`, `TestNoOrderIsDeniedWhileAnotherSiteIsSilent`.
