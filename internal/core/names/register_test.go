@@ -258,6 +258,7 @@ func (s *site) rollBackOneSide(voters []*machine, publisher *machine) {
 	s.mustPublish(publisher, "v2")
 	s.run(time.Second)
 	each(s.machines, (*machine).cutPower)
+	s.run(time.Minute)
 	each(voters, func(m *machine) { m.disk = snapshots[m] })
 	for _, m := range s.machines {
 		if m.side = 0; m != publisher {
