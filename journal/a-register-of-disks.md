@@ -2,6 +2,8 @@
 
 2027-01-09
 
+The eighth that could stay off [has since gone](bugs/three-snapshots-of-twelve-hid-a-tag.md). [A later entry](wrong-answers-that-no-rule-can-mend.md) has the proofs for what stays open.
+
 ## The problem
 
 A site took itself to be whoever was present. A goodbye, a wipe or an upgrade erased a machine whose disk still mattered, and the rest denied a confirmed tag or bound it again.

@@ -6,6 +6,8 @@ Found by: a tester of the fix for [a chair that was given up](a-chair-that-was-g
 
 **The cause.** The two are a majority of the voters that they know, so their head count ends before the third has answered.
 
-**Still open.** Every count could wait for every member, so that one silent machine would slow all lookups. That has not been tried. It would not help while the third is out of reach, which is how the test orders the answers.
+**The fix.** After a pause of 4 s, a voter goes on as a new run. So the two need a new epoch, which waits for the third.
 
-**The test.** `TestAMajorityThatWasGivenUpGivesNoOldAnswer` is expected to fail.
+**Still open** if they were cut off and kept running. [No rule can mend that](../wrong-answers-that-no-rule-can-mend.md).
+
+**The test.** `TestAMajorityThatHungAndWasGivenUpGivesNoOldAnswer`. `TestARunningMajorityThatWasGivenUpGivesNoOldAnswer` is expected to fail.
