@@ -389,15 +389,20 @@ func (c *caller) meddle() {
 
 func (c *caller) manage() { c.kettle(append([]string{c.Do, c.Target}, c.Flags...)...) }
 
-// pin notes how many files of each of the target's versions were there throughout the call.
+// pin notes how many files of each of the target's versions were there throughout the call. A pin that lacks files covers the rest.
+// After any other failure the outcome is unknown, so an earlier pin counts if there is one.
 func (c *caller) pin() {
 	before, _ := c.fleet.list(c.ctx, c.on)
 	c.manage()
 	after, _ := c.fleet.list(c.ctx, c.on)
 	c.pinnedFiles = map[string]int{}
-	for _, r := range after.Releases {
-		if c.ok() && r.Name == c.Target {
-			c.pinnedFiles[r.Name+r.Version] = min(r.Sealed.Files, before.sealed(r))
+	covered := after.Releases
+	if !c.ok() && !strings.Contains(c.said, "has pinned only") {
+		covered = slices.DeleteFunc(slices.Clone(before.Releases), func(r listed) bool { return r.Pinned || c.refused() })
+	}
+	for _, r := range covered {
+		if r.Name == c.Target {
+			c.pinnedFiles[r.Name+r.Version] = min(before.sealed(r), after.sealed(r))
 		}
 	}
 }
@@ -436,7 +441,13 @@ func (c *caller) drain() {
 }
 
 func (c *caller) undrain() {
-	c.exec(false, c.fleet.kettle, "drain", "--undo", fmt.Sprint("--timeout=", c.timeout))
+	f := c.fleet
+	from := f.lab.Now()
+	if code, _, _ := c.exec(false, f.kettle, "drain", "--undo", fmt.Sprint("--timeout=", c.timeout)); code == 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.undrains = append(f.undrains, &call{on: c.on, span: span{from, f.lab.Now()}})
+	}
 }
 
 // retire drains a machine that is to be switched off if that succeeds.

@@ -20,6 +20,8 @@ const (
 	memoryLag = 4 * time.Second
 	// redial is how long daemons take to find each other after a cut.
 	redial = 2 * time.Second
+	// rejoin is how long a daemon that has restarted takes to be a voter again.
+	rejoin = grace / 2
 	// linger is how long the endpoint goes on fetching for a client that has left.
 	linger = 2 * time.Second
 )
@@ -392,11 +394,8 @@ func (r *record) owed(c *call, during span) bool {
 // errand reports whether a call that gets no files has what it needs.
 func (r *record) errand(c *call, during span) bool {
 	switch c.Do {
-	case "add": // A machine that is being retired takes none.
-		drained := r.called(span{0, c.to}, func(other *call) bool {
-			return other.on == c.on && (other.Do == "retire" || other.Do == "drain" && other.to > c.from-grace)
-		})
-		return !drained && (c.code != denied || len(c.Flags) > 0 || !r.knownAsPrivate(c))
+	case "add":
+		return !r.mayRefuseAdd(c)
 	case "gc": // Like ls, it refuses while the record of pins or of a published release is damaged.
 		return !r.happened(c.on, span{0, c.to}, damage...)
 	case "verify":
@@ -408,16 +407,38 @@ func (r *record) errand(c *call, during span) bool {
 		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool {
 			return p.asked.Commit != c.asked.Commit
 		})
-		drained := r.called(span{0, c.to}, func(other *call) bool {
-			return other.Do == "retire" || other.Do == "drain" && other.to > c.from-grace
-		})
 		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
-			return i != c.on && !r.crowded(i, during)
+			return i != c.on && !r.crowded(i, during) && !r.mayBeDrained(i, during)
 		})
-		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during) &&
+		return second && !contested && !r.mayBeDrained(c.on, c.span) && !r.unpublished(c.Target, c.span) && r.whole(c.on, during) &&
 			r.speaks(r.trial.Machines[c.on].Site, during) && !r.awaitsRegister(c, during)
 	}
 	return false
+}
+
+// mayRefuseAdd reports whether an add has been refused, with the code and the cause that the manual gives for that.
+func (r *record) mayRefuseAdd(c *call) bool {
+	switch {
+	case c.code == invalid && strings.Contains(c.said, "is drained"):
+		return r.mayBeDrained(c.on, c.span)
+	case len(c.Flags) > 0:
+		return c.code == invalid && r.knownAsOffered(c)
+	}
+	return c.code == denied && r.knownAsPrivate(c)
+}
+
+// knownAsOffered reports whether the machine of a private add may have all its files, or a large one, in a public addition or a
+// published release. Any machine may be a keeper.
+func (r *record) knownAsOffered(c *call) bool {
+	return r.called(span{0, c.to}, func(other *call) bool {
+		added := other.Do == "add" && len(other.Flags) == 0 && other.code != denied || verbs[other.Do].gets && other.Target == checkpoint
+		return (added && other.on == c.on || other.Do == "publish" && r.entitled(other)) &&
+			(other.asked.Commit == c.asked.Commit || sharesLargeFile(other.asked.Files, c.asked))
+	})
+}
+
+func sharesLargeFile(files []history.Entry, release history.Release) bool {
+	return slices.ContainsFunc(files, func(e history.Entry) bool { return e.Size >= mib && lists(release, e.SHA256) })
 }
 
 // knownAsPrivate reports whether the machine of an add may know one of its large files as private: from a private add
@@ -430,9 +451,7 @@ func (r *record) knownAsPrivate(c *call) bool {
 		} else if verbs[other.Do].gets && slices.Contains(repos, other.Target) && r.barred(other.Target, "", span{0, c.to}) {
 			secret = r.versions(other.Target)[0].Files
 		}
-		return other.on == c.on && slices.ContainsFunc(secret, func(e history.Entry) bool {
-			return e.Size >= mib && slices.ContainsFunc(c.asked.Files, func(f history.Entry) bool { return f.SHA256 == e.SHA256 })
-		})
+		return other.on == c.on && sharesLargeFile(secret, c.asked)
 	})
 }
 

@@ -89,6 +89,21 @@ func (x *story) refusedAdd(on int, private string) {
 	x.fails(denied)
 }
 
+// refusedPrivateAdd is refusedAdd with the two kinds of add swapped.
+func (x *story) refusedPrivateAdd(on int, public string) {
+	x.refusedAdd(on, public)
+	earlier := x.calls[len(x.calls)-1]
+	earlier.Flags, x.last.Flags = nil, earlier.Flags
+	x.fails(invalid)
+}
+
+// addAfterRetiring makes the last call an add that is refused on a machine that has been drained.
+func (x *story) addAfterRetiring(said string) {
+	x.last.Do, x.last.Target, x.last.got = "add", checkpoint, nil
+	x.before(func(c *call) { c.Do = "retire" })
+	x.last.code, x.last.said = invalid, said
+}
+
 // before records an earlier call that is like the last.
 func (x *story) before(change func(*call)) {
 	earlier := *x.last
@@ -166,6 +181,15 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		{"a private file that cannot be added for all", "", func(x *story) { x.refusedAdd(0, "second") }},
 		{"the same for another file", "source succeeds", func(x *story) { x.refusedAdd(0, "first") }},
 		{"the same on another machine", "source succeeds", func(x *story) { x.refusedAdd(1, "second") }},
+		{"a public file that cannot be added as private", "", func(x *story) { x.refusedPrivateAdd(0, "second") }},
+		{"the same for another public file", "source succeeds", func(x *story) { x.refusedPrivateAdd(0, "first") }},
+		{"the same for another machine's", "source succeeds", func(x *story) { x.refusedPrivateAdd(1, "second") }},
+		{"an add on a drained machine", "", func(x *story) { x.addAfterRetiring("it is drained") }},
+		{"one that fails for another reason", "source succeeds", func(x *story) { x.addAfterRetiring("why") }},
+		{"one that is refused after an undo", "source succeeds", func(x *story) {
+			x.addAfterRetiring("it is drained")
+			x.undrains = []*call{{span: span{60 * s, 61 * s}}}
+		}},
 		{"a refused add that opens its files", "served to nobody", func(x *story) {
 			x.refusedAdd(0, "second")
 			x.before(func(*call) {})
@@ -173,6 +197,11 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		}},
 		{"a publish that waits for a seed", "its floor", func(x *story) { x.publishWithout(true) }},
 		{"one that waits for it after the rest have restarted", "", func(x *story) { x.publishAfter("restart", "kettle give-up") }},
+		{"one that waits after they have restarted in turn", "its floor", func(x *story) {
+			x.publishAfter("throttle", "kettle give-up")
+			x.fault("restart", 50*s, 51*s, 0)
+			x.fault("restart", 60*s, 61*s, 1)
+		}},
 		{"one that does not say what to run", "its floor", func(x *story) { x.publishAfter("restart", "why") }},
 		{"one that waits although they were only slow", "its floor", func(x *story) { x.publishAfter("throttle", "kettle give-up") }},
 		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},

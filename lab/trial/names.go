@@ -122,30 +122,47 @@ func (r *record) speaks(site int, during span) bool {
 		left, before := r.on(site, span{off.from, off.from + time.Second}), r.on(site, span{off.from - 2, off.from - 1})
 		tooMany := off.Do != "shut-down" && off.Do != "retire" && 2*len(left) <= len(before)
 		return tooMany || slices.ContainsFunc(r.events, func(e *happening) bool {
-			return e != off && e.overlaps(near) && !strings.HasPrefix(e.Do, "hub-") &&
-				(e.Do == overload || e.Do == "split" || slices.ContainsFunc(e.On, inSite))
+			return e != off && e.overlaps(near) && e.disturbs(members)
 		})
 	})
 }
 
 // awaitsRegister reports whether a call says that it waits for the operator, and may: a machine of its site is off and not drained, and
-// it left only one, or at least two others have stopped since.
+// it left only one, or two others have since been down together. Those are most of the voters that a trial's site then has.
 func (r *record) awaitsRegister(c *call, during span) bool {
 	site := r.trial.Machines[c.on].Site
-	endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
 	return strings.Contains(c.said, "kettle give-up") && slices.ContainsFunc(r.events, func(off *happening) bool {
 		inSite := slices.ContainsFunc(off.On, func(i int) bool { return slices.Contains(r.trial.site(site), i) })
 		if !inSite || !slices.Contains(power, off.Do) || off.Do == "retire" || !off.overlaps(during) {
 			return false
 		}
-		left, stopped := r.on(site, span{off.from, off.from + time.Second}), 0
-		for _, i := range left {
-			if r.happened(i, span{off.from, during.to}, endings...) {
-				stopped++
+		left := r.on(site, span{off.from, off.from + time.Second})
+		return len(left) < 2 || r.downTogether(left, span{off.from, during.to})
+	})
+}
+
+// downTogether reports whether, during a span, the daemon of one of some machines ended before that of another had rejoined them.
+func (r *record) downTogether(machines []int, during span) bool {
+	endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
+	return slices.ContainsFunc(r.events, func(first *happening) bool {
+		if !slices.Contains(endings, first.Do) || !first.overlaps(during) || !first.disturbs(machines) {
+			return false
+		}
+		away := span{first.from, first.to + rejoin}
+		for _, e := range r.events {
+			if e.overlaps(away) && e.disturbs(machines) {
+				away.to = max(away.to, e.to+rejoin)
 			}
 		}
-		return len(left) < 2 || stopped > 1
+		away.to = min(away.to, during.to)
+		return len(slices.DeleteFunc(slices.Clone(machines), func(i int) bool { return !r.happened(i, away, endings...) })) > 1
 	})
+}
+
+// disturbs reports whether a fault can keep some machines of one site from each other.
+func (e *happening) disturbs(machines []int) bool {
+	return !strings.HasPrefix(e.Do, "hub-") &&
+		(e.Do == overload || e.Do == "split" || slices.ContainsFunc(e.On, func(i int) bool { return slices.Contains(machines, i) }))
 }
 
 // mayBeUnknown reports whether a fault can have made an identifier unknown. That takes a machine that has lost its disk. One

@@ -153,7 +153,7 @@ func (f *fleet) switchOff(ctx context.Context, s Step) {
 				boot()
 			}
 			if s.Do == "retire" {
-				f.busy.Go((&caller{call: &call{timeout: grace}, fleet: f, machine: f.lab.Machines[i], ctx: ctx}).undrain)
+				f.busy.Go((&caller{call: &call{on: i, timeout: grace}, fleet: f, machine: f.lab.Machines[i], ctx: ctx}).undrain)
 			}
 		}
 	}

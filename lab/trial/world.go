@@ -44,6 +44,16 @@ func (r *record) retired(machine int, during span) bool {
 	return r.called(during, func(c *call) bool { return c.Do == "retire" && c.on == machine && c.ok() })
 }
 
+// mayBeDrained reports whether a machine can have had the mark of a drain during a span. An old disk may bring that back.
+func (r *record) mayBeDrained(machine int, during span) bool {
+	return r.called(span{0, during.to}, func(c *call) bool {
+		return (c.Do == "drain" || c.Do == "retire") && c.on == machine && !slices.ContainsFunc(r.undrains, func(undo *call) bool {
+			return undo.on == machine && undo.from >= c.to && undo.to < during.from &&
+				!r.happened(machine, span{undo.from, during.to}, "old-disk")
+		})
+	})
+}
+
 // on returns the machines of a site that were never off during a span.
 func (r *record) on(site int, during span) []int {
 	return slices.DeleteFunc(r.trial.site(site), func(i int) bool { return r.happened(i, during, power...) })
