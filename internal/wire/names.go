@@ -215,6 +215,8 @@ type NameReply struct {
 	Full bool `cbor:"30,keyasint,omitzero"`
 	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
 	Candidates []Keeper `cbor:"6,keyasint,omitempty"`
+	// Apart, if set, is a machine that is absent and not dead, in a rack that has no candidate and is not that of its Beside.
+	Apart Addr `cbor:"32,keyasint,omitzero"`
 	// Lasting says whether its Beside counts as a lasting machine.
 	Lasting bool `cbor:"16,keyasint,omitzero"`
 	// Contacts are a few members of the sender's site, for when its seeds are down.
@@ -318,7 +320,7 @@ func (r *NameReply) valid() bool {
 	switch {
 	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(), !r.Orders.valid(),
 		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Divided, short), !upTo(maxSites, r.Contacts, validAddr),
-		!upTo(maxSites, r.LostSeeds, validAddr),
+		!upTo(maxSites, r.LostSeeds, validAddr), !unsetOrValid(r.Apart),
 		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid), !validListing(&source.Listing{Files: r.Part.Whole}):
 		return false
 	}

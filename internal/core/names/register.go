@@ -37,6 +37,8 @@ type registration struct {
 	Generation uint64 `json:"generation"`
 	// Spot machines are on the register only while no other is.
 	Spot bool `json:"spot,omitzero"`
+	// Rack is its machine's.
+	Rack string `json:"rack,omitzero"`
 }
 
 func (e registration) stands() bool { return e.Generation%2 == 1 }
@@ -64,7 +66,8 @@ func (g *register) merge(record []byte, site string) {
 	}
 	for _, e := range changes.Disks {
 		old, known := g.latest[e.place]
-		if !e.Addr.IsValid() || cmp.Or(cmp.Compare(e.Generation, old.Generation), trueFirst(e.Spot, old.Spot)) <= 0 {
+		if !e.Addr.IsValid() ||
+			cmp.Or(cmp.Compare(e.Generation, old.Generation), trueFirst(e.Spot, old.Spot), cmp.Compare(e.Rack, old.Rack)) <= 0 {
 			continue
 		}
 		if g.latest[e.place] = e; !known {
@@ -130,8 +133,8 @@ func (r *Replica) enrol(machines []wire.Standing) {
 			changes = append(changes, e.struck())
 		case s == nil || s.Self.Disk != e.Disk:
 			left[e.Disk] = e
-		case s.Spot != e.Spot:
-			changes = append(changes, registration{e.place, e.Generation + 2, s.Spot})
+		case s.Spot != e.Spot || s.Rack != e.Rack:
+			changes = append(changes, registration{e.place, e.Generation + 2, s.Spot, s.Rack})
 		}
 	}
 	room := maxRegistered - len(g.disks)
@@ -140,12 +143,21 @@ func (r *Replica) enrol(machines []wire.Standing) {
 		if g.has(s.Self) || s.Retiring || s.Spot && lasting || room <= 0 && !moved && !listed(r.position, s.Self.Run) {
 			continue
 		}
-		changes = append(changes, registration{placeOf(s.Self), g.latest[placeOf(s.Self)].Generation + 1, s.Spot})
+		changes = append(changes, registration{placeOf(s.Self), g.latest[placeOf(s.Self)].Generation + 1, s.Spot, s.Rack})
 		if room--; moved && s.Provenance != wire.Cloned { // The original of a clone may still be in use.
 			changes = append(changes, old.struck())
 		}
 	}
 	r.changeRegister(changes)
+}
+
+// Racks returns the rack of each machine on the register. The membership knows only those of the members that its coordinator has heard.
+func (r *Replica) Racks() map[wire.Addr]string {
+	racks := map[wire.Addr]string{}
+	for _, e := range r.register.disks {
+		racks[e.Addr] = e.Rack
+	}
+	return racks
 }
 
 // strikeAbsent takes the disks that no member has off the register, on the operator's word.
@@ -165,7 +177,7 @@ func (r *Replica) strikeAbsent() {
 
 // Resign has the voters take this machine off the register, as [Replica.Propose] would. It must be retiring, or it is entered again.
 func (r *Replica) Resign() (id uint64) {
-	changes := []registration{registration{placeOf(r.self), r.register.latest[placeOf(r.self)].Generation, false}.struck()}
+	changes := []registration{registration{place: placeOf(r.self), Generation: r.register.latest[placeOf(r.self)].Generation}.struck()}
 	for _, e := range r.register.disks {
 		if e.Disk == r.disk && e.Addr != r.cfg.Self {
 			changes = append(changes, e.struck())

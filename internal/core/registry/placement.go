@@ -97,7 +97,7 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keep
 		if state := states[node.Addr]; node.Addr != first.Addr {
 			ranked = append(ranked, candidate{
 				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
-				farSite: node.Site != first.Site, sameRack: sameRack(node, first),
+				farSite: node.Site != first.Site, sameRack: SameRack(node, first),
 				state: state, busy: c.busy[node.Addr], draw: hash(key, node.Addr),
 			})
 		}
@@ -169,7 +169,7 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 	candidates := c.Candidates(key, first)
 	stalled := c.Having(key, wire.CopyStalled)
 	suspect := func(node wire.Keeper) int64 { // The link from its rack may be the cause.
-		return count(slices.ContainsFunc(stalled, func(other wire.Keeper) bool { return sameRack(node, other) }))
+		return count(slices.ContainsFunc(stalled, func(other wire.Keeper) bool { return SameRack(node, other) }))
 	}
 	slices.SortStableFunc(candidates, func(a, b wire.Keeper) int {
 		return cmp.Or(cmp.Compare(asked[a.Addr], asked[b.Addr]), cmp.Compare(suspect(a), suspect(b)))
@@ -186,7 +186,7 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 // racks and it has another, or if it is one of the binding's homes and those have too few.
 func (c *CopyIndex) Misplaced(key uint64, site string, homes []string) bool {
 	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
-	return len(keepers) == Copies && keepers[0].Site == site && sameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1 ||
+	return len(keepers) == Copies && keepers[0].Site == site && SameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1 ||
 		slices.Contains(homes, site) && len(within(keepers, homes...)) < Copies
 }
 
@@ -202,7 +202,7 @@ func (c *CopyIndex) Better(key uint64, site string, asked map[wire.Addr]int) (_ 
 		first = keepers[0]
 	}
 	candidates := slices.DeleteFunc(within(c.Candidates(key, first), site), func(node wire.Keeper) bool {
-		return len(keepers) >= Copies && sameRack(node, first)
+		return len(keepers) >= Copies && SameRack(node, first)
 	})
 	if len(candidates) == 0 {
 		return wire.Keeper{}, false
@@ -247,7 +247,7 @@ func (c *CopyIndex) Surplus(key uint64, site string, homes []string) (surplus, e
 		return cmp.Or(cmp.Compare(away(a), away(b)), compareRank(key, a.Addr, b.Addr))
 	})
 	// The second is the best in another rack, unless that would take it away from home.
-	apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !sameRack(k, whole[0]) })
+	apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !SameRack(k, whole[0]) })
 	if apart > 1 && away(whole[apart]) == away(whole[1]) {
 		whole[1], whole[apart] = whole[apart], whole[1]
 	}
@@ -266,7 +266,8 @@ func Spare(key uint64, keeper wire.Keeper, others []wire.Keeper, homes []string)
 	return slices.ContainsFunc(surplus, func(k wire.Keeper) bool { return k.Addr == keeper.Addr })
 }
 
-func sameRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack == b.Rack }
+// SameRack reports whether two machines share a rack.
+func SameRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack == b.Rack }
 
 func compareRank(key uint64, a, b wire.Addr) int {
 	return cmp.Or(cmp.Compare(hash(key, a), hash(key, b)), a.Compare(b))

@@ -169,6 +169,7 @@ func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wi
 	index := registry.NewCopyIndex(c.machines())
 	reply.Keepers = index.Having(query.Key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled, wire.CopyCached)
 	reply.Candidates = index.Candidates(query.Key, query.Beside)
+	reply.Apart = c.absentRack(reply.Candidates, query.Beside)
 	asked := map[wire.Addr]bool{}
 	for _, addr := range query.Except {
 		asked[addr] = true
@@ -183,4 +184,17 @@ func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wi
 		reply.Unanswered = append(reply.Unanswered, c.cfg.Site)
 	}
 	return reply, nil
+}
+
+// absentRack returns a lasting machine that is not dead, from a rack that has neither a keeper nor any of the candidates.
+func (c *coordinator) absentRack(candidates []wire.Keeper, keeper wire.Keeper) wire.Addr {
+	racks := c.replica.Racks()
+	for _, addr := range c.observed().Members {
+		rack, registered := racks[addr]
+		standsIn := func(node wire.Keeper) bool { return node.Addr == addr || node.Site == c.cfg.Site && node.Rack == rack }
+		if registered && !standsIn(keeper) && !slices.ContainsFunc(candidates, standsIn) {
+			return addr
+		}
+	}
+	return wire.Addr{}
 }

@@ -115,3 +115,36 @@ func TestACopyOnADiskThatFailsOrHangsIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAPublishWaitsForTheOnlyOtherRackUntilThatIsDead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 4)
+		apart, rest := site[0], site[1:]
+		apart.config.Rack = "apart"
+		f.boot(site...)
+		f.kill(apart)
+		f.agree(site, rest...)
+		var said atomic.Value
+		var outcome Outcome
+		ended := make(chan error, 1)
+		go func() {
+			var err error
+			outcome, err = rest[1].Publish(t.Context(), target, release.ID, files, func(reason string) { said.Store(reason) })
+			ended <- err
+		}()
+		time.Sleep(stallTime)
+		if reason, _ := said.Load().(string); len(ended) > 0 || !strings.Contains(reason, apart.config.Self.String()) {
+			t.Fatalf("it does not wait for the other rack, and has said %q", reason)
+		}
+		f.start(apart)
+		f.agree(site, append(rest, apart)...)
+		if err := <-ended; err != nil || !slices.Contains(outcome.Keepers, apart.config.Self) {
+			t.Fatalf("the keepers are %v: %v", outcome.Keepers, err)
+		}
+		f.kill(apart)
+		f.agree(rest, rest...)
+		f.mustPublish(rest[1], "v2")
+	})
+}

@@ -193,6 +193,11 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		if i < 0 {
 			return r.explain(candidates, len(placed.Unanswered) == 0)
 		}
+		if len(r.chosen) == count-1 && placed.Apart.IsValid() && registry.SameRack(candidates[i], query.Beside) {
+			r.say(fmt.Sprintf("%s needs a copy in another rack, and %s does not answer; bring it back, or run `kettle give-up` if it is lost",
+				r.binding, placed.Apart))
+			return nil
+		}
 		r.enlist(candidates[i], hasNode(placed.Keepers, candidates[i]))
 	}
 	return nil

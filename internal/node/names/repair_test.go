@@ -454,9 +454,12 @@ func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
 		for _, m := range site[2:] {
 			m.config.Rack, m.secure = "apart", noRoom
 		}
-		site[4].secure = nil
 		f.boot(site...)
-		f.publishTo(site[0], site[1], "v1")
+		f.mustPublish(site[0], "v1")
+		if keepers := keepersOf(site); !slices.Equal(keepers, site[:2]) {
+			t.Fatalf("at first the keepers are %v", addrsOf(keepers))
+		}
+		set(site[4], &site[4].secure, nil)
 		time.Sleep(3 * time.Minute)
 		if keepers := keepersOf(site); len(keepers) != 2 || keepers[1] != site[4] {
 			t.Errorf("the keepers are %v", addrsOf(keepers))

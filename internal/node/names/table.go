@@ -21,6 +21,7 @@ type Replica interface {
 	Learn(records ...[]byte)
 	Save(ctx context.Context) error
 	Status() replica.Status
+	Racks() map[wire.Addr]string
 	Position() wire.Position
 	HeardSites(answered bool, recalled wire.Position)
 	SetInUse()

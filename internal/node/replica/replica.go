@@ -384,6 +384,13 @@ func (s *Service) Status() Status {
 	return s.replica.Status()
 }
 
+// Racks is [names.Replica.Racks].
+func (s *Service) Racks() map[wire.Addr]string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.replica.Racks()
+}
+
 // Rejoining is [names.Replica.Rejoining].
 func (s *Service) Rejoining() bool {
 	s.mu.Lock()
