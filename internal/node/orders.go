@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -120,30 +121,38 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			}
 			defer n.noteKept()
 		}
-		room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)}, observer.Listed(listing, files)...)
+		keys, yielding := source.Keys(files), observer.Listed(listing, files)
+		room, err := n.collector.Reserve(ctx, storage.Need{Files: keys}, yielding...)
 		if err != nil {
 			return err
 		}
 		defer room.Release()
-		return n.stock(ctx, order.Named(), listing, files, token, func(f status.File) {
+		atRisk := n.collector.MakeRoomToUnshare(ctx, keys, yielding...)
+		if atRisk != nil {
+			if atRisk = gc.AtRisk("it", atRisk); n.Has(files) { // They are not read again at every try.
+				return atRisk
+			}
+		}
+		progress := func(f status.File) {
 			from.Holds(f.Key, f.Held)
 			observer.Progress(f)
-		})
+		}
+		sealed := func(e source.Entry, _ storage.Record, _ string) error {
+			if atRisk != nil {
+				return nil
+			}
+			return n.collector.Unshare(ctx, e.Key)
+		}
+		if target := order.Named(); target.ID.IsZero() {
+			err = n.fetchPart(ctx, target, listing, files, manner{stock: true}, token, progress, sealed)
+		} else { // Fetch finds its way to the hub.
+			err = n.Fetch(ctx, target, listing, files, token, progress, sealed)
+		}
+		return cmp.Or(err, atRisk)
 	})
 }
 
-// stock gets files into the store, with inodes of their own.
-func (n ordersHost) stock(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry, token string,
-	progress func(status.File),
-) error {
-	sealed := func(e source.Entry, _ storage.Record, _ string) error {
-		if err := n.collector.Unshare(ctx, e.Key); !errcode.Is(err, errcode.NoSpace) {
-			return err
-		}
-		return nil // It is whole, and must be kept all the same. The collector warns of the risk, and goes on trying.
-	}
-	if !target.ID.IsZero() { // Fetch finds its way to the hub.
-		return n.Fetch(ctx, target, listing, files, token, progress, sealed)
-	}
-	return n.fetchPart(ctx, target, listing, files, manner{stock: true}, token, progress, sealed)
+// Shares implements orders.Host.
+func (n ordersHost) Shares(files []source.Entry) bool {
+	return slices.ContainsFunc(source.Keys(files), n.openFiles.store.Overwritable)
 }

@@ -8,8 +8,6 @@ Found by: an independent test of the fix that gave ordered copies inodes of thei
 
 **The fix.** A whole model counts as kept even if it cannot be copied yet, as for a pin. `status` warns of the risk, and the node goes on trying.
 
-**Still open.** The attempts go file by file, and so can evict cache in vain.
-
 **The test.** `TestAnOrderKeepsAHeldModelThatItCannotCopy`.
 
-**A gap in the fix.** An independent test found that the warning and the next try come only with the collector's next round, up to five minutes later, since nothing wakes it. That is open.
+**A gap in the fix.** The order then [counted as met](an-order-that-was-met-at-risk.md).

@@ -4,6 +4,7 @@ package delivery
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,11 +16,16 @@ import (
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-var fitsOnce = hub.Repo{Name: "org/once", Files: []hub.File{{Path: shard, Size: 12 << 20}}}
+var (
+	fitsOnce = hub.Repo{Name: "org/once", Files: []hub.File{{Path: shard, Size: 12 << 20}}}
+	// Evicting cached makes room for a copy of one of these shards, and not of both.
+	inShards = hub.Repo{Name: "org/shards", Files: []hub.File{{Path: "a.bin", Size: 6 << 20}, {Path: "b.bin", Size: 6 << 20}}}
+	cached   = hub.Repo{Name: "org/cached", Files: []hub.File{{Path: shard, Size: 4 << 20}}}
+)
 
 // onASmallDisk returns root on a machine that has room for one copy of fitsOnce, and no reflinks.
 func onASmallDisk(t *testing.T) (*cluster.Cluster, cluster.User) {
-	c := cluster.New(t, 0, fitsOnce)
+	c := cluster.New(t, 0, fitsOnce, inShards, cached)
 	c.User(aliceUID) // skips the test without root
 	root := c.Me()
 	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=20m"))
@@ -29,15 +35,58 @@ func onASmallDisk(t *testing.T) (*cluster.Cluster, cluster.User) {
 
 func order(c *cluster.Cluster, u cluster.User, target string) {
 	u.Run(0, "kettle", "keep", target, "--all")
+	awaitMet(c, u)
+}
+
+func awaitMet(c *cluster.Cluster, u cluster.User) {
 	c.Await("the order to be met", func() bool { return strings.Contains(u.Run(0, "kettle", "keep").Stdout, "on 1 of 1") })
+}
+
+// awaitRisk waits until the only order has failed for want of a copy, and fails the test if it is met first.
+func awaitRisk(t *testing.T, c *cluster.Cluster, u cluster.User) {
+	c.Await("the order to name its risk", func() bool {
+		orders := u.Start("kettle", "keep")()
+		if strings.Contains(orders.Stdout, "on 1 of 1") {
+			t.Fatalf("the order is met:\n%s", orders.Stdout)
+		}
+		return strings.Contains(orders.Stdout+orders.Stderr, "saving over")
+	})
 }
 
 func TestAnOrderKeepsAHeldModelThatItCannotCopy(t *testing.T) {
 	c, root := onASmallDisk(t)
 	root.Run(0, "kettle", "path", fitsOnce.Name)
-	order(c, root, fitsOnce.Name)
+	root.Run(0, "kettle", "keep", fitsOnce.Name, "--all")
+	awaitRisk(t, c, root)
 	root.Run(0, "kettle", "unhold", fitsOnce.Name)
 	root.Run(2, "kettle", "rm", fitsOnce.Name)
+	awaitMet(c, root)
+}
+
+func TestAnOrderIsNotMetWhileADeliverySharesItsModel(t *testing.T) {
+	c, root := onASmallDisk(t)
+	delivery := filepath.Join(root.Home, "model")
+	root.Run(0, "kettle", "pull", fitsOnce.Name, "--to", delivery)
+	root.Run(0, "kettle", "keep", fitsOnce.Name, "--all")
+	awaitRisk(t, c, root)
+	c.Nodes[0].Kill()
+	c.Nodes[0].Boot()
+	root.Run(2, "kettle", "rm", fitsOnce.Name)
+	awaitRisk(t, c, root)
+	c.Must(os.RemoveAll(delivery))
+	awaitMet(c, root)
+}
+
+func TestCopiesThatCannotAllFitEvictNothing(t *testing.T) {
+	c, root := onASmallDisk(t)
+	root.Run(0, "kettle", "path", inShards.Name)
+	root.Run(0, "kettle", "prefetch", cached.Name, "--all")
+	root.Run(0, "kettle", "keep", inShards.Name, "--all")
+	awaitRisk(t, c, root)
+	root.Run(6, "kettle", "pin", inShards.Name)
+	if list := root.Run(0, "kettle", "ls").Stdout; !strings.Contains(list, cached.Name) {
+		t.Errorf("the cache has gone:\n%s", list)
+	}
 }
 
 func TestAnOrderedModelRunsWithoutRoomForACopy(t *testing.T) {

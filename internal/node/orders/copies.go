@@ -49,11 +49,14 @@ type copies struct {
 type orderedCopy struct {
 	// stored has no files until they have been listed. They are protected from then on.
 	stored
-	// whole is set while the store has every file, and saved while the disk has the record.
+	// whole is set while the store has every file, where nobody can save over it, and saved while the disk has the record.
 	whole, saved bool
-	reranked     bool               // is set while the disk has another Rank
-	cancel       context.CancelFunc // is set while it is being fetched
-	task         Task               // of the last fetch
+	// shared is set if the last fetch left every file in the store, but found no room to give them inodes of their own. They
+	// are kept, but the order is not met.
+	shared   bool
+	reranked bool               // is set while the disk has another Rank
+	cancel   context.CancelFunc // is set while it is being fetched
+	task     Task               // of the last fetch
 	// older has the IDs of the copies whose room it may take, oldest first. The first standIns of them are no longer wanted.
 	older    []uint64
 	standIns int
@@ -78,7 +81,9 @@ func (k *orderedCopy) lacksRoom() bool {
 }
 
 // protects reports whether the copy's files are kept.
-func (k *orderedCopy) protects() bool { return k.Files != nil && (k.saved || !k.lacksRoom()) }
+func (k *orderedCopy) protects() bool {
+	return k.Files != nil && (k.saved || k.shared || !k.lacksRoom())
+}
 
 func (k *orderedCopy) has(key source.Key) bool {
 	if k.keys == nil {
@@ -104,10 +109,11 @@ func openCopies(s *Service) *copies {
 // run keeps the copies in line with the table and the store, until ctx ends.
 func (c *copies) run(ctx context.Context) {
 	defer c.workers.Wait()
+	c.inspect(c.host.Shares) // No record says so. Once a kept file has an inode of its own, the store shares it no more.
 	for ctx.Err() == nil {
 		goals, changed := c.goals(func(o registry.Order) bool { return o.Selects(c.cfg.Site, c.cfg.Self) })
 		for again := true; again; {
-			c.inspect()
+			c.inspect(func(files []source.Entry) bool { return !c.host.Has(files) })
 			c.record(c.review(ctx, goals))
 			signal(c.news)
 			var check <-chan time.Time
@@ -140,10 +146,10 @@ func (c *copies) where(test func(*orderedCopy) bool) map[uint64]stored {
 	return found
 }
 
-// inspect finds the copies that have lost a file.
-func (c *copies) inspect() {
+// inspect finds the copies that have a flaw, and so are not whole.
+func (c *copies) inspect(flawed func([]source.Entry) bool) {
 	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole }) {
-		if !c.host.Has(record.Files) {
+		if flawed(record.Files) {
 			c.guard.Lock()
 			k := c.byID[id]
 			if k.whole = false; k.yielded {
@@ -159,13 +165,14 @@ func (c *copies) record(ended []uint64) {
 	for _, id := range ended {
 		c.disk.remove(id)
 	}
-	for id, record := range c.where(func(k *orderedCopy) bool { return k.whole && (!k.saved || k.reranked) }) {
+	for id, record := range c.where(func(k *orderedCopy) bool { return (k.whole || k.shared) && (!k.saved || k.reranked) }) {
 		err := c.disk.save(id, record)
 		c.guard.Lock()
 		k := c.byID[id]
-		if k.reranked = err != nil; !k.saved {
-			k.saved, k.problem = err == nil, err
+		if k.reranked = err != nil; !k.saved && k.whole {
+			k.problem = err
 		}
+		k.saved = k.saved || err == nil
 		c.guard.Unlock()
 	}
 }
@@ -222,6 +229,10 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 		defer cancel()
 		err := c.host.Get(ctx, task, observer{c, k, task})
 		c.guard.Lock()
+		files := k.Files
+		c.guard.Unlock()
+		shared := errcode.Is(err, errcode.NoSpace) && files != nil && c.host.Has(files)
+		c.guard.Lock()
 		defer c.guard.Unlock()
 		log := c.cfg.Log.With("by", order.By, "release", task.Target, "version", task.Commit)
 		switch {
@@ -230,6 +241,9 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 			log.Info("keeping a release for a standing order")
 		case ctx.Err() == nil && k.problem == nil:
 			log.Warn("cannot keep a release for a standing order", "error", err)
+		}
+		if k.shared = shared; shared && k.Arrived.IsZero() {
+			k.Arrived = time.Now()
 		}
 		if errcode.Is(err, errcode.NoSpace) && k.pressed < len(k.older) {
 			k.pressed = max(k.pressed+1, k.standIns)

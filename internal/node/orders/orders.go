@@ -58,10 +58,12 @@ type Host interface {
 	) (_ source.Listing, remembered bool, _ error)
 	// Repositories asks the hub for those of an organisation's owner.
 	Repositories(ctx context.Context, org source.Organisation, token string) ([]hf.Repository, error)
-	// Get returns once the store has the files that a task chooses. If they cannot all fit, it evicts nothing.
+	// Get returns once the store has the files that a task chooses, and shares none. If they cannot all fit, it evicts nothing.
 	Get(ctx context.Context, task Task, observer Observer) error
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
+	// Shares reports whether somebody could save over one of some stored files.
+	Shares(files []source.Entry) bool
 	// Roster returns the members of the site that are not dead, and those of them that answer. Only a coordinator knows them.
 	Roster(ctx context.Context) (members, present []wire.Addr, _ error)
 }

@@ -254,6 +254,8 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 	return cmp.Or(err, ctx.Err())
 }
 
+func (*machine) Shares([]source.Entry) bool { return false }
+
 func (m *machine) Has(files []source.Entry) (has bool) {
 	m.locked(func() { has = m.stored[files[0].Path] })
 	return has

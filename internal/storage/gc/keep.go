@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
@@ -67,16 +69,51 @@ func (g *Collector) Unshare(ctx context.Context, key source.Key) error {
 	return ctx.Err()
 }
 
+// MakeRoomToUnshare makes the room for all the copies that Unshare needs of some files. If they cannot all fit, it evicts nothing. It may
+// evict the releases that yield, as Reserve does.
+func (g *Collector) MakeRoomToUnshare(ctx context.Context, keys []source.Key, yielding ...inventory.Release) error {
+	var need storage.Need
+	counted := map[source.Key]bool{}
+	spares := func(twin source.Key) bool { return counted[twin] || !g.cfg.Store.Overwritable(twin) }
+	for _, key := range keys {
+		if !slices.ContainsFunc(g.cfg.Store.Alike(key), spares) {
+			need.Extra.Disk, counted[key] = need.Extra.Disk+blocksOf([]source.Key{key}), true
+		}
+	}
+	if need.Extra.Disk == 0 || g.cfg.Store.HasReflinks() {
+		return nil
+	}
+	room, err := g.Reserve(ctx, need, yielding...)
+	if err == nil {
+		room.Release()
+	}
+	return err
+}
+
+// AtRisk explains that a kept release could not be unshared.
+func AtRisk(name string, cause error) error {
+	return fmt.Errorf("saving over a delivered, held or added copy of %s would destroy the kept one, "+
+		"and the node cannot make a copy of its own: %w", name, cause)
+}
+
 // unshareKept is Unshare for the kept files of some releases. It goes on after a failure, and returns the first.
 func (g *Collector) unshareKept(ctx context.Context, releases []inventory.Release) (err error) {
+	ended := func(key source.Key) bool { return !g.cfg.Store.Kept(key) }
 	for _, r := range releases {
-		for key, path := range r.Paths {
-			if r.Lost() || !g.cfg.Store.Kept(key) { // It may have ended meanwhile.
+		if r.Lost() {
+			continue
+		}
+		keys := slices.DeleteFunc(slices.Collect(maps.Keys(r.Paths)), ended)
+		if failure := g.MakeRoomToUnshare(ctx, keys); failure != nil {
+			err = cmp.Or(err, AtRisk(r.Name, failure))
+			continue
+		}
+		for _, key := range keys {
+			if ended(key) { // The copies before it may have taken long.
 				continue
 			}
-			if failure := g.Unshare(ctx, key); failure != nil && err == nil {
-				err = fmt.Errorf("%s is kept, but saving over a delivered or added copy of %s would destroy it, "+
-					"and the node cannot make a copy of its own: %w", r.Name, path, failure)
+			if failure := g.Unshare(ctx, key); failure != nil {
+				err = cmp.Or(err, AtRisk(r.Paths[key]+" of "+r.Name, failure))
 			}
 		}
 	}
