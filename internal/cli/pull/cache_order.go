@@ -86,17 +86,17 @@ func (a *answer) isLaterThan(ctx context.Context, ref hfcache.Ref) (bool, error)
 	return false, fmt.Errorf("%s %w", target, errOvertaken)
 }
 
-// isRememberedAsLater reports whether the fleet had another commit from the hub before it had the answer's. A commit that it
-// does not remember has reached the cache by some other way, and at a later time.
+// isRememberedAsLater reports whether the fleet had another commit from the hub before it had the answer's. Otherwise it fails: a
+// commit that the fleet had later may have been asked for by its hash, and one that it never had may have come with a copy of the cache.
 func (a *answer) isRememberedAsLater(ctx context.Context, other string, taken time.Time) (bool, error) {
 	known, err := a.lookUp(ctx, other)
 	if isInterrupted(ctx, err) {
 		return false, cmp.Or(ctx.Err(), err)
 	}
-	if known.Listing.Commit == other && !known.Listing.Taken.Before(taken) { // Somebody may have asked for it by its hash.
+	if known.Listing.Commit != other || !known.Listing.Taken.Before(taken) {
 		return false, a.undecided(other, errors.New("the hub is failing"))
 	}
-	return known.Listing.Commit == other, nil
+	return true, nil
 }
 
 // isLaterTag is isLaterThan for a published name.

@@ -1,13 +1,12 @@
 package pull_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/tests/knownissue"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 func TestAnOutageLeavesNoOlderRefInACacheThatWasCopiedFromElsewhere(t *testing.T) {
@@ -22,9 +21,7 @@ func TestAnOutageLeavesNoOlderRefInACacheThatWasCopiedFromElsewhere(t *testing.T
 	outcome := (&history{heads: []byte{3}, taken: map[byte]time.Time{3: now.Add(-time.Hour)}}).pull(t, cache, "main")
 	commit, err := os.ReadFile(ref)
 	must(t, err)
-	var bug error
-	if outcome == nil && string(commit) == step(2).Commit() {
-		bug = errors.New("the pull succeeded, and main still means the older commit")
+	if string(commit) == step(2).Commit() && !errcode.Is(outcome, errcode.Unavailable) {
+		t.Errorf("main still means the older commit, and the pull ends with %v", outcome)
 	}
-	knownissue.Expect(t, bug)
 }
