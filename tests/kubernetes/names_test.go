@@ -80,6 +80,15 @@ func TestAVolumeMountsThoughItsRecordCannotBeWritten(t *testing.T) {
 }
 
 func TestAVolumeDoesNotMountATagThatIsWithdrawnBetweenTwoCalls(t *testing.T) {
+	withdrawBetweenTwoCalls(t)
+}
+
+func TestAVolumeDoesNotMountATagThatIsRetiredAndThenWithdrawn(t *testing.T) {
+	withdrawBetweenTwoCalls(t, "later")
+}
+
+// withdrawBetweenTwoCalls unpublishes the tag that a volume has downloaded, after publishing some others.
+func withdrawBetweenTwoCalls(t *testing.T, first ...string) {
 	k, trainer, worker := newWorker(t)
 	r := k.request("pod", "team/policy")
 	k.step(trainer, "bad")
@@ -87,6 +96,9 @@ func TestAVolumeDoesNotMountATagThatIsWithdrawnBetweenTwoCalls(t *testing.T) {
 	k.publishBriefly(r, "does not answer")
 	worker.Boot()
 	k.Await("the download has ended", func() bool { return strings.Contains(list(worker), "for 1 volume") })
+	for _, tag := range first {
+		k.step(trainer, tag)
+	}
 	trainer.Run(0, "kettle", "unpublish", "--data", trainer.Data, "team/policy@bad")
 	k.step(trainer, "fixed")
 	k.tryPublish(t.Context(), r)

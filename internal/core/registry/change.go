@@ -18,12 +18,13 @@ import (
 // A new fact is a new kind of record, and never a new field of an old one, since an earlier release would drop that. It
 // keeps and passes on the records that it does not know.
 type record struct {
-	Publish *wire.Binding `json:"publish,omitempty"`
-	Order   *Order        `json:"order,omitempty"`
-	Head    *Head         `json:"head,omitempty"`
-	Lapse   *Lapse        `json:"lapse,omitempty"`
-	Home    *Home         `json:"home,omitempty"`
-	Retired *PublishID    `json:"retired,omitempty"`
+	Publish   *wire.Binding `json:"publish,omitempty"`
+	Order     *Order        `json:"order,omitempty"`
+	Head      *Head         `json:"head,omitempty"`
+	Lapse     *Lapse        `json:"lapse,omitempty"`
+	Home      *Home         `json:"home,omitempty"`
+	Retired   *PublishID    `json:"retired,omitempty"`
+	Withdrawn *PublishID    `json:"withdrawn,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, undoes nothing.
@@ -32,6 +33,8 @@ type Change struct {
 	Bind *wire.Binding `json:"bind,omitempty"`
 	// Commit has publishes that need no decision, only the voters' disks: those that another site has bound, and tombstones.
 	Commit []wire.Binding `json:"commit,omitempty"`
+	// Withdraws is set if Commit has the tombstones of a tag that was unpublished by name.
+	Withdraws bool `json:"withdraws,omitempty"`
 	// Order is a standing order or its end, which needs no decision either.
 	Order *Order `json:"order,omitempty"`
 	// Lapse is a proposal whose attempt must not be bound from now on.
@@ -115,7 +118,7 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	case err == nil && c.Lapse != nil:
 		return t.decideLapse(*c.Lapse), encode(Verdict{})
 	case err == nil && len(c.Commit) > 0:
-		return Records(c.Commit...), encode(Verdict{})
+		return append(c.withdrawals(), Records(c.Commit...)...), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
 		return [][]byte{encode(record{Order: c.Order})}, encode(Verdict{})
 	}
@@ -145,6 +148,9 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 	case err == nil && r.Retired != nil:
 		changed = t.addText(text)
 		put(&t.retired, *r.Retired, true)
+	case err == nil && r.Withdrawn != nil:
+		changed = t.addText(text)
+		put(&t.withdrawn, *r.Withdrawn, true)
 	case err == nil && r.Home != nil:
 		if changed = t.addText(text); changed {
 			put(&t.homes, r.Home.Key, append(t.homes[r.Home.Key], *r.Home))

@@ -42,9 +42,9 @@ type Table struct {
 	bySum      map[manifest.Hash][]uint64
 	namespaces map[string]bool
 	// lapses has the attempts that have lapsed, and homes those of each key.
-	lapses  map[PublishID][]uint64
-	homes   map[uint64][]Home
-	retired map[PublishID]bool
+	lapses             map[PublishID][]uint64
+	homes              map[uint64][]Home
+	retired, withdrawn map[PublishID]bool
 
 	// registers has the text of each register, by key. The maps after it have their values.
 	registers map[uint64]register

@@ -66,7 +66,11 @@ func (s *Service) end(ctx context.Context, waiting func(reason string), retiring
 	if retiring {
 		s.replica.Learn(registry.Retirements(chosen.Ends)...)
 	}
-	if d, err = s.commitEverywhere(ctx, waiting, registry.Commits(tombstones)...); err != nil {
+	changes := registry.Commits(tombstones)
+	for i := range changes {
+		changes[i].Withdraws = !retiring
+	}
+	if d, err = s.commitEverywhere(ctx, waiting, changes...); err != nil {
 		return Outcome{}, err
 	}
 	s.copies.review(ctx) // The room is free when the command ends.
