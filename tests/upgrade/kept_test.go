@@ -42,7 +42,8 @@ func TestEarlierAdditionsBecomeKept(t *testing.T) {
 		kettle(n, 0, "pull", linked, "--to", "got")
 		n.Run(0, "sh", "-c", "cmp folder/w.bin got/w.bin && cmp right.bin got/linked.bin")
 
-		kettle(n, 0, "rm", folder, linked, "private-additions")
+		kettle(n, 0, "rm", folder, "private-additions")
+		removeAsAdvised(n, linked)
 		kettle(n, 0, "unpin", "org/part")
 		n.Restart()
 		if status := kettle(n, 0, "status").Stdout; strings.Contains(status, "Kept") {

@@ -1,13 +1,17 @@
 package upgrade
 
 import (
-	"fmt"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
+
+// removeAsAdvised ends an earlier release's addition of one file, by the command that the refusal of one identifier names.
+func removeAsAdvised(n *cluster.Node, id string) {
+	advice := regexp.MustCompile(`kettle (rm) (\w+) (\w+)`).FindStringSubmatch(kettle(n, 2, "rm", id).Stderr)
+	kettle(n, 0, advice[1], advice[2:]...)
+}
 
 func TestARepeatedRemovalEndsNoAdditionOfAnEarlierRelease(t *testing.T) {
 	c := cluster.New(t, 0)
@@ -22,9 +26,9 @@ func TestARepeatedRemovalEndsNoAdditionOfAnEarlierRelease(t *testing.T) {
 		kettle(n, 2, "rm", id)
 	}
 	wantKept(c, n, "4.0 MiB added")
-	kettle(n, 0, "rm", folder)
+	removeAsAdvised(n, folder)
 	wantKept(c, n, "2.0 MiB added")
-	kettle(n, 0, "rm", file)
+	removeAsAdvised(n, file)
 	kettle(n, 3, "rm", file)
 }
 
@@ -40,10 +44,23 @@ func TestAFileAndAFolderOfItThatAnEarlierReleaseAddedAreTwoAdditions(t *testing.
 	n.Upgrade()
 	wantKept(c, n, "2.0 MiB added")
 
-	kettle(n, 0, "rm", file)
-	var bug error
-	if status := kettle(n, 0, "status").Stdout; !strings.Contains(status, "2.0 MiB added") {
-		bug = fmt.Errorf("removing the file has ended the folder's addition: %s", status)
+	kettle(n, 2, "rm", file)
+	kettle(n, 2, "rm", folder)
+	wantKept(c, n, "2.0 MiB added")
+	kettle(n, 0, "rm", file, folder)
+	kettle(n, 3, "rm", folder)
+}
+
+func TestRemovingAFileThatWasAddedBeforeAndAfterAnUpgradeWritesNoRecord(t *testing.T) {
+	c := cluster.New(t, 0)
+	n := c.Me().Running(cluster.Format3).Serve()
+	n.Run(0, "sh", "-c", "head -c 2M /dev/urandom >w.bin")
+	kettle(n, 0, "add", "w.bin")
+	n.Stop()
+	n.Upgrade()
+	before := n.Run(0, "ls", n.Data+"/kept").Stdout
+	kettle(n, 0, "rm", kettle(n, 0, "add", "w.bin").Stdout)
+	if after := n.Run(0, "ls", n.Data+"/kept").Stdout; after != before {
+		t.Errorf("the records were %q, and are %q; a full disk would have refused that", before, after)
 	}
-	knownissue.Expect(t, bug)
 }

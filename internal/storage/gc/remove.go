@@ -13,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
 
-// This file has `kettle rm` and `kettle gc`. They work on a full disk, since only settleDoubts writes anything.
+// This file has `kettle rm` and `kettle gc`. They work on a full disk, since they write nothing.
 
 // removeChosen ends the caller's additions of the chosen releases, or everyone's for an operator. It then removes the files
 // that nothing else needs.
@@ -76,13 +76,13 @@ func (c *chore) endAdditions() error {
 		}
 		named = append(named, more...)
 	}
+	if err := c.snapshot.CheckDoubts(named, c.request.Names); err != nil {
+		return err
+	}
 	ends := func(e kept.Entry) bool {
 		return e.Reason == inventory.Added && slices.ContainsFunc(named, func(r inventory.Release) bool {
 			return r.Same(e.Release) && slices.Contains(r.Additions, e.Addition())
 		})
-	}
-	if err := c.settleDoubts(ends); err != nil {
-		return err
 	}
 	var rest []kept.Entry
 	for _, e := range c.entries {
@@ -101,45 +101,6 @@ func (c *chore) endAdditions() error {
 	files, err := c.surveyWith(rest)
 	c.snapshot.SetFiles(files)
 	return err
-}
-
-// settleDoubts is for the records that do not say whether a file was added or a folder of it. Before an addition by one of the two
-// identifiers ends, they get the other, or else the same command would end them if it were repeated.
-func (c *chore) settleDoubts(ends func(kept.Entry) bool) error {
-	caller := c.snapshot.Caller
-	for _, old := range c.entries {
-		if old.Reason != inventory.Added || !old.Addition().ID.IsZero() || ends(old) || !caller.Operator && old.UID != caller.UID {
-			continue
-		}
-		i := slices.IndexFunc(c.entries, func(e kept.Entry) bool { return e.Release.Same(old.Release) && ends(e) })
-		if i < 0 {
-			continue
-		}
-		settled := old
-		if settled.ID = old.Release.ID; settled.ID == c.entries[i].ID {
-			for key := range old.Release.Paths {
-				settled.ID = c.snapshot.Files[key].ID
-			}
-		}
-		if settled.ID.IsZero() { // The file is not here.
-			continue
-		}
-		entries := slices.DeleteFunc(slices.Clone(c.entries), old.Replaces)
-		var err error
-		if !slices.ContainsFunc(entries, settled.Replaces) {
-			if entries = append(entries, settled); !c.request.DryRun {
-				err = c.kept.Put(settled)
-			}
-		}
-		if err == nil && !c.request.DryRun {
-			err = c.kept.Delete(old)
-		}
-		if err != nil {
-			return fmt.Errorf("cannot record the earlier addition of %s, which is to stay: %w", old.Release.Name, err)
-		}
-		c.entries = entries
-	}
-	return nil
 }
 
 // collect removes abandoned downloads and old files, then whatever is over the

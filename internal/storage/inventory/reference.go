@@ -154,6 +154,26 @@ func (s *Snapshot) AdditionsNamed(chosen []Release, name string) ([]Release, err
 	return doubtful, nil
 }
 
+// CheckDoubts fails if one of some releases has an addition whose identifier is not known, and some names give only one of the two
+// that it may have. A file and a folder of only that file shared such a record, so it may stand for both.
+func (s *Snapshot) CheckDoubts(releases []Release, names []string) error {
+	given := func(id manifest.Hash) bool {
+		return id.IsZero() || slices.ContainsFunc(names, func(name string) bool { return s.read(name).starts(id) })
+	}
+	for _, r := range releases {
+		if !r.anonymous() || r.isPrivateAdditions() || !slices.ContainsFunc(r.Additions, func(a Addition) bool { return a.ID.IsZero() }) {
+			continue
+		}
+		for _, file := range s.fileIDs(r) {
+			if !given(file) || !given(r.ID) {
+				return errcode.New(errcode.Invalid, "an earlier release of Kettle did not record whether %s was added, or a folder of only that file, "+
+					"or both; if you need neither, name both: `kettle rm %.12s %.12s`", r.Name, file, r.ID)
+			}
+		}
+	}
+	return nil
+}
+
 func (ref reference) means(r Release) bool {
 	return slices.ContainsFunc(ref.meanings, func(other reference) bool { return other.addresses(r) })
 }
