@@ -84,10 +84,13 @@ func completeAcrossFleet(cmd *cobra.Command, opts *manageOptions) error {
 	for _, r := range mergeReleases(answering(report.Machines)) {
 		versions = append(versions, r.Version)
 	}
+	for _, m := range answering(report.Machines) {
+		versions = append(versions, m.Store.Meant...)
+	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		names[i], err = inventory.Complete(names[i], versions)
 		if err == nil && len(versions) > 0 && source.IsShortID(strings.ToLower(names[i])) && len(names[i]) < sureStart {
-			err = errcode.New(errcode.Invalid, "%s may mean another private release on each machine; give at least %d digits", names[i], sureStart)
+			err = errcode.New(errcode.Invalid, "%s may mean another release on each machine, and none has said which; give at least %d digits", names[i], sureStart)
 		}
 	}
 	return err

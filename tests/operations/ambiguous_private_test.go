@@ -22,3 +22,11 @@ func TestAStartThatMeansAnotherPrivateAdditionOnEachMachineRemovesNeither(t *tes
 		s.contains(far.run(0, "rm", id[:12], "--all"), "Found on 1 of")
 	}
 }
+
+func TestTheStartOfAHubReleasesIdentifierNamesItOnEveryMachine(t *testing.T) {
+	s, far := newFleet(t)
+	folder := t.TempDir()
+	far.run(0, "pull", "org/a", "--to", folder)
+	id := regexp.MustCompile(`[0-9a-f]{64}`).FindString(far.run(0, "hash", folder))
+	s.contains(s.nodes[0].run(0, "pin", id[:8], "--site", "oslo"), "Pinned org/a")
+}

@@ -132,7 +132,7 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 				name, c.request.Action)
 		}
 	}
-	c.report.Releases = c.snapshot.Summarise(c.chosen)
+	c.report.Releases, c.report.Meant = c.snapshot.Summarise(c.chosen), c.snapshot.Meant(c.chosen, c.request.Names)
 	return err
 }
 

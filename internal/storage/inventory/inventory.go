@@ -50,6 +50,8 @@ func (r Request) Subject() string {
 type Report struct {
 	// Releases are those that were chosen, as they were found.
 	Releases []Summary `json:"releases"`
+	// Meant has the public identifiers of which the request gave only the start.
+	Meant []string `json:"meant,omitempty"`
 	// Done counts the files that were removed or verified.
 	Done Count `json:"done,omitzero"`
 	// Freed is the disk space gained, which leaves out what delivered copies hold on to.

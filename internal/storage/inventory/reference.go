@@ -85,14 +85,31 @@ func (s *Snapshot) checkUnique(releases []Release, ref reference) error {
 		if ref.addresses(r) {
 			commits = append(commits, r.Version)
 		}
-		hashes = append(hashes, r.Version)
-		for _, id := range where(slices.Concat([]manifest.Hash{r.ID}, r.Parts, s.fileIDs(r), s.identifiers(r)), ref.starts) {
-			hashes = append(hashes, id.String())
-		}
+		hashes = append(append(hashes, r.Version), s.started(r, ref)...)
 	}
 	_, ofHash := Complete(ref.text, hashes)
 	_, ofCommit := Complete(ref.text[strings.LastIndex(ref.text, "@")+1:], commits)
 	return cmp.Or(ofHash, ofCommit)
+}
+
+// started returns the identifiers of a release, its parts and its files that start with a reference.
+func (s *Snapshot) started(r Release, ref reference) (ids []string) {
+	for _, id := range where(slices.Concat([]manifest.Hash{r.ID}, r.Parts, s.fileIDs(r), s.identifiers(r)), ref.starts) {
+		ids = append(ids, id.String())
+	}
+	return ids
+}
+
+// Meant returns the identifiers of which some names are only the start, among those releases that are public.
+func (s *Snapshot) Meant(releases []Release, names []string) (ids []string) {
+	for _, name := range names {
+		for _, r := range releases {
+			if !r.Private && source.IsShortID(strings.ToLower(name)) {
+				ids = append(ids, s.started(r, parse(name))...)
+			}
+		}
+	}
+	return slices.Compact(ids)
 }
 
 // Complete returns the one of some hashes of which a text is the start, or else the text. It fails if there are several. A published
