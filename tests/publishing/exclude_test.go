@@ -36,3 +36,14 @@ func TestAPublishRefusesALinkThatMayHideFilesWhichItIncludes(t *testing.T) {
 		f.kettle(0, f.here[0], "publish", dir, "team/policy@v1", "--exclude", "unet")
 	}
 }
+
+func TestAPublishIgnoresALinkToAFolderWhoseFilesItExcludes(t *testing.T) {
+	f := start(t, 2, 0)
+	dir := f.write(checkpoint("one"))
+	f.Must(os.Symlink(f.write(map[string][]byte{"model.bin": []byte("weights")}), dir+"/unet"))
+	for _, pattern := range []string{"unet/*", "unet/"} {
+		f.kettle(0, f.here[0], "publish", dir, "team/policy@v1", "--exclude", pattern)
+	}
+	f.refused(invalid, f.here[0], "publish "+dir+" team/policy@v2 --exclude unet/*.bin", "symbolic link")
+	f.expect(f.here[1], "team/policy", "one")
+}

@@ -96,6 +96,7 @@ func (w *walker) visit(ctx context.Context, folder, prefix string) error {
 			w.LeftOut = append(w.LeftOut, path)
 		case child.IsDir() && !w.Prunes(path+"/"):
 			err = w.visit(ctx, location, path+"/")
+		case child.Type() == fs.ModeSymlink && w.leadsToExcludedFolder(location, path):
 		case !child.IsDir() && w.Match(path), child.Type() == fs.ModeSymlink && w.mayHideFiles(location, path):
 			w.Entries, err = appendFile(w.Entries, location, path, child.Type())
 		}
@@ -104,6 +105,15 @@ func (w *walker) visit(ctx context.Context, folder, prefix string) error {
 		}
 	}
 	return nil
+}
+
+// leadsToExcludedFolder reports whether a link leads to a folder, below which every path is left out by name.
+func (w *walker) leadsToExcludedFolder(location, path string) bool {
+	if !w.Excludes(path+"/") || !w.Prunes(path+"/") {
+		return false
+	}
+	target, err := os.Stat(location)
+	return err == nil && target.IsDir()
 }
 
 // mayHideFiles reports whether a link leads to a folder with paths that could be chosen, or might if it led anywhere.
