@@ -8,12 +8,13 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// refuseEmpty makes an empty value a mistake for some flags. It would else count as no flag at all, so that a variable which a
-// script has not set would widen the command, or point it elsewhere.
+// refuseEmpty makes an empty value a mistake for those of some flags that a set has. It would else count as no flag at all,
+// so that a variable which a script has not set would widen the command, or point it elsewhere.
 func refuseEmpty(f *pflag.FlagSet, names ...string) {
 	for _, name := range names {
-		flag := f.Lookup(name)
-		flag.Value, flag.DefValue = nonEmpty{flag.Value}, strings.TrimPrefix(flag.DefValue, "[]")
+		if flag := f.Lookup(name); flag != nil {
+			flag.Value, flag.DefValue = nonEmpty{flag.Value}, strings.TrimPrefix(flag.DefValue, "[]")
+		}
 	}
 }
 

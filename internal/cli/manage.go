@@ -98,9 +98,6 @@ func newManageCommand(action inventory.Action, arguments, short, more string) (*
 		addFleetFlags(cmd, opts)
 	}
 	config.AddClientFlags(cmd.Flags())
-	if opts.request.Changes() {
-		refuseEmpty(cmd.Flags(), "data")
-	}
 	return cmd, opts
 }
 

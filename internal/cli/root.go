@@ -80,6 +80,9 @@ crosses each site's link to the hub about once.`,
 		newNodesCommand(), newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
+	for _, cmd := range root.Commands() {
+		refuseEmpty(cmd.Flags(), "data", "revision", "repo-type", "to", "local-dir", "cache-dir", "output")
+	}
 	root.AddCommand(newVersionCommand(), newGuardCommand(), newEmbeddedCommand())
 	return root
 }
