@@ -155,13 +155,18 @@ func fetchShown(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argu
 }
 
 func (o fetchOptions) newDisplay(cmd *cobra.Command) *progress.Display {
-	switch {
-	case o.json:
+	if o.json {
 		return progress.ForPrograms(cmd.OutOrStdout())
-	case o.hub.quiet:
-		return progress.ForPeople(io.Discard)
 	}
-	return progress.ForPeople(cmd.ErrOrStderr())
+	return progress.ForPeople(o.reports(cmd))
+}
+
+// reports returns where progress is shown to people.
+func (o fetchOptions) reports(cmd *cobra.Command) io.Writer {
+	if o.hub.quiet {
+		return io.Discard
+	}
+	return cmd.ErrOrStderr()
 }
 
 // withPull is withNode for a pull of what the user typed. Every call of use gets the same pull.

@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/job"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/cli/watch"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
@@ -92,6 +93,9 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		return err
 	}
 	defer cancel()
+	// With nobody to read it, the next report would end this command, so it need not wait until then.
+	ctx, stop := watch.WhileRead(ctx, opts.reports(cmd))
+	defer stop()
 	mounts := opts.request.Hold.Mounted
 	if mounts {
 		if err := job.OwnMounts(); err != nil {
@@ -122,7 +126,7 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		opts.names.Add(held.Target.Repo, held.Target.Revision, held.Listing.Commit) // It may move before the next target.
 	}
 	hubs, err := jobHubs(ctx, cmd, opts.timeout)
-	if err != nil {
+	if stop(); err != nil {
 		return err
 	}
 	variables, cleanUp, err := job.Prepare(holds, opts.names, hubs)

@@ -87,10 +87,7 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	if w.settings, err = config.LoadForClient(cmd.Flags(), func(error) {}); err != nil { // The next call warns.
 		return err
 	}
-	w.news, err = callDaemon(cmd, 0, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
-		return node.AwaitNews(ctx, orders.Watch{Target: w.address.Target}, waiting)
-	})
-	if err != nil {
+	if w.news, err = firstNews(cmd, w.address.Target); err != nil {
 		return err
 	}
 	follow := w.followOrigin
@@ -108,6 +105,17 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	default:
 		return err
 	}
+}
+
+// firstNews waits for the daemon only for as long as somebody reads the command's output.
+func firstNews(cmd *cobra.Command, target source.Target) (orders.News, error) {
+	ctx, cancel := watch.WhileRead(cmd.Context(), cmd.OutOrStdout())
+	defer cancel()
+	defer cmd.SetContext(cmd.Context())
+	cmd.SetContext(ctx)
+	return callDaemon(cmd, 0, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
+		return node.AwaitNews(ctx, orders.Watch{Target: target}, waiting)
+	})
 }
 
 // await is awaitNews for the watcher's target.
