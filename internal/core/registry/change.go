@@ -35,7 +35,7 @@ type Change struct {
 	Commit []wire.Binding `json:"commit,omitempty"`
 	// Withdraws is set if Commit has the tombstones of a tag that was unpublished by name.
 	Withdraws bool `json:"withdraws,omitempty"`
-	// Order is a standing order or its end, which needs no decision either.
+	// Order is a standing order or its end. It is refused only if there are too many.
 	Order *Order `json:"order,omitempty"`
 	// Lapse is a proposal whose attempt must not be bound from now on.
 	Lapse *wire.Binding `json:"lapse,omitempty"`
@@ -74,7 +74,7 @@ func (c Change) Subject() string {
 	case len(c.Commit) > 0:
 		return strings.ToLower(c.Commit[0].Name)
 	case c.Order != nil:
-		return strings.ToLower(c.Order.Target)
+		return "(orders)" // They share one limit.
 	}
 	return ""
 }
@@ -120,6 +120,9 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	case err == nil && len(c.Commit) > 0:
 		return append(c.withdrawals(), Records(c.Commit...)...), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
+		if problem := t.checkRoomFor(*c.Order); problem != nil {
+			return nil, encode(Verdict{Problem: errcode.From(problem)})
+		}
 		return [][]byte{encode(record{Order: c.Order})}, encode(Verdict{})
 	}
 	return nil, encode(Verdict{Problem: errcode.New(errcode.Invalid, "the voters' leader does not know this change; upgrade the voters")})

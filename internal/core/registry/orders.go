@@ -110,10 +110,17 @@ func (t *Table) Give(o Order, now time.Time) (Order, error) {
 		return o, errcode.New(errcode.Invalid, "the order is too large to store; name fewer hosts, or fewer repositories as 'ORG/NAME-*'")
 	case known && !old.Ended:
 		o.Began = old.Began
-	case len(t.Orders()) >= wire.MaxStanding:
-		return o, errcode.New(errcode.Invalid, "the fleet has %d orders, which is the limit; `kettle unkeep` one", wire.MaxStanding)
 	}
-	return o, nil
+	return o, t.checkRoomFor(o)
+}
+
+// checkRoomFor fails if a record would take the standing orders past their limit.
+func (t *Table) checkRoomFor(o Order) error {
+	old, known := t.orders[o.Key()]
+	if adds := !o.Ended && (!known || old.Ended && old.Generation < o.Generation); adds && len(t.Orders()) >= wire.MaxStanding {
+		return errcode.New(errcode.Invalid, "the fleet has %d orders, which is the limit; `kettle unkeep` one", wire.MaxStanding)
+	}
+	return nil
 }
 
 // End returns the record that ends an order.
