@@ -130,9 +130,9 @@ func newDrainCommand() *cobra.Command {
 Exit 0 means that this machine may be switched off and wiped. If too few others
 answer, the command waits and says so. It is safe to run on many machines at once.
 
-Pins, additions and what is ordered by identifier are not handed over. While
-there are any, the command names them and exits 2: pin them elsewhere, and end
-them here.
+Pins and additions are not handed over. While there are any, the command names
+them and exits 2: pin them elsewhere, and end them here. So it does for an
+ordered identifier, unless a lasting machine that stays meets the same order.
 
 The machine goes on pulling and serving. It adds, pins and publishes nothing from
 now on, even after a restart, until "kettle drain --undo". Only root and the

@@ -28,12 +28,11 @@ const keepsPause = 30 * time.Second
 func (n *Node) keptHere() ([]inventory.Release, error) {
 	pins, pinErr := n.collector.Pins()
 	added, addErr := n.collector.Additions()
-	ordered := slices.DeleteFunc(n.orders.Kept(), func(r inventory.Release) bool { return !r.ByIdentifier })
-	return slices.Concat(pins, added, ordered), cmp.Or(pinErr, addErr)
+	return slices.Concat(pins, added, n.orders.AnswersFor()), cmp.Or(pinErr, addErr)
 }
 
 // Drain is [names.Service.Drain], and then fails if the node keeps anything else, since only the operator can say that this may go.
-// The keepers of the same files do not stand in for it: their copies end with the tag.
+// The keepers of the same files do not stand in for it: their copies end with the tag. Those under the same order do.
 func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
 	outcome, err := n.names.Drain(ctx, undo, waiting)
 	if err != nil || undo {
@@ -42,6 +41,10 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	if err := n.collector.Await(ctx); err != nil { // for a record that is being written
 		return outcome, err
 	}
+	if err := n.orders.SeekRelief(ctx, waiting); err != nil {
+		return outcome, err
+	}
+	n.tellKept()
 	kept, err := n.keptHere()
 	if err != nil || len(kept) == 0 {
 		return outcome, err
@@ -57,7 +60,7 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	}
 	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned, added or ordered by identifier on it: %s; "+
 		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again; "+
-		"`kettle unkeep` ends an order on every machine, so first pin its release on each one that is to go on keeping it",
+		"an order must also be met by a lasting machine of this site that is not drained, or else be ended with `kettle unkeep`",
 		english.WordSeries(left, "and"))
 }
 

@@ -156,3 +156,25 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 func (n ordersHost) Shares(files []source.Entry) bool {
 	return slices.ContainsFunc(source.Keys(files), n.openFiles.store.Overwritable)
 }
+
+// IsRight implements orders.Host.
+func (n ordersHost) IsRight(ctx context.Context, files []source.Entry) bool {
+	return !slices.ContainsFunc(source.Keys(files), func(key source.Key) bool {
+		health, err := collectorHost{n.Node}.Verify(ctx, key)
+		return key.Size > 0 && (err != nil || health != gc.Whole)
+	})
+}
+
+// Drained implements orders.Host.
+func (n ordersHost) Drained() bool { return n.names.Drained() }
+
+// Lasting implements orders.Host.
+func (n ordersHost) Lasting(ctx context.Context) (lasting []wire.Addr, _ error) {
+	machines, _, err := namesHost(n).Lasting(ctx)
+	for _, m := range machines {
+		if !m.Spot {
+			lasting = append(lasting, m.Addr)
+		}
+	}
+	return lasting, err
+}

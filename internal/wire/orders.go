@@ -104,6 +104,10 @@ type OrderCall struct {
 	// Look is the key of an order, about which the receiver is to ask the origin. It is repeated while the reply is pending.
 	Look  uint64 `cbor:"3,keyasint,omitzero"`
 	Tally bool   `cbor:"4,keyasint,omitzero"`
+	// Holders is the key of an order. The coordinator is to name some lasting machines that have met it.
+	Holders uint64 `cbor:"5,keyasint,omitzero"`
+	// Vouch names an ordered copy, which the receiver is to hash. It is repeated while the reply is pending.
+	Vouch uint64 `cbor:"6,keyasint,omitzero"`
 }
 
 // OrderReply answers an OrderCall.
@@ -114,7 +118,10 @@ type OrderReply struct {
 	Pending   bool         `cbor:"3,keyasint,omitzero"`
 	Tallies   []OrderTally `cbor:"4,keyasint,omitempty"`
 	// Answered is set if the Trouble is no reason to look again early: the origin has refused, or has listed the organisation.
-	Answered bool `cbor:"5,keyasint,omitzero"`
+	Answered bool   `cbor:"5,keyasint,omitzero"`
+	Holders  []Addr `cbor:"6,keyasint,omitempty"`
+	// Vouched is set if the copy is right, and its machine is not drained.
+	Vouched bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Snapshot is one version: what a branch, a published name or an s3:// prefix meant at some time.

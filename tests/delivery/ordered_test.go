@@ -101,15 +101,21 @@ func TestAnOrderedModelRunsWithoutRoomForACopy(t *testing.T) {
 
 func TestAMachineIsDrainedWhileOthersKeepItsOrderedIdentifier(t *testing.T) {
 	c := cluster.New(t, 0, public)
-	c.Serve(3)
+	c.Me().Serve()
+	for range 3 {
+		c.Me().Serve("--label", "keeps=yes")
+	}
+	c.Settle()
 	on := func(i int) cluster.User { return c.Me().With("KETTLE_DATA=" + c.Nodes[i].Data) }
 	path := filepath.Join(c.TempDir(), "weights")
 	on(0).Run(0, "sh", "-c", `echo weights >"$0"`, path)
-	on(0).Run(0, "kettle", "keep", on(0).Run(0, "kettle", "add", path).Stdout, "--all")
+	id := on(0).Run(0, "kettle", "add", path).Stdout
+	on(0).Run(0, "kettle", "keep", id, "--label", "keeps=yes")
 	c.Await("the order to be met", func() bool { return strings.Contains(on(0).Run(0, "kettle", "keep").Stdout, "on 3 of 3") })
-	var bug error
-	if on(2).Start("kettle", "drain")().Code == 2 {
-		bug = errors.New("drain exits 2")
-	}
-	knownissue.Expect(t, bug)
+	on(0).Run(0, "kettle", "rm", id)
+	on(1).Run(0, "kettle", "drain")
+	on(2).Run(0, "kettle", "drain")
+	on(3).Run(2, "kettle", "drain") // The other two copies may be wiped.
+	on(1).Run(0, "kettle", "drain", "--undo")
+	on(3).Run(0, "kettle", "drain")
 }

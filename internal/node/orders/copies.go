@@ -65,6 +65,9 @@ type orderedCopy struct {
 	// yielded is set once a newer copy has been allowed to evict this one. If it then loses a file, it counts as never having arrived.
 	yielded bool
 	keys    map[source.Key]bool // an index of Files, made on first use
+	// audit is the last that was made for a machine which drains. Relieved is set if another has vouched at this one's last drain.
+	audit    *audit
+	relieved bool
 
 	held    map[string]int64 // by path
 	waiting map[string]string
@@ -190,6 +193,7 @@ func (c *copies) review(ctx context.Context, goals []goal) (ended []uint64) {
 	}
 	for id, k := range c.byID {
 		if needed[id] {
+			c.startAudit(ctx, k)
 			continue
 		}
 		if delete(c.byID, id); k.cancel != nil {

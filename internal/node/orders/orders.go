@@ -64,6 +64,12 @@ type Host interface {
 	Has(files []source.Entry) bool
 	// Shares reports whether somebody could save over one of some stored files.
 	Shares(files []source.Entry) bool
+	// IsRight hashes some stored files, and reports whether they are all whole.
+	IsRight(ctx context.Context, files []source.Entry) bool
+	// Drained reports whether the machine is being retired.
+	Drained() bool
+	// Lasting returns the members that are not marked as spot. Only a coordinator knows them.
+	Lasting(ctx context.Context) ([]wire.Addr, error)
 	// Roster returns the members of the site that are not dead, and those of them that answer. Only a coordinator knows them.
 	Roster(ctx context.Context) (members, present []wire.Addr, _ error)
 }
@@ -152,6 +158,10 @@ func (s *Service) Serve(ctx context.Context, call wire.OrderCall) (reply wire.Or
 		reply = s.scouts.serveLook(ctx, call.Look)
 	case call.Tally:
 		reply.Tallies, err = s.tally(ctx)
+	case call.Holders != 0:
+		reply.Holders, err = s.holders(ctx, call.Holders)
+	case call.Vouch != 0:
+		reply = s.copies.vouch(call.Vouch)
 	default:
 		err = errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self.Addr)
 	}

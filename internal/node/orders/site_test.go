@@ -256,6 +256,12 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 
 func (*machine) Shares([]source.Entry) bool { return false }
 
+func (m *machine) IsRight(_ context.Context, files []source.Entry) bool { return m.Has(files) }
+
+func (*machine) Drained() bool { return false }
+
+func (*machine) Lasting(context.Context) ([]wire.Addr, error) { return nil, nil }
+
 func (m *machine) Has(files []source.Entry) (has bool) {
 	m.locked(func() { has = m.stored[files[0].Path] })
 	return has
