@@ -212,6 +212,16 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A paused lease of a whole file stopped that file](a-paused-whole-file-lease-stopped-a-file.md)
 - [An order did not keep a held model](an-order-did-not-keep-a-held-model.md)
 - [A former leader that nobody would elect](a-former-leader-that-nobody-would-elect.md)
+- [A publish refused a link whose files it excluded](a-link-whose-files-were-excluded.md)
+- [The start of a hub release's identifier was refused as private](a-public-start-that-passed-for-private.md)
+- [A volume mounted a tag that was retired, and then withdrawn](a-tag-that-was-retired-and-withdrawn.md)
+- [An ordered identifier stopped every drain](an-order-that-stopped-every-drain.md)
+- [An order was met while a save could destroy its model](an-order-that-was-met-at-risk.md)
+- [An unknown commit in a cache passed for the later one](an-unknown-commit-passed-for-the-later.md)
+- [An empty `--revision` or `--data` was dropped](more-empty-values.md)
+- [Orders that were given together passed their limit](one-order-too-many.md)
+- [Removing a file ended the addition of its folder](one-record-for-a-file-and-its-folder.md)
+- [Python's `hold` and `watch` left their commands running](orphans-of-a-killed-python.md)
 
 ## storage and delivery
 
