@@ -62,6 +62,11 @@ func (n *Node) LendRemote(ctx context.Context, target source.Target, listing sou
 func (n *Node) LendUnread(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string,
 	use func(storage.Excerpt),
 ) error {
+	defer func() {
+		if n.Has(entry.Key) {
+			n.ranges.Forget(entry.Key)
+		}
+	}()
 	store, entries := n.openFiles.store, []source.Entry{entry}
 	record, _ := store.Record(entry.Key)
 	listed := entry.Root == record.Root || entry.Root.IsZero()

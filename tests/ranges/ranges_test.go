@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -57,6 +58,18 @@ func TestADownloadInChunksLeavesACopy(t *testing.T) {
 	c := s.newClient()
 	c.read(0, 1)
 	c.readInSteps(0, size, mib)
+	if got := c.received(); got > size+size/15 || s.stored(c.node) == "" {
+		t.Errorf("%d bytes were moved, and the copy is %q", got, s.stored(c.node))
+	}
+}
+
+func TestADownloadInChunksThatStallsLeavesACopy(t *testing.T) {
+	s := newSite(t, 1)
+	c := s.newClient()
+	c.read(0, 1)
+	c.read(0, mib)
+	time.Sleep(3 * time.Second) // The endpoint lets go of a file after two.
+	c.readInSteps(mib, size, mib)
 	if got := c.received(); got > size+size/15 || s.stored(c.node) == "" {
 		t.Errorf("%d bytes were moved, and the copy is %q", got, s.stored(c.node))
 	}

@@ -3,7 +3,11 @@ package ranges
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -25,6 +29,9 @@ const (
 	maxGlance = 32 << 20
 	// minDownloadChunk is longer than the chunks in which such a header is read.
 	minDownloadChunk = 8 << 20
+	// demandLife is how long a node remembers what was asked of a file that nobody reads, and maxDemands for how many files.
+	demandLife = 2 * time.Minute
+	maxDemands = 1 << 12
 )
 
 // glance returns how much of a file is always read from its holders.
@@ -46,10 +53,27 @@ type demand struct {
 	whole bool
 }
 
+// demands has the demand for each file. It outlasts a [File], which a client loses by stalling between two ranges.
+type demands struct {
+	byKey *ttlcache.Cache[source.Key, *demand]
+}
+
+func newDemands() demands {
+	return demands{ttlcache.New(ttlcache.WithTTL[source.Key, *demand](demandLife), ttlcache.WithCapacity[source.Key, *demand](maxDemands))}
+}
+
+func (f *File) demand() *demand {
+	item, _ := f.service.demands.byKey.GetOrSet(f.key, &demand{})
+	return item.Value()
+}
+
+// Forget drops what has been asked of a file, once its callers are served from a copy on this node.
+func (s *Service) Forget(key source.Key) { s.demands.byKey.Delete(key) }
+
 // Admit reports whether a range should be read from the holders, and not from a copy of the whole file. Fetching says
 // whether the node is getting one anyway. The caller must pass whatever it does not read of an admitted range to Forgo.
 func (f *File) Admit(ctx context.Context, start, end int64, fetching bool) bool {
-	asked, admitted := f.demand.add(f.key.Size, start, end, fetching)
+	asked, admitted := f.demand().add(f.key.Size, start, end, fetching)
 	if admitted && end-start > maxHeader && f.crowded(ctx, start, end) && asked > crowdGlance(f.key.Size) {
 		f.Forgo(end - start)
 		return false
@@ -72,9 +96,10 @@ func (f *File) crowded(ctx context.Context, start, end int64) bool {
 
 // Forgo takes back some bytes of an admitted range.
 func (f *File) Forgo(bytes int64) {
-	f.demand.mu.Lock()
-	defer f.demand.mu.Unlock()
-	f.demand.asked -= bytes
+	d := f.demand()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.asked = max(d.asked-bytes, 0)
 }
 
 // add counts a range if this machine knows no reason against it, and returns the total.

@@ -41,7 +41,6 @@ type File struct {
 	key     source.Key
 	search  wire.FindHolders
 	layer   []manifest.Hash
-	demand  demand
 	inCrowd atomic.Bool
 	leave   leave
 

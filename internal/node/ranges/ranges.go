@@ -54,6 +54,7 @@ type Service struct {
 	// checking has the stored files that are being checked after a complaint.
 	checking sync.Map
 	crowds   crowds
+	demands  demands
 
 	mu       sync.Mutex // guards what follows, and the fields of each peer
 	peers    map[wire.Addr]*peer
@@ -68,7 +69,7 @@ func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
-		crossings: map[uint32]chan<- *wire.CrossingReply{},
+		crossings: map[uint32]chan<- *wire.CrossingReply{}, demands: newDemands(),
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	return s
