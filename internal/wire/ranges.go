@@ -12,11 +12,15 @@ type FindHolders struct {
 	Key source.Key `cbor:"1,keyasint"`
 	// NoOrigin is set if only peers can supply the file.
 	NoOrigin bool `cbor:"2,keyasint,omitzero"`
+	// Failed are holders that have failed the sender. They are named only if there are no others.
+	Failed []Addr `cbor:"3,keyasint,omitempty"`
 }
 
 func (FindHolders) limit() int { return SmallMessage }
 
-func (m FindHolders) valid() bool { return m.Key.Valid() }
+func (m FindHolders) valid() bool {
+	return m.Key.Valid() && len(m.Failed) <= MaxHolders && all(m.Failed, validAddr)
+}
 
 // Holders names a few members that have all of a file, best first.
 type Holders struct {
@@ -93,6 +97,8 @@ type Hashes struct {
 	Hashes []manifest.Hash `cbor:"2,keyasint"`
 	// Owned says that the readers of the LayerRequest's owner may have the file.
 	Owned bool `cbor:"3,keyasint,omitzero"`
+	// SHA256 is that of the whole file, in the answer to a LayerRequest.
+	SHA256 manifest.Hash `cbor:"4,keyasint,omitzero"`
 }
 
 func (Hashes) limit() int { return SmallMessage + maxPieces*34 }

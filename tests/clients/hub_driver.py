@@ -3,6 +3,7 @@
 hub_driver.py snapshot REPO CACHE   the folder of a snapshot
 hub_driver.py calls CACHE           what each of many calls returns or raises, as JSON
 hub_driver.py held REPO             what code that names no revision finds, one line each
+hub_driver.py history NAME          the commits of a published name
 hub_driver.py footer REPO           the last bytes of a shard, read in place
 """
 
@@ -90,6 +91,19 @@ def calls(cache):
     return named
 
 
+def history(name: str) -> None:
+    """Prints the commits of a published name, and the errors for what is not published."""
+    api = hub.HfApi()
+    api.auth_check(name)
+    for revision in "main", "one":
+        print([commit.title for commit in api.list_repo_commits(name, revision=revision)])
+    for call in lambda: api.auth_check(name + "2"), lambda: api.list_repo_commits(name, revision="three"):
+        try:
+            call()
+        except hub.errors.HfHubHTTPError as error:
+            print(type(error).__name__)
+
+
 def held(repo):
     """Prints config.json as each way of loading finds it, and what the client says of the repository."""
     found = [hub.hf_hub_download(repo, "config.json"), hub.snapshot_download(repo) + "/config.json"]
@@ -121,6 +135,8 @@ if sys.argv[1] == "snapshot":
     print(hub.snapshot_download(sys.argv[2], cache_dir=sys.argv[3]))
 elif sys.argv[1] == "held":
     held(sys.argv[2])
+elif sys.argv[1] == "history":
+    history(sys.argv[2])
 elif sys.argv[1] == "footer":
     print(footer(sys.argv[2]))
 else:

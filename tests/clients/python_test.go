@@ -53,7 +53,8 @@ func TestPythonSeesTheSameHubUnderRun(t *testing.T) {
 	compare(t, drive, map[string]string{"list_repo_files, gated, no token": "raises GatedRepoError"})
 }
 
-func TestPythonGetsThePublishedTagThatRunHolds(t *testing.T) {
+// publishTwoTags starts a site that has team/policy@one and then team/policy@two.
+func publishTwoTags(t *testing.T) (*cluster.Cluster, *cluster.Node) {
 	hubPython(t)
 	c := cluster.New(t, 0, hub.Repo{Name: "team/policy", Files: []hub.File{{Path: "config.json", Size: 9}}})
 	c.Me().Serve("--namespace", "team")
@@ -64,6 +65,23 @@ func TestPythonGetsThePublishedTagThatRunHolds(t *testing.T) {
 		c.Must(os.WriteFile(filepath.Join(dir, "config.json"), []byte(tag), 0o644))
 		n.Run(0, "kettle", "publish", "--data", n.Data, dir, "team/policy@"+tag)
 	}
+	return c, n
+}
+
+func TestPythonChecksAccessToAPublishedNameAndListsItsCommits(t *testing.T) {
+	c, n := publishTwoTags(t)
+	const want = "['two', 'one']\n['one']\nRepositoryNotFoundError\nRevisionNotFoundError"
+	for _, wait := range []func() cluster.Result{
+		hubPython(t)(c, n.URL, "history", "team/policy"), underRun(c, c.Me(), "team/policy", "history", "team/policy"),
+	} {
+		if r := wait(); r.Stdout != want {
+			t.Errorf("got %+v", r)
+		}
+	}
+}
+
+func TestPythonGetsThePublishedTagThatRunHolds(t *testing.T) {
+	c, n := publishTwoTags(t)
 	const online = "one\none\n1 ['config.json']\n[True, False]\nTrue\none one"
 	for range 2 { // The hub is up, and then down.
 		for variable, want := range map[string]string{

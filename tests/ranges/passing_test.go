@@ -2,13 +2,14 @@ package ranges
 
 import (
 	"bytes"
-	"errors"
+	"crypto/sha256"
+	"encoding/base64"
 	"io"
 	"net/http"
+	"syscall"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 	"github.com/kettle-swarm/kettle/tests/web"
 )
 
@@ -23,9 +24,32 @@ func TestAClientThatWantsADigestGetsOneThoughThereIsNoRoom(t *testing.T) {
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
 	s.Must(err)
-	var bug error
-	if bytes.Equal(body, s.content[1000:2000]) && resp.Header.Get("Digest") == "" {
-		bug = errors.New("the range came with no digest, so its client cannot notice an old part")
+	sum := sha256.Sum256(s.content)
+	if !bytes.Equal(body, s.content[1000:2000]) || resp.Header.Get("Digest") != "SHA-256="+base64.StdEncoding.EncodeToString(sum[:]) {
+		t.Errorf("the response has status %d and the headers %v", resp.StatusCode, resp.Header)
 	}
-	knownissue.Expect(t, bug)
+}
+
+// Python gives up after ten silent seconds.
+func TestAResponseKeepsMovingWhileItsLastHolderIsAway(t *testing.T) {
+	s := newSite(t, 1)
+	c := s.newClient("--download-rate", "16MiB")
+	s.newClient() // The rest are a majority.
+	resp, err := c.get(mib, 26*mib)
+	s.Must(err)
+	defer resp.Body.Close()
+	s.Nodes[0].Pause()
+	var body []byte
+	for buffer, single := make([]byte, mib), false; !single; {
+		n, err := resp.Body.Read(buffer)
+		if body, single = append(body, buffer[:n]...), n == 1; err != nil {
+			t.Fatalf("the response ended with no sign of life: %v", err)
+		}
+	}
+	s.Nodes[0].Signal(syscall.SIGCONT)
+	rest, err := io.ReadAll(resp.Body)
+	if err != nil || !bytes.Equal(append(body, rest...), s.content[mib:26*mib]) {
+		t.Errorf("got %d bytes and then %d, %v", len(body), len(rest), err)
+	}
+	s.expectOneCopyFromTheHub()
 }

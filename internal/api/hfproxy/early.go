@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"time"
@@ -35,7 +36,7 @@ func (t *transfer) awaitFile(loan *share[storage.Excerpt], deadline <-chan time.
 		return err
 	}
 	if file := t.node.Arriving(t.entry.Key); remote.err == nil && file != nil {
-		t.early = remote.value.Layer()
+		t.early, t.digest = remote.value.Layer(), cmp.Or(t.digest, remote.value.Digest())
 		if err := t.sendEarly(file, loan); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -27,6 +28,8 @@ type exchange struct {
 	r *http.Request
 	// begun is set once the status has been sent. After that, an error can only be reported by cutting the connection.
 	begun bool
+	// reserve has the next bytes of the body. They are checked, and count as sent.
+	reserve bytes.Buffer
 	// asked is the target by which the hub was asked for the listing that the response rests on.
 	asked source.Target
 	// held is set if the listing is one that a job holds. Such a response never waits for the hub.
@@ -54,7 +57,10 @@ func (x *exchange) token() string {
 // out, without sending a final status.
 func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-chan time.Time) error {
 	var beats, polls <-chan time.Time
-	if !x.begun && x.needsHeartbeat() {
+	if x.begun {
+		deadline = nil // The client can no longer be told to ask again.
+	}
+	if x.begun || x.needsHeartbeat() {
 		beats = time.Tick(x.timing.heartbeat)
 	}
 	if poll != nil {
@@ -69,7 +75,7 @@ func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-cha
 				return nil
 			}
 		case <-beats:
-			x.w.WriteHeader(http.StatusContinue)
+			x.beat()
 		case <-deadline:
 			return errSlow
 		case <-x.stopping:
@@ -78,6 +84,22 @@ func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-cha
 			return x.r.Context().Err()
 		}
 	}
+}
+
+// beat gives the client a sign of life.
+func (x *exchange) beat() {
+	if !x.begun {
+		x.w.WriteHeader(http.StatusContinue)
+	} else if control := http.NewResponseController(x.w); x.mayGoOn() {
+		_, _ = x.w.Write(x.reserve.Next(1)) // The next write fails too.
+		_ = control.Flush()
+	}
+}
+
+// mayGoOn gives the response time for another write, unless it has been cut.
+func (x *exchange) mayGoOn() bool {
+	_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(stallTimeout))
+	return !x.cut.Load()
 }
 
 // needsHeartbeat reports whether the client is Python's, which has short timeouts and ignores "100 Continue". Node's

@@ -286,12 +286,15 @@ func (t *transfer) sendHeld(held Release) (answered bool, err error) {
 	if excerpt.Data = file; len(excerpt.Layer) != excerpt.Layout.Pieces() {
 		return false, nil
 	}
-	if t.owesDigest() && !t.span.ranged {
+	if known, ok := t.heldDigests.Load(t.entry.Key); ok {
+		t.digest = known.(manifest.Hash)
+	} else if t.owesDigest() {
 		sum := sha256.New()
 		if _, err := excerpt.Copy(sum, 0, t.span.size); err != nil {
 			return false, err
 		}
 		sum.Sum(t.digest[:0])
+		t.heldDigests.Store(t.entry.Key, t.digest)
 	}
 	err = t.send(t, excerpt)
 	return t.begun, err

@@ -32,12 +32,22 @@ type sending struct {
 	Name, Version manifest.Hash
 	// Alias, if set, is another name for the same, which only one caller has. What was last sent under either counts.
 	Alias manifest.Hash `json:",omitzero"`
+	// Common, if set, counts if nothing was sent under those. It needs no secret, and comes from [commonName].
+	Common manifest.Hash `json:",omitzero"`
+	// hearsay is set if nobody has checked the caller's access. It may then neither read nor replace what Common has.
+	hearsay bool
 	// Named is when the branch had this version. It is long ago for a job that still holds an old commit.
 	Named time.Time
 	// Begins is set if the client starts from nothing, and Exempt if it may not be refused.
 	Begins, Exempt bool
 	// Listed is set if Begins rests on a listing of the version, and is that listing's Named.
 	Listed time.Time `json:",omitzero"`
+}
+
+// commonName marks a name, so that it cannot be passed off as a Name or an Alias.
+func commonName(name manifest.Hash) manifest.Hash {
+	copy(name[:], "common")
+	return name
 }
 
 // sent is the version that was last sent by a name.
@@ -47,13 +57,16 @@ type sent struct {
 	At      time.Time     `json:"at"`
 }
 
+func (s sent) recent() bool { return time.Since(s.At) < sentMemory+sentRenewal }
+
 // ledger remembers what a machine has sent by the names of branches. It decides from memory and saves in the background,
 // so a disk that is full or slow stops no download. It is safe for concurrent use.
 type ledger struct {
 	path    string
 	unsaved chan struct{}
-	// appending has an element while the tail is being written.
+	// appending has an element for each write to the tail that is under way.
 	appending chan struct{}
+	syncTail  func(*os.File) error
 	// close saves what is left.
 	close func()
 
@@ -63,7 +76,7 @@ type ledger struct {
 
 func openLedger(path string) *ledger {
 	l := &ledger{path: path, unsaved: make(chan struct{}, 1), last: ttlcache.New(ttlcache.WithCapacity[manifest.Hash, sent](maxSent))}
-	l.appending = make(chan struct{}, 1)
+	l.appending, l.syncTail = make(chan struct{}, maxAppending), (*os.File).Sync
 	l.load()
 	ctx, stop := context.WithCancel(context.Background())
 	var saver sync.WaitGroup
@@ -90,16 +103,25 @@ func (l *ledger) admit(_ context.Context, s sending) bool {
 func (l *ledger) decide(s sending, changes map[manifest.Hash]sent) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if s.hearsay && l.last.Has(s.Common) {
+		s.Common = manifest.Hash{}
+	}
 	last := l.lastSent(s.Name)
 	if other := l.lastSent(s.Alias); !s.Alias.IsZero() && other.At.After(last.At) {
 		last = other
 	}
-	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && time.Since(last.At) < sentMemory+sentRenewal
+	if !last.recent() && !s.Common.IsZero() {
+		last = l.lastSent(s.Common)
+	}
+	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && last.recent()
 	if olderWasSent && (!s.Begins || !s.Listed.IsZero() && s.Listed.Before(last.Named)) {
 		return s.Exempt
 	}
-	if l.record(s.Name, s, changes); !s.Alias.IsZero() {
-		l.record(s.Alias, s, changes)
+	l.record(s.Name, s, changes)
+	for _, name := range []manifest.Hash{s.Alias, s.Common} {
+		if !name.IsZero() {
+			l.record(name, s, changes)
+		}
 	}
 	return true
 }
@@ -169,19 +191,21 @@ func (l *ledger) load() bool {
 }
 
 func (l *ledger) save() bool {
-	_ = os.Rename(l.path+tailSuffix, l.path+asideSuffix) // There may be none.
+	if _, err := os.Stat(l.path + asideSuffix); err != nil { // That of a save which failed has the only copy of its changes.
+		_ = os.Rename(l.path+tailSuffix, l.path+asideSuffix) // There may be none.
+	}
 	if !l.load() {
 		return false
 	}
 	recent := map[manifest.Hash]sent{}
 	for name, item := range l.last.Items() {
-		if s := item.Value(); time.Since(s.At) < sentMemory+sentRenewal {
+		if s := item.Value(); s.recent() {
 			recent[name] = s
 		}
 	}
 	if os.MkdirAll(filepath.Dir(l.path), 0o700) != nil || record.At[map[manifest.Hash]sent](vfs.OS{}, l.path).Save(recent) != nil {
 		return false
 	}
-	_ = os.Remove(l.path + asideSuffix) // The next save replaces it.
+	_ = os.Remove(l.path + asideSuffix) // The next save tries again.
 	return true
 }

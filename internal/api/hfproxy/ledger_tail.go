@@ -3,17 +3,22 @@ package hfproxy
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// A kill is a likely reason for a download to be cut, and may come before the ledger's next save. So each change is first
-// appended to a tail, with no sync. A save sets the tail aside, and removes it once it has saved what that had.
+// A crash is a likely reason for a download to be cut, and may come before the ledger's next save. So each change is first
+// appended to a tail, and synced. A save sets the tail aside, and removes it once it has saved what that had.
 const (
 	tailSuffix  = ".tail"
 	asideSuffix = ".saving"
+	// maxAppending bounds the goroutines that a hung disk can hold.
+	maxAppending = 64
 )
 
 // appendToTail waits only briefly, so that a disk that hangs stops no download.
@@ -27,9 +32,10 @@ func (l *ledger) appendToTail(changes map[manifest.Hash]sent) {
 	go func() {
 		defer func() { <-l.appending; close(done) }()
 		line, _ := json.Marshal(changes) // It is plain data.
+		_ = os.MkdirAll(filepath.Dir(l.path), 0o700)
 		if tail, err := os.OpenFile(l.path+tailSuffix, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
-			_, _ = tail.Write(append(line, '\n')) // The next save has it too.
-			_ = tail.Close()
+			_, _ = fmt.Fprintf(tail, "\n%s\n", line) // The last line may be torn. If this one fails, the next save has it too.
+			_, _, _ = l.syncTail(tail), tail.Close(), vfs.OS{}.SyncDir(filepath.Dir(l.path))
 		}
 	}()
 	select {

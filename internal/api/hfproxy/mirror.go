@@ -52,6 +52,8 @@ type Mirror struct {
 	logged   *ttlcache.Cache[logLine, struct{}]
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
 	writes, unlistable *recentRepos
+	// heldDigests has the SHA-256 that a job has worked out for each of its files, by key.
+	heldDigests sync.Map
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -125,6 +127,8 @@ func (x *exchange) route(parts []string) error {
 		return x.serveWebseed(parts[1], parts[2:])
 	case p.asksRefs():
 		return x.serveRefs(p)
+	case p.api && (p.verb == "auth-check" && len(p.rest) == 0 || p.verb == "commits" && len(p.rest) > 0):
+		return x.serveIfPublished(p)
 	case p.asksFile(x.r.Method):
 		return x.serveFile(p)
 	case len(parts) == 5 && parts[0] == "v2" && parts[3] == "blobs":

@@ -112,9 +112,9 @@ func (t *transfer) sending() sending {
 	}
 	s := sending{Name: name(""), Version: t.version(), Named: t.listing.Taken, Exempt: namesVersion(t.r, etagOf(t.entry))}
 	// Any user can ask the ledger about a name, and must not learn which private files were sent. The realm is a secret that
-	// all readers share, but only the hub's API tells it.
+	// all readers share, but only the hub's API tells it, and only on some hubs.
 	if t.listing.Private {
-		s.Name = name(t.token())
+		s.Name, s.Common = name(t.token()), commonName(s.Name)
 		if t.listing.Realm != "" && !t.listing.Partial {
 			s.Name, s.Alias = name(t.listing.Realm), s.Name
 		}
@@ -173,8 +173,8 @@ func (t *transfer) admit() error {
 // ServeResumes lets jobs use the daemon's ledger, since a download may be resumed at any endpoint of the machine.
 func (m *Mirror) ServeResumes(w http.ResponseWriter, r *http.Request) {
 	const longest = 1 << 10
-	var s sending
-	if json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil {
+	s := sending{hearsay: true}
+	if json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil || s.Name == commonName(s.Name) || s.Alias == commonName(s.Alias) {
 		w.WriteHeader(http.StatusBadRequest)
 	} else if !m.resumes.admit(r.Context(), s) {
 		w.WriteHeader(http.StatusConflict)

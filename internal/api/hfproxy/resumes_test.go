@@ -107,7 +107,7 @@ func TestAJobStatesTheDigestOfAFileThatIsListedWithoutOne(t *testing.T) {
 	}
 	defer job.Close()
 	r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/config.json", nil), httptest.NewRecorder()
-	r.Header.Set("Want-Digest", "SHA-256")
+	r.Header = http.Header{"Want-Digest": {"SHA-256"}, "Range": {"bytes=1-"}}
 	job.ServeHTTP(got, r)
 	if sum := sha256.Sum256(content); got.Header().Get("Digest") != "SHA-256="+base64.StdEncoding.EncodeToString(sum[:]) {
 		t.Errorf("the response has status %d and the headers %v", got.Code, got.Header())

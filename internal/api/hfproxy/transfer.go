@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -94,7 +95,7 @@ func (t *transfer) run() error {
 // attempt sends the rest of the response. A part of a file that this node lacks comes straight from its holders, and so
 // does any file for which there is no room.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
-	if !t.doubted && !t.owesDigest() && !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
+	if !t.doubted && !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
 		if err := t.fromHolders(deadline, false); !errors.Is(err, ranges.ErrNoHolder) && !errors.Is(err, errBetterWhole) {
 			return err
 		}
@@ -127,6 +128,9 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 		return loan.err
 	}
 	file, start := loan.value, t.span.start+t.sent
+	if t.digest = cmp.Or(t.digest, file.Digest()); t.owesDigest() {
+		return ranges.ErrNoHolder
+	}
 	if !must {
 		if !file.Admit(t.r.Context(), start, t.span.end, t.node.Fetching(t.entry.Key)) {
 			return errBetterWhole
@@ -134,9 +138,7 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 		defer func() { file.Forgo(t.span.end - t.span.start - t.sent) }()
 	}
 	t.saveNames()
-	sent, err := file.Copy(t, start, t.span.end, t.awaitPart)
-	t.sent += sent
-	return err
+	return t.passOn(file)
 }
 
 func (t *transfer) borrowRemote() (_ *share[*ranges.File], leave func(linger time.Duration)) {
@@ -152,11 +154,15 @@ func (t *transfer) awaitPart(ready <-chan struct{}) error {
 	if !t.begun {
 		return t.await(ready, nil, nil)
 	}
-	select {
-	case <-ready:
-		return nil
-	case <-t.r.Context().Done():
-		return t.r.Context().Err()
+	for {
+		select {
+		case <-ready:
+			return nil
+		case <-time.After(t.timing.heartbeat):
+			t.beat()
+		case <-t.r.Context().Done():
+			return t.r.Context().Err()
+		}
 	}
 }
 
@@ -203,7 +209,7 @@ func (t *transfer) sendLoan(loan *share[storage.Excerpt], body io.Writer) error 
 	if loan.err != nil {
 		return loan.err
 	} else if t.begun && t.early != nil && !slices.Equal(t.early, loan.value.Layer) {
-		return errcode.New(errcode.Corrupt, "%s is not what its holder said; look for a faulty node", t.entry.Path)
+		return t.errFalseHolder()
 	}
 	t.saveNames()
 	t.digest = t.node.Digest(t.entry.Key)
@@ -251,9 +257,11 @@ func (t *transfer) Write(p []byte) (int, error) {
 		t.logDelivery()
 		t.begin()
 	}
-	_ = http.NewResponseController(t.w).SetWriteDeadline(time.Now().Add(stallTimeout))
-	if t.cut.Load() {
+	if !t.mayGoOn() {
 		return 0, errStopping
+	}
+	if _, err := t.reserve.WriteTo(t.w); err != nil {
+		return 0, err
 	}
 	return t.w.Write(p)
 }

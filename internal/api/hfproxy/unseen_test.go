@@ -1,13 +1,18 @@
 package hfproxy
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -50,30 +55,55 @@ func TestAPrivateResumeUnderAnotherTokenIsRefusedWhileTheAPIsQuotaIsSpent(t *tes
 	old, _ := w.content(shard)
 	w.expect(w.do("GET "+branchURL, "Authorization: Bearer first", "Range: bytes=0-999"), 206, old[:1000])
 	spent.Store(true)
-	knownissue.Expect(t, w.resumeOldPart(w.push(shardSize), "Authorization: Bearer second"))
+	w.must(w.resumeOldPart(w.push(shardSize), "Authorization: Bearer second"))
 }
 
-// The ledger uses the real disk, so the test stands in for the power cut by emptying the tail, which is never synced.
-func TestAPowerCutLosesNothingThatWasSent(t *testing.T) {
+func TestAStrangerNeitherLearnsNorChangesWhatPrivateFileWasSent(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ string, open func() *ledger) {
+		l, common := open(), commonName(manifest.Hash{})
+		tell := func(s sending) int {
+			text, _ := json.Marshal(s)
+			reply := httptest.NewRecorder()
+			(&Mirror{resumes: newResumes(l.admit)}).ServeResumes(reply, httptest.NewRequestWithContext(t.Context(), "POST", resumesPath, bytes.NewReader(text)))
+			return reply.Code
+		}
+		shared := func(s sending) sending { s.Common = common; return s }
+		tell(shared(begin(1, 1))) // A job has sent it.
+		if tell(shared(resume(2, 2))) != http.StatusOK || tell(sending{Name: common}) != http.StatusBadRequest {
+			t.Error("a stranger can tell that the file was sent")
+		}
+		if tell(shared(begin(2, 2))); l.admit(t.Context(), shared(resume(3, 2))) {
+			t.Error("another token can resume the old part")
+		}
+	})
+}
+
+// The ledger uses the real disk, so the test stands in for the power cut by cutting the tail to what was synced.
+func TestAPowerCutLosesNothingThatWasSent(t *testing.T) { synctest.Test(t, cutPower) }
+
+func cutPower(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "resumes")
 	cut := openLedger(path)
 	cut.close() // The cut comes before its next save.
+	var synced int64
+	cut.syncTail = func(tail *os.File) (err error) {
+		synced, err = tail.Seek(0, io.SeekEnd)
+		return err
+	}
 	s := sending{Name: manifest.Hash{1}, Version: manifest.Hash{1}, Begins: true}
 	if !cut.admit(t.Context(), s) {
 		t.Fatal("the first download was refused")
 	}
-	if err := os.Truncate(path+tailSuffix, 0); err != nil {
+	if err := os.Truncate(path+tailSuffix, synced); err != nil {
 		t.Fatal(err)
 	}
 
 	restarted := openLedger(path)
 	defer restarted.close()
 	s.Version, s.Begins = manifest.Hash{2}, false
-	var bug error
 	if restarted.admit(t.Context(), s) {
-		bug = errors.New("a part of the old version can be resumed")
+		t.Error("a part of the old version can be resumed")
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAReaderThatHasAskedForTheSizeMaySeekAfterAPush(t *testing.T) {

@@ -53,7 +53,7 @@ func (c *Coordinator) distantFile(key source.Key) *distantFile {
 // findHolders answers a member, at once or when the other sites have.
 func (c *Coordinator) findHolders(asker wire.Addr, m *wire.FindHolders) {
 	member := c.tracker.Member(asker)
-	here := c.finder.answer(c.now, c.tracker, member.Rack, member.Rank, m.Key)
+	here := c.finder.answer(c.now, c.tracker, member.Rack, member.Rank, m)
 	if len(here.Addrs) == 0 && c.regrouping(c.now) && (here.Unsure || c.coverage.Awaited() > 0) {
 		return // A holder may be about to report, and the member asks again.
 	}

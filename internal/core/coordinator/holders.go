@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
@@ -31,7 +32,8 @@ type holders struct {
 
 // answer names holders in the asker's rack, or else any. A member is given the same ones for each file that they all have,
 // so that a few links serve a whole release.
-func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, rack string, rank uint64, key source.Key) *wire.Holders {
+func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, rack string, rank uint64, m *wire.FindHolders) *wire.Holders {
+	key := m.Key
 	if now.Sub(f.since) > holdersLife {
 		f.since, f.found = now, map[source.Key]*holders{}
 	}
@@ -40,15 +42,23 @@ func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, rack
 		found = findHolders(now, tracker, key)
 		f.found[key] = found
 	}
-	choice := found.byRack[rack]
-	if len(choice) == 0 {
-		choice = found.all
+	named := someOf(found.byRack[rack], rank, m.Failed)
+	if len(named) == 0 {
+		named = someOf(found.all, rank, m.Failed)
 	}
-	answer := &wire.Holders{Key: key, Unsure: found.unsure}
-	for i := range uint64(min(len(choice), holdersNamed)) {
-		answer.Addrs = append(answer.Addrs, choice[(rank+i)%uint64(len(choice))])
+	if len(named) == 0 {
+		named = someOf(found.all, rank, nil)
 	}
-	return answer
+	return &wire.Holders{Key: key, Addrs: named, Unsure: found.unsure}
+}
+
+func someOf(holders []wire.Addr, rank uint64, except []wire.Addr) (named []wire.Addr) {
+	for i, count := uint64(0), uint64(len(holders)); i < count && len(named) < holdersNamed; i++ {
+		if addr := holders[(rank+i)%count]; !slices.Contains(except, addr) {
+			named = append(named, addr)
+		}
+	}
+	return named
 }
 
 func findHolders(now time.Time, tracker *availability.Tracker, key source.Key) *holders {

@@ -45,7 +45,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		*wire.MachineQuery, *wire.MachineList, *wire.Command, *wire.CommandResult:
 		c.board.Receive(now, link, m)
 	case *wire.FindHolders:
-		link.Send(c.finder.answer(now, c.tracker, "", membership.Rank(link.Peer()), m.Key))
+		link.Send(c.finder.answer(now, c.tracker, "", membership.Rank(link.Peer()), m))
 	case *wire.Holders:
 		c.foundElsewhere(link.Site(), m)
 	case *wire.CoordinatorInfo:
@@ -104,7 +104,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll, shunned []wire.Addr) *wire.Sit
 			Unsure: unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid) ||
 				f.MayBeStored() && !f.Tally().Once.All(),
 			Waiting: len(f.Tally().Wanters) > 0 && !f.Tally().Once.All(), Imports: wire.Pack(c.table.Imports(f)),
-			Doubted: federation.DoubtedSupplier(f),
+			Doubted: federation.DoubtedSupplier(f, failed),
 		})
 	}
 	return b

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/jellydator/ttlcache/v3"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -16,9 +17,6 @@ const (
 	// crowdSize is how many machines of a crowd read the same pieces at once. Two cost their holder at most two
 	// copies, and often much less than the one that the swarm would take.
 	crowdSize = 3
-	// fewReaders are a crowd only once they have together asked for more than the file. More are one at once, since the
-	// swarm begins from nothing, and waiting for that proof would double their time.
-	fewReaders = 5
 	// readingPause is how long a machine may ask for nothing, and still count as reading.
 	readingPause = 250 * time.Millisecond
 	// crowdLife is how long a holder remembers the readers of a file that nobody reads, and maxCrowds for how many files.
@@ -30,12 +28,12 @@ const (
 type crowd struct {
 	mu    sync.Mutex
 	heard map[wire.Link]time.Time
-	// readers has those that have asked for each piece. It stays as it is once they are fewReaders.
+	// pieces has those that each machine has asked for.
+	pieces map[wire.Link]*bitset.BitSet
+	// readers has the machines that are reading each piece. It stays as it is once they are a crowd.
 	readers map[int][]wire.Link
 	// shared counts the bytes of the pieces that have a crowd, and asked those of each reader's pieces.
 	shared, asked int64
-	// many is set once more than fewReaders have been reading at the same time.
-	many bool
 }
 
 // crowds has the crowd of each file that is being read.
@@ -47,26 +45,35 @@ func newCrowds() crowds {
 	return crowds{ttlcache.New(ttlcache.WithTTL[source.Key, *crowd](crowdLife), ttlcache.WithCapacity[source.Key, *crowd](maxCrowds))}
 }
 
-// add notes the pieces that a machine is about to read, and reports whether the file's readers should use the swarm.
+// add notes the pieces that a machine is about to read, and reports whether the file's readers should use the swarm. They
+// should once a crowd has read the same pieces, and all together have asked for more than the file.
 func (all crowds) add(reader wire.Link, m *wire.Demand) (crowded bool) {
-	item, _ := all.byKey.GetOrSet(m.Key, &crowd{heard: map[wire.Link]time.Time{}, readers: map[int][]wire.Link{}})
+	item, _ := all.byKey.GetOrSet(m.Key, &crowd{
+		heard: map[wire.Link]time.Time{}, pieces: map[wire.Link]*bitset.BitSet{}, readers: map[int][]wire.Link{},
+	})
 	c := item.Value()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.heard[reader] = time.Now()
 	maps.DeleteFunc(c.heard, func(l wire.Link, at time.Time) bool { return time.Since(at) > readingPause && l.Queued() == 0 })
 	gone := func(l wire.Link) bool { return c.heard[l].IsZero() }
+	maps.DeleteFunc(c.pieces, func(l wire.Link, _ *bitset.BitSet) bool { return gone(l) })
+	if c.pieces[reader] == nil {
+		c.pieces[reader] = &bitset.BitSet{}
+	}
 	for piece := m.First; piece <= m.Last; piece++ {
-		if len(c.readers[piece]) == fewReaders || slices.Contains(c.readers[piece], reader) {
+		if c.pieces[reader].Test(uint(piece)) || slices.Contains(c.readers[piece], reader) {
 			continue
 		}
-		c.asked += m.Key.Layout().Length(piece)
+		c.pieces[reader].Set(uint(piece))
+		if c.asked += m.Key.Layout().Length(piece); len(c.readers[piece]) == crowdSize {
+			continue
+		}
 		if c.readers[piece] = append(slices.DeleteFunc(c.readers[piece], gone), reader); len(c.readers[piece]) == crowdSize {
 			c.shared += m.Key.Layout().Length(piece)
 		}
 	}
-	c.many = c.many || len(c.heard) > fewReaders
-	return c.shared > crowdGlance(m.Key.Size) && (c.many || c.asked > m.Key.Size)
+	return c.shared > crowdGlance(m.Key.Size) && c.asked > m.Key.Size
 }
 
 // hear notes that a machine is still reading a file.

@@ -1,14 +1,13 @@
 package ranges
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 type idleLink struct{ wire.Link }
@@ -24,7 +23,9 @@ func TestOnlyMachinesThatReadTheSamePiecesAtOnceAreACrowd(t *testing.T) {
 		"four stages":                  {[]int{0, 100, 200, 300}, 0, false},
 		"two replicas":                 {[]int{0, 100, 0, 100}, 0, false},
 		"three of a small part":        {[]int{0, 0, 0}, 0, false},
-		"three replicas of two stages": {[]int{0, 100, 0, 100, 0, 100}, 0, true},
+		"three replicas of two stages": {[]int{0, 100, 0, 100, 0, 100}, 0, false},
+		"many replicas of two stages":  {slices.Repeat([]int{0, 100}, 200), 0, true},
+		"as many in turn":              {slices.Repeat([]int{0, 100}, 200), time.Second, false},
 		"two replicas of three stages": {[]int{0, 100, 200, 0, 100, 200}, 0, false},
 		"six in turn":                  {[]int{0, 0, 0, 0, 0, 0}, time.Second, false},
 		"six that barely touch":        {[]int{0, 19, 19, 100, 200, 300}, 0, false},
@@ -61,12 +62,10 @@ func TestAFewMachinesAreACrowdOnceTheyHaveAskedForMoreThanTheFile(t *testing.T) 
 func TestManyReadersOfASmallPartNeedOnlyThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := newCrowds()
-		var bug error
 		for range 6 {
 			if all.add(&idleLink{}, &wire.Demand{Key: source.Key{Size: 1 << 30}, Last: 19}) {
-				bug = errors.New("they were told to fetch the whole file")
+				t.Fatal("they were told to fetch the whole file")
 			}
 		}
-		knownissue.Expect(t, bug)
 	})
 }

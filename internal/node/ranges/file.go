@@ -41,12 +41,15 @@ type File struct {
 	key     source.Key
 	search  wire.FindHolders
 	layer   []manifest.Hash
+	digest  manifest.Hash
 	inCrowd atomic.Bool
 	leave   leave
 
 	mu      sync.Mutex // guards what follows
 	holders wire.Holders
 	found   time.Time
+	// failed are the holders that were last dropped.
+	failed []wire.Addr
 }
 
 // Open finds the holders of a file that a listing has, and gets its piece hashes.
@@ -75,12 +78,15 @@ func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Ent
 	if err != nil {
 		return nil, err
 	}
-	f.layer = r.hashes
+	f.layer, f.digest = r.hashes, r.digest
 	return f, nil
 }
 
 // Layer returns the hashes of the file's pieces, which the caller must not change.
 func (f *File) Layer() []manifest.Hash { return f.layer }
+
+// Digest returns the SHA-256 of the whole file, or zero if its holder has not said.
+func (f *File) Digest() manifest.Hash { return f.digest }
 
 // ask puts a question to one holder after another, until check accepts a reply. Bytes is how much of the file that carries.
 func (f *File) ask(ctx context.Context, q question, bytes int64, check func(*peer, reply) error) (reply, error) {
@@ -146,7 +152,11 @@ func (f *File) usable(useless []wire.Addr) wire.Holders {
 
 // refresh asks for the holders again. Those that work are kept while the coordinator knows of none.
 func (f *File) refresh(ctx context.Context) error {
-	answer, err := f.service.find(ctx, f.search)
+	search := f.search
+	f.mu.Lock()
+	search.Failed = f.failed
+	f.mu.Unlock()
+	answer, err := f.service.find(ctx, search)
 	if err != nil {
 		return err
 	}
@@ -164,4 +174,6 @@ func (f *File) drop(addr wire.Addr) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.holders.Addrs = without(f.holders.Addrs, addr)
+	f.failed = append(without(f.failed, addr), addr)
+	f.failed = f.failed[max(len(f.failed)-wire.MaxHolders, 0):]
 }

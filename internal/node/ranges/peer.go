@@ -48,6 +48,7 @@ type peer struct {
 type reply struct {
 	data    chunk.Buffer
 	hashes  []manifest.Hash
+	digest  manifest.Hash
 	owned   bool
 	crowded bool
 	err     error

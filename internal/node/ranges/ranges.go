@@ -113,7 +113,7 @@ func (s *Service) Answered(m wire.Message) {
 func (s *Service) Received(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hashes:
-		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned})
+		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned, digest: m.SHA256})
 	case *wire.DemandReply:
 		s.answer(link, m.ID, reply{crowded: m.Crowded})
 	case *wire.Refuse:

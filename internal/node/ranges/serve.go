@@ -56,11 +56,12 @@ func (s *Service) layer(m *wire.LayerRequest) (*wire.Hashes, error) {
 	}
 	defer file.Close()
 	// After a crash the bytes are unproven, which the reader makes up for. It cannot tell hashes that are of another file.
-	if record, _ := s.cfg.Store.Record(m.Key); !record.Proven && !file.Vouches(record) {
+	record, _ := s.cfg.Store.Record(m.Key)
+	if !record.Proven && !file.Vouches(record) {
 		return nil, storage.ErrChanged
 	}
 	_ = s.cfg.Store.Touch(s.ctx, m.Key) // At worst it is evicted early.
-	return &wire.Hashes{ID: m.ID, Hashes: file.Layer, Owned: s.cfg.Owns(m.Owner, m.Key)}, nil
+	return &wire.Hashes{ID: m.ID, Hashes: file.Layer, Owned: s.cfg.Owns(m.Owner, m.Key), SHA256: record.SHA256}, nil
 }
 
 // check has a file verified if one of its pieces turns out to be bad on this disk.

@@ -1,6 +1,8 @@
 package federation
 
 import (
+	"slices"
+
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -66,10 +68,13 @@ func Substitutes(tracker *availability.Tracker, f *availability.File, usual []wi
 	return more
 }
 
-// DoubtedSupplier returns a member with a doubted copy of a file, if the site has no sealed one.
-func DoubtedSupplier(f *availability.File) wire.Addr {
-	if tally := f.Tally(); len(tally.Doubted) > 0 && len(tally.Sealed) == 0 {
-		return tally.Doubted[0].Member.Addr
+// DoubtedSupplier returns a member with a doubted copy of a file, if the site has no sealed one. It prefers one that has not
+// failed the site that asks.
+func DoubtedSupplier(f *availability.File, failed map[wire.Addr]bool) wire.Addr {
+	tally := f.Tally()
+	if len(tally.Doubted) == 0 || len(tally.Sealed) > 0 {
+		return wire.Addr{}
 	}
-	return wire.Addr{}
+	i := slices.IndexFunc(tally.Doubted, func(h *availability.Holding) bool { return !failed[h.Member.Addr] })
+	return tally.Doubted[max(i, 0)].Member.Addr
 }

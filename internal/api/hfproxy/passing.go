@@ -1,0 +1,48 @@
+package hfproxy
+
+import (
+	"crypto/sha256"
+	"io"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
+)
+
+// passOn sends the rest of the response from a file's holders. If that is all of the file, its end waits for the check of its digest.
+func (t *transfer) passOn(file *ranges.File) error {
+	start, sum := t.span.start+t.sent, sha256.New()
+	body, checked := io.Writer(reserving{t}), t.span.end-start == t.span.size && !t.digest.IsZero()
+	if checked {
+		body = io.MultiWriter(sum, body)
+	}
+	t.early = file.Layer()
+	sent, err := file.Copy(body, start, t.span.end, t.awaitPart)
+	if t.sent += sent; err != nil {
+		return err
+	}
+	if checked && manifest.Hash(sum.Sum(nil)) != t.digest {
+		return t.errFalseHolder()
+	}
+	_, err = t.Write(nil)
+	return err
+}
+
+func (t *transfer) errFalseHolder() error {
+	return errcode.New(errcode.Corrupt, "%s is not what its holder said; look for a faulty node", t.entry.Path)
+}
+
+// reserving keeps the end of each write as the response's reserve. The origin bound may make the site wait for a holder
+// for longer than a client waits for a byte.
+type reserving struct{ to *transfer }
+
+func (w reserving) Write(p []byte) (int, error) {
+	now := max(len(p)-earlyReserve, 0)
+	if now > 0 {
+		if _, err := w.to.Write(p[:now]); err != nil {
+			return 0, err
+		}
+	}
+	w.to.reserve.Write(p[now:])
+	return len(p), nil
+}
