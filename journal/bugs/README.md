@@ -222,6 +222,12 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Orders that were given together passed their limit](one-order-too-many.md)
 - [Removing a file ended the addition of its folder](one-record-for-a-file-and-its-folder.md)
 - [Python's `hold` and `watch` left their commands running](orphans-of-a-killed-python.md)
+- [A response fell silent while its holder was away](a-response-that-fell-silent.md)
+- [A stall between two chunks left no copy](a-stall-between-two-chunks.md)
+- [A holder's false piece hashes](false-piece-hashes-of-a-holder.md)
+- [Six readers of a small part fetched the whole file](six-readers-of-a-small-part.md)
+- [Two calls failed for a published name](the-history-of-a-published-name.md)
+- [Three more resumes joined two versions](three-more-joined-resumes.md)
 
 ## storage and delivery
 
