@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -196,24 +195,36 @@ func everySecond(text string) func(int64) string { return func(int64) string { r
 
 func quotedSecond(second int64) string { return fmt.Sprintf(`"%x"`, second) }
 
-func TestAPlaceholderThatIsAlwaysDatedNowComesIfItsBytesStandStill(t *testing.T) {
+func TestAPlaceholderThatIsBeingRewrittenIsAwaitedThoughItsBytesStandStill(t *testing.T) {
+	t.Parallel()
+	target := datedNow(t, everySecond(placeholder), everySecond("new, the same in both, old"))
+	_, err := fetchURL(t, newClient(t, ""), target.URL)
+	wantKind(t, err, errcode.Unavailable)
+}
+
+func TestAFileWithOnlyAMovingDateComesIfItsBytesStandStill(t *testing.T) {
 	t.Parallel()
 	for want, text := range map[errcode.Kind]func(int64) string{"": everySecond("weights"), errcode.Unavailable: quotedSecond} {
 		t.Run(string(want), func(t *testing.T) {
 			t.Parallel()
-			c, target := newClient(t, "http://hub.invalid"), datedNow(t, everySecond(placeholder), text)
-			if _, err := c.Lookup(t.Context(), target, "", nil); !errors.Is(err, httpfile.ErrUnversioned) {
-				t.Fatalf("the lookup gave %v", err)
-			}
-			body, err := c.Files.Download(t.Context(), target, "", 0)
-			must(t, err)
-			defer body.Close()
-			got, err := io.ReadAll(body)
+			got, err := fetchURL(t, newClient(t, ""), datedNow(t, everySecond(""), text).URL)
 			if wantKind(t, err, want); err == nil && string(got) != "weights" {
 				t.Errorf("got %q", got)
 			}
 		})
 	}
+}
+
+func TestAFileWhoseWriterRestsHalfwayIsNotDelivered(t *testing.T) {
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v2"`)
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("new, old"))
+	})
+	var bug error
+	if got, err := fetchURL(t, newClient(t, ""), server+"/a.bin"); err == nil {
+		bug = fmt.Errorf("got %q", got)
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAFileWhoseETagIsMadeOfThePresentComes(t *testing.T) {

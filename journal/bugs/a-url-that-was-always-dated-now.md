@@ -6,14 +6,11 @@ Found by: an independent test of the fix.
 
 **Cause.** [The wait for a file that is being written](a-url-that-was-being-written.md) went by the headers alone, and these never stand still.
 
-**Fix.** A file with a placeholder ETag, whose date keeps moving and whose size does not, has no version, and is downloaded whole. One download would also deliver a file that really is
-being written in place. So it is read again a second later, and counts only if the bytes are the same.
+**A fix that was undone.** A file with a placeholder ETag, whose date kept moving and whose size did not, was downloaded twice, and counted if the bytes were the same.
+That [delivered a mix](two-equal-reads-of-a-half-written-file.md).
 
-**Still open.** An ETag that is made of the present. Ordinary web servers answer just so for a file that is being written, and each try would download that twice for as long as the writing lasts.
-The pull still waits, and now names `#sha256=`. `TestAFileWhoseETagIsMadeOfThePresentComes` is an expected failure.
+**Why it has no fix.** Take a writer that replaces a file in place, and is passing over a stretch that both versions share, such as frozen layers. For as long as that lasts, an ordinary server gives
+constant bytes, the present as the date, and an ETag made of it. These are the very answers of the server that makes its headers up, and the bytes are a mix. No question tells the two apart, and
+the stretch can take any time. So the pull waits in both, and names `#sha256=`. An `s3://` object with such headers waits likewise.
 
-**Other places checked.** A download with a stated digest or a checksum is read once. An `s3://` object with such headers still waits, since it has no plain download to fall back on.
-
-**Cost.** The origin sends such a file twice.
-
-**Test.** `TestAPlaceholderThatIsAlwaysDatedNowComesIfItsBytesStandStill`.
+**Test.** `TestAFileWhoseETagIsMadeOfThePresentComes` is an expected failure.

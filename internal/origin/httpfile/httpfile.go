@@ -106,18 +106,14 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (source.Entry, error) {
 	const mostPauses = 3
 	file, fresh, err := c.probeOnce(ctx, r, address)
-	size := file.Key.Size
 	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
 		pause(ctx, time.Second)
 		before := file
 		file, fresh, err = c.probeOnce(ctx, r, address)
 		fresh = fresh && (file.ETag != before.ETag || file.Modified != before.Modified)
 	}
-	switch {
-	case err != nil || !fresh:
+	if err != nil || !fresh {
 		return file, err
-	case file.Modified != "" && file.Key.Size == size: // The date may be as made up as the ETag. Download goes by the bytes.
-		return source.Entry{Path: file.Path, Key: source.Key{Size: size}}, nil
 	}
 	return file, httpclient.Unsettled(r.Fail(errcode.Unavailable,
 		"the file is being written; waiting for that to end (if its server only makes up new ETags, add #sha256=DIGEST to the URL)"))

@@ -144,7 +144,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); sum.Algorithm != 0 && parts == 0 {
 		d.checker = sum.Checker()
 		d.body = io.TeeReader(d.body, d.checker)
-	} else if !d.named && httpclient.PlaceholderDate(resp.Header) != "" && httpclient.JustWritten(resp.Header) {
+	} else if !d.named && httpclient.JustWritten(resp.Header) {
 		d.digest = sha256.New()
 		d.body = io.TeeReader(d.body, d.digest)
 	}
@@ -160,10 +160,11 @@ type download struct {
 	resp        *http.Response
 	body        io.Reader
 	checker     *source.Checker // or nil
-	digest      hash.Hash       // set if only a second read can show that the file is not being written
+	digest      hash.Hash       // set if the file has just been written
 	stated, got int64
 	named       bool // the URL states its digest
 	putOff      bool // the server was too busy to say whether the file had changed
+	restless    bool // its date keeps moving, and no ETag shows that it is made up
 	end         error
 }
 
@@ -191,7 +192,7 @@ func (d *download) judge() error {
 		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
 	case d.putOff:
 		return d.request.Garbled("a file, and was then too busy to say whether it changed on its way")
-	case d.digest != nil:
+	case d.restless && d.digest != nil:
 		return d.readAgain()
 	}
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
@@ -259,8 +260,11 @@ func (d *download) overwritten() bool {
 		return true
 	case !differs(sent, now, "Last-Modified"):
 		return false
-	case fresh: // A time that is made up will have moved on by then.
+	case source.IsPlaceholder(sent.Get("ETag")): // The time is its version.
+		return true
+	case fresh: // A time that is made up will have moved on by then. So will that of a file that is still being written.
 		pause(d.ctx, time.Second)
+		d.restless = sent.Get("ETag") == "" || differs(sent, now, "ETag")
 	case modifiedSince(now, sent):
 		return true
 	}
