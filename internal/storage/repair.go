@@ -70,13 +70,26 @@ func (f *File) Adopt(layer []manifest.Hash) (dropped []int, err error) {
 // A sealed file is unsealed: its pieces move to a fresh inode, which takes as
 // long as a copy and drops any others that prove bad, so look at Held afterwards.
 func (f *File) Drop(piece int) error {
-	return f.change(f.ctx, func(context.Context) error {
-		if _, held := f.Claim(piece); !held {
+	return f.change(f.ctx, func(context.Context) error { return f.dropIfHeld(piece) })
+}
+
+// DropUnlessSealed is Drop, except that it leaves a sealed file alone. It waits for a seal that is under way.
+func (f *File) DropUnlessSealed(piece int) (sealed bool, err error) {
+	err = f.change(f.ctx, func(context.Context) error {
+		if _, sealed = f.Record(); sealed {
 			return nil
 		}
-		_, err := f.drop([]int{piece})
-		return err
+		return f.dropIfHeld(piece)
 	})
+	return sealed, err
+}
+
+func (f *File) dropIfHeld(piece int) error {
+	if _, held := f.Claim(piece); !held {
+		return nil
+	}
+	_, err := f.drop([]int{piece})
+	return err
 }
 
 // differing returns the pieces that ours has, and theirs lacks or disputes.

@@ -54,7 +54,21 @@ type audit struct {
 // run compares the file with the origin piece by piece, replaces the pieces that differ, and stops as soon as the file
 // can be sealed. A Corrupt error fails the file for the whole site, so run returns one only if the origin's bytes are
 // wrong, and never because a request failed.
+//
+// The lease may have been granted while the work of an earlier one was being sealed, and its source may be the one that
+// spoiled the file. So nothing is read, or replaced, in a file that is right.
 func (a *audit) run(ctx context.Context) error {
+	_, err := a.job.File.Seal(ctx)
+	if _, intact := errors.AsType[storage.SealWriteError](err); intact || err == nil {
+		return nil
+	}
+	if err := a.search(ctx); !errors.Is(err, errFinished) {
+		return err
+	}
+	return nil
+}
+
+func (a *audit) search(ctx context.Context) error {
 	a.begun = a.job.First > 0
 	ranged := !a.job.Location.Unranged
 	if ranged && len(a.job.Suspects) > 0 {
@@ -69,9 +83,6 @@ func (a *audit) run(ctx context.Context) error {
 		}
 		if !ranged {
 			err = a.compareInOneResponse(ctx)
-		}
-		if errors.Is(err, errFinished) {
-			return nil
 		}
 		if err != nil {
 			return err
@@ -196,7 +207,7 @@ func (a *audit) compareInOneResponse(ctx context.Context) error {
 		if a.holds(piece, hasher.Sum()) {
 			continue
 		}
-		if err := a.job.File.Drop(piece); err != nil {
+		if err := a.drop(piece); err != nil {
 			return err
 		}
 		if _, err := copyPiece(a.job.File.Write(piece, nil), content, layout.Length(piece)); err != nil {
@@ -207,6 +218,15 @@ func (a *audit) compareInOneResponse(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// drop makes way for another reading of a piece, unless a peer's pieces have mended the file meanwhile.
+func (a *audit) drop(piece int) error {
+	sealed, err := a.job.File.DropUnlessSealed(piece)
+	if sealed {
+		return errFinished
+	}
+	return err
 }
 
 func (a *audit) holds(piece int, hash manifest.Hash) bool {
@@ -236,7 +256,7 @@ func (a *audit) trySeal(ctx context.Context) error {
 func (a *audit) replace(ctx context.Context, piece int) (differs bool, err error) {
 	job := a.job
 	before, _ := job.File.Claim(piece)
-	if err := job.File.Drop(piece); err != nil {
+	if err := a.drop(piece); err != nil {
 		return false, err
 	}
 	job.First = piece

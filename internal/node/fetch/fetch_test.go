@@ -286,6 +286,32 @@ func TestAudit(t *testing.T) {
 		}
 		r.wantSealed()
 	})
+	test(t, "leaves alone a file that an earlier one has mended", func(r *rig) {
+		r.run(r.Context(), whole)
+		clear(r.content)
+		if ret := r.run(r.Context(), audit); ret.Problem != nil || len(r.offsets) > 0 {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+		r.wantSealed()
+	})
+	test(t, "leaves alone a file that is mended meanwhile", func(r *rig) {
+		doubt(r)
+		ret := r.run(r.Context(), audit, func(ctx context.Context, body []byte) (io.Reader, error) {
+			if err := r.file.Drop(bad); err != nil {
+				return nil, err
+			}
+			peer := &rig{T: r.T, key: r.key, file: r.file, content: r.content}
+			peer.fetcher = fetch.New(peer)
+			peer.run(ctx, wire.Lease{First: bad, Count: 1})
+			r.wantSealed()
+			clear(r.content)
+			return intact(ctx, body)
+		})
+		if ret.Problem != nil {
+			r.Errorf("returned %+v", ret)
+		}
+		r.wantSealed()
+	})
 	test(t, "takes up where a lost one left off", func(r *rig) {
 		doubt(r)
 		rest := audit
