@@ -85,29 +85,33 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 // keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about
 // content, and the server may have replaced the file since it was downloaded. So without a digest or a checksum, the
 // server's file is read and hashed.
-func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
+//
+// The context that it returns is the one in which to check those keys.
+func (n *Node) keysAt(ctx context.Context, f Addition) (context.Context, []source.Key, error) {
 	if f.URL == "" {
-		return nil, nil
+		return ctx, nil, nil
 	}
 	address, err := source.ParseAddress(f.URL)
 	if err != nil {
-		return nil, err
+		return ctx, nil, err
 	} else if address.Origin() != source.HTTPOrigin {
-		return nil, errcode.New(errcode.Invalid, "--url must be an HTTP or HTTPS URL")
+		return ctx, nil, errcode.New(errcode.Invalid, "--url must be an HTTP or HTTPS URL")
 	}
 	listing, err := n.origin.Lookup(ctx, address.Stating(address.SHA256), address.Presigned, nil)
 	if err != nil {
-		return nil, err
+		return ctx, nil, err
 	}
-	key := listing.Files[0].Key
+	key, location := listing.Files[0].Key, listing.Locate(listing.Files[0])
 	keys := []source.Key{n.listings.OwnKey(address.URL, key)}
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
-		return keys, nil
+		return storage.WithPartSizes(ctx, func(ctx context.Context) ([]int64, error) {
+			return n.origin.PartSizes(ctx, location, address.Presigned)
+		}), keys, nil
 	}
 	file, err := storage.Describe(ctx, f.File, key.Size)
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), vfs.Problem(err))
+		return ctx, nil, cmp.Or(ctx.Err(), vfs.Problem(err))
 	}
-	err = n.listings.CompareWithOrigin(ctx, listing.Locate(listing.Files[0]), address.Presigned, file.Pieces)
-	return append(keys, source.Key{Kind: source.SHA256, Digest: file.SHA256, Size: key.Size}), err
+	err = n.listings.CompareWithOrigin(ctx, location, address.Presigned, file.Pieces)
+	return ctx, append(keys, source.Key{Kind: source.SHA256, Digest: file.SHA256, Size: key.Size}), err
 }

@@ -221,7 +221,7 @@ func (p *importPlan) withoutStored(ctx context.Context) (storage.Need, error) {
 func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index int, f Addition) (storage.Record, error) {
 	var records []storage.Record
 	err := f.use(func(f Addition) error {
-		keys, err := n.keysAt(ctx, f)
+		ctx, keys, err := n.keysAt(ctx, f)
 		if err != nil {
 			return err
 		}

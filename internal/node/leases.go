@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -37,7 +38,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 		// A helper sends no token, not even its own callers'.
 		x = &want{location: helperLocation(lease.Source), source: lease.Source.From, route: &route{}}
 	}
-	ctx, cancel := context.WithCancel(sl.ctx)
+	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key)))
 	l.running[lease.ID] = cancel
 	hasOrigin := x != nil && x.hasOrigin()
 	if hasOrigin {

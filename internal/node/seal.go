@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -22,23 +21,6 @@ func (s *openFiles) startSeal(key source.Key, mayExtend bool) {
 	s.operate(key, func(sl *slot) func() {
 		return s.seal(storage.WithPartSizes(storage.InRelease(sl.ctx, size), parts), sl, asked, mayExtend)
 	})
-}
-
-// partSizes returns the function for [storage.WithPartSizes], which asks on behalf of a caller who wants the file.
-func (s *openFiles) partSizes(key source.Key) func(context.Context) []int64 {
-	x := s.wants.best(key)
-	if x == nil || !key.InParts() {
-		return func(context.Context) []int64 { return nil }
-	}
-	location, token := x.location, x.token
-	return func(ctx context.Context) []int64 {
-		sizes, err := s.origin.PartSizes(ctx, location, token)
-		if err != nil {
-			s.log.Warn("cannot learn the parts of a file that fails its checksum", "key", key, "kind", errcode.From(err).Kind)
-			return nil
-		}
-		return sizes
-	}
 }
 
 // releaseSize returns the size of the largest pull that wants a file.

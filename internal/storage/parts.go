@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -10,9 +11,12 @@ import (
 
 type partSizesKey struct{}
 
+// PartSizes asks an origin for the sizes of a file's parts. They are zero where it does not tell.
+type PartSizes func(context.Context) ([]int64, error)
+
 // WithPartSizes returns a context in which a file that fails a checksum of even parts is held to its true parts instead.
-// Those are costly to learn, and seldom differ. Sizes returns nil if it cannot learn them.
-func WithPartSizes(ctx context.Context, sizes func(context.Context) []int64) context.Context {
+// Those are costly to learn, and seldom differ. If that fails, so does the check, with a SealWriteError: it has shown nothing.
+func WithPartSizes(ctx context.Context, sizes PartSizes) context.Context {
 	return context.WithValue(ctx, partSizesKey{}, sizes)
 }
 
@@ -22,8 +26,10 @@ func checkChecksum(ctx context.Context, key source.Key, data io.ReaderAt) error 
 	if err := stream(ctx, checker, data, 0, key.Size); err != nil || checker.Matches() {
 		return err
 	}
-	if learn, ok := ctx.Value(partSizesKey{}).(func(context.Context) []int64); ok {
-		if sizes := learn(ctx); len(sizes) > 0 && slices.Min(sizes) > 0 {
+	if learn, ok := ctx.Value(partSizesKey{}).(PartSizes); ok && key.InParts() {
+		if sizes, err := learn(ctx); err != nil {
+			return cmp.Or(ctx.Err(), error(SealWriteError{err}))
+		} else if len(sizes) > 0 && slices.Min(sizes) > 0 {
 			checker = key.Checksum().Checker(sizes...)
 			if err := stream(ctx, checker, data, 0, key.Size); err != nil || checker.Matches() {
 				return err

@@ -201,6 +201,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [A checksum of plainly uneven parts went unused](plainly-uneven-parts.md)
+- [An audit that spoiled a mended file](an-audit-that-spoiled-a-mended-file.md)
+- [Two equal reads of a half-written file](two-equal-reads-of-a-half-written-file.md)
 - [An empty folder hid a repository](an-empty-folder-hid-a-repository.md)
 - [Two contents had one version](two-contents-had-one-version.md)
 - [A repeated removal ended an earlier addition](a-repeated-removal-ended-an-earlier-addition.md)
