@@ -201,6 +201,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [A checksum of plainly uneven parts went unused](plainly-uneven-parts.md)
+- [An audit that spoiled a mended file](an-audit-that-spoiled-a-mended-file.md)
+- [Two equal reads of a half-written file](two-equal-reads-of-a-half-written-file.md)
 - [An empty folder hid a repository](an-empty-folder-hid-a-repository.md)
 - [Two contents had one version](two-contents-had-one-version.md)
 - [A repeated removal ended an earlier addition](a-repeated-removal-ended-an-earlier-addition.md)
@@ -212,6 +215,22 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A paused lease of a whole file stopped that file](a-paused-whole-file-lease-stopped-a-file.md)
 - [An order did not keep a held model](an-order-did-not-keep-a-held-model.md)
 - [A former leader that nobody would elect](a-former-leader-that-nobody-would-elect.md)
+- [A publish refused a link whose files it excluded](a-link-whose-files-were-excluded.md)
+- [The start of a hub release's identifier was refused as private](a-public-start-that-passed-for-private.md)
+- [A volume mounted a tag that was retired, and then withdrawn](a-tag-that-was-retired-and-withdrawn.md)
+- [An ordered identifier stopped every drain](an-order-that-stopped-every-drain.md)
+- [An order was met while a save could destroy its model](an-order-that-was-met-at-risk.md)
+- [An unknown commit in a cache passed for the later one](an-unknown-commit-passed-for-the-later.md)
+- [An empty `--revision` or `--data` was dropped](more-empty-values.md)
+- [Orders that were given together passed their limit](one-order-too-many.md)
+- [Removing a file ended the addition of its folder](one-record-for-a-file-and-its-folder.md)
+- [Python's `hold` and `watch` left their commands running](orphans-of-a-killed-python.md)
+- [A response fell silent while its holder was away](a-response-that-fell-silent.md)
+- [A stall between two chunks left no copy](a-stall-between-two-chunks.md)
+- [A holder's false piece hashes](false-piece-hashes-of-a-holder.md)
+- [Six readers of a small part fetched the whole file](six-readers-of-a-small-part.md)
+- [Two calls failed for a published name](the-history-of-a-published-name.md)
+- [Three more resumes joined two versions](three-more-joined-resumes.md)
 
 ## storage and delivery
 

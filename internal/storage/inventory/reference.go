@@ -85,14 +85,31 @@ func (s *Snapshot) checkUnique(releases []Release, ref reference) error {
 		if ref.addresses(r) {
 			commits = append(commits, r.Version)
 		}
-		hashes = append(hashes, r.Version)
-		for _, id := range where(slices.Concat([]manifest.Hash{r.ID}, r.Parts, s.fileIDs(r), s.identifiers(r)), ref.starts) {
-			hashes = append(hashes, id.String())
-		}
+		hashes = append(append(hashes, r.Version), s.started(r, ref)...)
 	}
 	_, ofHash := Complete(ref.text, hashes)
 	_, ofCommit := Complete(ref.text[strings.LastIndex(ref.text, "@")+1:], commits)
 	return cmp.Or(ofHash, ofCommit)
+}
+
+// started returns the identifiers of a release, its parts and its files that start with a reference.
+func (s *Snapshot) started(r Release, ref reference) (ids []string) {
+	for _, id := range where(slices.Concat([]manifest.Hash{r.ID}, r.Parts, s.fileIDs(r), s.identifiers(r)), ref.starts) {
+		ids = append(ids, id.String())
+	}
+	return ids
+}
+
+// Meant returns the identifiers of which some names are only the start, among those releases that are public.
+func (s *Snapshot) Meant(releases []Release, names []string) (ids []string) {
+	for _, name := range names {
+		for _, r := range releases {
+			if !r.Private && source.IsShortID(strings.ToLower(name)) {
+				ids = append(ids, s.started(r, parse(name))...)
+			}
+		}
+	}
+	return slices.Compact(ids)
 }
 
 // Complete returns the one of some hashes of which a text is the start, or else the text. It fails if there are several. A published
@@ -152,6 +169,26 @@ func (s *Snapshot) AdditionsNamed(chosen []Release, name string) ([]Release, err
 			name, doubtful[0].Name, doubtful[0].ID, doubtful[1].Name, doubtful[1].ID)
 	}
 	return doubtful, nil
+}
+
+// CheckDoubts fails if one of some releases has an addition whose identifier is not known, and some names give only one of the two
+// that it may have. A file and a folder of only that file shared such a record, so it may stand for both.
+func (s *Snapshot) CheckDoubts(releases []Release, names []string) error {
+	given := func(id manifest.Hash) bool {
+		return id.IsZero() || slices.ContainsFunc(names, func(name string) bool { return s.read(name).starts(id) })
+	}
+	for _, r := range releases {
+		if !r.anonymous() || r.isPrivateAdditions() || !slices.ContainsFunc(r.Additions, func(a Addition) bool { return a.ID.IsZero() }) {
+			continue
+		}
+		for _, file := range s.fileIDs(r) {
+			if !given(file) || !given(r.ID) {
+				return errcode.New(errcode.Invalid, "an earlier release of Kettle did not record whether %s was added, or a folder of only that file, "+
+					"or both; if you need neither, name both: `kettle rm %.12s %.12s`", r.Name, file, r.ID)
+			}
+		}
+	}
+	return nil
 }
 
 func (ref reference) means(r Release) bool {
