@@ -88,8 +88,10 @@ func (r *Replica) advanceLead() {
 		}
 		return t.index <= l.durable
 	})
-	if len(l.reads) > 0 && len(l.confirming) == 0 {
-		l.confirming, l.reads = l.reads, nil
+	// The library ends a round only on another voter's answer, so one that outlasts all other voters must be begun again.
+	alone := len(g.applied.Voters)+len(g.applied.Outgoing) == 1
+	if len(l.reads) > 0 && len(l.confirming) == 0 || len(l.confirming) > 0 && alone {
+		l.confirming, l.reads = append(l.confirming, l.reads...), nil
 		l.round++
 		g.node.ReadIndex(l.roundID())
 	}

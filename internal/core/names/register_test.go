@@ -292,3 +292,27 @@ func TestSnapshotsHideNoTagOfAMachineThatOnlyTheyHadMet(t *testing.T) {
 	s.run(time.Minute)
 	s.mustResolve(known[0], "v2")
 }
+
+func TestReadsOutlastADrainThatLeavesOneVoter(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSite(t, seed, 2, 1)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		last, drained := s.machines[seed%2], s.machines[1-seed%2]
+		var read func(binding)
+		read = func(binding) {
+			if len(last.Position().Voters)+len(last.Position().Outgoing) > 1 {
+				last.resolve("v1", read)
+			}
+		}
+		for range 4 {
+			read(binding{})
+			s.run(time.Millisecond)
+		}
+		drained.do(func() { drained.SetRetiring(true); drained.Resign() })
+		s.settle(last)
+		answered := false
+		last.resolve("v1", func(binding) { answered = true })
+		s.await("a read is answered", func() bool { return answered })
+	}
+}
