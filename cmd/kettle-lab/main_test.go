@@ -95,6 +95,16 @@ func TestAFaultThatNeverStrikesFailsTheRun(t *testing.T) {
 	}
 }
 
+func TestAFaultStrikesAtItsProgressHoweverFastTheHubIs(t *testing.T) {
+	t.Parallel()
+	needCurl(t)
+	out, err := lab(t, tiny(t.TempDir(), "http", "--set", "site.nodes=1", "--set", "links.origin=100GiB", "--set", "links.node=100GiB",
+		"--set", `fault=[{do="hub-flip-bit", progress=0.8, times=1}]`)...).CombinedOutput()
+	if exitCode(err) != exitBroken {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
 // A process that is blocked on a frozen disk can be neither paused nor killed, and the lab must still come to an end.
 func TestARunEndsWhileADiskIsFrozen(t *testing.T) {
 	t.Parallel()

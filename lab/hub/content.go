@@ -97,6 +97,7 @@ func (b *body) send() {
 			f.wait(b.r.Context())
 			b.pacer.restart()
 		}
+		b.awaitHolds(b.r.Context())
 		rate := b.rate()
 		n := min(b.pacer.chunk(rate), b.to-b.at)
 		if left := b.from + half - b.at; left > 0 {

@@ -16,6 +16,8 @@ type ledger struct {
 	epoch     time.Time
 	responses []*history.Response
 	accounts  map[string]*account
+	sent      int64
+	holds     []*hold
 }
 
 // An account is one site's totals.
@@ -69,6 +71,7 @@ func (l *ledger) count(r *history.Response, n int64) {
 		r.End = time.Since(l.epoch)
 	}
 	r.Sent += n
+	l.sent += n
 	a := l.account(r.Site)
 	a.Bytes += n
 	a.Files[r.File] += n

@@ -35,6 +35,8 @@ type Target struct {
 	Machines []*machine.Machine
 	// Progress returns how far the pulls have come, from 0 to 1.
 	Progress func() float64
+	// HoldAt keeps the hub from taking the pulls past some progress, until it is released.
+	HoldAt func(progress float64) (release func())
 	// Say tells the user what is happening.
 	Say func(format string, args ...any)
 }
@@ -101,9 +103,7 @@ func (in *Injector) random(entry int) *rand.Rand {
 func (in *Injector) schedule(ctx context.Context, f scenario.Fault, random *rand.Rand) bool {
 	start := time.Now()
 	sleep(ctx, f.At)
-	for in.Progress() < f.Progress && sleep(ctx, progressPoll) {
-	}
-	for ctx.Err() != nil || !in.strike(ctx, f, random) {
+	for struck := in.strikeWhenDue(ctx, f, random); !struck; struck = in.strike(ctx, f, random) {
 		if !sleep(ctx, victimPoll) {
 			return false
 		}
@@ -115,6 +115,17 @@ func (in *Injector) schedule(ctx context.Context, f scenario.Fault, random *rand
 		in.strike(ctx, f, random)
 	}
 	return true
+}
+
+// strikeWhenDue waits for a fault's progress, and tries once to strike. On a busy machine, finding the victims can take longer
+// than the rest of the pulls. So the hub waits for that, halfway to their end.
+func (in *Injector) strikeWhenDue(ctx context.Context, f scenario.Fault, random *rand.Rand) bool {
+	if f.Progress > 0 {
+		defer in.HoldAt((f.Progress + 1) / 2)()
+	}
+	for in.Progress() < f.Progress && sleep(ctx, progressPoll) {
+	}
+	return ctx.Err() == nil && in.strike(ctx, f, random)
 }
 
 // Inflict does a fault now, outside the schedule, and returns the names of its victims and a function that lifts it.

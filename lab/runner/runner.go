@@ -141,7 +141,9 @@ func (r *run) pause(hook func([]client.Node)) {
 func (r *run) play(ctx context.Context) error {
 	during, stop := context.WithCancel(ctx)
 	defer stop()
-	faults := injector.New(injector.Target{Lab: r.lab, Plan: r.plan, Hub: r.hub, Machines: r.machines, Progress: r.tracker.progress, Say: r.say})
+	faults := injector.New(injector.Target{
+		Lab: r.lab, Plan: r.plan, Hub: r.hub, Machines: r.machines, Progress: r.tracker.progress, HoldAt: r.tracker.holdAt, Say: r.say,
+	})
 	faults.Before(during)
 	_ = r.each(func(m *machine.Machine) error { m.StartClock(); return nil })
 	r.say("starting %d pulls", len(r.plan.Pulls))

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -219,4 +220,14 @@ func (s *tracker) progress() float64 {
 		progress = max(progress, float64(s.sent()-s.sentBefore)/float64(s.sentDue))
 	}
 	return progress
+}
+
+// holdAt stops the hub at a share of its due, if it has any.
+func (s *tracker) holdAt(progress float64) (release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sentDue == 0 {
+		return func() {}
+	}
+	return s.hub.HoldAt(s.sentBefore + int64(math.Ceil(progress*float64(s.sentDue))))
 }
