@@ -231,6 +231,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Six readers of a small part fetched the whole file](six-readers-of-a-small-part.md)
 - [Two calls failed for a published name](the-history-of-a-published-name.md)
 - [Three more resumes joined two versions](three-more-joined-resumes.md)
+- [A fault came too late to strike](a-fault-that-came-too-late.md)
 
 ## storage and delivery
 
