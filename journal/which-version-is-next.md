@@ -38,4 +38,4 @@ overtaken in a row, one older version at a time goes on beside it.
 - A watcher without `--skip` can no longer print a tag that it had fetched but that was retired before its reader came.
 - A slow reader can make `watch` hold a fourth step. It lets go of that if room is short.
 - Under an order, the newest version may start one download later.
-- A download that takes longer than a tag lives still cannot finish, since the keepers remove the files.
+- A download that takes longer than a tag lives could not finish, since the keepers removed the files. That [has been fixed](bugs/a-download-that-outlasted-its-tag.md).

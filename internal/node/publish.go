@@ -344,16 +344,35 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 	return files
 }
 
-// Discard implements names.Host.
-func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
-	request := inventory.Request{Action: inventory.Remove, Names: []string{b.Name + "@" + b.Commit()}}
-	for _, title := range n.names.Titles(b.Sum) { // Names that have all ended must not spare each other's files.
-		if len(title.Revisions) == 0 && !strings.EqualFold(title.Name, b.Name) {
-			request.Names = append(request.Names, title.Name+"@"+title.Version)
+// Traded implements names.Host.
+func (n namesHost) Traded(files []source.Key) (traded []source.Key) {
+	uses, _ := collectorHost{n.Node}.Uses(files) // It fails only if the node is stopping.
+	for i, use := range uses {
+		if use.Traded {
+			traded = append(traded, files[i])
 		}
 	}
-	if _, err := n.collector.Manage(ctx, request, inventory.Caller{Operator: true}); err != nil {
-		n.cfg.Log.Debug("leaving an unpublished release to eviction", "name", b, "reason", err)
+	return traded
+}
+
+// Discard implements names.Host.
+func (n namesHost) Discard(ctx context.Context, ended []wire.Binding) {
+	request := inventory.Request{Action: inventory.Remove}
+	for _, b := range ended {
+		request.Names = append(request.Names, b.Name+"@"+b.Commit())
+		for _, title := range n.names.Titles(b.Sum) { // Names that have all ended must not spare each other's files.
+			if len(title.Revisions) == 0 && !strings.EqualFold(title.Name, b.Name) {
+				request.Names = append(request.Names, title.Name+"@"+title.Version)
+			}
+		}
+	}
+	switch _, err := n.collector.Manage(ctx, request, inventory.Caller{Operator: true}); {
+	case err == nil:
+	case len(ended) > 1 && ctx.Err() == nil: // One that is pinned, say, has them all refused.
+		n.Discard(ctx, ended[:len(ended)/2])
+		n.Discard(ctx, ended[len(ended)/2:])
+	default:
+		n.cfg.Log.Debug("leaving an unpublished release to eviction", "name", ended[0], "reason", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"os"
@@ -118,4 +119,28 @@ func TestWatchHearsOfABranchFromAnOrderOrTheHub(t *testing.T) {
 	}
 	f.refused(notFound, n, "watch org/typo")
 	f.refused(invalid, n, "watch org/model@"+f.head("org/model"), "no versions")
+}
+
+func TestWatchFinishesAStepThatIsRetiredOnItsWay(t *testing.T) {
+	f := start(t, 2, 0)
+	trainer, worker := f.here[0], f.Me().Serve("--spot", "--download-rate", "1MiB")
+	r := f.watch(worker, "team/policy", "--skip")
+	printed := make(chan error, 1)
+	var line watch.Line
+	go func() { printed <- r.lines.Decode(&line) }()
+	f.Await("watch prints a step", func() bool {
+		tag := rand.Text()
+		step := checkpoint(tag)
+		step["more"] = checkpoint(tag + "more")[weightsPath]
+		dir := f.write(step)
+		f.kettle(0, trainer, "publish", dir, "team/policy@"+tag, "--keep", "1")
+		f.Must(os.RemoveAll(dir))
+		time.Sleep(time.Second)
+		return len(printed) > 0
+	})
+	if f.Must(<-printed); line.Tag == "" {
+		t.Errorf("the line is %+v", line)
+	}
+	worker.Kill()
+	f.Await("the keeper has removed the old steps", func() bool { return len(f.releases(trainer)) == 1 })
 }

@@ -81,9 +81,11 @@ type follower struct {
 
 	fetching call[outcome]
 	download Download
-	tag      string    // of the download
-	moved    time.Time // when that was last seen not to be stuck
+	step     registry.Step // of the download
+	moved    time.Time     // when that was last seen not to be stuck
 	retryAt  time.Time
+	// outlasted is the last tag that was retired during its download.
+	outlasted registry.Step
 	// lead is how many tags ahead to reach, and lost is set while that is to be done.
 	lead int
 	lost bool
@@ -130,6 +132,21 @@ func FollowTags(ctx context.Context, source Source, news orders.News, skip bool,
 	}
 }
 
+// due adds to the tags that are to be printed one that was retired during its download, unless that has failed. Any download may take that long.
+func (f *follower) due() []registry.Step {
+	underWay := f.fetching.done != nil && slices.Contains(f.news.Retired, f.step.Tag)
+	if underWay {
+		f.outlasted = f.step
+	}
+	due, s := f.place.due(), f.outlasted
+	_, whole := f.held[s.Tag]
+	if (underWay || whole && slices.Contains(f.news.Retired, s.Tag)) && !f.news.Live(s.Tag) && (f.last == nil || s.After(*f.last)) {
+		due = append(due, s)
+		slices.SortFunc(due, registry.Step.Compare)
+	}
+	return due
+}
+
 func (f *follower) listen(ctx context.Context) {
 	if seen, from := f.news.Digest, f.last; f.awaiting.done == nil {
 		f.awaiting.start(ctx, func(ctx context.Context) orders.News {
@@ -174,31 +191,31 @@ func (f *follower) releaseBut(wanted map[string]bool) {
 // pursue starts the next download. One that is under way goes on, unless its tag is no longer due, or it is stuck and need not be
 // waited for.
 func (f *follower) pursue(ctx context.Context, due []registry.Step) {
-	var next string
+	var next registry.Step
 	if len(due) == 0 {
 		f.lead, f.lost = 0, false
-	} else if next = due[0].Tag; f.jumps() {
-		next = due[len(due)-1].Tag
+	} else if next = due[0]; f.jumps() {
+		next = due[len(due)-1]
 	}
 	switch {
 	case f.fetching.done == nil:
-	case !slices.ContainsFunc(due, func(s registry.Step) bool { return s.Tag == f.tag }):
+	case !slices.ContainsFunc(due, func(s registry.Step) bool { return s.Tag == f.step.Tag }):
 		f.abandon()
 		f.lost = len(due) > 0
-	case f.tag != next && time.Since(f.moved) >= orders.StallTime:
+	case f.step.Tag != next.Tag && time.Since(f.moved) >= orders.StallTime:
 		f.abandon()
 	default:
 		return
 	}
-	if _, whole := f.held[next]; whole || next == "" || next == f.tag && time.Now().Before(f.retryAt) {
+	if _, whole := f.held[next.Tag]; whole || next.Tag == "" || next.Tag == f.step.Tag && time.Now().Before(f.retryAt) {
 		return
 	}
 	if f.lost && len(f.held) == 0 && !f.jumps() {
 		f.lead = min(max(2*f.lead, firstLead), len(due)-1)
-		next = due[f.lead].Tag
+		next = due[f.lead]
 	}
-	download := f.source.Prepare(next)
-	f.download, f.tag, f.moved, f.lost = download, next, time.Now(), false
+	download := f.source.Prepare(next.Tag)
+	f.download, f.step, f.moved, f.lost = download, next, time.Now(), false
 	f.fetching.start(ctx, func(ctx context.Context) outcome {
 		line, err := download.Run(ctx)
 		return outcome{line, err}
@@ -216,11 +233,11 @@ func (f *follower) conclude(ctx context.Context, result outcome) {
 	err := result.err
 	switch {
 	case err == nil:
-		result.line.Tag = f.tag // Its listing may be that of another tag with the same content.
-		f.held[f.tag] = result.line
-	case slices.Contains(f.news.Conflicts, f.tag), errcode.Is(err, errcode.FileNotFound):
-		f.refused[f.tag], f.settled[f.tag] = true, true
-		err = fmt.Errorf("leaving out %s: %w", f.tag, err)
+		result.line.Tag = f.step.Tag // Its listing may be that of another tag with the same content.
+		f.held[f.step.Tag] = result.line
+	case slices.Contains(f.news.Conflicts, f.step.Tag), errcode.Is(err, errcode.FileNotFound):
+		f.refused[f.step.Tag], f.settled[f.step.Tag] = true, true
+		err = fmt.Errorf("leaving out %s: %w", f.step.Tag, err)
 	case errcode.Is(err, errcode.RevisionNotFound):
 		f.lost = true
 	case errcode.Is(err, errcode.NoSpace):

@@ -24,6 +24,8 @@ type name struct {
 	lost, flaky string
 	// busy has the reader take the first line, and the others only after the last list.
 	busy bool
+	// retires is set if the tags that end only make way for later ones.
+	retires bool
 
 	mu      sync.Mutex
 	news    orders.News
@@ -91,6 +93,9 @@ func (n *name) Await(ctx context.Context, seen uint64, from *registry.Step) (new
 	for ctx.Err() == nil {
 		var changed chan struct{}
 		if n.locked(func() { news, changed = n.news, n.changed }); news.Digest != seen {
+			for i := 0; n.retires && i < len(news.Unpublished); i++ {
+				news.Retired = append(news.Retired, news.Unpublished[i].Tag)
+			}
 			news.Unpublished = slices.DeleteFunc(slices.Clone(news.Unpublished), func(s registry.Step) bool { return from == nil || from.After(s) })
 			if from != nil && news.Behind && news.Live("c") && !news.Live("b") { // Only a watcher with a place is spared a gap.
 				news.Tags = news.Tags[:1]
@@ -189,6 +194,17 @@ func TestAWatcherThatIsSlowerThanRetirementGoesOnPrinting(t *testing.T) {
 		possible := (len(tags) - c.keep) * 4 / c.takes
 		if during := strings.TrimRight(n.follow(t, lists...), tags[len(tags)-c.keep:]); 2*len(during) < possible {
 			t.Errorf("with %+v, it prints only %q while tags are being retired", c, during)
+		}
+	}
+}
+
+func TestADownloadOutlastsTheRetirementOfItsTagButNoWithdrawal(t *testing.T) {
+	for _, skip := range []bool{false, true} {
+		for retires, want := range map[bool]string{true: "aceg", false: "g"} {
+			n := &name{skip: skip, retires: retires, takes: 9 * time.Second, step: 4 * time.Second}
+			if got := n.follow(t, "a", "Ab", "ABc", "ABCd", "ABCDe", "ABCDEf", "ABCDEFg"); got != want {
+				t.Errorf("with skip %t and retirement %t, it prints %q, not %q", skip, retires, got, want)
+			}
 		}
 	}
 }

@@ -33,8 +33,9 @@ type Change struct {
 	Bind *wire.Binding `json:"bind,omitempty"`
 	// Commit has publishes that need no decision, only the voters' disks: those that another site has bound, and tombstones.
 	Commit []wire.Binding `json:"commit,omitempty"`
-	// Withdraws is set if Commit has the tombstones of a tag that was unpublished by name.
+	// Withdraws is set if Commit has the tombstones of a tag that was unpublished by name, and Retires if they only make way for later tags.
 	Withdraws bool `json:"withdraws,omitempty"`
+	Retires   bool `json:"retires,omitempty"`
 	// Order is a standing order or its end. It is refused only if there are too many.
 	Order *Order `json:"order,omitempty"`
 	// Lapse is a proposal whose attempt must not be bound from now on.
@@ -118,7 +119,7 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	case err == nil && c.Lapse != nil:
 		return t.decideLapse(*c.Lapse), encode(Verdict{})
 	case err == nil && len(c.Commit) > 0:
-		return append(c.withdrawals(), Records(c.Commit...)...), encode(Verdict{})
+		return append(c.reasons(), Records(c.Commit...)...), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
 		if problem := t.checkRoomFor(*c.Order); problem != nil {
 			return nil, encode(Verdict{Problem: errcode.From(problem)})

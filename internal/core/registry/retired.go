@@ -6,19 +6,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Retirements returns the records that some publishes end only to make way for later tags. They need no agreement, since
-// without one a publish counts as withdrawn.
-func Retirements(ids []PublishID) (records [][]byte) {
-	for _, id := range ids {
-		records = append(records, encode(record{Retired: &id}))
-	}
-	return records
-}
-
-// withdrawals returns the records that a change ends its publishes by name. They outrank retirements, earlier or later.
-func (c Change) withdrawals() (records [][]byte) {
-	for i := 0; c.Withdraws && i < len(c.Commit); i++ {
-		records = append(records, encode(record{Withdrawn: new(IDOf(c.Commit[i]))}))
+// reasons returns the records that say why a change ends its publishes. A withdrawal outranks a retirement, earlier or later.
+func (c Change) reasons() (records [][]byte) {
+	for _, b := range c.Commit {
+		if c.Withdraws {
+			records = append(records, encode(record{Withdrawn: new(IDOf(b))}))
+		} else if c.Retires {
+			records = append(records, encode(record{Retired: new(IDOf(b))}))
+		}
 	}
 	return records
 }

@@ -37,6 +37,7 @@ type copies struct {
 	mu      sync.Mutex // guards what follows, and the copies' fields; taken before Service.mu
 	byKey   map[uint64]*keptCopy
 	refused map[uint64]failure
+	spared  []endedCopy
 	// moved is when any copy last got further. Copies share the node's link and disk, and so may wait for each other.
 	moved time.Time
 	// drained is set while the node is being retired. It changes only with promising held.
@@ -311,24 +312,39 @@ func (c *copies) maintain() {
 
 // review brings every copy into line with the table and the disk.
 func (c *copies) review(ctx context.Context) {
+	for c.reviewSome(ctx) && ctx.Err() == nil {
+		signal(c.service.wake)
+	}
+}
+
+// reviewSome is review, but ends only a batch of copies, since a new one must not wait for thousands. It reports whether more are due.
+func (c *copies) reviewSome(ctx context.Context) (more bool) {
 	c.mu.Lock()
 	keys := slices.Collect(maps.Keys(c.byKey))
 	maps.DeleteFunc(c.refused, func(_ uint64, f failure) bool { return time.Since(f.at) > refusalTime })
 	c.mu.Unlock()
+	var batch []endedCopy
+	files := 0
 	for _, key := range keys {
 		c.reread(key)
 		c.inspect(key, checkPause)
 		b, bound := c.service.binding(key)
 		if bound && !b.Live() {
+			if more = len(batch) >= maxDiscards || files >= maxDiscardedFiles; more {
+				c.saveProposals(key)
+				continue
+			}
 			// The unpublish is saved first, or a restart would find the tag published and the files gone. But a full disk
 			// takes nothing until they are gone, and then a restart has to hear of it from the other nodes.
 			_ = c.service.save(c.service.ctx)
 		}
-		if c.settle(key, b) {
-			c.service.host.Discard(ctx, b)
+		if ended := c.settle(key, b); ended != nil {
+			batch, files = append(batch, *ended), files+len(ended.files)
 		}
 		c.saveProposals(key)
 	}
+	c.discard(ctx, batch)
+	return more
 }
 
 // watch probes the disk and ends abandoned proposals, for as long as there is any copy. Either may take long, so it waits for neither.
@@ -412,8 +428,8 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 }
 
 // settle writes the promise for a copy that needs one, and ends a copy that has no proposal left and is unpublished or was never
-// bound. It reports whether the files should now be removed. B is the table's binding, if any; a later one brings another call.
-func (c *copies) settle(key uint64, b wire.Binding) (discard bool) {
+// bound. It returns the copy if its files should now be removed. B is the table's binding, if any; a later one brings another call.
+func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 	c.promising.Lock()
 	defer c.promising.Unlock()
 	c.mu.Lock()
@@ -426,13 +442,15 @@ func (c *copies) settle(key uint64, b wire.Binding) (discard bool) {
 	case k == nil || now != b:
 	case !live && !k.isProposed() && (bound || k.isUnbound()):
 		c.forget(key)
-		discard = bound && (k.relied || !k.isUnbound())
+		if bound && (k.relied || !k.isUnbound()) {
+			ended = &endedCopy{b, k.files}
+		}
 		onDisk := k.relied
 		c.mu.Unlock()
 		if onDisk {
 			c.retract(key)
 		}
-		return discard
+		return ended
 	case live && !k.promised && k.intact != nil && (!b.Tentative || !k.isProposed()):
 		k.binding = b
 		k.relied = true
@@ -446,7 +464,7 @@ func (c *copies) settle(key uint64, b wire.Binding) (discard bool) {
 		k.problem = err
 	}
 	c.mu.Unlock()
-	return false
+	return nil
 }
 
 // forget stops protecting a copy. The caller holds mu.

@@ -48,6 +48,11 @@ type machine struct {
 	secure func(ctx context.Context, files []source.Entry, moved func()) error
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
+	// traded has the files that its neighbours are downloading.
+	traded []source.Key
+	// discardTime is how long it takes to remove any number of releases, and discarded counts those.
+	discardTime time.Duration
+	discarded   atomic.Int64
 	// searchTime is how long it takes to look for a list of files.
 	searchTime time.Duration
 	// onSearch, if set, is called as it begins to.
@@ -344,8 +349,13 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 }
 func (*machine) KeptChanged()                              {}
 func (*machine) Held([]source.Entry) int64                 { return 0 }
-func (*machine) Discard(context.Context, wire.Binding)     {}
+func (m *machine) Traded([]source.Key) []source.Key        { return get(m, &m.traded) }
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
+
+func (m *machine) Discard(ctx context.Context, ended []wire.Binding) {
+	pause(ctx, get(m, &m.discardTime), nil)
+	m.discarded.Add(int64(len(ended)))
+}
 
 func (m *machine) Dial(to wire.Addr, _ string, purpose wire.Purpose) wire.Link {
 	f := m.fleet

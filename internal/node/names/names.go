@@ -15,6 +15,7 @@
 //	search.go       finding a list of files, or the rest of a short identifier
 //	copies.go       a keeper's own copies
 //	proposals.go    those that it keeps for a tag that is not bound yet
+//	discard.go      removing those whose tags have ended
 //	disk.go         noticing that its disk has died
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
@@ -104,8 +105,10 @@ type Host interface {
 	Files(b wire.Binding) []source.Entry
 	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
-	// Discard removes a release's files, unless something else needs them.
-	Discard(ctx context.Context, b wire.Binding)
+	// Traded returns those of some files that neighbours are downloading.
+	Traded(files []source.Key) []source.Key
+	// Discard removes the files of some releases, unless something else needs them. Each call looks at the whole store.
+	Discard(ctx context.Context, ended []wire.Binding)
 	// Complete returns the identifiers that start with a prefix, of what the holder of a credential may pull.
 	Complete(prefix string, credential [16]byte) []manifest.Hash
 }

@@ -66,6 +66,8 @@ const (
 	maxFanOut = 512
 	// maxOrders bounds the copies that a coordinator has made or trimmed in one round.
 	maxOrders = 8
+	// A keeper removes up to maxDiscards releases in one go, or about maxDiscardedFiles files.
+	maxDiscards, maxDiscardedFiles = 256, 2048
 	// maxRechecks is how many releases a keeper hashes at once of its own accord.
 	maxRechecks = 2
 	// maxSample is how many nodes stand for a site: as contacts, as spare keepers, and to ask for its namespaces.

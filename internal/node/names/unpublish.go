@@ -63,12 +63,9 @@ func (s *Service) end(ctx context.Context, waiting func(reason string), retiring
 		return Outcome{}, errcode.New(errcode.Unavailable,
 			"the daemon has restarted and no longer knows what it was to unpublish, so that may or may not have happened; run this again")
 	}
-	if retiring {
-		s.replica.Learn(registry.Retirements(chosen.Ends)...)
-	}
 	changes := registry.Commits(tombstones)
 	for i := range changes {
-		changes[i].Withdraws = !retiring
+		changes[i].Withdraws, changes[i].Retires = !retiring, retiring
 	}
 	if d, err = s.commitEverywhere(ctx, waiting, changes...); err != nil {
 		return Outcome{}, err

@@ -39,6 +39,8 @@ type News struct {
 	// Unpublished has the other tags from that place on. A tag may be in neither list, if the table is an old one.
 	Unpublished []registry.Step `json:"unpublished,omitempty"`
 	Conflicts   []string        `json:"conflicts,omitempty"`
+	// Retired has the latest few tags that have ended only to make way for later ones, wherever the watcher is.
+	Retired []string `json:"retired,omitempty"`
 	// Unanswered and Caveat are as in [source.Publication]. Behind is set if the site's own voters did not answer.
 	Unanswered []string `json:"unanswered,omitempty"`
 	Caveat     string   `json:"caveat,omitempty"`
@@ -120,7 +122,10 @@ func (w Watch) tagsIn(t *registry.Table, vouched registry.Step, behind bool) New
 	news.Digest = digestOf(behind)
 	for _, b := range slices.Backward(t.Unbroken(w.Target.Repo, vouched)) {
 		step := registry.StepOf(b)
-		news.Digest = digestOf(news.Digest, step.Tag, step.Sequence, b.Live())
+		retired := !b.Live() && len(news.Retired) < recentTags && t.Retired(b)
+		if news.Digest = digestOf(news.Digest, step.Tag, step.Sequence, b.Live(), retired); retired {
+			news.Retired = append(news.Retired, step.Tag)
+		}
 		switch ahead := w.From != nil && (step.After(*w.From) || step.Tag == w.From.Tag); {
 		case b.Live() && (ahead || len(news.Tags) < recentTags):
 			news.Tags = append(news.Tags, step)

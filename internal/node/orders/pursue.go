@@ -101,7 +101,9 @@ func (c *copies) rank(l *lineage) {
 			lacking++
 		}
 	}
-	slices.SortFunc(l.standIns, func(a, b uint64) int { return cmp.Compare(c.byID[a].Rank, c.byID[b].Rank) })
+	slices.SortFunc(l.standIns, func(a, b uint64) int { // The records of 0.2.0 have no rank.
+		return cmp.Or(cmp.Compare(c.byID[a].Rank, c.byID[b].Rank), c.byID[a].Arrived.Compare(c.byID[b].Arrived))
+	})
 	l.standIns = l.standIns[max(len(l.standIns)-lacking, 0):]
 }
 
