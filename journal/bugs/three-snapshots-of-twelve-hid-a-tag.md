@@ -15,4 +15,5 @@ The site denied the tag, although only a quarter of its disks were old, and a ma
 
 **What is left.** A keeper that is not on the register [cannot be waited for](../wrong-answers-that-no-rule-can-mend.md).
 
-**The test.** `TestAMinorityOfSnapshotsHidesNoTagWhileItsPublisherIsOff`. `TestAfterAPowerCutEveryLastingMachineMatters` replaces one that let the eighth machine stay off.
+**The test.** `TestAMinorityOfSnapshotsHidesNoTagWhileItsPublisherIsOff`. `TestAfterAPowerCutEveryLastingMachineMatters` and `TestAfterAPowerCutOneMachineOfEightIsWaitedForUntilItIsGivenUp`
+replace two that let the eighth machine stay off.

@@ -86,10 +86,14 @@ func fiveVoters(t *testing.T) (f *fleet, voters, rest []*cluster.Node) {
 	return f, voters, without(f.here, voters...)
 }
 
-func TestAfterAPowerCutOneMachineOfEightMayStayOff(t *testing.T) {
+func TestAfterAPowerCutOneMachineOfEightIsWaitedForUntilItIsGivenUp(t *testing.T) {
 	f, voters, rest := fiveVoters(t)
 	cutPower(f.here)
 	each(without(f.here, rest[0]), (*cluster.Node).Boot)
+	f.Await("the site names that machine and the step", func() bool {
+		return strings.Contains(rest[1].Status(), "and "+rest[0].Listen+" may know more; bring it back, or run `kettle give-up`")
+	})
+	f.kettle(0, rest[1], "give-up")
 	f.publish(rest[1], "two", "team/policy@v2")
 	f.expect(voters[0], "team/policy", "two")
 }
