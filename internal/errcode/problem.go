@@ -46,6 +46,10 @@ type Error struct {
 	// MayBeLocal is set on a refusal that a proxy, or a block of one machine's address, could have given too, and on a
 	// temporary failure that the origin has put down to this machine.
 	MayBeLocal bool `json:"may_be_local,omitempty"`
+	// Blanket is set on such a refusal if the hub's front page is refused in the same way.
+	Blanket bool `json:"blanket,omitempty"`
+	// Status is that of a server's denial. It stays in this process.
+	Status int `cbor:"-" json:"-"`
 	// Dropped is set on a change if the origin no longer has the commit at all.
 	Dropped bool `json:"dropped,omitempty"`
 	// Answered is set on a temporary failure that a server has stated, so that the machine has a route to it.

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,7 +18,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // detour is a server before a node's hub.
@@ -232,11 +230,9 @@ func TestABystandersProxyClosesNothing(t *testing.T) {
 	})
 	n.LookUpForOthers(target)
 	eventually(t, "the lookup has ended", func() bool { return n.Lookups() == 0 })
-	var bug error
 	if !n.Recalls(target, "") {
-		bug = errors.New("memory no longer offers a public repository")
+		t.Error("memory no longer offers a public repository")
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestADirectLookupsRefusalCountsThoughTheHubThenFails(t *testing.T) {

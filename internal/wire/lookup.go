@@ -132,6 +132,8 @@ type Memory struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Hub is set with Members. It is that hub's address, as in UsesHub.
 	Hub string `cbor:"10,keyasint,omitzero"`
+	// Leads are the addresses to which the name of the sender's hub leads, if no certificate vouches for that.
+	Leads []string `cbor:"11,keyasint,omitempty"`
 	// Partial is set in a reply to another site if some members did not answer, and by a member that could not read its records.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Lacks is set if the listing is for an identifier or a pin, and the sender does not have all its files whole.
@@ -149,6 +151,9 @@ type Memory struct {
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.
 	Pinned bool `cbor:"61,keyasint,omitzero"`
 }
+
+// MaxLeads bounds Memory.Leads.
+const MaxLeads = 16
 
 // Alias says that a branch or a tag named a commit at some time. The node that has pinned the commit may not know that.
 type Alias struct {

@@ -15,4 +15,4 @@ Otherwise it counts. Ignoring all such refusals was rejected, since a plain mirr
 
 **What stays open.** Other machines may not fetch a caller's URL or artifact, so they cannot check those. A refusal still counts while the hub serves nobody, and so does that of a lookup made for others.
 
-**The tests.** `TestARefusalThatMayBeAProxysCountsUnlessAnotherIsServed`. `TestABystandersProxyClosesNothing` is expected to fail.
+**The tests.** `TestARefusalThatMayBeAProxysCountsUnlessAnotherIsServed`. [A later fix](a-proxy-that-blocks-the-whole-hub.md) covers a proxy that blocks the whole hub.

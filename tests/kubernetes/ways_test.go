@@ -2,12 +2,10 @@ package kubernetes
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -24,33 +22,6 @@ import (
 )
 
 // This test is here because one of the ways in is a pod's volume.
-
-// secretServer has one file, as a registry, as an object store and for a presigned URL. Its secret is the hub's token.
-func secretServer(c *cluster.Cluster, content []byte) (host string) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, password, _ := r.BasicAuth()
-		allowed := strings.Contains(password+r.Header.Get("Authorization")+r.URL.RawQuery, token)
-		switch {
-		case !allowed && strings.HasPrefix(r.URL.Path, "/v2/"):
-			w.Header().Set("WWW-Authenticate", `Basic realm="test"`)
-			w.WriteHeader(http.StatusUnauthorized)
-		case !allowed:
-			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
-		case strings.Contains(r.URL.Path, "/manifests/"):
-			fmt.Fprint(w, manifestOf(content))
-		default:
-			w.Header().Set("ETag", `"first"`)
-			http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(content))
-		}
-	}))
-	c.Cleanup(server.Close)
-	return server.Listener.Addr().String()
-}
-
-func manifestOf(content []byte) string {
-	return fmt.Sprintf(`{"schemaVersion": 2, "layers": [{"digest": "sha256:%x", "size": %d, "annotations": {"org.opencontainers.image.title": %q}}]}`,
-		sha256.Sum256(content), len(content), shard)
-}
 
 // caller has one secret, and offers it to every kind of origin.
 type caller struct {
@@ -145,7 +116,7 @@ func TestNoWayLeadsToAPrivateFileWithoutAccess(t *testing.T) {
 			digest := c.Hub.Versions("org/public", hub.DefaultBranch)[0].Files[0].SHA256
 			content, err := io.ReadAll(c.Hub.Open(digest))
 			c.Must(err)
-			host := secretServer(c, content)
+			host := web.SecretServer(t, token, shard, content)
 			var machines []*kubelet
 			for range 2 { // The second has nothing until a caller asks.
 				machines = append(machines, newKubelet(c, c.User(daemonUID).Serve("--allow-origin", "oci://"+host+",http://"+host).Data))
@@ -159,7 +130,7 @@ func TestNoWayLeadsToAPrivateFileWithoutAccess(t *testing.T) {
 			case name == "":
 				name, repo = owner.Run(0, "kettle", "add", "--private", shard).Stdout, id
 			case strings.HasPrefix(name, "oci:"):
-				commit = fmt.Sprintf("oci://HOST/lab/model@sha256:%x", sha256.Sum256([]byte(manifestOf(content))))
+				commit = fmt.Sprintf("oci://HOST/lab/model@sha256:%x", sha256.Sum256([]byte(web.ManifestOf(shard, content))))
 			case strings.HasPrefix(name, "org/"):
 				commit, repo = name+"@"+c.Hub.Versions(name, hub.DefaultBranch)[0].Commit, name
 			}

@@ -194,6 +194,8 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
 	if err == nil {
 		answer.Listing = &listing
+	} else if q.Target.Origin() == source.HubOrigin && token == "" {
+		answer.Problem.Blanket = r.origin.Hub.IsBlanket(ctx, answer.Problem)
 	} else if q.Target.Origin() != source.HubOrigin && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
 		if store := r.origin.StoreOf(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
 			answer.Store = &store
@@ -306,7 +308,8 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	r.loop.Work(func() {
 		defer r.loop.Post(func() { r.lookups-- })
 		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
-		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
+		// A refusal must outlast the wait of those for whom it was sought. The coordinator judges a blanket one.
+		if answer.Problem != nil && !answer.Problem.Blanket {
 			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
 		}
 		r.loop.Post(func() {

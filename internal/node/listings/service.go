@@ -121,6 +121,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
 		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
 	}
+	s.resolver.leads = leadsOf(cfg.Origin.Hub.Address())
 	s.saves = newSaveQueue(s.resolver)
 	return s, nil
 }

@@ -177,6 +177,7 @@ func (r Request) denied(host string, status int) *errcode.Error {
 	}
 	err := r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
 	err.BadToken = status == http.StatusUnauthorized && r.Token != "" && !r.Bare
+	err.Status = status
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -167,4 +168,23 @@ func (b *Broker) weigh(now time.Time, r *recall, from wire.Addr, m wire.Access, 
 		}
 	}
 	r.access.add(m, r.asked, b.site.WallTime(now))
+}
+
+// explainRefusal tells the askers if it is a refusal that keeps a public listing from them.
+func (b *Broker) explainRefusal(q *query, r *recall) {
+	public := r.offers.public
+	if public.listing == nil || q.throttled() || r.access.revision.refusedSince(public.taken) {
+		return
+	}
+	failure, whom := "the origin does not answer", "this token; if that has expired, unset it"
+	if q.problem != nil {
+		failure = q.problem.Message
+	}
+	if r.access.anyone.refusedSince(public.taken) {
+		whom = "a machine of this fleet; if that was only its proxy, run `kettle pin` on a node that has the files"
+	}
+	why := errcode.New(errcode.Unavailable, "%s; and no remembered listing is used, since this name was last refused to %s", failure, whom)
+	for _, addr := range q.waiting {
+		b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
+	}
 }

@@ -7,7 +7,7 @@
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go) that the caller still has access to (access.go). The real lookup goes on meanwhile, and
 // its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
-// nor is its refusal or its listing (doubt.go, second.go). Every answer says how old it is (age.go).
+// nor is its refusal or its listing (doubt.go, blocked.go, second.go, stray.go). Every answer says how old it is (age.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -164,7 +164,7 @@ func (b *Broker) UsesHub(member wire.Addr, address string) { b.hubs.set(member, 
 
 // Warnings names the members and sites whose hub may give different answers from that of the others.
 func (b *Broker) Warnings(now time.Time) []string {
-	return slices.Concat(b.hubs.warnings(), b.history.warnings(now), b.disputes.warnings())
+	return slices.Concat(b.hubs.warnings(), b.hubs.strayWarnings(), b.history.warnings(now), b.disputes.warnings())
 }
 
 // hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
@@ -408,6 +408,7 @@ func (b *Broker) Progressed(now time.Time, from wire.Addr, question wire.Questio
 
 // Answered takes what the origin told a member.
 func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
+	answer = b.judgeBlanket(now, from, answer)
 	if slices.ContainsFunc(b.queries, func(q *query) bool {
 		return q.Question == answer.Question && (b.takeOpinion(now, q, from, answer) || b.takeEvidence(now, q, from, answer))
 	}) {
@@ -553,6 +554,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			}
 			return
 		default:
+			b.explainRefusal(q, r)
 			return
 		}
 		b.conclude(now, q, answer)

@@ -52,7 +52,7 @@ func (b *Broker) doubt(now time.Time, q *query, agent wire.Addr, answer *wire.An
 	if q.hub == "" || q.Credential != [16]byte{} || answer.Problem.Kind == errcode.Invalid {
 		return
 	}
-	d.stamp = b.newErrand(now, q, true)
+	d.stamp, d.refused = b.newErrand(now, q, true), !b.blockedByProxy(q, agent, answer.Problem)
 	for _, sameWay := range []bool{false, true} {
 		for _, member := range slices.Concat(b.servedTo, b.hubs.members) {
 			address := b.hubs.of[member].address

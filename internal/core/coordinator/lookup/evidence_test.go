@@ -3,6 +3,7 @@ package lookup_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 var (
 	blocked  = &errcode.Error{Kind: errcode.Denied, MayBeLocal: true}
+	blanket  = &errcode.Error{Kind: errcode.Denied, MayBeLocal: true, Blanket: true}
 	stated   = &errcode.Error{Kind: errcode.Unavailable, Answered: true}
 	plainURL = wire.Question{Target: source.Target{URL: "https://server/model.bin"}}
 )
@@ -117,12 +119,101 @@ func TestARefusalOverrulesAListingThatAFasterClockHasDated(t *testing.T) {
 	}
 }
 
-func TestAMemberWhoseHubsNameLeadsElsewhereIsRememberedForNobodyElse(t *testing.T) {
+// rememberAt has two members remember the true commit in an outage, and a third, on which the hub's name has some addresses, a later one.
+func rememberAt(t *testing.T, leads ...string) *site {
 	s := newSite()
 	s.use("http://hub", "http://hub", "http://hub", "http://hub")
 	s.outage(t)
-	s.remember(branch, commit("true", 1), commit("true", 1), commit("odd", 2), nil)
-	knownissue.Expect(t, falseCommit(s.answer(0)))
+	s.passUntil(3*time.Second, func() bool {
+		for ; s.recalls > 0; s.recalls-- {
+			for n, l := range []*source.Listing{commit("true", 1), commit("true", 1), commit("odd", 2), nil} {
+				m := &wire.Memory{Question: branch, Listing: l, Leads: []string{"10.0.0.1"}}
+				if n == 2 {
+					m.Leads = leads
+				}
+				s.Remembered(s.now, wiretest.Addr(n), m)
+			}
+		}
+		return false
+	})
+	return s
+}
+
+func TestAMemberWhoseHubsNameLeadsElsewhereIsRememberedForNobodyElse(t *testing.T) {
+	s := rememberAt(t, "10.0.0.2")
+	wantCommit(t, s.answer(0), "true", true)
+	if w := s.Warnings(s.now); len(w) != 1 || !strings.Contains(w[0], wiretest.Addr(2).String()) {
+		t.Errorf("the warnings are %q", w)
+	}
+}
+
+func TestAPushThatOneMemberHasSeenAtAPlainHubIsRemembered(t *testing.T) {
+	wantCommit(t, rememberAt(t, "10.0.0.1", "10.0.0.2").answer(0), "odd", true)
+}
+
+func TestAMemberWhoseHubsAddressLeadsElsewhereIsRememberedForNobodyElse(t *testing.T) {
+	knownissue.Expect(t, falseCommit(rememberAt(t, "10.0.0.1").answer(0)))
+}
+
+// served returns a site whose hub has answered member 1.
+func served(hubs ...string) *site {
+	s := newSite()
+	s.use(hubs...)
+	s.ask(branch, 1)
+	s.origin(branch, commit("one", 1), nil)
+	s.now = s.now.Add(time.Minute)
+	return s
+}
+
+func TestABlanketRefusalCountsOnlyOnceThoseWhoWereServedGetItToo(t *testing.T) {
+	for refused, closed := range map[int]bool{3: false, 1: true} {
+		s := served("hub", "hub", "hub", "hub")
+		s.ask(branch, 0)
+		s.passUntil(time.Minute, func() bool {
+			for _, agent := range s.agents() {
+				answer := &wire.Answer{Question: branch, Problem: stated}
+				if agent == wiretest.Addr(refused) {
+					answer.Problem = blanket
+				}
+				s.Answered(s.now, agent, answer)
+			}
+			return s.recalls > 1 || s.recalls == 1 && !closed // The first may announce the refusal.
+		})
+		s.remember(branch, commit("one", 1), nil, nil, nil)
+		if got := s.answer(0); (got.Listing == nil) != closed {
+			t.Errorf("with member %d refused, the asker got %+v", refused, got)
+		}
+	}
+}
+
+func TestAnAskersBlanketRefusalIsItsOwnOnlyBehindItsOwnProxy(t *testing.T) {
+	for _, c := range []struct {
+		hub    string
+		others *errcode.Error
+		local  bool
+	}{{"hub through proxy", stated, true}, {"hub through proxy", blanket, false}, {"hub through proxy", blocked, false}, {"hub", stated, false}} {
+		s := served(c.hub, "hub", "hub", "hub")
+		s.ask(branch, 0)
+		s.origin(branch, nil, blanket)
+		s.origin(branch, nil, c.others)
+		if why := s.answer(0).Problem; why == nil || why.Kind != errcode.Denied || why.Local != c.local {
+			t.Errorf("%+v: got %#v", c, why)
+		}
+	}
+}
+
+func TestAnAskerIsToldWhichRefusalKeepsMemoryFromIt(t *testing.T) {
+	refused := &wire.Word{Refused: true, Age: time.Minute}
+	for advice, known := range map[string]wire.Access{"unset it": {Named: refused}, "kettle pin": {Anyone: refused}} {
+		s := newSite()
+		s.use("hub", "hub", "hub", "hub")
+		s.outage(t)
+		s.remember(branch, commit("one", 1), nil, nil)
+		s.Remembered(s.now, wiretest.Addr(3), &wire.Memory{Question: branch, Access: known})
+		if got := s.answer(0); got.Problem == nil || !got.Problem.Passing() || !strings.Contains(got.Problem.Message, advice) {
+			t.Errorf("got %+v, and not the advice %q", got, advice)
+		}
+	}
 }
 
 func TestOneMachinesProxyClosesNoURL(t *testing.T) {

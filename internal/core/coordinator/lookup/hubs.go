@@ -20,13 +20,17 @@ type hubs struct {
 	// arrivals counts the sessions that have named a hub. It numbers the members, so that a repeated Correction is sent
 	// only to those that have arrived since the last one.
 	arrivals int
+	// strays are as in stray.go. They are out of date unless straysKnown is set.
+	strays      []wire.Addr
+	straysKnown bool
 }
 
 // user is one member's use of a hub.
 type user struct {
 	address string
-	arrival int  // counted from 1
-	helps   bool // it will put questions for others
+	arrival int      // counted from 1
+	helps   bool     // it will put questions for others
+	leads   []string // as in wire.Memory
 }
 
 func newHubs() hubs { return hubs{of: map[wire.Addr]user{}, count: map[string]int{}} }
@@ -35,6 +39,7 @@ func newHubs() hubs { return hubs{of: map[wire.Addr]user{}, count: map[string]in
 func (h *hubs) set(member wire.Addr, address string) {
 	if old, known := h.of[member]; known {
 		delete(h.of, member)
+		h.straysKnown = h.straysKnown && len(old.leads) == 0
 		h.members = without(h.members, member)
 		h.count[old.address]--
 		if h.count[old.address] == 0 {

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -39,6 +40,8 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	hub := b.hubs.of[from].address
 	usual := b.hubs.usual()
 	switch {
+	case target.Origin() == source.HubOrigin && r.question.Kind == wire.FindListing && slices.Contains(b.hubs.strays, from):
+		return memory{}, false
 	case target.Origin() != source.HubOrigin, !remote && hub == r.hub: // Any other origin's name means the same to every node.
 		offered.trusted = true
 	case !remote && hub != "" && hub != usual:

@@ -28,6 +28,7 @@ type recall struct {
 	asked     time.Time // by the wall clock
 	deadline  time.Time
 	offers    offers
+	plain     []wire.Addr // the members whose offers are from a hub on plain HTTP
 	access    access
 	match     source.Match // of the one offer, if the question is an identifier
 	lacking   bool         // its sender lacks some of the files
@@ -115,6 +116,7 @@ func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, 
 
 func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
 	counted := false
+	b.hubs.noteLeads(from, m.Leads)
 	for _, r := range b.recalls {
 		if r.question != m.Question || r.replied[from] || (remote && !r.remote) {
 			continue
@@ -128,7 +130,9 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		} else if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			r.identify(m, m.Listing.Match(id))
 		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
-			r.offers.add(offered)
+			if r.offers.add(offered); len(m.Leads) > 0 {
+				r.plain = append(r.plain, from)
+			}
 		}
 		if !counted && r.pending > 0 {
 			r.pending--
@@ -163,6 +167,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 		return false
 	})
 	for _, r := range over {
+		b.dropStrays(r)
 		best := r.offers.best(&r.access)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Pinned: best.pinned, Stranger: r.stranger}
 		found.Access = r.access.message(b.site.WallTime(now))
