@@ -66,7 +66,7 @@ func valid(m Message) bool {
 			validOwnership(m.Ownership) && validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
 		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants &&
-			len(m.Leads) <= MaxLeads && all(m.Leads, func(lead string) bool { return short(lead) })
+			len(m.Leads) <= MaxLeads && all(m.Leads, short)
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:

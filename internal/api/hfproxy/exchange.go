@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -42,8 +44,17 @@ type exchange struct {
 	cut atomic.Bool
 }
 
-// ownURL returns the mirror's address as the caller knows it.
-func (x *exchange) ownURL() string { return "http://" + x.r.Host }
+// ownURL returns the mirror's address as the caller knows it. Clients send their token there, so it must not lead out of a proxy's TLS.
+func (x *exchange) ownURL() string {
+	for _, header := range []string{"X-Forwarded-Proto", "Forwarded"} {
+		if slices.ContainsFunc(x.r.Header.Values(header), saysHTTPS.MatchString) {
+			return "https://" + x.r.Host
+		}
+	}
+	return "http://" + x.r.Host
+}
+
+var saysHTTPS = regexp.MustCompile(`(?i)(^|,\s*|\bproto="?)https\b`)
 
 func (x *exchange) token() string {
 	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")

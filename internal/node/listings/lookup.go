@@ -192,11 +192,12 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		}
 	}
 	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
-	if err == nil {
+	switch {
+	case err == nil:
 		answer.Listing = &listing
-	} else if q.Target.Origin() == source.HubOrigin && token == "" {
+	case q.Target.Origin() == source.HubOrigin && token == "":
 		answer.Problem.Blanket = r.origin.Hub.IsBlanket(ctx, answer.Problem)
-	} else if q.Target.Origin() != source.HubOrigin && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing() {
+	case q.Target.Origin() != source.HubOrigin && token != "" && q.Credential != [16]byte{} && answer.Problem.Passing():
 		if store := r.origin.StoreOf(q.Target, token); (wire.Question{Target: source.Target{URL: store}}).Valid() {
 			answer.Store = &store
 		}
