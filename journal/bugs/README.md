@@ -232,6 +232,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two calls failed for a published name](the-history-of-a-published-name.md)
 - [Three more resumes joined two versions](three-more-joined-resumes.md)
 - [A fault came too late to strike](a-fault-that-came-too-late.md)
+- [Another hub's commit was remembered for the site](a-name-that-leads-elsewhere-in-an-outage.md)
+- [The next page led out of TLS](a-next-page-that-left-tls.md)
+- [A proxy that blocked the whole hub closed a repository](a-proxy-that-blocks-the-whole-hub.md)
 
 ## storage and delivery
 
