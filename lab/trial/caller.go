@@ -26,6 +26,9 @@ import (
 // digests is a script that prints the SHA-256 of every file in the folder $0, or of the file $0.
 const digests = `if [ -d "$0" ]; then cd "$0"; else cd "${0%/*}"; fi && find -L . -type f -exec sha256sum {} +`
 
+// folderRecord starts the path of the file in which a pull lists its files, if they are too many for an attribute.
+const folderRecord = ".cache/huggingface/.kettle-pull-"
+
 // A caller is one user who makes one call on one machine.
 type caller struct {
 	*call
@@ -312,7 +315,9 @@ func parseDigests(text string) map[string]string {
 	got := map[string]string{}
 	for line := range strings.Lines(text) {
 		digest, path, _ := strings.Cut(strings.TrimSpace(line), "  ./")
-		got[path] = digest
+		if !strings.HasPrefix(path, folderRecord) {
+			got[path] = digest
+		}
 	}
 	return got
 }

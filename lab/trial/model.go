@@ -421,6 +421,8 @@ func (r *record) mayRefuseAdd(c *call) bool {
 	switch {
 	case c.code == invalid && strings.Contains(c.said, "is drained"):
 		return r.mayBeDrained(c.on, c.span)
+	case c.code == timedOut && strings.Contains(c.said, "cannot reach most of its site"):
+		return r.lacksHalf(r.trial.Machines[c.on].Site, c.span)
 	case len(c.Flags) > 0:
 		return c.code == invalid && r.knownAsOffered(c)
 	}

@@ -104,6 +104,20 @@ func (x *story) addAfterRetiring(said string) {
 	x.last.code, x.last.said = invalid, said
 }
 
+func (x *story) addWithout(off ...int) {
+	x.fault("unplug", 30*s, forever, off...)
+	x.last.Do, x.last.Target, x.last.got = "add", checkpoint, nil
+	x.last.code, x.last.said = timedOut, "it cannot reach most of its site"
+}
+
+// waitAfterWipe has the last call time out on a machine that was wiped while another was off.
+func (x *story) waitAfterWipe(off int) {
+	x.fault("shut-down", 30*s, forever, off)
+	x.fault("wipe", 40*s, 41*s, 1)
+	x.last.on = 1
+	x.timesOut()
+}
+
 // before records an earlier call that is like the last.
 func (x *story) before(change func(*call)) {
 	earlier := *x.last
@@ -190,6 +204,10 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.addAfterRetiring("it is drained")
 			x.undrains = []*call{{span: span{60 * s, 61 * s}}}
 		}},
+		{"an add that lacks most of its site", "", func(x *story) { x.addWithout(1, 2) }},
+		{"one that lacks a third", "source succeeds", func(x *story) { x.addWithout(2) }},
+		{"a wiped machine that waits for its seed", "", func(x *story) { x.waitAfterWipe(0) }},
+		{"one that waits although that is on", "its floor", func(x *story) { x.waitAfterWipe(2) }},
 		{"a refused add that opens its files", "served to nobody", func(x *story) {
 			x.refusedAdd(0, "second")
 			x.before(func(*call) {})

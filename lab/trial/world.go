@@ -74,11 +74,17 @@ func (r *record) connected(a, b int, during span) bool {
 	return true
 }
 
-// hasJoined reports whether a machine can have reached its site by some time. Until then it waits for the site.
+// hasJoined reports whether a machine can have reached its site by some time, with the disk that it has then. Until then it waits for the site.
 func (r *record) hasJoined(machine int, by time.Duration) bool {
-	return !slices.Contains(r.trial.Absent, machine) || slices.ContainsFunc(r.events, func(e *happening) bool {
+	since, isNew := time.Duration(0), slices.Contains(r.trial.Absent, machine)
+	for _, e := range r.events {
+		if e.Do == "wipe" && e.to < by && slices.Contains(e.On, machine) && !r.trial.Machines[machine].Seed {
+			since, isNew = e.to, true
+		}
+	}
+	return !isNew || slices.ContainsFunc(r.events, func(e *happening) bool {
 		on := r.on(r.trial.Machines[machine].Site, span{e.to + 1, e.to + redial})
-		return e.to < by && slices.Contains(on, machine) &&
+		return since <= e.to && e.to < by && slices.Contains(on, machine) &&
 			slices.ContainsFunc(on, func(i int) bool { return i != machine && r.trial.Machines[i].Seed })
 	})
 }
@@ -130,9 +136,11 @@ func (r *record) patience(at time.Duration) time.Duration {
 
 // outvoted reports whether half of some site was off.
 func (r *record) outvoted(during span) bool {
-	return slices.ContainsFunc(r.trial.Machines, func(m Machine) bool {
-		return 2*len(r.on(m.Site, during)) <= len(r.trial.site(m.Site))
-	})
+	return slices.ContainsFunc(r.trial.Machines, func(m Machine) bool { return r.lacksHalf(m.Site, during) })
+}
+
+func (r *record) lacksHalf(site int, during span) bool {
+	return 2*len(r.on(site, during)) <= len(r.trial.site(site))
 }
 
 func (r *record) troubled(during span) bool {
