@@ -64,6 +64,8 @@ type Position struct {
 	Voters []Incarnation `cbor:"4,keyasint,omitempty" json:"voters,omitempty"`
 	// Outgoing are the former voters during a change, when a majority of each list must agree.
 	Outgoing []Incarnation `cbor:"5,keyasint,omitempty" json:"outgoing,omitempty"`
+	// Content is the same for two positions only if the log has gained no record between them. It is zero if that is unknown.
+	Content uint64 `cbor:"6,keyasint,omitzero" json:"content,omitzero"`
 }
 
 // After reports whether a position is later than another.

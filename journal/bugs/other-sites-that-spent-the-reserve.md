@@ -15,7 +15,6 @@ another log than the rest. Full voters give way if two machines have room.
 
 Freeing the keepers' files before the `unpublish` is durable would have been shorter. It helps only if the keepers are most of the voters, and a power cut would bring back a tag without files.
 
-One case is left, as a known issue. A voter that restarts cannot tell which of the records that it lacks came through the log, and so must save them all. Letting it skip them would give a disk that claims a position without
-its records, and could deny a tag.
+[A restart](full-voters-that-restarted-took-no-unpublish.md) needed another fix.
 
 `TestASiteWithFullDisksCanUnpublishWhateverAnotherPublishes` shows it. `TestVotersWithFullDisksGiveWayToMachinesWithRoom` guards the new refusal.

@@ -349,7 +349,7 @@ func (r *Replica) start(n census, voters, old []wire.Incarnation, founded bool) 
 	if len(awaited) == 0 && (len(n.unheard) == 0 || r.now-c.proposedAt > stragglerTime) {
 		c.startedAt, c.overruled = r.now, false
 		r.enrol(n.heard)
-		r.reach(wire.Position{Epoch: c.proposed, Index: 1, Term: 1, Voters: voters})
+		r.reach(n.firstPosition(c.proposed, voters))
 	}
 }
 

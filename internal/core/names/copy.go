@@ -135,7 +135,7 @@ func (r *Replica) reach(position wire.Position) {
 	if !position.After(r.position) {
 		return
 	}
-	if position.After(r.committed()) {
+	if from := r.committed(); position.After(from) && !sameContent(from, position) {
 		r.leaptTo = position
 	}
 	if position.Epoch != r.position.Epoch {

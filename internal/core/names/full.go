@@ -2,6 +2,8 @@ package names
 
 import (
 	"errors"
+	"hash/fnv"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -19,6 +21,27 @@ func (w Write) SavedWhole(err error) bool {
 
 // mayDefer reports whether the disk's next note will be true once it has the records that are owed.
 func (r *Replica) mayDefer() bool { return !r.leaptTo.After(r.onDisk.Position) }
+
+// newContent returns the [wire.Position.Content] of an entry that brings records.
+func newContent(p wire.Position) uint64 {
+	h := fnv.New64a()
+	_, _ = h.Write(encode([]uint64{p.Epoch.Number, p.Epoch.Founder, p.Index})) // It never fails.
+	return h.Sum64()
+}
+
+// sameContent reports whether a machine owes its disk nothing more for going from one position to another, as after a restart.
+func sameContent(a, b wire.Position) bool { return a.Content != 0 && a.Content == b.Content }
+
+// firstPosition returns that of a new epoch. It brings no records if every table that has been joined is from the latest log.
+func (n census) firstPosition(epoch wire.Epoch, voters []wire.Incarnation) wire.Position {
+	p := wire.Position{Epoch: epoch, Index: 1, Term: 1, Voters: voters, Content: n.latest.Content}
+	if p.Content == 0 || slices.ContainsFunc(n.heard, func(s wire.Standing) bool {
+		return s.Inherited || s.Position.Epoch != n.latest.Epoch && !sameContent(s.Position, n.latest)
+	}) {
+		p.Content = newContent(p)
+	}
+	return p
+}
 
 func roomy(s wire.Standing) bool { return fit(s) && !s.Full }
 

@@ -250,6 +250,9 @@ func (r *Replica) apply(e *raftpb.Entry) {
 	} else if len(e.GetData()) > 0 {
 		check(cbor.Unmarshal(e.GetData(), &next.records))
 	}
+	if len(next.records) > 0 {
+		next.position.Content = newContent(next.position)
+	}
 	g.setApplied(next.position)
 	if next.position.After(r.position) {
 		g.withheld = append(g.withheld, next)

@@ -11,7 +11,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // savedTable returns what a machine's disk has.
@@ -94,11 +93,38 @@ func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *
 		disk.full.Store(true)
 		there[0].learn(longRun()...)
 		f.restart(here...)
-		knownissue.Expect(f.t, f.unpublish(here[1]))
-		disk.full.Store(false)
-		if err := f.unpublish(here[1]); err != nil {
-			f.t.Error(err)
+		for _, m := range here {
+			f.stop(m)
+			f.start(m)
+			f.agree(here, here...)
 		}
+		if err := f.unpublish(here[1]); err != nil {
+			f.t.Fatal(err)
+		}
+		for _, m := range here {
+			if b, _ := f.savedTable(m).Get(registry.Key(release)); b.Live() {
+				f.t.Errorf("%s has not saved the unpublish", m.config.Self)
+			}
+		}
+	})
+}
+
+func TestAFullDiskThatHasMissedAChangeDoesNotClaimIt(t *testing.T) {
+	t.Parallel()
+	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
+		disk.full.Store(true)
+		there[0].learn(longRun()...)
+		f.kill(here[2])
+		if err := f.unpublish(here[1]); err != nil {
+			f.t.Fatal(err)
+		}
+		unpublished := here[1].voter.Position()
+		f.restart(here...)
+		b, _ := f.savedTable(here[2]).Get(registry.Key(release))
+		if _, stored, err := tablelog.Open(disk, here[2].config.Data); err != nil || b.Live() && !unpublished.After(stored.Note.Position) {
+			f.t.Errorf("the disk lacks the unpublish, and claims %+v: %v", stored.Note.Position, err)
+		}
+		f.wantLatest(here[2], "none")
 	})
 }
 
