@@ -149,7 +149,7 @@ daemon's own user may run this.
 }
 
 func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) error {
-	target, err := source.ParsePublished(name)
+	target, err := source.ParseNewTag(name)
 	if err != nil {
 		return err
 	}

@@ -84,10 +84,23 @@ func ParsePublished(text string) (Target, error) {
 		return Target{}, errcode.New(errcode.Invalid,
 			"%q always means the tag that was published last; give a tag of its own, such as step-900", tag)
 	case target.NamesCommit() && len(tag) == 2*sha1.Size: // A published commit has that length.
-		return Target{}, errcode.New(errcode.Invalid,
-			"hub clients would take a tag of 40 hexadecimal digits for a commit; shorten it, or add a prefix such as git-")
+		return Target{}, errLikeCommit(tag)
 	}
 	return target, nil
+}
+
+// ParseNewTag is ParsePublished for a tag that is about to be bound. It refuses some that 0.2.0 took, and that must still be read.
+func ParseNewTag(text string) (Target, error) {
+	target, err := ParsePublished(text)
+	if err == nil && target.NamesCommit() {
+		return Target{}, errLikeCommit(target.Revision)
+	}
+	return target, err
+}
+
+func errLikeCommit(tag string) error {
+	return errcode.New(errcode.Invalid,
+		"hub clients would take a tag of %d hexadecimal digits for a commit; shorten it, or add a prefix such as git-", len(tag))
 }
 
 // MaxParts is the most parts in which a release can be published.

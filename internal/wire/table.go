@@ -104,6 +104,8 @@ type Standing struct {
 	Inherited bool `cbor:"17,keyasint,omitzero"`
 	// Full is set if its disk has room only in the table's reserve.
 	Full bool `cbor:"30,keyasint,omitzero"`
+	// Restored is set while Position is still the one that it has found in a copied data folder.
+	Restored bool `cbor:"31,keyasint,omitzero"`
 }
 
 // TablePing gives the sender's standing.

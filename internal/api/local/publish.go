@@ -188,7 +188,11 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 	case r.Retire != nil:
 		name = r.Retire.Name
 	}
-	target, err := source.ParsePublished(name)
+	parse := source.ParsePublished
+	if r.Publish != nil {
+		parse = source.ParseNewTag
+	}
+	target, err := parse(name)
 	switch {
 	case err != nil:
 		return outcome, err

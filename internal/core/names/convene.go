@@ -199,13 +199,18 @@ func (r *Replica) compare(p *peer) {
 	c := r.convener
 	switch {
 	case r.hasTableOf(p):
-		if s := p.follow.Standing; !s.Withheld {
+		if s := p.follow.Standing; !s.Withheld && (!s.Restored || !r.led() || !isOfLostSite(s.Position, r.position)) {
 			r.reach(s.Position)
 		}
 	case c.pull.serial == 0 && r.isCurrent(p.follow.Cursor) && (p.addr != r.upstream.addr || !r.led()):
 		c.pull.addr, c.pull.digest = p.addr, p.follow.Digest
 		r.pullFrom(wire.Cursor{})
 	}
+}
+
+// isOfLostSite reports whether a backup is from before its site was founded again. A founded epoch that has a leader has had no successor.
+func isOfLostSite(restored, led wire.Position) bool {
+	return led.Epoch.Founded() && restored.Epoch.Compare(led.Epoch) > 0
 }
 
 func (r *Replica) pullFrom(cursor wire.Cursor) {

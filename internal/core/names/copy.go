@@ -63,6 +63,8 @@ type tableCopy struct {
 	disk, floor       uint64
 	provenance        wire.Provenance
 	unsaved           [][]byte
+	// restored is as in [wire.Standing].
+	restored bool
 	// owed are those of unsaved that have come in entries of the log. leaptTo is the last position that was reached without those.
 	owed    [][]byte
 	leaptTo wire.Position
@@ -94,6 +96,7 @@ func (r *Replica) load(table Table, stored Stored) {
 	if stored.Provenance == wire.Unmarked && stored.Note.Disk != 0 { // The table has been copied by itself.
 		r.provenance = wire.Cloned
 	}
+	r.restored = r.provenance >= wire.Copied
 	for _, record := range stored.Records {
 		r.enter(record)
 	}
@@ -141,9 +144,17 @@ func (r *Replica) reach(position wire.Position) {
 	if position.Epoch != r.position.Epoch {
 		r.leaveGroup()
 	}
-	r.position = position
+	r.position, r.restored = position, false
 	if r.group != nil {
 		r.release(position.Index)
+	}
+}
+
+// forgetPosition leaves a restored disk with only its records, as if it had come from another site.
+func (r *Replica) forgetPosition() {
+	r.position, r.onDisk.Position = wire.Position{}, wire.Position{}
+	if r.writing != nil {
+		r.writing.Note.Position = wire.Position{}
 	}
 }
 

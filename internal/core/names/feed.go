@@ -138,6 +138,9 @@ func (r *Replica) takeRows(m *wire.TableRows) {
 		r.release(m.Position.Index) // Otherwise their records would be saved twice.
 	}
 	r.Learn(m.Records...)
+	if r.restored && m.Leader.IsValid() && isOfLostSite(r.position, m.Position) {
+		r.forgetPosition()
+	}
 	r.reach(m.Position)
 	if m.Leader != up.leader {
 		defer r.repeatRequests(0)

@@ -73,7 +73,7 @@ func (r *Replica) join() {
 	if r.position.Index == 1 {
 		g.suspectLeader(r.random) // There is none yet.
 	}
-	r.group = g
+	r.group, r.restored = g, false
 }
 
 // leaveGroup ends this run's part in its epoch. The entries that it has withheld are committed, and the next epoch may

@@ -183,13 +183,19 @@ func (r *Replica) Resign() (id uint64) {
 			changes = append(changes, e.struck())
 		}
 	}
-	return r.Propose("", r.registerRecord(changes...))
+	record := r.registerRecord(changes...)
+	r.Learn(record) // A leader of 0.2.0 refuses the command, but passes the record on.
+	return r.Propose("", record)
 }
 
 // Relieved reports whether the site would wait for this machine's disk neither as a voter's, nor for the register.
 func (r *Replica) Relieved() (ofVote, ofRegister bool) {
 	p := r.committed()
-	own := func(v wire.Incarnation) bool { return v.Disk == r.disk && (v.Addr == r.cfg.Self || v.Addr == r.owner) }
+	r.ping(r.owner, wire.TablePing{Ask: true}) // If the voter there still runs, this disk is only a copy of its own.
+	original, _ := r.fresh(r.owner)
+	own := func(v wire.Incarnation) bool {
+		return v.Disk == r.disk && (v.Addr == r.cfg.Self || v.Addr == r.owner && v != original.Self)
+	}
 	return !slices.ContainsFunc(slices.Concat(p.Voters, p.Outgoing, r.position.Voters, r.position.Outgoing), own), !r.register.has(r.self)
 }
 

@@ -316,3 +316,54 @@ func TestReadsOutlastADrainThatLeavesOneVoter(t *testing.T) {
 		s.await("a read is answered", func() bool { return answered })
 	}
 }
+
+func TestACopyOfARunningVoterIsRelievedOfItsVote(t *testing.T) {
+	s := newSite(t, 1, 6, 1)
+	site, spare := s.machines[:5], s.machines[5]
+	each(site, (*machine).start)
+	s.settle(site...)
+	spare.disk = site[4].disk
+	spare.disk.Provenance = wire.Cloned
+	spare.start()
+	s.await("the spare is relieved", func() (ofVote bool) {
+		spare.do(func() { ofVote, _ = spare.Relieved() })
+		return ofVote
+	})
+}
+
+// A leader of 0.2.0 refuses the command.
+func TestAResignationNeedsNoLeaderThatKnowsIt(t *testing.T) {
+	s := running(t, 7, 1)
+	voters, others := s.voters(s.machines[0])
+	drained := others[0]
+	each(voters[1:], func(m *machine) { m.paused = true })
+	s.run(10 * time.Second)
+	drained.do(func() { drained.SetRetiring(true); drained.Cancel(drained.Resign()) })
+	s.run(10 * time.Second)
+	each(s.machines, (*machine).cutPower)
+	s.run(time.Minute)
+	each(append(voters, others[1]), (*machine).start)
+	s.mustResolve(voters[0], "v1")
+}
+
+func TestABackupOfALostSiteBringsOnlyItsTagsToTheNewOne(t *testing.T) {
+	old := running(t, 3, 1)
+	for range 3 {
+		each(old.machines, (*machine).kill)
+		each(old.machines, (*machine).start)
+		old.settle(old.machines...)
+	}
+	s := newSite(t, 2, 7, 0)
+	rebuilt, spare := s.machines[3:6], s.machines[6]
+	s.machines = s.machines[3:]
+	each(rebuilt, (*machine).start)
+	s.found(rebuilt[0])
+	s.settle(rebuilt...)
+	spare.disk = old.machines[0].disk
+	spare.disk.Provenance = wire.Copied
+	spare.start()
+	s.run(time.Minute)
+	s.mustPublish(spare, "v2")
+	s.mustResolve(rebuilt[0], "v1", "v2")
+	s.settle(s.machines...)
+}

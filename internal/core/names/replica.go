@@ -300,7 +300,7 @@ func (r *Replica) standing() wire.Standing {
 	s := wire.Standing{
 		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failing(),
 		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
-		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited, Full: r.full,
+		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited, Full: r.full, Restored: r.restored,
 	}
 	s.Withheld = s.Position.After(r.position)
 	if r.owner != r.cfg.Self {

@@ -57,7 +57,11 @@ func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) 
 	if s.replica.Position().Index == 0 && s.table.Digest() == 0 { // There has never been a table.
 		return ctx.Err()
 	}
-	return s.replica.Retire(ctx, waiting)
+	if err := s.replica.Retire(ctx, waiting); err != nil {
+		return err
+	}
+	_, err := s.catchUp(ctx, waiting) // Under a leader of 0.2.0, only this node has the record so far.
+	return err
 }
 
 // whilePublished returns a recruiter's test that ends its work if a binding is unpublished.
