@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -249,7 +248,7 @@ func (in imported) checkOriginals(ctx context.Context) error {
 	})
 }
 
-func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry, readers *semaphore.Weighted) error {
+func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry, readers *storage.Readers) error {
 	now, err := vfs.Describe(file)
 	if err == nil && now.Size == stored.Key.Size {
 		var same bool

@@ -7,8 +7,6 @@ import (
 	"io"
 	"os"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -44,7 +42,7 @@ type Content struct {
 }
 
 // IsIn reports whether a file starts with the content. Readers is as in [Excerpt].
-func (c Content) IsIn(ctx context.Context, file io.ReaderAt, readers *semaphore.Weighted) (bool, error) {
+func (c Content) IsIn(ctx context.Context, file io.ReaderAt, readers *Readers) (bool, error) {
 	var right bool
 	var err error
 	if c.Root.IsZero() {
@@ -60,7 +58,7 @@ func (c Content) IsIn(ctx context.Context, file io.ReaderAt, readers *semaphore.
 	return right && err == nil, err
 }
 
-func (c Content) hasRoot(ctx context.Context, file io.ReaderAt, readers *semaphore.Weighted) (bool, error) {
+func (c Content) hasRoot(ctx context.Context, file io.ReaderAt, readers *Readers) (bool, error) {
 	layout := manifest.LayoutOf(c.Size)
 	layer := make([]manifest.Hash, layout.Pieces())
 	err := eachStripe(ctx, layout, cmp.Or(readers, NewReaders()), func(s stripe) error {

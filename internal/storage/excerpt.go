@@ -9,8 +9,6 @@ import (
 	"io"
 	"io/fs"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
@@ -27,7 +25,7 @@ type Excerpt struct {
 	Layout manifest.Layout
 	Layer  []manifest.Hash
 	// Readers, if set, bounds the reads of all the excerpts that have it; see NewReaders.
-	Readers *semaphore.Weighted
+	Readers *Readers
 
 	annex annex
 	// starts has the Start of each piece, for checkPiece. With them, a piece that has to be hashed gains its midstates.

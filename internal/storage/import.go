@@ -7,8 +7,6 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -137,7 +135,7 @@ func ContentKey(ctx context.Context, src io.ReaderAt, size int64) (source.Key, e
 
 // IsIn reports whether a file starts with the content of a SHA256 key that is sealed. It uses the store's tags if there are any.
 // Readers is as in [Excerpt].
-func (s *Store) IsIn(ctx context.Context, key source.Key, file io.ReaderAt, readers *semaphore.Weighted) (bool, error) {
+func (s *Store) IsIn(ctx context.Context, key source.Key, file io.ReaderAt, readers *Readers) (bool, error) {
 	if Small(key.Size) {
 		found, err := KeyOf(ctx, key.Kind, file, key.Size)
 		if errors.Is(err, io.EOF) {

@@ -37,7 +37,9 @@ func readBeside(t *testing.T, hung int) (stuck error) {
 
 func TestOneHungFileStopsNoOtherCheck(t *testing.T) { check(t, readBeside(t, 1)) }
 
-func TestTwoHungFilesStopNoOtherCheck(t *testing.T) { knownissue.Expect(t, readBeside(t, 2)) }
+func TestTwoHungFilesStopNoOtherCheck(t *testing.T) { check(t, readBeside(t, 2)) }
+
+func TestManyHungFilesStopNoOtherCheck(t *testing.T) { check(t, readBeside(t, 20)) }
 
 func TestAFileThatHasBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
 	fake, s := vfstest.New(), newSample(fourPieces)

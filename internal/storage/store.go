@@ -21,8 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
@@ -80,7 +78,7 @@ type Store struct {
 	lock    io.Closer
 	secret  *secret
 	// These bound the stripes that are being checked, and so their memory.
-	readers, firstReaders *semaphore.Weighted
+	readers, firstReaders *Readers
 	nameSyncs             nameSyncs
 	temps                 atomic.Int64 // numbers temporary names
 	installing            sync.Map     // see beginInstall
@@ -136,7 +134,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		fs:             fs,
 		readers:        NewReaders(),
 		minDirectPiece: minDirectPiece,
-		firstReaders:   semaphore.NewWeighted(firstReaders),
+		firstReaders:   newReaders(firstReaders),
 		nameSyncs:      nameSyncs{turn: make(chan struct{}, 1)},
 		Published:      func(source.Key) bool { return false },
 		Keeps:          func(source.Key) bool { return false },

@@ -7,7 +7,6 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -23,12 +22,9 @@ func stripes(layout manifest.Layout) int { return int((layout.Size + stripeLengt
 // fileReaders returns how many stripes of a file are read at once: enough to keep the cores busy, and a disk too.
 func fileReaders() int { return min(max(runtime.GOMAXPROCS(0), 8), 32) }
 
-// NewReaders returns a bound for the reads of files that are checked at once. One file that hangs takes only half of it.
-func NewReaders() *semaphore.Weighted { return semaphore.NewWeighted(int64(2 * fileReaders())) }
-
 // eachStripe calls do for every stripe, many at once, until one call fails. Each call takes one of readers, unless it is
-// the only one: a small file does not queue behind large ones.
-func eachStripe(ctx context.Context, layout manifest.Layout, readers *semaphore.Weighted, do func(stripe) error) error {
+// the only one: a small file does not queue behind large ones. While they all hang, it makes one call at a time without.
+func eachStripe(ctx context.Context, layout manifest.Layout, readers *Readers, do func(stripe) error) error {
 	if stripes(layout) == 1 {
 		err := do(stripe{end: layout.Pieces()})
 		return cmp.Or(ctx.Err(), err)
@@ -36,11 +32,18 @@ func eachStripe(ctx context.Context, layout manifest.Layout, readers *semaphore.
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(fileReaders())
 	pieces := int(stripeLength / layout.PieceLength)
-	for index := 0; index < stripes(layout) && readers.Acquire(running, 1) == nil; index++ {
-		group.Go(func() error {
-			defer readers.Release(1)
-			return do(stripe{index, index * pieces, min((index+1)*pieces, layout.Pieces())})
-		})
+	for index := 0; index < stripes(layout) && running.Err() == nil; index++ {
+		s := stripe{index, index * pieces, min((index+1)*pieces, layout.Pieces())}
+		if readers.take(running) {
+			group.Go(func() error {
+				defer readers.release()
+				return do(s)
+			})
+		} else if running.Err() == nil {
+			if err := do(s); err != nil {
+				return cmp.Or(group.Wait(), ctx.Err(), err)
+			}
+		}
 	}
 	err := group.Wait()
 	return cmp.Or(ctx.Err(), err)

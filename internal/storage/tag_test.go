@@ -208,7 +208,7 @@ func TestARequestDuringACheckNeedsOnlyTheStripesThatItMissed(t *testing.T) {
 		store := openStore(t, fake, dataDir)
 		f := openFile(t, store, s.key)
 		s.finish(t, f)
-		check(t, store.readers.Acquire(t.Context(), int64(2*fileReaders()-1))) // so that the stripes take turns
+		store.readers = newReaders(1) // so that the stripes take turns
 		var reads atomic.Int64
 		fake.SetHook(func(op vfstest.Op) error {
 			if op.Verb == "ReadAt" && !strings.HasSuffix(op.Name, ledgerSuffix) && reads.Add(1) == 1 {

@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -82,7 +81,7 @@ type Source struct {
 	// These are shared by all the files of a pull, and may be nil.
 	folders *openFolders
 	custody *custody
-	hashers *semaphore.Weighted
+	hashers *storage.Readers
 }
 
 // mayLink reports whether the delivery may have the file's own permissions. The node sets them, but whoever

@@ -90,7 +90,7 @@ type Pull struct {
 	written  sync.Map // as in folder
 	folders  *openFolders
 	custody  custody
-	hashers  *semaphore.Weighted
+	hashers  *storage.Readers
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan

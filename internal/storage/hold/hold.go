@@ -67,7 +67,8 @@ type Set struct {
 	// makeRoom returns once a copy of some size fits on the disk, or fails.
 	makeRoom func(ctx context.Context, size int64) error
 	// These bound the copies under way, and the reads that check them.
-	copying, readers *semaphore.Weighted
+	copying *semaphore.Weighted
+	readers *storage.Readers
 
 	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
 	holds    map[string]*hold
