@@ -30,12 +30,19 @@ const progressPause = 500 * time.Millisecond
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
+	return n.fetch(ctx, target, listing, entries, manner{}, token, update, sealed)
+}
+
+// fetch is fetchPart, but first finds the way to the hub for a file that is named by its identifier.
+func (n *Node) fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
+	how manner, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
+) error {
 	if !target.ID.IsZero() && len(entries) == 1 {
 		if commit, listed, found := n.listings.PlaceAtHub(ctx, listing, token); found {
 			return n.fetchRenamed(ctx, target.ID, commit, listed, entries[0], token, update, sealed)
 		}
 	}
-	return n.fetchPart(ctx, target, listing, entries, manner{}, token, update, sealed)
+	return n.fetchPart(ctx, target, listing, entries, how, token, update, sealed)
 }
 
 // Deliver is Fetch, except that the calls of sealed may overlap. A file whose call has returned may be evicted for the later
@@ -43,10 +50,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 func (n *Node) Deliver(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
-	if len(entries) == 1 {
-		return n.Fetch(ctx, target, listing, entries, token, update, sealed)
-	}
-	return n.fetchPart(ctx, target, listing, entries, manner{delivery: true}, token, update, sealed)
+	return n.fetch(ctx, target, listing, entries, manner{delivery: true}, token, update, sealed)
 }
 
 // manner says how a pull differs from a plain Fetch.
@@ -123,7 +127,7 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	p.permit.SaveChosen(ctx, entries)
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
-	for len(p.wants)+p.handing > 0 {
+	for len(p.wants)+p.handing+len(p.queue.refused) > 0 {
 		granted := p.granted
 		if p.handing == cap(p.handed) {
 			granted = nil
@@ -132,7 +136,9 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-ticker.C:
-			err = p.show()
+			if err = p.show(); len(p.queue.refused) > 0 {
+				p.want(ctx)
+			}
 		case g := <-granted:
 			err = p.deliver(ctx, g)
 		case h := <-p.handed:
@@ -209,7 +215,12 @@ func (p *pull) passage(ctx context.Context, entries []source.Entry) (fit []sourc
 	if !p.delivery {
 		return nil, nil
 	}
-	return p.node.collector.Passage(ctx, source.Keys(entries))
+	keys := source.Keys(entries)
+	fit, err := p.node.collector.Passage(ctx, keys)
+	if errors.Is(err, gc.ErrInUse) { // One file at a time will wait for its room.
+		return []source.Key{slices.MaxFunc(keys, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })}, nil
+	}
+	return fit, err
 }
 
 // want starts as many queued files as the pull's window allows.
@@ -390,7 +401,11 @@ func (p *pull) fail(ctx context.Context, g grant) error {
 		p.drop([]*want{x})
 		p.queue.putBack(x.turn)
 		p.later += uint64(wire.Effort(x.location.Key.Size))
-		p.want(ctx)
+		if !errors.Is(g.problem, gc.ErrInUse) {
+			p.want(ctx)
+		} else { // The next tick asks again.
+			p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Waiting: "the store is full; " + gc.ErrInUse.Error()})
+		}
 		return nil
 	}
 	var own *errcode.Error
@@ -401,7 +416,7 @@ func (p *pull) fail(ctx context.Context, g grant) error {
 }
 
 // mayFindRoom reports whether a file that found no room is worth another try: with a smaller window, since others have taken
-// some of the store, or once slower machines have the files that it would evict.
+// some of the store, or once other pulls and slower machines are done with the files that it would evict.
 func (p *pull) mayFindRoom(ctx context.Context, g grant) bool {
 	q, before := p.queue, g.want.turn.passage
 	if q.passage == before {
@@ -414,7 +429,7 @@ func (p *pull) mayFindRoom(ctx context.Context, g grant) bool {
 		}
 		q.narrow(fit)
 	}
-	return q.passage != before || q.passage > 0 && errors.Is(g.problem, gc.ErrReadByPeers)
+	return q.passage != before || p.delivery && (errors.Is(g.problem, gc.ErrReadByPeers) || errors.Is(g.problem, gc.ErrInUse))
 }
 
 // checkAccess returns nil if the caller may have a sealed file now.

@@ -91,3 +91,26 @@ func awaitBegun(c *cluster.Cluster, n *cluster.Node) {
 		return len(begun) > 0
 	})
 }
+
+func TestPullsTakeTurnsInAStoreWithRoomForOneShard(t *testing.T) {
+	repos := []hub.Repo{sharded(3, 4<<20), sharded(3, 4<<20+1), sharded(1, 4<<20+2)}
+	for i := range repos {
+		repos[i].Name += fmt.Sprint(i)
+	}
+	c := cluster.New(t, 32<<20, repos...)
+	n := c.Me().Serve("--quota", "6MiB", "--bootstrap-expect", "1")
+	var pulls []func() cluster.Result
+	for _, repo := range repos {
+		pulls = append(pulls, c.Me().Start("kettle", "pull", "--data", n.Data, repo.Name, "--to", elsewhere(c)))
+	}
+	for i, wait := range pulls {
+		r := wait()
+		if r.Code != 0 {
+			t.Fatalf("%+v", r)
+		}
+		c.Holds(r.Stdout, repos[i].Name)
+	}
+	if sent := c.Hub.Sent(cluster.Site); sent > 7*(4<<20)*13/10 {
+		t.Errorf("the hub sent %d bytes", sent)
+	}
+}

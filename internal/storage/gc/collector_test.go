@@ -120,6 +120,17 @@ func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 	})
 }
 
+func TestADeliveryWaitsForANeighbourThatGoesOnReading(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.use("a", gc.Use{Traded: true})
+		time.AfterFunc(40*time.Second, func() { m.use("a", gc.Use{}) })
+		files := []source.Entry{{Path: "x", Key: m.key("x")}}
+		check(m.ReserveDelivery(t.Context(), files, files, nil))
+		m.wantFiles()
+	})
+}
+
 func TestAFileThatIsWantedAtTheLastMomentStays(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 2 * unit}, func(_ *testing.T, m *machine) {
 		m.store("a", "b")

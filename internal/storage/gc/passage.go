@@ -16,6 +16,9 @@ import (
 // ErrReadByPeers is part of a refusal of room that will be there once neighbours have what they are reading.
 var ErrReadByPeers = errors.New("other machines are still reading the files that would make room")
 
+// ErrInUse is part of a refusal of room that will be there once other pulls and readers have let go of their files.
+var ErrInUse = errors.New("there will be room once others are done with the files that they use")
+
 // Passage says how much of a pull the store can have at once, with all other cache evicted. It returns nil if all the files
 // fit. Otherwise they must pass through the store, and it returns as many of the largest as fit together. It fails with
 // NoSpace if not even one does. It evicts nothing.
@@ -58,7 +61,8 @@ func (g *Collector) passageOnDuty(keys []source.Key) ([]source.Key, error) {
 	}
 	room, refusal := g.cfg.Store.Reserve(storage.Need{Files: missing[:1]})
 	if refusal != nil {
-		return nil, g.noRoom(refusal, files, lacking(missing[:1]))
+		short, err := g.cfg.Store.Shortage(storage.Need{Files: missing[:1]})
+		return nil, cmp.Or(err, g.noRoom(refusal, files, missing[:1], short))
 	}
 	room.Release() // It has come free meanwhile.
 	return missing[:1], nil

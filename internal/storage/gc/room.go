@@ -172,7 +172,7 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 	files = sparing(files, need.Files)
 	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
 		_, stillLacking := evict.Choose(forEviction(withoutPeers(files)), short)
-		return !stillLacking.Any(), g.noRoom(refusal, files, lacking)
+		return !stillLacking.Any(), g.noRoom(refusal, files, need.Files, short)
 	}
 	// Each eviction looks at every stored file, so this one makes room for the next files too if it can.
 	if more, err := g.cfg.Store.Shortage(storage.Need{Files: slices.Concat(need.Files, next)}); err == nil && len(next) > 0 {
@@ -215,8 +215,9 @@ func setOf(keys []source.Key) map[source.Key]bool {
 	return set
 }
 
-// noRoom adds to a refusal what takes the room that eviction could not free.
-func (g *Collector) noRoom(refusal error, files []inventory.File, lacking evict.Room) error {
+// noRoom adds to a refusal what takes the room that eviction could not free for some needed files.
+func (g *Collector) noRoom(refusal error, files []inventory.File, needed []source.Key, short evict.Room) error {
+	_, lacking := evict.Choose(forEviction(sparing(files, needed)), short)
 	space := g.divide(files)
 	if lacking.Disk <= 0 { // The quota does not mind users' copies.
 		space.Delivered = 0
@@ -228,7 +229,30 @@ func (g *Collector) noRoom(refusal error, files []inventory.File, lacking evict.
 	if obstacles := space.Obstacles(vfs.UserName); obstacles != "" {
 		text += ", with " + obstacles
 	}
+	if g.fitsAfterUse(files, needed, short) {
+		return errcode.New(errcode.NoSpace, "%v; %s (see `kettle ls`); %w", refusal, text, ErrInUse)
+	}
 	return errcode.New(errcode.NoSpace, "%v; %s (see `kettle ls`)", refusal, text)
+}
+
+// fitsAfterUse reports whether eviction will end a shortage once the files in use have arrived, and been let go. Reserved ones do
+// not count, or a pull could wait for its own.
+func (g *Collector) fitsAfterUse(files []inventory.File, needed []source.Key, short evict.Room) bool {
+	_, unsurveyed := g.cfg.Store.Size() // A file takes its room before it has a record.
+	for _, f := range evict.Distinct(forEviction(files)) {
+		unsurveyed -= f.Key.Size
+	}
+	if unsurveyed > 0 {
+		short = short.Minus(storage.Footprint(unsurveyed))
+	}
+	files = slices.Clone(files)
+	for i, f := range files {
+		if files[i].InUse = f.InUse && g.cfg.Store.Reserved(f.Key); f.InUse && !f.Sealed {
+			files[i].Frees = storage.Footprint(f.Key.Size).Disk
+		}
+	}
+	_, lacking := evict.Choose(forEviction(sparing(files, needed)), short)
+	return !lacking.Any()
 }
 
 const (
@@ -253,6 +277,9 @@ func (g *Collector) ReserveDelivery(ctx context.Context, files, placed, copies [
 	}
 	forCopies := g.roomForCopies(keys, copied)
 	r, err := g.Reserve(ctx, storage.Need{Files: keys, Extra: forCopies})
+	for errors.Is(err, ErrReadByPeers) { // A neighbour that makes no progress stops counting.
+		r, err = g.Reserve(ctx, storage.Need{Files: keys, Extra: forCopies})
+	}
 	if err == nil {
 		r.Spend(forCopies)
 	} else if errcode.Is(err, errcode.NoSpace) && !held && len(keys) > maxWindow {
