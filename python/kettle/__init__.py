@@ -38,10 +38,13 @@ def pull(
     exclude: Globs = (),
     timeout: float | None = None,
 ) -> Path:
-    """Get a verified copy, into `to` or else the Hugging Face cache. Return its path."""
+    """Get a verified copy, into `to` or else the Hugging Face cache. Return its path.
+
+    The files under `to` are your own, and you may write to them.
+    """
     options = flags(include, exclude, timeout)
     if to is not None:
-        options.append(f"--to={fspath(to)}")
+        options += [f"--to={fspath(to)}", "--copy"]
     return Path(output("pull", *options, "--", target))
 
 

@@ -32,6 +32,11 @@ class Calls(unittest.TestCase):
         self.assertEqual((next(versions).path / "weights").read_text(), "two")
         versions.close()
 
+    def test_pulled_weights_are_the_callers_own(self) -> None:
+        weights = kettle.pull("org/model", "own") / "model.safetensors"
+        self.assertEqual(weights.stat().st_nlink, 1)
+        self.assertTrue(weights.stat().st_mode & 0o200)
+
     def test_a_failure_has_the_commands_code_and_message(self) -> None:
         with self.assertRaisesRegex(kettle.KettleError, "no such repo") as failure:
             kettle.pull("org/typo")

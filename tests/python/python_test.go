@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -24,7 +25,8 @@ func newSite(t *testing.T, size int) site {
 	if s.python == "" {
 		t.Skip("set HUB_PYTHON; see doc.go")
 	}
-	s.Cluster, s.source, s.installed = cluster.New(t, 0), t.TempDir(), t.TempDir()
+	model := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "model.safetensors", Size: 2 << 20}}}
+	s.Cluster, s.source, s.installed = cluster.New(t, 0, model), t.TempDir(), t.TempDir()
 	for range size {
 		s.Me().Serve("--namespace", "team")
 	}
