@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,8 +24,21 @@ func suspendedPeer(fd int) int {
 	if err != nil {
 		return 0
 	}
-	if status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", peer.Pid)); !bytes.Contains(status, []byte("\nState:\tT")) {
+	process := fmt.Sprint("/proc/", peer.Pid)
+	if status, _ := os.ReadFile(process + "/status"); !bytes.Contains(status, []byte("\nState:\tT")) && !isFrozen(process, "/sys/fs/cgroup") {
 		return 0
 	}
 	return int(peer.Pid)
+}
+
+// isFrozen reports whether a process is in a frozen cgroup of version 2, given its folder in /proc. It can still be killed.
+func isFrozen(process, hierarchy string) bool {
+	groups, _ := os.ReadFile(process + "/cgroup") // It may have ended.
+	for line := range strings.Lines(string(groups)) {
+		if group, ok := strings.CutPrefix(strings.TrimSuffix(line, "\n"), "0::/"); ok && filepath.IsLocal(group) {
+			events, _ := os.ReadFile(filepath.Join(hierarchy, group, "cgroup.events"))
+			return bytes.Contains(events, []byte("frozen 1"))
+		}
+	}
+	return false
 }
