@@ -105,7 +105,7 @@ func answering(machines []fleet.Machine) []fleet.Machine {
 func shortfall(request inventory.Request, m fleet.Machine) string {
 	switch {
 	case m.State == fleet.Gone:
-		return "it has left its site"
+		return "it has left its site; run this again once it is back, or after `kettle give-up` if it never will be"
 	case m.State == fleet.Silent:
 		return "it does not answer"
 	case m.Problem != nil:

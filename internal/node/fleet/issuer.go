@@ -149,7 +149,7 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 			for _, m := range list.Machines {
 				switch {
 				case !x.Selection.match(m):
-				case m.Gone && x.Manage != nil && len(x.Selection.Hosts) == 0: // It is no longer part of its site.
+				case m.Gone && x.Manage != nil && len(x.Selection.Hosts) == 0 && !(m.Lasting && x.Manage.MustLast()): // It is no longer part of its site.
 					report.Gone = append(report.Gone, describe(list, m))
 				default:
 					report.Machines = append(report.Machines, describe(list, m))

@@ -37,6 +37,9 @@ type Request struct {
 // Changes reports whether the request may change what the node stores or keeps.
 func (r Request) Changes() bool { return r.Action != List && r.Action != Verify && !r.DryRun }
 
+// MustLast reports whether a machine that misses the request, and comes back, makes its success untrue.
+func (r Request) MustLast() bool { return r.Changes() && r.Action != Collect && r.Action != Unhold }
+
 // Subject returns the request's names for a log. It leaves out the query of a URL, which may be a secret.
 func (r Request) Subject() string {
 	names := make([]string, len(r.Names))

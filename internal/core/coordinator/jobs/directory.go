@@ -45,9 +45,9 @@ type listed struct {
 
 func (b *Board) enter(addr wire.Addr, status *wire.NodeStatus) {
 	e := b.directory[addr]
-	if e == nil || e.Name != status.Name || e.Build != status.Build || !slices.Equal(e.Labels, status.Labels) {
+	if e == nil || e.Name != status.Name || e.Build != status.Build || e.Lasting != status.Lasting || !slices.Equal(e.Labels, status.Labels) {
 		e = &listed{MachineInfo: wire.MachineInfo{
-			Addr: addr, Name: status.Name, Labels: status.Labels, Build: status.Build,
+			Addr: addr, Name: status.Name, Labels: status.Labels, Build: status.Build, Lasting: status.Lasting,
 		}}
 		b.directory[addr] = e
 	}
@@ -98,10 +98,12 @@ func (b *Board) list(id uint64) *wire.MachineList {
 		Holdups: b.holdups.named,
 	}
 	rest := map[wire.Addr]*listed{}
-	if b.cfg.Away != nil { // Unlike the directory, that outlasts a restart of the site.
-		for _, machine := range b.cfg.Away().Keepers() {
-			rest[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr}}
-		}
+	var away wire.Away
+	if b.cfg.Away != nil {
+		away = b.cfg.Away()
+	}
+	for _, machine := range away.Keepers() { // Unlike the directory, that outlasts a restart of the site.
+		rest[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr, Lasting: true}}
 	}
 	maps.Copy(rest, b.directory)
 	for _, m := range b.sortedMembers() {
@@ -118,6 +120,7 @@ func (b *Board) list(id uint64) *wire.MachineList {
 			info := rest[addr].MachineInfo
 			info.Silent = true
 			info.Gone = true
+			info.Lasting = info.Lasting && slices.ContainsFunc(away.List(), func(k wire.Keeping) bool { return k.Addr == addr })
 			list.Machines = append(list.Machines, info)
 		}
 	}
