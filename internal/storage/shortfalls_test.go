@@ -52,3 +52,15 @@ func TestAFileThatHasBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
 	}
 	knownissue.Expect(t, err)
 }
+
+func TestAPowerCutCostsNoVerifiedPiece(t *testing.T) {
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		fake, s := vfstest.New(), newSample(fourPieces)
+		s.write(t, openFile(t, openStore(t, fake, dataDir), s.key), 0)
+		if openFile(t, openStore(t, fake.Crash(1), dataDir), s.key).Held().None() {
+			bug = errors.New("the piece is lost")
+		}
+	})
+	knownissue.Expect(t, bug)
+}

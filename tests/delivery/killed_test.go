@@ -59,11 +59,14 @@ func killAndResume(t *testing.T, size int64) {
 	verified, earlier := verifiedBytes(c, n), len(c.Hub.Log().Responses)
 	n.Boot()
 	c.Holds(n.Run(0, "kettle", pull...).Stdout, repo.Name)
-	var again int64
+	const block = 128 << 10
+	asked := map[string]bool{} // A slow machine may ask twice for what it lacks.
 	for _, r := range c.Hub.Log().Responses[earlier:] {
-		again += r.Sent
+		for at := r.Offset; at < r.Offset+r.Length; at += block {
+			asked[fmt.Sprint(r.File, " ", at/block)] = true
+		}
 	}
-	if again > total-verified {
+	if again := int64(len(asked)) * block; again > total-verified {
 		t.Errorf("%d bytes were lacking after the kill, and the hub has sent %d", total-verified, again)
 	}
 }

@@ -1,12 +1,14 @@
 package upgrade
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // interrupt starts a pull, and stops it and its node once the hub has sent so many bytes.
@@ -63,4 +65,29 @@ func TestAnUnfinishedDownloadOpensNoPrivateAdditionThatItLists(t *testing.T) {
 			kettle(n, denied, "pull", bait.Name, "loot", "--to", "got")
 		})
 	}
+}
+
+func TestAFinishedShardOfAnInterruptedPullOutlastsAnUpgradeFromFormat1(t *testing.T) {
+	const shard = 4 << 20
+	repo := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "1.bin", Size: shard}, {Path: "2.bin", Size: 1000}}}
+	c := cluster.New(t, 0, repo)
+	n := c.Me().Running(cluster.Format1).Serve()
+	lift := c.Inject(hub.Fault{Kind: hub.Stall, Path: "2.bin"})
+	pull := n.Command("kettle", "pull", "--data", n.Data, "--to", "first", "--copy", repo.Name)
+	c.Must(pull.Start())
+	c.Await("the shard has been delivered", func() bool {
+		_, err := os.Stat(filepath.Join(n.Home, "first", "1.bin"))
+		return err == nil
+	})
+	_, _ = pull.Process.Kill(), pull.Wait()
+	n.Stop()
+	lift()
+
+	n.Upgrade()
+	kettle(n, 0, "pull", repo.Name, "--to", "again")
+	var bug error
+	if c.Hub.Sent(cluster.Site) >= 2*shard {
+		bug = errors.New("the shard was fetched again")
+	}
+	knownissue.Expect(t, bug)
 }
