@@ -15,6 +15,9 @@ const orGiveUp = ", or run `kettle give-up` if that is lost for good"
 const Unfounded = "this site has not been founded, so it neither binds nor denies a tag; if it is new, run `kettle init` once, " +
 	"and otherwise bring back the machines that have its names"
 
+// NoLeader is the trouble of a site that lacks no machine, and has yet to finish an election or to start an epoch.
+const NoLeader = "the voters on published names have no leader; run `kettle doctor` on them"
+
 func isCopy(s wire.Standing) bool { return s.Provenance >= wire.Copied }
 func isHeir(s wire.Standing) bool { return s.Inherited }
 func wasLed(s wire.Standing) bool { return s.Led }
@@ -97,7 +100,7 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 		return gone + list(absent) + " may know more; bring it back" + orGiveUp
 	case len(absent) > 0 && witnesses < len(r.register.disks)-len(r.register.disks)/absentOneIn:
 		return "the voters on published names have restarted, perhaps with old disks, and " + list(absent) + " may know more; bring it back" + orGiveUp
-	case t.mostWiped && n.count(wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
+	case t.mostWiped && tally(n.heard, wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
 		return "the last machines to vote on published names (" + list(addrs(n.latest.Voters)) + ") have lost their disks, and no other " +
 			"may have their last changes; restore them, or run `kettle give-up` to go on with what the others know"
 	}

@@ -3,6 +3,7 @@ package names
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,7 @@ func longRun() (steps []wire.Binding) {
 }
 
 func TestASiteWithFullDisksCanUnpublishWhateverAnotherPublishes(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
 		disk.full.Store(true)
 		steps := longRun()
@@ -71,6 +73,7 @@ func TestASiteWithFullDisksCanUnpublishWhateverAnotherPublishes(t *testing.T) {
 }
 
 func TestVotersWithFullDisksGiveWayToMachinesWithRoom(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, disk := newFleet(t), &moodyDisk{}
 		site := f.addSite("here", 5)
@@ -86,6 +89,7 @@ func TestVotersWithFullDisksGiveWayToMachinesWithRoom(t *testing.T) {
 }
 
 func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *testing.T) {
+	t.Parallel()
 	onTwoSites(t, func(f *fleet, here, there []*machine, disk *moodyDisk) {
 		disk.full.Store(true)
 		there[0].learn(longRun()...)
@@ -99,6 +103,7 @@ func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *
 }
 
 func TestAFullVoterKeepsASeatThatNobodyElseCanFill(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, disk := newFleet(t), &moodyDisk{}
 		site := f.addSite("here", 3)
@@ -109,6 +114,34 @@ func TestAFullVoterKeepsASeatThatNobodyElseCanFill(t *testing.T) {
 		site[0].learn(longRun()...)
 		time.Sleep(callTimeout)
 		f.kill(site[1])
+		if err := f.unpublish(site[0]); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAVoterThatHasSpentItsReserveKeepsItsSeatAndIsReported(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFleet(t), &moodyDisk{}
+		site := f.addSite("here", 3)
+		site[2].disk = disk
+		f.boot(site...)
+		f.mustPublish(site[0], release.Tag)
+		disk.full.Store(true)
+		if err := site[0].commit(t.Context(), ignore, registry.Commits(longRun())...); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * callTimeout)
+		for _, m := range site {
+			voters, warnings := m.voter.Status().Voters, m.warnings()
+			if len(voters) != 3 || len(warnings) != 1 || !strings.Contains(warnings[0], site[2].config.Self.String()) {
+				t.Errorf("the voters are %v, with the warnings %q", voters, warnings)
+			}
+		}
+		f.kill(site[1])
+		time.Sleep(2 * callTimeout)
+		disk.full.Store(false)
 		if err := f.unpublish(site[0]); err != nil {
 			t.Error(err)
 		}
