@@ -105,7 +105,8 @@ func (g *Collector) unshareKept(ctx context.Context, releases []inventory.Releas
 		}
 		keys := slices.DeleteFunc(slices.Collect(maps.Keys(r.Paths)), ended)
 		if failure := g.MakeRoomToUnshare(ctx, keys); failure != nil {
-			err = cmp.Or(err, AtRisk(r.Name, failure))
+			shared := keys[max(slices.IndexFunc(keys, g.cfg.Store.Overwritable), 0)]
+			err = cmp.Or(err, AtRisk(r.Paths[shared]+" of "+r.Name, failure))
 			continue
 		}
 		for _, key := range keys {
