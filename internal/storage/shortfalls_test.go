@@ -37,7 +37,9 @@ func readBeside(t *testing.T, hung int) (stuck error) {
 
 func TestOneHungFileStopsNoOtherCheck(t *testing.T) { check(t, readBeside(t, 1)) }
 
-func TestTwoHungFilesStopNoOtherCheck(t *testing.T) { knownissue.Expect(t, readBeside(t, 2)) }
+func TestTwoHungFilesStopNoOtherCheck(t *testing.T) { check(t, readBeside(t, 2)) }
+
+func TestManyHungFilesStopNoOtherCheck(t *testing.T) { check(t, readBeside(t, 20)) }
 
 func TestAFileThatHasBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
 	fake, s := vfstest.New(), newSample(fourPieces)
@@ -49,4 +51,16 @@ func TestAFileThatHasBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, err)
+}
+
+func TestAPowerCutCostsNoVerifiedPiece(t *testing.T) {
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		fake, s := vfstest.New(), newSample(fourPieces)
+		s.write(t, openFile(t, openStore(t, fake, dataDir), s.key), 0)
+		if openFile(t, openStore(t, fake.Crash(1), dataDir), s.key).Held().None() {
+			bug = errors.New("the piece is lost")
+		}
+	})
+	knownissue.Expect(t, bug)
 }

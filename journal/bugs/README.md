@@ -235,6 +235,13 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Another hub's commit was remembered for the site](a-name-that-leads-elsewhere-in-an-outage.md)
 - [The next page led out of TLS](a-next-page-that-left-tls.md)
 - [A proxy that blocked the whole hub closed a repository](a-proxy-that-blocks-the-whole-hub.md)
+- [`rm --all` exited 0 while a machine was rebooting](a-command-that-excused-a-reboot.md)
+- [Python's `pull` gave links where it promised a copy](a-copy-that-was-a-link.md)
+- [A job that its cgroup froze stopped every other command](a-frozen-job-stopped-other-commands.md)
+- [The promises excused a kill for the last second of pieces](a-promise-that-excused-a-kill.md)
+- [One of two pulls through a small store exited 6](pulls-that-did-not-take-turns.md)
+- [Refusals of the store that stay](refusals-of-the-store-that-stay.md)
+- [Two hung files stopped the checks of all large files](two-hung-files-stopped-all-checks.md)
 
 ## storage and delivery
 
