@@ -242,6 +242,12 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One of two pulls through a small store exited 6](pulls-that-did-not-take-turns.md)
 - [Refusals of the store that stay](refusals-of-the-store-that-stay.md)
 - [Two hung files stopped the checks of all large files](two-hung-files-stopped-all-checks.md)
+- [A download that outlasted its tag](a-download-that-outlasted-its-tag.md)
+- [A drain to one voter stopped all reads](a-drain-to-one-voter-stopped-all-reads.md)
+- [A publish passed over a rack that was restarting](a-publish-passed-over-a-rack-that-was-restarting.md)
+- [A site left out an order that its wiped seeds had confirmed](a-site-left-out-an-order-of-its-wiped-seeds.md)
+- [Retiring many tags stopped publishing](retiring-many-tags-stopped-publishing.md)
+- [Three snapshots of twelve hid a tag](three-snapshots-of-twelve-hid-a-tag.md)
 
 ## storage and delivery
 
