@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -32,5 +33,25 @@ func TestAServerThatRefusesARequestRightAfterAnotherGivesItsFile(t *testing.T) {
 			defer cancel()
 			must(n.tryPull(ctx, server.URL+"/w.bin", ""))
 		})
+	}
+}
+
+func TestAServerThatTakesFewRequestsGivesItsFile(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	data := make([]byte, 24*mib)
+	var requests, served atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && requests.Add(1)%4 != 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		served.Add(1)
+		w.Header().Set("ETag", `"one"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}))
+	t.Cleanup(server.Close)
+	if must(n.tryPull(t.Context(), server.URL+"/w.bin", "")); served.Load() > 32 {
+		t.Errorf("96 pieces took %d of the requests that the server allows", served.Load())
 	}
 }

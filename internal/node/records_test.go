@@ -11,9 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -22,7 +20,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAWholePinOutranksANewerPart(t *testing.T) {
@@ -101,24 +98,4 @@ func TestDownloadsWithoutETagsShareAFullStore(t *testing.T) {
 		})
 	}
 	pulls.Wait()
-}
-
-func TestAServerThatTakesFewRequestsGivesItsFile(t *testing.T) {
-	t.Parallel()
-	n := startSite(t, repo(config), 1).nodes[0]
-	data := make([]byte, 24*mib)
-	var requests atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if requests.Add(1) > 3 { // That is enough to look the file up, to get it, and to see that it has not changed.
-			w.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		w.Header().Set("ETag", `"one"`)
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
-	}))
-	t.Cleanup(server.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, bug := n.tryPull(ctx, server.URL+"/w.bin", "")
-	knownissue.Expect(t, bug)
 }

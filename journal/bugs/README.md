@@ -201,6 +201,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [An origin that was slow to begin](an-origin-that-was-slow-to-begin.md)
 - [A checksum of plainly uneven parts went unused](plainly-uneven-parts.md)
 - [An audit that spoiled a mended file](an-audit-that-spoiled-a-mended-file.md)
 - [Two equal reads of a half-written file](two-equal-reads-of-a-half-written-file.md)

@@ -26,7 +26,4 @@ endpoint answers 503 every 30 s until the lookup has ended.
 
 **The tests.** `TestAnAnswerThatKeepsComingIsReadToItsEnd`, `TestAServerGetsMoreTimeOnlyIfItIsSlow` and `TestABodyMayBeSlowButMayNotStallOrTrickle`.
 
-**What is left.** A server that is slower still never gets to answer. Until its first byte it looks like one that has lost the request, so some limit has to end each wait.
-The limit of the request in the background could double with each try, which would serve listings. But a range has the limits of its lease too, by which the site gets round a fetcher
-that hangs, and those would have to follow. That has not been built.
-`TestAServerMayTakeAnyTimeToBegin` shows it.
+**What was left.** [A server that is slower still](an-origin-that-was-slow-to-begin.md).

@@ -63,6 +63,7 @@ type response struct {
 	limit    time.Duration
 	longest  time.Duration
 	answered atomic.Bool // its headers have come
+	asking   atomic.Bool // it waits for headers: its own, or those of a request that confirms its version
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
@@ -105,6 +106,12 @@ func (b *body) limit() time.Duration {
 	return limit
 }
 
+// awaitsHeaders reports whether the wait for headers is left to the HTTP client, which finds out how long a slow server needs. A
+// server may answer a request that has been given up, and a tiny file cannot be sent twice within the origin bound.
+func (b *body) awaitsHeaders(limit time.Duration) bool {
+	return limit >= maxPatience/2 || b.job.Key.Tiny()
+}
+
 // worthAwaiting reports whether to keep a silent response open. If the network is down, what the origin has sent will
 // arrive once it is up again, unless we have hung up. That matters for a tiny file, which cannot be sent twice within
 // the origin bound. The network counts as down if the node's peers have been silent too, or if the hub had begun to
@@ -117,8 +124,6 @@ func (b *body) worthAwaiting(answered bool) bool {
 	case answered && b.job.Location.Unranged:
 		return true
 	case answered && source.IsPresigned(b.job.Location.URL, b.job.Token) && !b.canReopen():
-		return true
-	case !answered && b.limit() >= maxPatience/2: // The client has not given up, so it knows the server to be slow.
 		return true
 	case !b.job.Key.Tiny():
 		return false
@@ -171,8 +176,11 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		ctx, cancel := context.WithCancel(b.ctx)
 		r := &response{cancel: cancel, limit: b.limit()}
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
+		r.watchdog.bounded = func() bool { return r.asking.Load() && b.awaitsHeaders(r.limit) }
+		ctx = httpclient.WithRequests(ctx, func() { r.asking.Store(true) })
 		ctx = httpclient.WithProgress(ctx, func() { r.watchdog.start(r.limit) }) // It is called only during a Read.
 		b.response = r
+		r.asking.Store(true)
 		r.watchdog.start(r.limit)
 		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
 		r.answered.Store(err == nil)
@@ -183,6 +191,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	r := b.response
 	if err == nil {
 		r.watchdog.start(r.limit)
+		r.asking.Store(false)
 		n, err = io.ReadAtLeast(r, p, 1)
 	}
 	stalled := r.watchdog.stop()

@@ -448,3 +448,21 @@ func TestAResponseThatCannotBeResumedOutlastsAShortSilence(t *testing.T) {
 		})
 	}
 }
+
+// beginAfter sends its headers after a silence.
+func beginAfter(silence time.Duration) mishap {
+	return func(ctx context.Context, body []byte) (io.Reader, error) {
+		_, _ = pause{ctx, silence}.Read(nil)
+		return bytes.NewReader(body), ctx.Err()
+	}
+}
+
+func TestAnOriginMayTakeAnyTimeToBegin(t *testing.T) {
+	test(t, "an hour", func(r *rig) {
+		for attempts := 1; r.run(r.Context(), whole, beginAfter(time.Hour)).Problem != nil; attempts++ {
+			if attempts == 10 {
+				r.Fatal("the fetcher never waits long enough")
+			}
+		}
+	})
+}

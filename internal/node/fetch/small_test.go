@@ -48,6 +48,11 @@ func TestASmallFileIsNotSentTwice(t *testing.T) {
 			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
 		}
 	})
+	test(t, "and one whose origin is slow to begin", func(r *rig) {
+		if ret := r.run(r.Context(), r.shrink(), beginAfter(9*time.Second)); ret.Problem != nil || len(r.offsets) != 1 {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+	})
 	test(t, "but a response that hangs by itself is given up", func(r *rig) {
 		if ret := r.run(r.Context(), r.shrink(), pauseAfter(100, time.Hour)); ret.Problem != nil || ret.Elapsed > 5*time.Second {
 			r.Errorf("returned %+v", ret)

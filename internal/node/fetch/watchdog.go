@@ -16,6 +16,8 @@ type watchdog struct {
 	// excuse says whether an expired wait may go on, once, for up to maxPatience. It may take a
 	// moment to find out, and a wait that ends meanwhile is held up until it has.
 	excuse func() bool
+	// bounded says whether something else will end the wait in time. It then goes on.
+	bounded func() bool
 
 	mu                      sync.Mutex
 	timer                   *time.Timer
@@ -56,6 +58,8 @@ func (w *watchdog) expire() {
 	case !w.warned:
 		w.warned = true
 		w.set(lastChance)
+	case w.bounded():
+		w.set(minPatience)
 	case !w.excused && w.excuse():
 		w.excused = true
 		w.set(maxPatience)

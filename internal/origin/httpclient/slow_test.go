@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const never = 1000 * time.Hour
@@ -164,20 +163,20 @@ func TestATrickleIsNoProgress(t *testing.T) {
 }
 
 func TestAServerMayTakeAnyTimeToBegin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, r := served(t, func(w io.Writer, pause func(time.Duration) bool) {
-			if pause(3 * time.Minute) {
-				_, _ = io.WriteString(w, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+	for _, delay := range []time.Duration{3 * time.Minute, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			c, r := served(t, func(w io.Writer, pause func(time.Duration) bool) {
+				if pause(delay) {
+					_, _ = io.WriteString(w, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+				}
+			})
+			for began := time.Now(); time.Since(began) < 5*delay; {
+				if resp, err := c.Send(t.Context(), r); err == nil {
+					Discard(resp)
+					return
+				}
 			}
+			t.Errorf("a server that takes %s never gets to answer", delay)
 		})
-		var bug error
-		for range 100 {
-			var resp *http.Response
-			if resp, bug = c.Send(t.Context(), r); bug == nil {
-				Discard(resp)
-				break
-			}
-		}
-		knownissue.Expect(t, bug)
-	})
+	}
 }

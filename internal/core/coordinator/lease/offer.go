@@ -6,6 +6,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -47,6 +48,9 @@ func (p *plan) offer(n *need, pieces *bitset.BitSet) *offer {
 	limit := p.runLength(p.origin.routeOf(n.release), n, p.unleased(n.release), 1)
 	if n.origin.Failing() {
 		limit = 1
+	}
+	if !n.ofHub { // The hub's ranges come from a store that does not count them.
+		limit = max(limit, min(limit*n.origin.Stretch(), int(budget.Slack(n.Key.Size)/2/n.Layout.PieceLength)))
 	}
 	o := &offer{need: n}
 	from := uint(0)

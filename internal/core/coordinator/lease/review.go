@@ -84,7 +84,7 @@ func (p *plan) takeBack(n *need) {
 			// Another member would do no better with a failing origin, and would have to restart a whole-file download.
 			helps := cutOff || (!l.Whole() && (n.origin == nil || !n.origin.Failing()))
 			risked += l.abandonCost()
-			if late > p.hungLimit(l) || (helps && n.affordsAfter(late, risked)) {
+			if late > p.hungLimit(n, l) || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
 				p.fetchers.of(l.to).heldUp(p.now)
 			}
@@ -138,16 +138,21 @@ func (p *plan) stalledFor(l *lease) time.Duration {
 	return min(p.route(l).Lateness(piece, waited), waited-time.Second-3*usual)
 }
 
-// hungLimit returns how late a lease may be before it is revoked, whatever that costs. A response that cannot be resumed is
+// hungLimit returns how late a lease may be before it is revoked, whatever that costs. That grows to fit an origin that is
+// slow to begin, which may also be asked to confirm what it has sent. A response that cannot be resumed is
 // also given the time that its next piece would take from a very slow origin.
-func (p *plan) hungLimit(l *lease) time.Duration {
+func (p *plan) hungLimit(n *need, l *lease) time.Duration {
 	const verySlow = 16 << 10 // bytes a second
+	limit := hungAfter
+	if n.origin != nil {
+		limit += n.origin.Patience()
+	}
 	if !l.unranged() {
-		return hungAfter
+		return limit
 	}
 	bytes := l.Key.Layout().PieceLength
 	if !l.milestone.reached.After(l.granted) {
 		bytes += l.heldBefore
 	}
-	return hungAfter + time.Duration(bytes/verySlow)*time.Second
+	return limit + time.Duration(bytes/verySlow)*time.Second
 }

@@ -38,10 +38,41 @@ type Health struct {
 	unranged time.Time
 	// unrangedSince is when it first ignored Range after the last range that it served.
 	unrangedSince time.Time
+
+	habits
 }
+
+// habits are what a delivery does not disprove.
+type habits struct {
+	// refusals grows with each request that the source turns away, up to maxRefusals, and falls with each that it serves.
+	refusals int
+	// longest is the longest wait for a first byte, in vain or not. It halves with each that is over sooner.
+	longest time.Duration
+}
+
+const maxRefusals = 8
+
+func (h *habits) record(ret wire.Return) {
+	switch why := ret.Problem; {
+	case ret.Bytes > 0:
+		h.refusals, h.longest = max(h.refusals-1, 0), max(h.longest/2, min(ret.Latency, ret.Elapsed))
+	case why == nil:
+	case why.Answered || why.Kind == errcode.Throttled:
+		h.refusals = min(h.refusals+1, maxRefusals)
+	default:
+		h.longest = max(h.longest, ret.Elapsed)
+	}
+}
+
+// Stretch returns how many times as long as usual a lease should be. A server that limits requests gives more to those that ask for more.
+func (h *habits) Stretch() int { return 1 << h.refusals }
+
+// Patience returns how long the source may need to begin an answer.
+func (h *habits) Patience() time.Duration { return 2 * h.longest }
 
 // Record learns from how a lease ended.
 func (h *Health) Record(now, granted time.Time, l wire.Lease, ret wire.Return) {
+	h.record(ret)
 	switch {
 	case ret.Problem != nil:
 		h.failed(now, granted, ret)
@@ -49,9 +80,9 @@ func (h *Health) Record(now, granted time.Time, l wire.Lease, ret wire.Return) {
 		// This response began before the source ignored Range. Taking it for a recovery would fill every slot with
 		// another request, and each one that is ignored costs the file some of its slack.
 	case ret.Bytes > 0 && l.Whole():
-		*h = Health{until: h.until, crawling: ret.Crawled, unranged: h.unranged, unrangedSince: h.unrangedSince}
+		*h = Health{habits: h.habits, until: h.until, crawling: ret.Crawled, unranged: h.unranged, unrangedSince: h.unrangedSince}
 	case ret.Bytes > 0:
-		*h = Health{until: h.until, crawling: ret.Crawled}
+		*h = Health{habits: h.habits, until: h.until, crawling: ret.Crawled}
 	}
 }
 
