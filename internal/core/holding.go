@@ -158,6 +158,7 @@ func (n *Node) Fetched(key source.Key, piece int) {
 	}
 	n.swarm.Fetched(key, piece)
 	n.gained(key)
+	n.endOverrun(key, piece)
 }
 
 // Audited says that an audit has compared all the pieces before the given one with the origin, and found them equal.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -62,6 +63,19 @@ func (n *Node) endNeedless(h *holding, running bool) {
 			continue
 		}
 		if lacking, lacks := held.NextClear(uint(l.First)); !lacks || int(lacking) >= l.First+l.Count {
+			n.revoke(l.ID)
+		}
+	}
+}
+
+// endOverrun ends a lease on all of a file if a piece before the last has completed that. An origin that ignores Range would go on
+// to send what the node had already.
+func (n *Node) endOverrun(key source.Key, piece int) {
+	if held := n.swarm.Held(key); held == nil || !held.All() {
+		return
+	}
+	for _, l := range slices.Clone(n.leases) {
+		if l.Key == key && l.Site == "" && !l.Audit && l.Whole() && piece < l.Count-1 {
 			n.revoke(l.ID)
 		}
 	}

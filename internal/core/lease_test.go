@@ -55,3 +55,19 @@ func TestANodeThatIsCutOffEndsItsAudit(t *testing.T) {
 		t.Error("three seconds after the last heartbeat, the audit goes on")
 	}
 }
+
+func TestAWholeDownloadEndsAtItsLastNeededPiece(t *testing.T) {
+	for last, want := range [][]wire.LeaseID{{1}, nil} {
+		coordinator, key := wiretest.Addr(1), wiretest.Key(1, 2)
+		p := newPausable(coordinator)
+		session := p.host.To(coordinator)
+		p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator})
+		p.Want(key, wire.Want{Release: 1, Origin: true})
+		p.run(100 * time.Millisecond)
+		p.Fetched(key, 1-last)
+		p.Receive(session, &wire.Lease{ID: 1, Key: key, Count: 2})
+		if p.Fetched(key, last); !slices.Equal(p.host.aborted, want) {
+			t.Errorf("piece %d completed the file, and the leases that were ended are %v", last, p.host.aborted)
+		}
+	}
+}

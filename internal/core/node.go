@@ -39,7 +39,9 @@ type Config struct {
 	WANRate int64
 	// OriginRate applies to the whole site while this node coordinates.
 	OriginRate int64
-	Rand       *rand.Rand
+	// DownloadRate is this node's own limit, which its host applies.
+	DownloadRate int64
+	Rand         *rand.Rand
 	// Roster is what Host.Remember last saved.
 	Roster membership.Record
 	// Receipts are what Host.KeepReceipts last saved.

@@ -84,7 +84,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 
 // keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about
 // content, and the server may have replaced the file since it was downloaded. So without a digest or a checksum, the
-// server's file is read and hashed.
+// server's file is read and hashed, unless the site has the same bytes from it already.
 //
 // The context that it returns is the one in which to check those keys.
 func (n *Node) keysAt(ctx context.Context, f Addition) (context.Context, []source.Key, error) {
@@ -112,6 +112,17 @@ func (n *Node) keysAt(ctx context.Context, f Addition) (context.Context, []sourc
 	if err != nil {
 		return ctx, nil, cmp.Or(ctx.Err(), vfs.Problem(err))
 	}
-	err = n.listings.CompareWithOrigin(ctx, location, address.Presigned, file.Pieces)
+	if !n.siteHas(ctx, listing, keys[0], file.Pieces) {
+		err = n.listings.CompareWithOrigin(ctx, location, address.Presigned, file.Pieces)
+	}
 	return ctx, append(keys, source.Key{Kind: source.SHA256, Digest: file.SHA256, Size: key.Size}), err
+}
+
+// siteHas reports whether this machine or a peer has sealed a URL's file with the given piece hashes.
+func (n *Node) siteHas(ctx context.Context, listing source.Listing, key source.Key, layer []manifest.Hash) bool {
+	if record, _ := n.openFiles.store.Record(key); record.Sealed {
+		return record.Root == manifest.Root(key.Layout(), layer)
+	}
+	file, err := n.ranges.Open(ctx, listing, source.Entry{Key: key})
+	return err == nil && slices.Equal(file.Layer(), layer)
 }

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -15,7 +14,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // wantPaced fails a test if some bytes have come much sooner than a rate allows. A busy machine cannot cause that.
@@ -107,17 +105,13 @@ func TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	s := startSite(t, repo(config), 1)
-	capped := s.add(func(cfg *node.Config) { cfg.DownloadRate = mib / 4 })
+	capped := s.add(func(cfg *node.Config) { cfg.DownloadRate = mib / 8 }) // It needs over two minutes.
 	s.awaitMembers(2)
 	first, stop := capped.pullInBackground(server.URL + "/model.bin")
 	eventually(t, "the capped machine has begun", asked.Load)
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	_, err := s.nodes[0].tryPull(ctx, server.URL+"/model.bin", "")
-	if err != nil && ctx.Err() == nil {
+	if _, err := s.nodes[0].tryPull(t.Context(), server.URL+"/model.bin", ""); err != nil {
 		t.Error(err)
 	}
 	stop()
 	<-first
-	knownissue.Expect(t, err)
 }

@@ -7,4 +7,4 @@ Found by: the recorded check of the promises.
 **Why there is no fix.** A date has only whole seconds, and tools that copy files keep it, so two versions can have one date and size. A weak ETag promises no equal bytes. To trust either for a later pull would trade
 a copy for a wrong file. It is trusted only [across one download](a-download-that-was-dated-by-its-end.md). A server that ignores `Range` has no way to send a file's end without its start.
 
-**The tests.** `TestALaterPullOfAURLWithoutAnETagCostsNoCopy` and `TestABreakCostsNoCopyThoughItsServerIgnoresRange` are expected to fail.
+**The tests.** `TestAURLWithoutAnETagCostsOneCopyForTwoPulls` and `TestABreakCostsNoCopyThoughTheServerIgnoresRange` are expected to fail.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -70,13 +71,12 @@ func TestAddingAFileForAURLThatWasPulledCostsNoCopy(t *testing.T) {
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(content))
 	}))
 	t.Cleanup(server.Close)
-	n, url := cluster.New(t, 0).Serve(1)[0], server.URL+"/model.bin"
-	file := n.Run(0, "kettle", "pull", "--data", n.Data, "--copy", "--to", "got", url).Stdout
+	nodes, url := cluster.New(t, 0).Serve(2), server.URL+"/model.bin"
+	file := nodes[0].Run(0, "kettle", "pull", "--data", nodes[0].Data, "--copy", "--to", t.TempDir(), url).Stdout
 	before := copies.Load()
-	n.Run(0, "kettle", "add", "--data", n.Data, file, "--url", url)
-	var bug error
-	if copies.Load() > before {
-		bug = errors.New("the origin sent again a file that the site has from it")
+	for _, n := range slices.Backward(nodes) {
+		if n.Run(0, "kettle", "add", "--data", n.Data, file, "--url", url); copies.Load() > before {
+			t.Fatal("the origin sent again a file that the site has from it")
+		}
 	}
-	knownissue.Expect(t, bug)
 }

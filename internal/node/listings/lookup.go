@@ -181,7 +181,9 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		}
 		awaitLeave()
 		if err = ctx.Err(); err == nil {
-			record, current, err = r.host.Download(ctx, q.Target, token, unversioned.Size)
+			record, current, err = r.host.Download(ctx, q.Target, token, unversioned.Size, func() {
+				r.loop.Post(func() { r.core.Send(&wire.LookupProgress{Question: q, Capped: true}) })
+			})
 		}
 		allowed = time.Now()
 		if asked = allowed; err == nil {
