@@ -15,7 +15,7 @@ import (
 type Unfit struct {
 	// Path is valid UTF-8. It is only for matching, and never safe to open.
 	Path string `json:"path"`
-	// Rule is the one that it breaks. It is empty for an object that changed between the last two lists.
+	// Rule is the one that it breaks. It is empty for an object that changed between the last two lists, or is being uploaded.
 	Rule string `json:"rule,omitempty"`
 	// Key and GitOID are as in Entry. They are set for a file of which only the path is at fault.
 	Key    Key    `json:"key,omitzero"`
@@ -60,7 +60,8 @@ func (l Listing) Refuse(f Filter) error {
 		switch {
 		case !f.Match(u.Path):
 		case u.Rule == "":
-			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude",
+			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude"+
+				" (an upload in parts that was abandoned counts for an hour, unless it is aborted)",
 				l.URL, ErrUnsettled, u.Path)
 		default:
 			return errcode.New(errcode.Invalid, "%s: its paths cannot all be names of files: %.200q: %s; leave that out with --exclude",

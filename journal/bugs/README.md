@@ -201,6 +201,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [Uploads that a store does show](uploads-that-a-store-does-show.md)
 - [An addition for a URL cost a copy](an-addition-for-a-url-cost-a-copy.md)
 - [A whole download ran past its last needed piece](a-whole-download-that-ran-on.md)
 - [A capped machine held its site's download](a-capped-machine-held-a-download.md)

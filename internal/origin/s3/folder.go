@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,6 +62,7 @@ func (l objectList) changesSince(earlier objectList) (paths []string) {
 // object is what a HEAD says of one.
 type object struct {
 	source.Entry
+	written time.Time // or zero
 	// marker is set if it says itself that it stands for a folder. It then has no key.
 	marker bool
 	// unfit is set if it cannot be offered, and broken is then the rule that its path breaks, if any.
@@ -70,6 +72,20 @@ type object struct {
 
 // folder describes the objects under a prefix.
 func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []source.Unfit, error) {
+	coming, err := b.uploadsUnder(ctx, prefix) // After the list, it would miss those that end in between.
+	if err != nil {
+		return nil, nil, err
+	}
+	objects, err := b.objectsUnder(ctx, prefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	files, unfit, err := b.filesAmong(prefix, objects)
+	return files, append(unfit, coming.unfit(objects)...), err
+}
+
+// objectsUnder returns the objects of one moment, by their paths.
+func (b bucket) objectsUnder(ctx context.Context, prefix string) (map[string]object, error) {
 	r := b.request(http.MethodGet, prefix)
 	var last objectList
 	objects := map[string]object{} // as they were after the last list
@@ -78,28 +94,28 @@ func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []so
 	for lists := 1; ; lists++ {
 		list, err := b.list(ctx, r, prefix)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		changed := list.changesSince(last)
 		if len(changed) == 0 || lists > 2 && asListed && last.onOnePage(slices.Concat(lastChanged, changed)) ||
 			lists == maxLists && len(changed) == 1 && slices.Equal(changed, lastChanged) {
-			return b.filesAmong(prefix, objects)
+			return objects, nil
 		}
 		if err := b.update(ctx, prefix, objects, list, changed); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
 		asListed = !slices.ContainsFunc(changed, func(p string) bool {
 			return !objects[p].unfit && strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
 		})
 		if lists > 1 && len(list.pageEnds) == 0 && asListed {
-			return b.filesAmong(prefix, objects)
+			return objects, nil
 		}
 		if lists == maxLists {
 			for _, p := range changed {
 				objects[p] = object{unfit: true}
 			}
-			return b.filesAmong(prefix, objects)
+			return objects, nil
 		}
 		last, lastChanged = list, changed
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -23,6 +24,8 @@ type store struct {
 	sync.Mutex
 	objects  map[string]string
 	pageSize int
+	// uploads has when each unfinished one began, by its key.
+	uploads map[string]time.Time
 	// after, if set, is called after each request, and may write.
 	after func(r *http.Request)
 }
@@ -32,6 +35,15 @@ func etagOf(content string) string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(c
 func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.Lock()
 	defer s.Unlock()
+	if r.URL.Query().Has("uploads") {
+		fmt.Fprint(w, "<ListMultipartUploadsResult>")
+		for key, began := range s.uploads {
+			fmt.Fprintf(w, "<Upload><Key>%s</Key><Initiated>%s</Initiated></Upload>", key, began.Format(time.RFC3339))
+		}
+		fmt.Fprint(w, "</ListMultipartUploadsResult>")
+		return
+	}
+	w.Header().Set("Last-Modified", time.Now().Add(-10*time.Minute).UTC().Format(http.TimeFormat))
 	if s.after != nil {
 		defer s.after(r)
 	}

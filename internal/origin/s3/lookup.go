@@ -109,7 +109,7 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
 	pathBytes, latest, tokens := 0, "", map[[sha256.Size]byte]bool{}
 	for range maxPages {
-		r.URL = &url.URL{Path: "/", RawQuery: strings.ReplaceAll(query.Encode(), "+", "%20")}
+		r.URL = bucketQuery(query)
 		p, err := retry(ctx, func() (page, error) { return b.readPage(ctx, r) })
 		if err != nil {
 			return l, err
@@ -154,6 +154,10 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 	}
 	return l, r.Fail(errcode.Invalid, "the prefix has over %d objects or %d MiB of names; pull a longer one",
 		maxObjects, maxPathBytes>>20)
+}
+
+func bucketQuery(query url.Values) *url.URL {
+	return &url.URL{Path: "/", RawQuery: strings.ReplaceAll(query.Encode(), "+", "%20")}
 }
 
 func (b bucket) readPage(ctx context.Context, r httpclient.Request) (p page, err error) {
@@ -209,6 +213,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 	size := resp.ContentLength
 	file := object{Entry: source.Entry{Path: path, ETag: httpclient.StrongETag(resp.Header)}}
 	file.marker = isMarker(key, resp)
+	file.written, _ = http.ParseTime(resp.Header.Get("Last-Modified"))
 	switch {
 	case file.marker:
 		return file, nil

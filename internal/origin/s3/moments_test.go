@@ -31,7 +31,10 @@ func TestAnObjectThatIsGoneHoldsUpOnlyThoseWhoChooseIt(t *testing.T) {
 
 func TestAListThatGoesRoundEndsAtOnce(t *testing.T) {
 	var pages atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !r.URL.Query().Has("list-type") {
+			return
+		}
 		fmt.Fprintf(w, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken></ListBucketResult>", pages.Add(1)%2)
 	}))
 	defer server.Close()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -36,4 +37,24 @@ func TestAPrefixThatKeepsGrowingOnTwoPagesCanBePulled(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, err)
+}
+
+func TestAPrefixIsAwaitedWhileAnUploadInPartsIsUnderWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		key   string
+		age   time.Duration
+		waits bool
+	}{
+		"a replacement":      {"run/2", time.Minute, true},
+		"a new shard":        {"run/3", 20 * time.Minute, true},
+		"overtaken by a try": {"run/2", 20 * time.Minute, false},
+		"abandoned":          {"run/3", 2 * time.Hour, false},
+		"elsewhere":          {"other/2", time.Minute, false},
+	} {
+		s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new", "run/2": "old"}}
+		s.uploads = map[string]time.Time{c.key: time.Now().Add(-c.age)}
+		if _, err := s.lookUp(t, "s3://b/run/"); c.waits && !errors.Is(err, source.ErrUnsettled) || !c.waits && err != nil {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
 }

@@ -1,0 +1,66 @@
+package s3
+
+import (
+	"context"
+	"encoding/xml"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// A list shows nothing of the objects that are on their way. But large ones are uploaded in parts, and a store tells of those
+// uploads. One that was abandoned stays there for good.
+
+// abandonedAfter is the age at which an unfinished upload stops holding up pulls.
+const abandonedAfter = time.Hour
+
+// uploads has when the latest unfinished upload of each path began.
+type uploads map[string]time.Time
+
+// uploadsUnder returns the recent ones on the first page of a prefix's uploads. There are none if the store will not tell
+// this caller. It fails only if the store does not answer.
+func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error) {
+	r, found := b.request(http.MethodGet, prefix), uploads{}
+	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix}})
+	resp, err := b.send(ctx, r)
+	if why := errcode.From(err); why != nil && why.Kind == errcode.Unavailable && !why.Answered {
+		return nil, err
+	} else if why != nil {
+		return found, ctx.Err()
+	}
+	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
+	defer body.Close()
+	var page struct {
+		Upload []struct {
+			Key       string
+			Initiated time.Time
+		}
+	}
+	_ = xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) // What it has read before an error is still true.
+	now := httpclient.ServerTime(resp.Header)
+	for _, u := range page.Upload {
+		if path, within := strings.CutPrefix(u.Key, prefix); within && path != "" &&
+			now.Sub(u.Initiated) < abandonedAfter && u.Initiated.After(found[path]) {
+			found[path] = u.Initiated
+		}
+	}
+	return found, nil
+}
+
+// unfit returns those that no later upload has overtaken.
+func (u uploads) unfit(objects map[string]object) (unfit []source.Unfit) {
+	for _, path := range slices.Sorted(maps.Keys(u)) {
+		if !objects[path].written.After(u[path]) {
+			unfit = append(unfit, source.NewUnfit(path, ""))
+		}
+	}
+	return unfit
+}
