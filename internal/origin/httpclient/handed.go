@@ -23,14 +23,17 @@ func (c *Client) checkHanded(ctx context.Context, r Request, at *url.URL) error 
 	if c.OnHub(at) || c.origins.Allows(server) {
 		return nil
 	}
-	if at.Scheme == "https" {
-		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", at.Hostname())
-		if err == nil && !slices.ContainsFunc(addrs, isInternal) {
-			return nil
-		}
+	if at.Scheme == "https" && IsPublic(ctx, at.Hostname()) {
+		return nil
 	}
 	return r.Fail(errcode.Denied, "its link leads to %s, which is not a public HTTPS server; "+
-		"if the hub keeps its files there, run every node with `--allow-origin %[1]s`", server)
+		"if that belongs to the origin, run every node with `--allow-origin %[1]s`", server)
+}
+
+// IsPublic reports whether a host is known to have only addresses that the internet routes.
+func IsPublic(ctx context.Context, host string) bool {
+	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	return err == nil && !slices.ContainsFunc(addrs, isInternal)
 }
 
 // notPublic are the ranges that netip counts as global and not private, although the internet does not route them,

@@ -47,7 +47,7 @@ type Request struct {
 	Presigned bool
 	// Confined is set when every hop must be to an allowed origin.
 	Confined bool
-	// Handed is set when a peer supplied the URL, so that no hop may lead to an internal server.
+	// Handed is set when a peer or an outside registry supplies the URL, so that no hop may lead to an internal server.
 	Handed bool
 	// Missing is what a 404 means when the server does not say.
 	Missing errcode.Kind

@@ -15,6 +15,11 @@ type standard struct {
 }
 
 func (s standard) RoundTrip(hop *http.Request) (*http.Response, error) {
+	if s.request.Handed {
+		if err := s.client.checkHanded(hop.Context(), s.request, hop.URL); err != nil {
+			return nil, err
+		}
+	}
 	hop = hop.Clone(hop.Context())
 	hop.Header.Set("User-Agent", "kettle")
 	hop.Header.Set("Accept-Encoding", "identity")

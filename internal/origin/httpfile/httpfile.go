@@ -53,7 +53,8 @@ func newRequest(address, token string, confined bool) (httpclient.Request, error
 	return r, nil
 }
 
-// Lookup implements origin.Origin. A presigned URL is always private. A URL on the hub is probed without the token
+// Lookup implements origin.Origin. A presigned URL is always private, and so is one whose query is a secret.
+// A URL on the hub is probed without the token
 // first, and is private exactly if that fails.
 //
 // For a URL whose content cannot be named, it returns an [UnversionedError] along with a listing whose one entry has only a
@@ -78,6 +79,10 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	listing := source.Listing{URL: address, Taken: time.Now(), Files: []source.Entry{file}}
 	listing.Private = r.Presigned || r.Token != ""
+	if !listing.Private && r.URL.RawQuery != "" {
+		public := c.withoutQuery(ctx, r)
+		listing.Private, listing.Unsure = public != httpclient.Yes, public == httpclient.Unknown
+	}
 	// A URL that leads somewhere new each time has no version. One that picks among mirrors may pick one twice.
 	for probes := 1; probes < 3 && file.Via != "" && file.Key.Valid(); probes++ {
 		again, err := c.probe(ctx, r, address)

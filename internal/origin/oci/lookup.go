@@ -48,11 +48,13 @@ type document struct {
 // Lookup implements origin.Origin. Each has a new session: a bearer token outlasts the access for which it was given, so
 // only a new one is a new yes.
 func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing) (source.Listing, error) {
-	if err := c.checkAllowed(target.Repo, target.Confined); err != nil {
+	r, err := c.newRequest(ctx, target.Repo, target.Confined)
+	if err != nil {
 		return source.Listing{}, err
 	}
 	target = source.Target{Repo: target.Repo, Revision: cmp.Or(target.Revision, source.LatestTag)}
-	r, s, began := httpclient.Request{Subject: target.String()}, c.newSession(target.Repo, token), time.Now()
+	r.Subject = target.String()
+	s, began := c.newSession(target.Repo, token), time.Now()
 	found, header, err := c.find(ctx, s, r, target)
 	if err != nil {
 		return source.Listing{}, err

@@ -59,25 +59,31 @@ func newCache[K comparable, V any](capacity uint64) *ttlcache.Cache[K, V] {
 	return ttlcache.New(ttlcache.WithCapacity[K, V](capacity), ttlcache.WithDisableTouchOnHit[K, V]())
 }
 
-// Server implements origin.Origin. A registry that the operator allows may name any token service and any store of blobs.
+// Server implements origin.Origin.
 func (c *Client) Server(target source.Target, _ string) string {
 	host, _ := source.SplitOCI(target.Repo)
 	return source.RegistryServer(host) + "/v2/"
 }
 
-func (c *Client) checkAllowed(repo string, confined bool) error {
-	if server := c.Server(source.Target{Repo: repo}, ""); confined && !c.http.Allows(server) {
-		return httpclient.Forbidden(server)
+// newRequest returns what a caller's requests to a repository have in common. A registry names its own token service and store of
+// blobs. One on the internet may not send a confined caller to an internal server in that way.
+func (c *Client) newRequest(ctx context.Context, repo string, confined bool) (httpclient.Request, error) {
+	server := c.Server(source.Target{Repo: repo}, "")
+	if confined && !c.http.Allows(server) {
+		return httpclient.Request{}, httpclient.Forbidden(server)
 	}
-	return nil
+	at, err := url.Parse(server)
+	return httpclient.Request{Handed: err == nil && confined && httpclient.IsPublic(ctx, at.Hostname())}, err
 }
 
 // Open implements origin.Origin. Most registries redirect to a store, and that link then serves the blob's other ranges.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error) {
-	if err := c.checkAllowed(loc.Repo, loc.Confined); err != nil {
+	r, err := c.newRequest(ctx, loc.Repo, loc.Confined)
+	if err != nil {
 		return nil, err
 	}
-	r := httpclient.Request{Subject: loc.Repo + "/" + loc.Path}.ForRange(offset, length)
+	r.Subject = loc.Repo + "/" + loc.Path
+	r = r.ForRange(offset, length)
 	blob := blobPath(loc.Entry)
 	name := holdingOf(loc.Repo+blob, token)
 	if link := c.links.Get(name); link != nil {
@@ -96,7 +102,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	s := kept.Value()
 	resp, err := s.send(ctx, r, blob)
 	// A registry may go on redirecting to a layer that has been collected from its store.
-	if errcode.Is(err, errcode.RevisionNotFound) || errors.Is(err, errNotStored) && s.lacks(ctx, loc.Commit) {
+	if errcode.Is(err, errcode.RevisionNotFound) || errors.Is(err, errNotStored) && s.lacks(ctx, r, loc.Commit) {
 		return nil, r.Fail(errcode.Changed, "the registry no longer has this layer; pull again, or push the artifact again")
 	} else if err != nil {
 		return nil, err

@@ -40,3 +40,30 @@ func TestALayerThatItsStoreLacksIsGoneOnlyIfItsVersionIs(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOutsideRegistryIsKeptFromInternalServers(t *testing.T) {
+	const outside, inside = "oci://1.1.1.1", "oci://10.0.0.1" // Neither is sent anything.
+	origins, err := source.ParseOrigins([]string{outside, inside})
+	if err != nil {
+		t.Fatal(err)
+	}
+	internal := httptest.NewServer(http.NotFoundHandler())
+	defer internal.Close()
+	client := httpclient.New(httpclient.Config{Hub: &url.URL{Scheme: "http", Host: "hub.invalid"}, Origins: origins})
+	defer client.Close()
+	for _, registry := range []string{outside, inside} {
+		for _, confined := range []bool{false, true} {
+			r, err := New(client).newRequest(t.Context(), registry+"/lab/model", confined)
+			if err != nil {
+				t.Fatal(err)
+			}
+			resp, err := client.Standard(r).Get(internal.URL) // as for a token service or a store that it has named
+			if err == nil {
+				_ = resp.Body.Close()
+			}
+			if errcode.Is(err, errcode.Denied) != (confined && registry == outside) {
+				t.Errorf("by %s, for a caller who is confined (%t): %v", registry, confined, err)
+			}
+		}
+	}
+}

@@ -82,8 +82,9 @@ func (s *session) sendBy(ctx context.Context, r httpclient.Request, path string,
 }
 
 // lacks reports whether the registry says that it has no such version.
-func (s *session) lacks(ctx context.Context, revision string) bool {
-	resp, err := s.send(ctx, httpclient.Request{Method: http.MethodHead}, manifestPath(revision))
+func (s *session) lacks(ctx context.Context, r httpclient.Request, revision string) bool {
+	r.Method, r.Range = http.MethodHead, ""
+	resp, err := s.send(ctx, r, manifestPath(revision))
 	if err == nil {
 		httpclient.Discard(resp)
 	}
