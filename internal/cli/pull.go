@@ -52,7 +52,8 @@ func newPullCommand() *cobra.Command {
 from peers by its identifier. Print the resulting path.
 
 A URL of the hub, or hf://ORG/NAME[@REV][/PATH], names a repository or a part of
-one. Any other URL is checked only if it ends in sha256:HEX or #sha256=HEX.
+one. Any other URL is verified if it ends in sha256:HEX or #sha256=HEX, and
+otherwise checked against any checksum that its server gives.
 Presigned URLs of one object share a download, and signatures are never shown.
 
 oci://HOST/REPO:TAG, or @sha256:DIGEST, is an artifact in a registry with one file
@@ -155,13 +156,18 @@ func fetchShown(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argu
 }
 
 func (o fetchOptions) newDisplay(cmd *cobra.Command) *progress.Display {
-	switch {
-	case o.json:
+	if o.json {
 		return progress.ForPrograms(cmd.OutOrStdout())
-	case o.hub.quiet:
-		return progress.ForPeople(io.Discard)
 	}
-	return progress.ForPeople(cmd.ErrOrStderr())
+	return progress.ForPeople(o.reports(cmd))
+}
+
+// reports returns where progress is shown to people.
+func (o fetchOptions) reports(cmd *cobra.Command) io.Writer {
+	if o.hub.quiet {
+		return io.Discard
+	}
+	return cmd.ErrOrStderr()
 }
 
 // withPull is withNode for a pull of what the user typed. Every call of use gets the same pull.

@@ -54,6 +54,7 @@ type Service struct {
 	// checking has the stored files that are being checked after a complaint.
 	checking sync.Map
 	crowds   crowds
+	demands  demands
 
 	mu       sync.Mutex // guards what follows, and the fields of each peer
 	peers    map[wire.Addr]*peer
@@ -68,7 +69,7 @@ func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
-		crossings: map[uint32]chan<- *wire.CrossingReply{},
+		crossings: map[uint32]chan<- *wire.CrossingReply{}, demands: newDemands(),
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	return s
@@ -112,7 +113,7 @@ func (s *Service) Answered(m wire.Message) {
 func (s *Service) Received(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hashes:
-		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned})
+		s.answer(link, m.ID, reply{hashes: m.Hashes, owned: m.Owned, digest: m.SHA256})
 	case *wire.DemandReply:
 		s.answer(link, m.ID, reply{crowded: m.Crowded})
 	case *wire.Refuse:
