@@ -72,6 +72,9 @@ func (l *leases) Fetch(lease wire.Lease) {
 				x.route.fetching--
 			}
 			if hasOrigin && !diskFailed(ret) {
+				if lease.Source == nil {
+					l.wants.paused(x, ret.Problem)
+				}
 				ret.Problem = l.wants.tried(x, ret.Problem, late)
 			}
 			l.end(sl, lease, ret)
@@ -89,9 +92,6 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	l.counters.counts.OriginWasted += ret.Wasted
 	if diskFailed(ret) {
 		l.openFiles.broke(sl, ret.Problem)
-	}
-	if throttled(ret) && lease.Source == nil {
-		l.wants.throttled(ret.Credential, ret.Problem.RetryAfter)
 	}
 	if lease.Audit && l.openFiles.slots[sl.key] == sl {
 		l.openFiles.Seal(sl.key)

@@ -92,14 +92,6 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// pause returns when the origin will serve a want's token again, or zero if it does now.
-func (w *wants) pause(x *want) int64 {
-	if until, paused := w.throttledUntil[x.credential]; paused && time.Now().Before(until) {
-		return until.UnixNano()
-	}
-	return 0
-}
-
 // tried notes how a lease that took a want's route has ended. It returns the problem that the site should hear, if any.
 func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 	switch {

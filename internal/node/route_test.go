@@ -25,7 +25,11 @@ import (
 
 // twoSources is a site whose hub has one file in two repositories, and lets a test answer the requests for it.
 func twoSources(t *testing.T, nodes int, intercept func(w http.ResponseWriter, r *http.Request) bool) *testSite {
-	files := []hub.File{{Path: "model.bin", Size: 4 * mib, Content: "same"}}
+	return sharedSources(t, nodes, []hub.File{{Path: "model.bin", Size: 4 * mib, Content: "same"}}, intercept)
+}
+
+// sharedSources is twoSources for any files.
+func sharedSources(t *testing.T, nodes int, files []hub.File, intercept func(w http.ResponseWriter, r *http.Request) bool) *testSite {
 	s := startSite(t, hub.Config{Repos: []hub.Repo{{Name: model, Files: files}, {Name: "lab/secret", Files: files}}}, 0)
 	back := httputil.NewSingleHostReverseProxy(must(url.Parse(s.hub.URL(siteName))))
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -276,4 +280,27 @@ func TestARepositoryThatServesWrongBytesCostsOneMoreCopyAtMost(t *testing.T) {
 		bug = fmt.Errorf("the origin sent %.2f copies", copies)
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestAPauseOfOneReleaseHoldsUpNoOtherThatHasItsFiles(t *testing.T) {
+	t.Parallel()
+	var files []hub.File
+	for i := range 64 { // The first round of leases does not reach them all.
+		files = append(files, hub.File{Path: fmt.Sprint(i, ".bin"), Size: mib, Content: fmt.Sprint("same ", i)})
+	}
+	s := sharedSources(t, 1, files, func(w http.ResponseWriter, r *http.Request) bool {
+		paused := strings.Contains(r.URL.Path, "secret")
+		if paused {
+			w.Header().Set("Retry-After", "600")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return paused
+	})
+	alice := s.nodes[0].call("lab/secret", "")
+	eventually(t, "the first pull is paused", func() bool { return alice.heard("asked for a pause") })
+	ctx, cancel := context.WithTimeout(t.Context(), patience*3/4)
+	defer cancel()
+	if _, err := s.nodes[0].tryPull(ctx, model, ""); err != nil {
+		t.Errorf("the other pull ended with %v", err)
+	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -32,8 +31,8 @@ type wants struct {
 	reserved map[source.Key]int
 	// claimed reports whether a hold or a reservation of room has a file. It must not block.
 	claimed func(source.Key) bool
-	// throttledUntil says, by credential, when the origin's last pause for a token ends.
-	throttledUntil map[uint64]time.Time
+	// pausedUntil says when each pause that an origin has asked for ends.
+	pausedUntil map[quota]time.Time
 }
 
 // want is one caller's request for one file. The file stays open until the want is dropped.
@@ -91,7 +90,7 @@ type grant struct {
 func newWants(l *coreLoop, t *counters) *wants {
 	return &wants{
 		loop: l, counters: t, byKey: map[source.Key][]*want{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
-		throttledUntil: map[uint64]time.Time{},
+		pausedUntil: map[quota]time.Time{},
 	}
 }
 
@@ -160,23 +159,6 @@ func (w *wants) drop(x *want) {
 func (w *wants) retell(key source.Key) {
 	if x := w.best(key); x != nil && !x.done {
 		w.tell(key)
-	}
-}
-
-// throttled notes that the origin has asked a token to pause. Files that another caller on
-// this machine wants too are fetched with that caller's token from now on.
-func (w *wants) throttled(credential uint64, pause time.Duration) {
-	before := map[source.Key]*want{}
-	for key := range w.byKey {
-		before[key] = w.best(key)
-	}
-	now := time.Now()
-	maps.DeleteFunc(w.throttledUntil, func(_ uint64, until time.Time) bool { return until.Before(now) })
-	w.throttledUntil[credential] = now.Add(pause)
-	for key, old := range before {
-		if w.best(key) != old {
-			w.retell(key)
-		}
 	}
 }
 
