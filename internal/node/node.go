@@ -249,7 +249,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.resolver = n.listings
 	n.jobWorker = jobs.NewWorker(jobs.Config{
 		Send:   func(m wire.Message) { n.core.Send(m) },
-		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
+		Labels: cfg.Labels, Build: cfg.Version, Lasting: !cfg.Spot, Fingerprint: n.fingerprint, Log: cfg.Log,
 	}, n.loop.Queue, jobHost{n})
 	n.fleet = newFleetEnds(n)
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
@@ -338,7 +338,8 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			MaxMembers: descriptors.Members(), Session: n.setSession,
 			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
+		DownloadRate: cfg.DownloadRate,
+		Remotes:      cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.openFiles.opens.stalled, ReadStalled: n.openFiles.uploads.stalledOn,
