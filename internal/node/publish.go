@@ -344,6 +344,12 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 	return files
 }
 
+// WithRoom implements names.Host and orders.Host.
+func (n *Node) WithRoom(ctx context.Context, files int, write func() error) error {
+	const perList, perFile = 64 << 10, 2 << 10
+	return n.collector.WithRoomFor(ctx, perList+int64(files)*perFile, write)
+}
+
 // Traded implements names.Host.
 func (n namesHost) Traded(files []source.Key) (traded []source.Key) {
 	uses, _ := collectorHost{n.Node}.Uses(files) // It fails only if the node is stopping.

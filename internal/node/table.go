@@ -21,6 +21,9 @@ func openTable(n *Node, table names.Table) (err error) {
 	n.table, err = replica.Open(replica.Config{
 		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Spot: cfg.Spot, BootstrapExpect: cfg.BootstrapExpect,
 		Seeds: func() []wire.Addr { return n.reloaded.Load().Join }, Log: cfg.Log,
+		MakeRoom: func(ctx context.Context, bytes int64) error {
+			return n.collector.WithRoomFor(ctx, bytes, func() error { return n.openFiles.store.Spare(bytes) })
+		},
 	}, table, namesHost{n})
 	return err
 }

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -102,4 +103,35 @@ func TestAFolderMayHaveMoreFilesThanAProcessMayOpen(t *testing.T) {
 	if added := limited(adder, "add", dir); added != published || added != adder.Run(0, "kettle", "hash", dir).Stdout {
 		t.Errorf("it was added as %s, and published as %s", added, published)
 	}
+}
+
+// withFullCache returns a site of two, whose second machine has a disk that another program has filled beside 3 MiB of cache.
+func withFullCache(t *testing.T, before func(*fleet)) *fleet {
+	f := start(t, 1, 0)
+	f.User(1001) // skips the test without root
+	root := f.Me()
+	f.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=16m"))
+	t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
+	f.here = append(f.here, root.Serve("--log-level", "error"))
+	f.Settle()
+	f.kettle(0, f.here[1], "pull", "org/model", "--to", f.Me().Home)
+	before(f)
+	if err := os.WriteFile(filepath.Join(root.Home, "filler"), make([]byte, 16<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func TestAKeeperEvictsCacheForItsRecords(t *testing.T) {
+	f := withFullCache(t, func(f *fleet) { f.publish(f.here[0], "one", "team/policy@v1") })
+	f.publish(f.here[0], "one", "team/policy@best")
+}
+
+func TestAnOrderEvictsCacheForItsRecord(t *testing.T) {
+	f := withFullCache(t, func(f *fleet) { f.publish(f.here[0], "one", "team/policy@v1") })
+	f.kettle(0, f.here[0], "keep", "team/policy", "--all")
+	f.Await("the record is saved", func() bool {
+		records, _ := filepath.Glob(filepath.Join(f.here[1].Data, "orders", strings.Repeat("?", 16)))
+		return len(records) > 0
+	})
 }

@@ -180,17 +180,33 @@ func (r *Replica) doubtUnfounded(n census) (trouble string) {
 	return ""
 }
 
+// noteAbsent goes through the members once for all the lookups that follow.
+func (r *Replica) noteAbsent() {
+	present := func(addr wire.Addr) bool { return r.convener == nil || slices.Contains(r.site.Members, addr) }
+	r.absentSeeds, r.absentDisks = slices.DeleteFunc(slices.Clone(r.site.Seeds), present), nil
+	for _, e := range r.register.disks {
+		if len(r.absentSeeds) >= majority(len(r.site.Seeds)) && !present(e.Addr) {
+			r.absentDisks = append(r.absentDisks, e.Addr)
+		}
+	}
+}
+
 // lostSeeds returns the absent seeds, if they are enough for doubtUnfounded. With empty disks they would take orders as a new site, and
-// only this side can know better. Seeds that were drained or given up, or were never members, raise no doubt by themselves.
+// only this side can know better. A new site takes two machines. Those that were drained or given up, or were never members, do not count.
 func (r *Replica) lostSeeds() []wire.Addr {
 	if len(r.absentSeeds) < majority(len(r.site.Seeds)) {
 		return nil
 	}
-	registered := slices.ContainsFunc(r.register.disks, func(e registration) bool { return slices.Contains(r.absentSeeds, e.Addr) })
-	if registered || len(r.register.disks) == 0 && r.site.Departed > 0 {
-		return r.absentSeeds[:min(len(r.absentSeeds), maxVoters)]
+	absent, seeded := 0, len(r.register.disks) == 0
+	for _, e := range r.register.disks {
+		if slices.Contains(r.absentDisks, e.Addr) {
+			absent, seeded = absent+1, seeded || slices.Contains(r.absentSeeds, e.Addr)
+		}
 	}
-	return nil
+	if !seeded || max(absent, r.site.Departed) < 2 {
+		return nil
+	}
+	return r.absentSeeds[:min(len(r.absentSeeds), maxVoters)]
 }
 
 // missingSeeds returns those that have not told of their position. A seed may be another address of some member.

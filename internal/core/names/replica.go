@@ -100,8 +100,8 @@ type Replica struct {
 	self   wire.Incarnation
 	site   Site
 	now    ticks
-	// absentSeeds are those that a coordinator does not hear.
-	absentSeeds []wire.Addr
+	// absentSeeds are those that a coordinator does not hear. If they are most, absentDisks are those of the register.
+	absentSeeds, absentDisks []wire.Addr
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
@@ -193,9 +193,7 @@ func (r *Replica) Observe(site Site) {
 		r.lastCoordinator = site.Coordinator
 	}
 	r.site = site
-	r.absentSeeds = slices.DeleteFunc(slices.Clone(site.Seeds), func(seed wire.Addr) bool {
-		return r.convener == nil || slices.Contains(site.Members, seed)
-	})
+	r.noteAbsent()
 }
 
 // Tick lets TickTime pass.

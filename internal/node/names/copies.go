@@ -190,6 +190,9 @@ func (c *copies) renew(key uint64, k *keptCopy, b wire.Binding, request wire.Kee
 	if k.problem != nil && k.cancel == nil {
 		return wire.CopyStalled, k.problem
 	}
+	if proposal != nil && proposal.problem != nil {
+		return wire.CopyStalled, proposal.problem
+	}
 	if k.intact != nil && request.HashedWithin > 0 && time.Since(k.hashed) > request.HashedWithin {
 		return c.hashAgain(key, k), nil
 	}
@@ -452,15 +455,15 @@ func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 		}
 		return ended
 	case live && !k.promised && k.intact != nil && (!b.Tentative || !k.isProposed()):
-		k.binding = b
-		k.relied = true
+		relied := k.relied
+		k.binding, k.relied = b, true
 		c.moved, k.moved = time.Now(), time.Now()
 		promise := published.Promise{Binding: b, Files: k.files}
 		c.mu.Unlock()
-		err := c.service.folder.Promise(key, promise)
-		c.service.host.KeptChanged()
+		err := c.service.host.WithRoom(c.service.ctx, len(promise.Files), func() error { return c.service.folder.Promise(key, promise) })
+		defer c.service.host.KeptChanged()
 		c.mu.Lock()
-		k.promised = err == nil && k.binding == b
+		k.promised, k.relied = err == nil && k.binding == b, relied || err == nil
 		k.problem = err
 	}
 	c.mu.Unlock()

@@ -71,6 +71,8 @@ type machine struct {
 	longMessage time.Duration
 	// disk, if set, is where it saves its table.
 	disk vfs.FS
+	// makeRoom is as in [replica.Config].
+	makeRoom func(ctx context.Context, bytes int64) error
 	// skew is how far ahead its clock is when it decides a change.
 	skew time.Duration
 	// met are the members of every roster that its present run has had.
@@ -152,7 +154,7 @@ func (f *fleet) start(machines ...*machine) {
 		c, table := m.config, NewTable()
 		voter, err := replica.Open(replica.Config{
 			Data: c.Data, Site: c.Site, Rack: c.Rack, Self: c.Self, Spot: c.Spot, BootstrapExpect: c.BootstrapExpect, Log: c.Log,
-			Seeds: func() []wire.Addr { return get(m, &m.config.Seeds)() }, FS: m.disk,
+			Seeds: func() []wire.Addr { return get(m, &m.config.Seeds)() }, FS: m.disk, MakeRoom: m.makeRoom,
 		}, skewedTable{table, m.skew}, m)
 		if err != nil {
 			f.t.Fatal(err)
@@ -351,6 +353,8 @@ func (*machine) KeptChanged()                              {}
 func (*machine) Held([]source.Entry) int64                 { return 0 }
 func (m *machine) Traded([]source.Key) []source.Key        { return get(m, &m.traded) }
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
+
+func (*machine) WithRoom(_ context.Context, _ int, write func() error) error { return write() }
 
 func (m *machine) Discard(ctx context.Context, ended []wire.Binding) {
 	pause(ctx, get(m, &m.discardTime), nil)

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -171,5 +172,24 @@ func TestAVoterThatHasSpentItsReserveKeepsItsSeatAndIsReported(t *testing.T) {
 		if err := f.unpublish(site[0]); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestCacheIsEvictedForTheTable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFleet(t), &moodyDisk{}
+		site := f.addSite("here", 2)
+		for _, m := range site {
+			m.disk, m.makeRoom = disk, func(context.Context, int64) error {
+				disk.full.Store(false)
+				return nil
+			}
+		}
+		f.boot(site...)
+		disk.full.Store(true)
+		site[0].learn(longRun()...)
+		time.Sleep(callTimeout)
+		f.mustPublish(site[1], "v1")
 	})
 }

@@ -103,6 +103,8 @@ type Host interface {
 	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
 	Files(b wire.Binding) []source.Entry
+	// WithRoom calls write, which saves a list of so many files, and again after evicting cache if the disk is full.
+	WithRoom(ctx context.Context, files int, write func() error) error
 	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
 	// Traded returns those of some files that neighbours are downloading.

@@ -21,6 +21,8 @@ type openProposal struct {
 	renewed time.Time
 	// saved is set once the disk has it. Only then is its publisher told that the copy is whole.
 	saved bool
+	// problem is why the last attempt to save it has failed.
+	problem error
 }
 
 func (c *copies) proposalOf(request wire.KeepCopy) published.Proposal {
@@ -104,19 +106,22 @@ func (c *copies) saveProposals(key uint64) {
 	proposed := published.Proposed{Promise: published.Promise{Binding: k.binding, Files: k.files}, Proposals: slices.Collect(maps.Keys(open))}
 	due := k.intact != nil && slices.ContainsFunc(proposed.Proposals, func(p published.Proposal) bool { return !open[p].saved })
 	outdated := k.proposedOnDisk && k.promised && len(open) == 0
+	relied := k.relied
 	k.proposedOnDisk, k.relied = due || k.proposedOnDisk && !outdated, k.relied || due
 	c.mu.Unlock()
 	switch {
 	case outdated:
 		_ = c.service.folder.Withdraw(key) // If it stays, the next process finds that its proposals have ended.
 	case due:
-		err := c.service.folder.Propose(key, proposed)
-		c.service.host.KeptChanged()
+		err := c.service.host.WithRoom(c.service.ctx, len(proposed.Files), func() error { return c.service.folder.Propose(key, proposed) })
+		defer c.service.host.KeptChanged()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		k.problem = err
+		k.relied = relied || err == nil
 		for _, p := range open {
-			p.saved = p.saved || err == nil
+			if !p.saved {
+				p.saved, p.problem = err == nil, err
+			}
 		}
 	}
 }

@@ -166,7 +166,7 @@ func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
 // hideOrder gives an order on two wiped machines that are cut off. It returns an error if the rest then vouch for a list without it.
 func (f *fleet) hideOrder(site []*machine) error {
 	f.isolateTwoWiped(site, 1)
-	f.agree(site, site[2:]...)
+	f.agree(site[2:], site[2:]...)
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	_, refusal := site[0].ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
@@ -287,4 +287,23 @@ func (f *fleet) endNoSuchOrder(m *machine) error {
 		return nil, errcode.New(errcode.FileNotFound, "there is no such order")
 	})
 	return err
+}
+
+func TestASiteThatHasLostOnlyItsSeedVouchesForItsOrders(t *testing.T) {
+	t.Parallel()
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
+		f.kill(site[0])
+		f.agree(site, site[1:]...)
+		if err := f.endNoSuchOrder(site[3]); !errcode.Is(err, errcode.FileNotFound) {
+			f.t.Errorf("an unkeep ends with %v", err)
+		}
+	})
+}
+
+// The rest see the loss of one machine, which must need no operator.
+func TestASoleSeedAndANewcomerConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
+	t.Parallel()
+	var bug error
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) { bug = f.hideOrder(slices.Insert(site, 1, f.addSite("here", 1)...)) })
+	knownissue.Expect(t, bug)
 }

@@ -117,7 +117,7 @@ func (c *copies) run(ctx context.Context) {
 		goals, changed := c.goals(func(o registry.Order) bool { return o.Selects(c.cfg.Site, c.cfg.Self) })
 		for again := true; again; {
 			c.inspect(func(files []source.Entry) bool { return !c.host.Has(files) })
-			c.record(c.review(ctx, goals))
+			c.record(ctx, c.review(ctx, goals))
 			signal(c.news)
 			var check <-chan time.Time
 			if len(goals) > 0 {
@@ -164,12 +164,12 @@ func (c *copies) inspect(flawed func([]source.Entry) bool) {
 }
 
 // record brings the disk into line with the copies. What fails is tried again after the next review.
-func (c *copies) record(ended []uint64) {
+func (c *copies) record(ctx context.Context, ended []uint64) {
 	for _, id := range ended {
 		c.disk.remove(id)
 	}
 	for id, record := range c.where(func(k *orderedCopy) bool { return (k.whole || k.shared) && (!k.saved || k.reranked) }) {
-		err := c.disk.save(id, record)
+		err := c.host.WithRoom(ctx, len(record.Files), func() error { return c.disk.save(id, record) })
 		c.guard.Lock()
 		k := c.byID[id]
 		if k.reranked = err != nil; !k.saved && k.whole {

@@ -66,6 +66,8 @@ type Host interface {
 	Shares(files []source.Entry) bool
 	// IsRight hashes some stored files, and reports whether they are all whole.
 	IsRight(ctx context.Context, files []source.Entry) bool
+	// WithRoom calls write, which saves a list of so many files, and again after evicting cache if the disk is full.
+	WithRoom(ctx context.Context, files int, write func() error) error
 	// Drained reports whether the machine is being retired.
 	Drained() bool
 	// Lasting returns the members that are not marked as spot. Only a coordinator knows them.

@@ -258,6 +258,8 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 
 func (*machine) Shares([]source.Entry) bool { return false }
 
+func (*machine) WithRoom(_ context.Context, _ int, write func() error) error { return write() }
+
 func (m *machine) IsRight(_ context.Context, files []source.Entry) bool { return m.Has(files) }
 
 func (*machine) Drained() bool { return false }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/storage/birthmark"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -26,6 +27,8 @@ const (
 	leaveTime = 4 * time.Second
 	// giveUpTime is how long GiveUp waits for a leader.
 	giveUpTime = 20 * time.Second
+	// roomPause follows a search for room that has failed.
+	roomPause = 10 * time.Second
 )
 
 var (
@@ -45,6 +48,8 @@ type Config struct {
 	Log             *slog.Logger
 	// FS is the real filesystem unless it is set.
 	FS vfs.FS
+	// MakeRoom, if set, evicts cache until the disk has some bytes free.
+	MakeRoom func(ctx context.Context, bytes int64) error
 }
 
 // Status describes the site's voters.
@@ -57,6 +62,7 @@ type Service struct {
 	mark    *birthmark.Mark  // nil for a node without peers
 	writes  chan names.Write // has room for the one that may be under way
 	wake    chan struct{}    // ends the ticker's rest
+	lacking chan int64       // has how many bytes a full disk needs
 	stopped chan struct{}
 
 	mu               sync.Mutex // guards what follows, and is never held during I/O
@@ -90,7 +96,7 @@ func Open(cfg Config, table names.Table, dialer wire.Dialer) (*Service, error) {
 	}
 	s := &Service{
 		cfg: cfg, log: log, writes: make(chan names.Write, 1), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
-		answers: map[uint64]chan []byte{},
+		answers: map[uint64]chan []byte{}, lacking: make(chan int64, 1),
 	}
 	if cfg.Self.IsValid() {
 		s.mark, stored.Provenance = birthmark.Open(cfg.Data)
@@ -130,6 +136,7 @@ func (s *Service) Run(ctx context.Context) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() { s.write(ctx) })
+	writer.Go(func() { s.makeRoom(ctx) })
 	s.do(func(*names.Replica) {})
 	for {
 		select {
@@ -179,11 +186,26 @@ func (s *Service) write(ctx context.Context) {
 		if err != nil && !failing && !full { // A full disk is said often enough elsewhere.
 			s.cfg.Log.Warn("cannot save published names; they are kept in memory until the disk takes them", "error", err)
 		}
-		failing = err != nil
+		if failing = err != nil; full && len(s.lacking) == 0 {
+			s.lacking <- tablelog.RoomFor(w)
+		}
 		s.do(func(r *names.Replica) {
 			r.Saved(err)
 			s.announce()
 		})
+	}
+}
+
+// makeRoom has cache evicted for the table until ctx ends. That may take long, and writes go into the reserve meanwhile.
+func (s *Service) makeRoom(ctx context.Context) {
+	for s.cfg.MakeRoom != nil && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case bytes := <-s.lacking:
+			if s.cfg.MakeRoom(ctx, bytes) != nil {
+				_ = loop.Sleep(ctx, roomPause) // The loop ends with ctx.
+			}
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ package tablelog
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"io"
 	"io/fs"
@@ -116,6 +117,16 @@ func (l *Log) Save(w names.Write) error {
 		return vfs.Problem(err)
 	}
 	return names.ErrFull
+}
+
+// RoomFor returns enough bytes for a write, and for renewing the reserve after it.
+func RoomFor(w names.Write) int64 {
+	const perLine = 64
+	room := 2 * reserve
+	for _, r := range w.Records {
+		room += base64.StdEncoding.EncodedLen(len(r)) + perLine
+	}
+	return int64(room)
 }
 
 func (l *Log) link() error {
