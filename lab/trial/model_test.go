@@ -220,6 +220,8 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.fault("restart", 50*s, 51*s, 0)
 			x.fault("restart", 60*s, 61*s, 1)
 		}},
+		{"one that waits for init after all were wiped", "", func(x *story) { x.publishAfter("wipe", "kettle init") }},
+		{"one that waits for it after a restart", "its floor", func(x *story) { x.publishAfter("restart", "kettle init") }},
 		{"one that does not say what to run", "its floor", func(x *story) { x.publishAfter("restart", "why") }},
 		{"one that waits although they were only slow", "its floor", func(x *story) { x.publishAfter("throttle", "kettle give-up") }},
 		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},

@@ -141,6 +141,13 @@ func (r *record) awaitsRegister(c *call, during span) bool {
 	})
 }
 
+// awaitsFounding reports whether a call says that its site needs `kettle init`, and may: every machine of it that is on has lost its table.
+func (r *record) awaitsFounding(c *call, during span) bool {
+	return strings.Contains(c.said, "kettle init") && !slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
+		return !r.happened(i, span{0, during.to}, amnesia...)
+	})
+}
+
 // downTogether reports whether, during a span, the daemon of one of some machines ended before that of another had rejoined them.
 func (r *record) downTogether(machines []int, during span) bool {
 	endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
