@@ -106,3 +106,24 @@ func withdrawBetweenTwoCalls(t *testing.T, first ...string) {
 		t.Error("the withdrawn tag is mounted")
 	}
 }
+
+func TestAPodKeepsItsReleaseAcrossARebootByAnyName(t *testing.T) {
+	k, trainer, _ := newWorker(t)
+	folder := k.TempDir()
+	k.Must(os.WriteFile(filepath.Join(folder, shard), []byte("one"), 0o644))
+	publish := func(path, tag string) string {
+		return trainer.Run(0, "kettle", "publish", "--data", trainer.Data, path, "team/policy@"+tag).Stdout
+	}
+	file, id := publish(filepath.Join(folder, shard), "file"), publish(folder, "one")
+	models := []string{"team/policy", "team/policy@file", id, id[:12], file}
+	for i, model := range models {
+		k.publish(k.request(fmt.Sprint("pod", i), model), codes.OK)
+	}
+	k.step(trainer, "two")
+	for i, model := range models {
+		r := k.request(fmt.Sprint("pod", i), model)
+		k.Must(unix.Unmount(r.TargetPath, 0))
+		k.publish(r, codes.OK)
+		k.wantStep(r.TargetPath, "one")
+	}
+}

@@ -58,29 +58,15 @@ func startDownload(daemon local.Client, path string, v volume, before mount, log
 	}
 	go func() {
 		defer close(d.done)
-		switch result, err := d.run(ctx, daemon, path); {
-		case err == nil:
-			d.result = mount{Choice: v.digest(), Result: result, Published: d.pull.Held().Listing.Published != nil}
-		case pull.IsUnpublished(err) && before.Published && before.Choice == v.digest() && before.isIntact(ctx, daemon, path):
-			d.result = before
-		default:
-			d.err = err
-		}
+		d.result, d.err = d.run(ctx, daemon, path, before)
 	}()
 	return d
 }
 
 // run outlasts restarts of the daemon, and keeps to the commit that it began with.
-func (d *download) run(ctx context.Context, daemon local.Client, path string) (pull.Result, error) {
+func (d *download) run(ctx context.Context, daemon local.Client, path string, before mount) (mount, error) {
 	for {
-		var result pull.Result
-		hub, err := daemon.Hub(ctx)
-		if err == nil && d.pull == nil {
-			d.pull, err = d.newPull(ctx, daemon, hub, path)
-		}
-		if err == nil {
-			result, err = holdVolume(ctx, daemon, d.pull, path)
-		}
+		result, err := d.try(ctx, daemon, path, before)
 		if !errors.Is(err, local.ErrUnreachable) {
 			return result, err
 		}
@@ -91,6 +77,28 @@ func (d *download) run(ctx context.Context, daemon local.Client, path string) (p
 		case <-time.After(redial):
 		}
 	}
+}
+
+// try makes no pull if the volume gets again what it had.
+func (d *download) try(ctx context.Context, daemon local.Client, path string, before mount) (mount, error) {
+	hub, err := daemon.Hub(ctx)
+	if err != nil {
+		return mount{}, err
+	}
+	if d.pull == nil && before.Fixed && before.Choice == d.volume.digest() {
+		if intact, err := before.isIntact(ctx, daemon, path); intact || err != nil {
+			return before, err
+		}
+	}
+	if d.pull == nil {
+		if d.pull, err = d.newPull(ctx, daemon, hub, path); err != nil {
+			return mount{}, err
+		}
+	}
+	result, err := holdVolume(ctx, daemon, d.pull, path)
+	listing := d.pull.Held().Listing
+	fixed := listing.Published != nil || listing.Origin() == source.NoOrigin && !listing.Secret()
+	return mount{Choice: d.volume.digest(), Result: result, Fixed: fixed}, err
 }
 
 // holdVolume runs a volume's pull. After a reboot the volume still holds what it had before, and its branch may have
@@ -147,6 +155,9 @@ func (d *download) wait(ctx context.Context) (ended bool) {
 // confirm checks again that the volume's token has access to a download that has succeeded, and fails the download if not.
 // It reports whether that is known. It does not hash the files again, which might outlast every call.
 func (d *download) confirm(ctx context.Context, daemon local.Client) (known bool) {
+	if d.pull == nil {
+		return true
+	}
 	err := d.pull.Confirm(ctx, daemon)
 	if errors.Is(err, local.ErrUnreachable) {
 		d.Waiting(noDaemon + daemon.Data)

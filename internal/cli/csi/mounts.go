@@ -18,9 +18,10 @@ import (
 // mount is the record of what was last mounted at a path.
 type mount struct {
 	// Choice is a digest, since a URL may be a secret.
-	Choice    manifest.Hash `json:"choice"`
-	Result    pull.Result   `json:"result"`
-	Published bool          `json:"published,omitempty"`
+	Choice manifest.Hash `json:"choice"`
+	Result pull.Result   `json:"result"`
+	// Fixed is set for what was published or added in public. No origin has a say in it, so the pod gets it again after a reboot.
+	Fixed bool `json:"fixed,omitempty"`
 }
 
 func (c choice) digest() manifest.Hash {
@@ -36,10 +37,10 @@ func (m mountRecords) at(path string) record.File[mount] {
 }
 
 // isIntact reports whether the volume at a path still holds the folder, and that has the right bytes.
-func (m mount) isIntact(ctx context.Context, daemon local.Client, path string) bool {
-	if held, _ := daemon.Volumes(ctx, nil); !slices.Contains(held, path) {
-		return false
+func (m mount) isIntact(ctx context.Context, daemon local.Client, path string) (bool, error) {
+	if held, err := daemon.Volumes(ctx, nil); !slices.Contains(held, path) {
+		return false, err
 	}
 	found, err := scan.Path(ctx, m.Result.Path, scan.Options{})
-	return err == nil && found.ID() == m.Result.ID
+	return err == nil && found.ID() == m.Result.ID, nil
 }
