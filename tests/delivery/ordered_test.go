@@ -119,3 +119,18 @@ func TestAMachineIsDrainedWhileOthersKeepItsOrderedIdentifier(t *testing.T) {
 	on(1).Run(0, "kettle", "drain", "--undo")
 	on(3).Run(0, "kettle", "drain")
 }
+
+func TestAnOrderedFileIsPinnedByItsIdentifier(t *testing.T) {
+	c := cluster.New(t, 0)
+	adder, keeper := c.Me().Serve(), c.Me().Serve("--label", "keeps=yes")
+	c.Settle()
+	adder.Run(0, "sh", "-c", "echo weights >model.bin")
+	id, me := adder.Run(0, "kettle", "add", "--data", adder.Data, "model.bin").Stdout, keeper.With("KETTLE_DATA="+keeper.Data)
+	me.Run(0, "kettle", "keep", id, "--label", "keeps=yes")
+	awaitMet(c, me)
+	me.Run(2, "kettle", "rm", id)
+	me.Run(0, "kettle", "pin", id)
+	if list := me.Run(0, "kettle", "ls").Stdout; strings.Count(list, id[:12]) != 1 {
+		t.Errorf("it is not listed once:\n%s", list)
+	}
+}
