@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/job"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/cli/watch"
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
@@ -138,6 +139,9 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 	settings, _ := config.LoadForClient(cmd.Flags(), func(error) {})
 	if cache, _ := hf.CacheDir(); filepath.Dir(settings.Data) == cache {
 		variables = append(variables, "KETTLE_DATA="+settings.Data)
+	}
+	if token := opts.hub.token; token != "" && origin.Token() == "" { // The job's endpoint gives a private release only to that token.
+		variables = append(variables, "HF_TOKEN="+token)
 	}
 	child := exec.Command(command[0], command[1:]...)
 	child.Env = append(os.Environ(), variables...)

@@ -1,0 +1,43 @@
+package delivery
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// askInAnOutage has a job that was run with the token "one" ask for a held file, with the token that a shell expression gives.
+func askInAnOutage(t *testing.T, token, patience string) error {
+	repo := hub.Repo{Name: "org/private", Access: hub.Private, Tokens: []string{"one", "two"}, Files: []hub.File{{Path: shard, Size: 9}}}
+	c := cluster.New(t, 0, repo)
+	n := c.Me().Serve("--bootstrap-expect", "1")
+	wait := n.Start("kettle", "run", "--data", n.Data, "--token", "one", repo.Name, "--", "sh", "-c",
+		`touch running; while [ -e running ]; do sleep 0.1; done
+		curl -fsSL -m $0 -H "Authorization: Bearer `+token+`" $HF_ENDPOINT/org/private/resolve/main/`+shard, patience)
+	running := filepath.Join(n.Home, "running")
+	c.Await("the job runs", func() bool {
+		_, err := os.Stat(running)
+		return err == nil
+	})
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	c.Must(os.Remove(running))
+	if r := wait(); r.Code != 0 {
+		return errors.New(r.Stderr)
+	}
+	return nil
+}
+
+func TestAJobIsGivenTheTokenOfItsHold(t *testing.T) {
+	if err := askInAnOutage(t, "$HF_TOKEN", "120"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAJobWithAnotherTokenDoesNotWaitForTheHub(t *testing.T) {
+	knownissue.Expect(t, askInAnOutage(t, "two", "3"))
+}
