@@ -181,11 +181,11 @@ func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, given ma
 					return err
 				}
 			}
-			var public bool
-			if e.Listings, public = g.listingsOf(e.Release); offer != nil && len(e.Listings) == 0 {
+			listings := g.listingsOf(e.Release)[0]
+			if e.Listings = listings.copies; offer != nil && len(e.Listings) == 0 {
 				return errcode.New(errcode.Disk, "cannot read the list of files again; check the health of the disk that holds %s", g.cfg.Data)
 			}
-			e.Release.Private = !public
+			e.Release.Private = !listings.public
 			return g.kept.Put(e)
 		})
 	})

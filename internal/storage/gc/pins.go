@@ -38,15 +38,25 @@ func releaseOf(e kept.Entry) inventory.Release {
 	return r
 }
 
-// listingsOf returns copies of the catalog's listings of a release, and whether any of them is public.
-func (g *Collector) listingsOf(r inventory.Release) (copies []catalog.Copy, public bool) {
+// listed is the catalog's listings of one release, and whether any of them is public.
+type listed struct {
+	copies []catalog.Copy
+	public bool
+}
+
+// listingsOf returns those of each of some releases. It reads the catalog once.
+func (g *Collector) listingsOf(releases ...inventory.Release) []listed {
+	found := make([]listed, len(releases))
 	for item := range g.cfg.Catalog.All() {
 		// Files that were added are kept under their own title, also while they are published under others.
-		if r.Same(inventory.NewRelease(item.Listing, nil, item.ID)) || slices.ContainsFunc(g.releasesOf(item), r.Same) {
-			copies, public = append(copies, item.Copy()), public || !item.Secret()
+		titles := append(g.releasesOf(item), inventory.NewRelease(item.Listing, nil, item.ID))
+		for i, r := range releases {
+			if slices.ContainsFunc(titles, r.Same) {
+				found[i] = listed{append(found[i].copies, item.Copy()), found[i].public || !item.Secret()}
+			}
 		}
 	}
-	return copies, public
+	return found
 }
 
 // pin pins the chosen releases, and fails if one of them could not be pulled from this node. Even that one is pinned, so
@@ -57,13 +67,16 @@ func (c *chore) pin(ctx context.Context) (lacks error) {
 	}
 	var pins []kept.Entry
 	var files []source.Key
-	for _, r := range c.chosen {
-		if !r.Lost() {
-			pins = append(pins, c.newPin(r))
+	for i, listings := range c.listingsOf(c.chosen...) {
+		if r := c.chosen[i]; !r.Lost() {
+			pins = append(pins, c.newPin(r, listings.copies))
 			files = append(files, pins[len(pins)-1].Files...)
 		}
 	}
 	for _, p := range pins {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		if err := c.saveOnDuty(ctx, files, func() error { return c.kept.Put(p) }); err != nil {
 			return fmt.Errorf("cannot save the pin of %s: %w", p.Release.Name, err)
 		}
@@ -93,10 +106,10 @@ func (c *chore) checkMain() error {
 
 // newPin returns the pin of a release as it is now. Of one that was pulled only in part, on purpose, it has the files that
 // were asked for, and those that the store has anything of.
-func (c *chore) newPin(r inventory.Release) kept.Entry {
+func (c *chore) newPin(r inventory.Release, listings []catalog.Copy) kept.Entry {
 	p := kept.Entry{Reason: inventory.Pinned, Release: inventory.Release{Title: r.Title, ID: r.ID, Paths: r.Paths, Repeats: r.Repeats}}
 	p.Release.Revisions = nil
-	p.Listings, _ = c.listingsOf(r)
+	p.Listings = listings
 	for _, old := range c.entriesOf(r) {
 		if old.Reason == inventory.Pinned {
 			p.Release.Private = old.Release.Private // A release that was pinned while it was public stays so.

@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -185,5 +186,18 @@ func TestAPinOfANameFailsIfItsNewestCommitHasBeenEvicted(t *testing.T) {
 		newest := source.Listing{Repo: "org/model", Commit: strings.Repeat("b", 40), Taken: time.Now(), Files: []source.Entry{{Path: "new", Key: m.key("new")}}}
 		check(m.cfg.Catalog.SaveFiles(source.Target{Repo: "org/model", Revision: "main"}, newest, map[string]manifest.Hash{"new": {}}))
 		wantProblem(t, m.pin("org/model"), errcode.Unavailable, "bbbbbbb")
+	})
+}
+
+func TestAPinThatIsCancelledMakesNoFurtherRecord(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/model", "a")
+		ctx, cancel := context.WithCancel(t.Context())
+		caller := inventory.Caller{Operator: true, Confirm: func() error { cancel(); return nil }}
+		_, err := m.Manage(ctx, inventory.Request{Action: inventory.Pin, Names: []string{"org/model"}}, caller)
+		if pins := must(m.Pins()); err == nil || len(pins) > 0 {
+			t.Errorf("it ends with %v, and has made %d pins", err, len(pins))
+		}
 	})
 }
