@@ -16,6 +16,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -72,26 +73,35 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 const sureStart = 12
 
 // completeAcrossFleet writes out the starts of versions in a request that changes stores. No machine can tell by itself that such a
-// start means another release on the next one.
+// start means another release on the next one. A request that ends something also gets the commit of each identifier, which a machine
+// with only part of the release cannot work out.
 func completeAcrossFleet(cmd *cobra.Command, opts *manageOptions) error {
 	names := opts.request.Names
-	if !opts.request.Changes() || !slices.ContainsFunc(names, func(name string) bool { return source.IsShortID(strings.ToLower(name)) }) {
+	ends := opts.request.Action != inventory.Pin
+	unsure := func(name string) bool {
+		_, notID := manifest.ParseHash(strings.ToLower(name))
+		return source.IsShortID(strings.ToLower(name)) || ends && notID == nil
+	}
+	if !opts.request.Changes() || !slices.ContainsFunc(names, unsure) {
 		return nil
 	}
 	list := inventory.Request{Action: inventory.List, Names: names}
 	report, err := askFleet(cmd, fleet.Request{Selection: opts.selection, Manage: &list, Patience: opts.patience})
-	var versions []string
+	var versions, synonyms []string
 	for _, r := range mergeReleases(answering(report.Machines)) {
 		versions = append(versions, r.Version)
 	}
 	for _, m := range answering(report.Machines) {
-		versions = append(versions, m.Store.Meant...)
+		versions, synonyms = append(versions, m.Store.Meant...), append(synonyms, m.Store.Synonyms...)
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		names[i], err = inventory.Complete(names[i], versions)
 		if err == nil && len(versions) > 0 && source.IsShortID(strings.ToLower(names[i])) && len(names[i]) < sureStart {
 			err = errcode.New(errcode.Invalid, "%s may mean another release on each machine, and none has said which; give at least %d digits", names[i], sureStart)
 		}
+	}
+	if slices.Sort(synonyms); ends {
+		opts.request.Names = slices.Concat(names, slices.Compact(synonyms))
 	}
 	return err
 }

@@ -30,3 +30,15 @@ func TestTheStartOfAHubReleasesIdentifierNamesItOnEveryMachine(t *testing.T) {
 	id := regexp.MustCompile(`[0-9a-f]{64}`).FindString(far.run(0, "hash", folder))
 	s.contains(s.nodes[0].run(0, "pin", id[:8], "--site", "oslo"), "Pinned org/a")
 }
+
+func TestARemovalByIdentifierReachesMachinesWithPartOfTheRelease(t *testing.T) {
+	s, far := newFleet(t)
+	folder := t.TempDir()
+	far.run(0, "pull", "org/a", "--to", folder)
+	files, err := os.ReadDir(folder)
+	s.check(err)
+	s.nodes[0].run(0, "pull", "org/a", "--include", files[len(files)-1].Name(), "--to", t.TempDir())
+	id := regexp.MustCompile(`[0-9a-f]{64}`).FindString(far.run(0, "hash", folder))
+	s.contains(far.run(0, "rm", id, "--all"), "Found on 2 of")
+	s.nodes[0].run(3, "ls", "org/a")
+}

@@ -133,6 +133,7 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 		}
 	}
 	c.report.Releases, c.report.Meant = c.snapshot.Summarise(c.chosen), c.snapshot.Meant(c.chosen, c.request.Names)
+	c.report.Synonyms = c.snapshot.Synonyms(c.chosen, c.request.Names)
 	return err
 }
 

@@ -55,6 +55,8 @@ type Report struct {
 	Releases []Summary `json:"releases"`
 	// Meant has the public identifiers of which the request gave only the start.
 	Meant []string `json:"meant,omitempty"`
+	// Synonyms has NAME@COMMIT for each public release that the request named by its identifier.
+	Synonyms []string `json:"synonyms,omitempty"`
 	// Done counts the files that were removed or verified.
 	Done Count `json:"done,omitzero"`
 	// Freed is the disk space gained, which leaves out what delivered copies hold on to.

@@ -112,6 +112,17 @@ func (s *Snapshot) Meant(releases []Release, names []string) (ids []string) {
 	return slices.Compact(ids)
 }
 
+// Synonyms returns NAME@COMMIT for each public release of a repository that one of some names means whole, by its identifier.
+func (s *Snapshot) Synonyms(releases []Release, names []string) (synonyms []string) {
+	for _, r := range releases {
+		identifies := func(name string) bool { return parse(name).startsAny(s.identifiers(r)) }
+		if !r.Private && !r.anonymous() && source.IsCommit(r.Version) && slices.ContainsFunc(names, identifies) {
+			synonyms = append(synonyms, r.Name+"@"+r.Version)
+		}
+	}
+	return synonyms
+}
+
 // Complete returns the one of some hashes of which a text is the start, or else the text. It fails if there are several. A published
 // release's commit is the start of its identifier, so those two count as one.
 func Complete(text string, hashes []string) (string, error) {

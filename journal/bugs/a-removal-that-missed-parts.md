@@ -1,0 +1,15 @@
+# `rm ID --all` left the weights on machines with part of the release
+
+Found by: an independent test of the operator's tools.
+
+2027-01-09
+
+**How it showed.** It exited 0, while machines that had pulled all but the README kept everything.
+
+**Cause.** A machine that lacks a file cannot work out the identifier, and so said that it had nothing.
+
+**Fix.** The command first asks which commit the identifier is, and sends that too. `unpin` and `unhold` do the same. `pin` still fails on such a machine, which does lack the release.
+
+**Cost.** Those commands ask twice when they are given an identifier. A private release's name is not reported, so remove that by its name.
+
+**Test.** `TestARemovalByIdentifierReachesMachinesWithPartOfTheRelease`.
