@@ -91,6 +91,7 @@ func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
 		return s
 	}
 	if len(piece.Owners) > 0 { // No byte of a private file is stored before the fact that it is private.
+		in.openFiles.private.Commits.Note(piece.Owners, piece.Commits)
 		if err := in.openFiles.private.MarkPrivate([]source.Key{piece.Key}, piece.Owners...); err != nil {
 			s.err = err
 			return s

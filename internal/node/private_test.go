@@ -443,7 +443,9 @@ func TestAFileWhoseFirstPullerIsSilentCostsNoSecondCopy(t *testing.T) {
 
 func TestAFileWhoseFirstCommitNobodyCanNameCostsNoSecondCopy(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, pullUnderALaterCommit(t, true))
+	if err := pullUnderALaterCommit(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // leaseBesideAHolder has a small file leased from a second repository while its holder is down. The holder then comes back, and

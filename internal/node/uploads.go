@@ -26,6 +26,7 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 		return
 	}
 	piece.Owners = u.openFiles.private.Owners(piece.Key)
+	piece.Commits = u.openFiles.private.Commits.Of(piece.Owners...)
 	piece.From = sl.provenance.of(piece.Index, claim.Hash)
 	piece.Hash = claim.Hash
 	piece.Start = claim.Start

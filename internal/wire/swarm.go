@@ -136,6 +136,8 @@ type Piece struct {
 	Midstates []byte `cbor:"7,keyasint,omitempty"`
 	// Owners stand for the repositories that the sender knows to keep the file private.
 	Owners [][16]byte `cbor:"20,keyasint,omitempty"`
+	// Commits are those that the first few Owners stand for, where the origin gives no identifier and the sender knows them.
+	Commits []string `cbor:"22,keyasint,omitempty"`
 	// From stands for the source whose origin served these very bytes, if the sender knows that.
 	From source.Owner `cbor:"21,keyasint,omitzero"`
 	// Offset is where in the piece the data starts: zero, or the request's offset.

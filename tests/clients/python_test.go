@@ -3,10 +3,15 @@ package clients
 import (
 	"encoding/hex"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/history"
@@ -94,6 +99,36 @@ func TestPythonGetsThePublishedTagThatRunHolds(t *testing.T) {
 		}
 		c.Inject(hub.Fault{Kind: hub.Outage})
 	}
+}
+
+// The front keeps connections waiting while the daemon is down, as the package's socket does.
+func TestPythonOutlastsACrash(t *testing.T) {
+	drive := hubPython(t)
+	c := cluster.New(t, 4<<20, model)
+	n := c.Serve(1)[0]
+	endpoint, err := url.Parse(n.URL)
+	c.Must(err)
+	proxy := httputil.NewSingleHostReverseProxy(endpoint)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	var down sync.Mutex
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		down.Lock()
+		up := proxy
+		down.Unlock()
+		up.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	wait := drive(c, front.URL, "snapshot", model.Name, t.TempDir())
+	awaitMidShard(c)
+	down.Lock()
+	n.Kill()
+	n.Boot()
+	down.Unlock()
+	r := wait()
+	if r.Code != 0 {
+		t.Fatalf("the client did not finish: %+v", r)
+	}
+	c.Holds(r.Stdout, model.Name)
 }
 
 func TestPythonOutlastsARestart(t *testing.T) {

@@ -126,7 +126,7 @@ func (g *gate) ownership(q wire.Question) *wire.Ownership {
 		if named || len(found.Sources) == wire.MaxOwners {
 			continue
 		}
-		if commit, known := g.commitOf(owner, q.Key); known {
+		if commit, known := g.commitOf(owner, q); known {
 			found.Sources = append(found.Sources, wire.FileSource{Owner: owner, Commit: commit, Whole: g.owns(owner, q.Key)})
 		}
 	}
@@ -140,12 +140,18 @@ const maxCommits = 1 << 12
 func (g *gate) noteCommit(repo, commit string) {
 	l := source.Listing{Repo: repo, Commit: commit}
 	g.commits.Set(l.PrivateOwner(), l.Target(), ttlcache.NoTTL)
+	g.ledger.Commits.Note([]access.Owner{l.PrivateOwner()}, []string{commit})
 }
 
 // commitOf returns a commit by which the origin can be asked whether a caller may read an owner's file.
-func (g *gate) commitOf(owner access.Owner, key source.Key) (source.Target, bool) {
+func (g *gate) commitOf(owner access.Owner, q wire.Question) (source.Target, bool) {
 	if noted := g.commits.Get(owner); noted != nil {
 		return noted.Value(), true
 	}
-	return g.catalog.CommitOf(owner, key)
+	for _, commit := range g.ledger.Commits.Of(owner) {
+		if l := (source.Listing{Repo: q.Target.Repo, Commit: commit}); l.PrivateOwner() == owner {
+			return l.Target(), true
+		}
+	}
+	return g.catalog.CommitOf(owner, q.Key)
 }

@@ -27,6 +27,8 @@ const compactAfter = 1 << 20
 // Ledger is safe for concurrent use. A change takes effect in memory even if it cannot be written, and the next
 // change tries the write again.
 type Ledger struct {
+	Commits Commits
+
 	path   string
 	marks  marks
 	stored func(source.Key) bool
