@@ -8,8 +8,11 @@ Found by: the project's own list of known issues.
 
 **The cause.** Nothing told that refusal from the hub's. [Taking the failures of others as evidence](an-outvoted-refusal-opened-a-private-repository.md) had leaked.
 
-**The fix.** The machine asks for the hub's front page. A repository that has turned private leaves that as it was, and a proxy that blocks the hub refuses it alike. Such a blanket refusal closes nothing while the hub has served another member,
-and that member has had none. Those members are asked first, so a hub that has been closed altogether still closes its repositories. An asker's own refusal is set aside only if it also has a proxy of its own.
+**The fix.** The machine asks for the hub's front page. A repository that has turned private leaves that as it was, and a proxy that blocks the hub refuses it alike. Such a blanket refusal closes nothing if it is the only one, and the hub has served other members
+but never this one. Those members are asked first, so a hub that has been closed altogether still closes its repositories. An asker's own refusal is set aside only if it also has a proxy of its own.
+
+At first it was enough that some other member had been served since. A review asked about a mirror whose front page is always 403: in a busy site that could have set every true refusal aside
+(`TestAMirrorThatAlwaysRefusesItsFrontPageStillClosesARepository`).
 
 **Why the rest stays.** Each of these has a twin in which the origin has really refused, so setting it aside would leak.
 
@@ -24,5 +27,5 @@ The pull waits in both, and now says which refusal it waits behind and what to d
 
 **The cost.** One more request after such a refusal, for two seconds at most. A hub that always gives 403 for its front page, and closes a repository just as it begins to fail its usual clients, counts as having closed it during the outage.
 
-**The tests.** `TestABystandersProxyClosesNothing`, `TestAProxyThatBlocksTheHubClosesNothingToOtherMachines`, `TestABlanketRefusalCountsOnlyOnceThoseWhoWereServedGetItToo`,
+**The tests.** `TestABystandersProxyClosesNothing`, `TestAProxyThatBlocksTheHubClosesNothingToOtherMachines`, `TestABlanketRefusalIsSetAsideOnlyForOneMachineThatWasNeverServed`,
 `TestAnAskersBlanketRefusalIsItsOwnOnlyBehindItsOwnProxy` and `TestAnAskerIsToldWhichRefusalKeepsMemoryFromIt`.

@@ -71,7 +71,7 @@ func TestEveryDoorInAnotherSite(t *testing.T) {
 	for call, want := range map[string]int{
 		"GET /api/models/team/policy/tree/main?expand=true": 200, "GET /team/policy/resolve/main/absent": 404,
 		"GET /team/policy/resolve/step-1/config.json": 404, "GET /api/models/team/absent": 401,
-		"GET /api/models/team/policy/commits/main": 403, "POST /api/models/team/policy/commit/main": 403,
+		"GET /api/models/team/policy/commits/main": 200, "POST /api/models/team/policy/commit/main": 403,
 	} {
 		method, path, _ := strings.Cut(call, " ")
 		if response, body := f.request(method, far.URL+path); response.StatusCode != want {

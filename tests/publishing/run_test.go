@@ -148,11 +148,12 @@ func TestNoWayInTakesANamespaceToTheHub(t *testing.T) {
 	endpoint := job{fleet: f, endpoint: n.URL}
 	for _, path := range []string{
 		"/v2/team/policy/manifests/latest", "/v2/Team/policy/blobs/sha256:00", "/team%2Fpolicy/raw/main/config.json",
-		"/team/policy.git/info/refs", "/api/resolve-cache/models/team/policy/0/config.json", "/api/models/team/policy/commits/main",
+		"/team/policy.git/info/refs", "/api/resolve-cache/models/team/policy/0/config.json", "/api/models/team/policy/discussions",
 		"/api/models?author=team", "/api/future/team/policy", "/buckets/team/policy",
 	} {
 		endpoint.gets("GET "+path, "", "", 403, says)
 	}
+	endpoint.gets("GET /api/models/team/policy/commits/main", "", "", 401, "")
 	endpoint.gets("POST /api/repos/create", "", `{"organization":"team","name":"policy"}`, 403, says)
 	endpoint.gets("POST /api/repos/move", "", `{"fromRepo":"org/model","toRepo":"team/policy"}`, 403, says)
 

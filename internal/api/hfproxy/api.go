@@ -31,13 +31,14 @@ const (
 	unknownDate = "1970-01-01T00:00:00.000Z"
 )
 
-// item is a file or a folder of a tree. It has no Xet hash, with which a client would download from the hub directly
-// and bypass the swarm.
+// item is a file or a folder of a tree. Only Kettle is given a Xet hash, with which other clients would download from
+// the hub directly and bypass the swarm.
 type item struct {
 	Type       string      `json:"type"`
 	OID        string      `json:"oid"`
 	Size       int64       `json:"size"`
 	LFS        *lfs        `json:"lfs,omitempty"`
+	XetHash    string      `json:"xetHash,omitempty"`
 	Path       string      `json:"path"`
 	LastCommit *lastCommit `json:"lastCommit,omitempty"`
 }
@@ -183,7 +184,7 @@ func (x *exchange) serveTree(p place, listing source.Listing) error {
 		next := escape(apiPath(p.repo), []string{"tree", listing.Commit}, folder)
 		x.set("Link", fmt.Sprintf(`<%s%s?%s>; rel="next"`, x.ownURL(), next, query.Encode()))
 	}
-	x.reply(http.StatusOK, items)
+	x.replyItems(items)
 	return nil
 }
 
@@ -233,8 +234,17 @@ func (x *exchange) servePaths(p place, listing source.Listing) error {
 	} else if asked.Expand && x.relayForDetail(p) {
 		return nil
 	}
-	x.reply(http.StatusOK, items)
+	x.replyItems(items)
 	return nil
+}
+
+func (x *exchange) replyItems(items []item) {
+	if !x.isKettle() {
+		for i := range items {
+			items[i].XetHash = ""
+		}
+	}
+	x.reply(http.StatusOK, items)
 }
 
 // tree returns every folder and file of a listing. The order is fixed, so that
@@ -263,6 +273,9 @@ func fileItem(e source.Entry) item {
 	if e.Key.Kind == source.SHA256 {
 		pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", file.OID, file.Size)
 		file.OID, file.LFS = cmp.Or(e.GitOID, unknownOID), &lfs{file.OID, file.OID, file.Size, len(pointer)}
+	}
+	if e.Key.Kind == source.Xet {
+		file.OID, file.XetHash = cmp.Or(e.GitOID, unknownOID), file.OID
 	}
 	return file
 }

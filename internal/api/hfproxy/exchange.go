@@ -121,6 +121,9 @@ func (x *exchange) isPython() bool {
 	return strings.Contains(strings.ToLower(x.r.UserAgent()), "python")
 }
 
+// isKettle reports whether the client is Kettle itself, which checks a file against its Xet hash.
+func (x *exchange) isKettle() bool { return x.r.UserAgent() == "kettle" }
+
 func (x *exchange) set(name, value string) { x.w.Header().Set(name, value) }
 
 func (x *exchange) reply(status int, value any) {

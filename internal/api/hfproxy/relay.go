@@ -71,7 +71,7 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 	if listsFiles && x.node != nil {
 		hooks = append(hooks, func(resp *http.Response) error { return x.noteRelayed(p, resp) })
 	}
-	if listsFiles {
+	if listsFiles && !x.isKettle() {
 		hooks = append(hooks, removeXetHashes)
 	}
 
@@ -198,7 +198,7 @@ func (x *exchange) adaptHeaders(p place, resp *http.Response) {
 			x.addLink(p, h, link[1], strings.TrimRight(link[2], ", "))
 		}
 	}
-	if p.repo != "" { // A bucket can be read only through Xet, and is not swarmed.
+	if p.repo != "" && !x.isKettle() { // A bucket can be read only through Xet, and is not swarmed.
 		h.Del("X-Xet-Hash")
 		h.Del("X-Xet-Refresh-Route")
 	}

@@ -88,6 +88,9 @@ func (t *transfer) describe() {
 		t.set("X-Repo-Commit", t.listing.Commit)
 	}
 	t.set("X-Linked-Etag", etagOf(t.entry))
+	if t.entry.Key.Kind == source.Xet && t.isKettle() {
+		t.set("X-Xet-Hash", hfcache.BlobName(t.entry))
+	}
 	t.set("X-Linked-Size", strconv.FormatInt(t.entry.Key.Size, 10))
 	t.set("Accept-Ranges", "bytes")
 }

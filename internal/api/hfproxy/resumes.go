@@ -78,7 +78,7 @@ func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
 		return
 	}
 	for _, it := range items {
-		blob := it.OID
+		blob := cmp.Or(it.XetHash, it.OID)
 		if it.LFS != nil {
 			blob = cmp.Or(it.LFS.OID, blob)
 		}
@@ -89,16 +89,8 @@ func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
 // noteRelayed is noteListed for the hub's own answer.
 func (x *exchange) noteRelayed(p place, resp *http.Response) error {
 	return editBody(resp, func(body []byte) ([]byte, error) {
-		var listed []struct {
-			item
-			XetHash string
-		}
-		_ = json.Unmarshal(body, &listed) // What cannot be read frees no resume.
-		items := make([]item, len(listed))
-		for i, it := range listed {
-			items[i] = it.item
-			items[i].OID = cmp.Or(it.XetHash, it.OID)
-		}
+		var items []item
+		_ = json.Unmarshal(body, &items) // What cannot be read frees no resume.
 		x.noteListed(p, source.Listing{Repo: p.repo, Taken: httpclient.OriginTime(resp.Header, time.Now())}, items)
 		return body, nil
 	})

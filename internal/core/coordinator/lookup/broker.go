@@ -147,6 +147,8 @@ type query struct {
 	witnesses witnesses
 	// doubts are the refusals that wait for other members' word.
 	doubts []*doubt
+	// blocked is the first member that has had a blanket refusal.
+	blocked wire.Addr
 	// refused has when each member lately got a refusal that may have been for its machine alone.
 	refused map[wire.Addr]time.Time
 }

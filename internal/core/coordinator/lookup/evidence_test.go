@@ -165,14 +165,14 @@ func served(hubs ...string) *site {
 	return s
 }
 
-func TestABlanketRefusalCountsOnlyOnceThoseWhoWereServedGetItToo(t *testing.T) {
-	for refused, closed := range map[int]bool{3: false, 1: true} {
+func TestABlanketRefusalIsSetAsideOnlyForOneMachineThatWasNeverServed(t *testing.T) {
+	for refused, closed := range map[[2]int]bool{{3, 3}: false, {1, 1}: true, {2, 3}: true} {
 		s := served("hub", "hub", "hub", "hub")
 		s.ask(branch, 0)
 		s.passUntil(time.Minute, func() bool {
 			for _, agent := range s.agents() {
 				answer := &wire.Answer{Question: branch, Problem: stated}
-				if agent == wiretest.Addr(refused) {
+				if agent == wiretest.Addr(refused[0]) || agent == wiretest.Addr(refused[1]) {
 					answer.Problem = blanket
 				}
 				s.Answered(s.now, agent, answer)
@@ -181,7 +181,7 @@ func TestABlanketRefusalCountsOnlyOnceThoseWhoWereServedGetItToo(t *testing.T) {
 		})
 		s.remember(branch, commit("one", 1), nil, nil, nil)
 		if got := s.answer(0); (got.Listing == nil) != closed {
-			t.Errorf("with member %d refused, the asker got %+v", refused, got)
+			t.Errorf("with members %d refused, the asker got %+v", refused, got)
 		}
 	}
 }

@@ -31,6 +31,7 @@ type user struct {
 	arrival int      // counted from 1
 	helps   bool     // it will put questions for others
 	leads   []string // as in wire.Memory
+	listed  bool     // its hub has given it a listing
 }
 
 func newHubs() hubs { return hubs{of: map[wire.Addr]user{}, count: map[string]int{}} }
