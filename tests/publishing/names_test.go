@@ -240,7 +240,7 @@ func TestASiteLearnsANamespaceFromOneThatDoesNotNameIt(t *testing.T) {
 	f.kettle(0, f.here[1], "init")
 	f.publish(f.here[1], "one", "team/policy@v1")
 	f.Await("the other site knows the namespace", func() bool {
-		response, _ := f.request("GET", far.URL+"/api/models/team/policy/commits/main")
+		response, _ := f.request("GET", far.URL+"/api/models/team/policy/discussions")
 		return response.StatusCode == http.StatusForbidden
 	})
 	f.expect(far, "team/policy", "one")
