@@ -262,6 +262,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [After a reboot, a pod lost its release or got another](a-pod-that-lost-its-release-at-a-reboot.md)
 - [`rm ID --all` left the weights on machines with part of the release](a-removal-that-missed-parts.md)
 - [`pin` failed for a single file under an order](an-ordered-file-under-two-titles.md)
+- [A commit that nobody could name cost a copy](a-commit-that-nobody-could-name.md)
+- [The endpoint listed a Xet hash as a git hash](a-xet-hash-listed-as-a-git-hash.md)
+- [What stays open in access and at the endpoint](what-stays-open-in-access.md)
 
 ## storage and delivery
 
