@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestALostCopyIsReplacedHoweverManyMachinesCannotWriteTheirPromise(t *testin
 			f.block(m, "kept")
 		}
 		f.kill(site[1])
-		left := append(site[:1:1], workers...)
+		left := slices.Concat(site[:1], workers)
 		f.agree(left, left...)
 		time.Sleep(time.Minute)
 		f.start(spare)
