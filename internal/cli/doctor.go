@@ -25,7 +25,8 @@ sites, the hub and the disk, and compare versions and the settings that a site
 should share. Say what to do about each fault.
 
 It takes the settings of "kettle serve". Given no --listen, it uses those that a
-daemon last ran with in the data folder. Exit 1 if a check fails; warnings exit 0.`,
+daemon last ran with in the data folder, and also checks the file for the next
+start. Exit 1 if a check fails; warnings exit 0.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runDoctor(cmd, asJSON) },
 	}
@@ -40,7 +41,7 @@ func runDoctor(cmd *cobra.Command, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	findings := doctor.Examine(cmd.Context(), settings.OrRecorded(), build.Version())
+	findings := doctor.Examine(cmd.Context(), settings, build.Version())
 	if asJSON {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(findings)
 	} else {

@@ -249,7 +249,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.resolver = n.listings
 	n.jobWorker = jobs.NewWorker(jobs.Config{
 		Send:   func(m wire.Message) { n.core.Send(m) },
-		Labels: cfg.Labels, Build: cfg.Version, Lasting: !cfg.Spot, Fingerprint: n.fingerprint, Log: cfg.Log,
+		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
 	}, n.loop.Queue, jobHost{n})
 	n.fleet = newFleetEnds(n)
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))

@@ -18,6 +18,9 @@ const (
 var errLargePackets = errors.New("small packets reach it and large ones do not, so pieces cannot pass; " +
 	"give both machines and every switch port between them the same MTU")
 
+// ErrStranger is how a probe of a peer with another fleet key fails.
+var ErrStranger = errors.New(wire.Stranger.String())
+
 // Probe completes a handshake with a peer, as the node that cfg describes would, sends it some full packets, and
 // disconnects. It listens on no port, so it works while that node is running. The error is for an operator. A peer with
 // another protocol gives both that and its hello.
@@ -26,7 +29,9 @@ func Probe(ctx context.Context, cfg Config, peer wire.Addr, site string) (wire.H
 	l := t.newLink(wire.Hello{From: peer, Site: site})
 	defer l.cancel()
 	s, hello, err := t.connect(l)
-	if err != nil {
+	if err != nil && causeOf(err) == wire.Stranger {
+		return hello, ErrStranger
+	} else if err != nil {
 		return hello, errors.New(causeOf(err).String())
 	}
 	defer s.close()

@@ -17,6 +17,8 @@ type Keeping struct {
 	Digest uint64 `cbor:"2,keyasint"`
 	// Displaced is set on a machine that is away if another disk has had its address since.
 	Displaced bool `cbor:"3,keyasint,omitzero"`
+	// Lasting is set on a machine that is away unless it was marked with --spot, or drained.
+	Lasting bool `cbor:"4,keyasint,omitzero"`
 }
 
 func (k Keeping) valid() bool { return validAddr(k.Addr) && k.Digest != 0 }

@@ -54,7 +54,7 @@ type MachineInfo struct {
 	// Silent is set if the machine cannot be reached, and Gone if it has also left the roster.
 	Silent bool `cbor:"5,keyasint,omitzero"`
 	Gone   bool `cbor:"6,keyasint,omitzero"`
-	// Lasting is as in NodeStatus. Of a machine that has gone, it also says that it was neither drained nor given up.
+	// Lasting is as in Keeping, for a machine that has gone and has not been given up.
 	Lasting bool `cbor:"7,keyasint,omitzero"`
 }
 

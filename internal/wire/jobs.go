@@ -132,8 +132,6 @@ type NodeStatus struct {
 	Outlines []Outline    `cbor:"7,keyasint,omitempty"`
 	// Build is the member's release of Kettle.
 	Build string `cbor:"110,keyasint,omitzero"`
-	// Lasting is set unless it is marked with --spot.
-	Lasting bool `cbor:"111,keyasint,omitzero"`
 }
 
 // Job is a member's progress with the order, or the release, of that ID.

@@ -40,6 +40,8 @@ type event struct {
 	roots   map[string]manifest.Hash
 	wanted  int
 	last    manifest.Hash // the identifier of the last file
+	// failed counts the machines that have not carried out a command to the fleet.
+	failed int
 }
 
 // caller names the user at the other end, and this machine.
@@ -98,6 +100,8 @@ func describeChange(r request) (command, release string) {
 		return string(r.Fleet.Manage.Action) + " on other machines", r.Fleet.Manage.Subject()
 	case r.Add != nil:
 		return "add", ""
+	case r.Drain != nil && r.Drain.Undo:
+		return "drain --undo", ""
 	case r.Drain != nil:
 		return "drain", ""
 	case r.Init:
@@ -136,7 +140,11 @@ func (x *exchange) noteReply(r reply) {
 		}
 	case !r.ID.IsZero():
 		x.log("carried out a command", "id", r.ID)
-	case r.Report != nil, r.Fleet != nil, r.Orders != nil, r.GivenUp != nil, r.Publication != nil && e.release == "":
+	case r.Machine != nil && (r.Machine.Store == nil || r.Machine.Problem != nil):
+		e.failed++
+	case r.Fleet != nil:
+		x.log("carried out a command", "machines_failed", e.failed)
+	case r.Report != nil, r.Orders != nil, r.GivenUp != nil, r.Publication != nil && e.release == "":
 		x.log("carried out a command")
 	}
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -34,4 +35,11 @@ func (s Settings) OrRecorded() Settings {
 	}
 	recorded.Data = s.Data
 	return recorded
+}
+
+// BesideFlags returns the settings, with those that a daemon cannot start without taken from its own if they are missing.
+// It may have been given those as flags.
+func (s Settings) BesideFlags(daemon Settings) Settings {
+	s.Listen, s.Site, s.KeyFile = cmp.Or(s.Listen, daemon.Listen), cmp.Or(s.Site, daemon.Site), cmp.Or(s.KeyFile, daemon.KeyFile)
+	return s
 }

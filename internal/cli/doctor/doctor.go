@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -61,7 +62,8 @@ type exam struct {
 }
 
 // Examine runs every check that the settings allow. Version is this binary's.
-func Examine(ctx context.Context, settings config.Settings, version string) []Finding {
+func Examine(ctx context.Context, given config.Settings, version string) []Finding {
+	settings := given.OrRecorded()
 	e := &exam{Settings: settings, version: version}
 	findings := []Finding{e.checkDaemon(ctx)}
 	if _, inSite := settings.InSite(); !inSite && e.daemon == nil && settings.Listen == "" {
@@ -76,6 +78,9 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	if e.config, err = settings.DaemonAt(ctx, net.DefaultResolver, current.Addr()); err != nil {
 		findings = append(findings, find("settings", Failed, "%v", err))
 		return append(append(findings, e.checkHub(ctx)), e.checkStorage(ctx)...)
+	}
+	if given.Listen == "" {
+		findings = append(findings, checkNextStart(ctx, given.BesideFlags(settings), e.KeyFile, current.Addr())...)
 	}
 	findings = append(findings, e.checkKey())
 	var hub Finding
@@ -96,6 +101,18 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	}
 	wait.Wait()
 	return append(append(findings, hub), e.checkStorage(ctx)...)
+}
+
+// checkNextStart finds the mistakes in settings that the daemon has yet to run with.
+func checkNextStart(ctx context.Context, next config.Settings, keyFile string, current netip.Addr) []Finding {
+	_, err := next.DaemonAt(ctx, net.DefaultResolver, current)
+	if err == nil && next.KeyFile != keyFile && filepath.IsAbs(next.KeyFile) { // The daemon may start in another folder.
+		_, _, err = next.Keys()
+	}
+	if err != nil {
+		return []Finding{find("settings", Failed, "%v", err)}
+	}
+	return nil
 }
 
 func (e *exam) checkDaemon(ctx context.Context) Finding {
@@ -144,7 +161,7 @@ func (e *exam) checkKey() Finding {
 	return find("key", OK, "%s holds one key, and is closed to other users", e.KeyFile)
 }
 
-// stoppedMachines names those that have left the site. No other check sees them, and a rotation would lock them out.
+// stoppedMachines names those that have left the site. A rotation would lock them out.
 func (e *exam) stoppedMachines() string {
 	gone := state.ReadRoster(e.Data, e.Site).Dead
 	if len(gone) == 0 {

@@ -3,6 +3,7 @@ package doctor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -59,11 +60,14 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		return probes
 	}
 	seeds, members := start(e.config.Join, e.Site), start(e.members(), e.Site)
+	dead := start(state.ReadRoster(e.Data, e.Site).Dead, e.Site)
 	remotes := map[string][]probe{}
 	for site, addrs := range e.config.Remotes {
 		remotes[site] = start(addrs, site)
 	}
 	_ = group.Wait() // No probe returns an error.
+	// A machine that has missed a change of keys runs, and counts as dead.
+	members = append(members, slices.DeleteFunc(dead, func(p probe) bool { return !errors.Is(p.err, transport.ErrStranger) })...)
 
 	if len(seeds) > 0 {
 		// A node that has joined once finds its site through the roster.

@@ -115,10 +115,11 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		} else if m.role == voter && !m.left {
 			r.edition.Vanished++
 		}
+		lasting := !m.Spot && !m.drained
 		if !kept[m.keeps] && r.holdsAlone(m) {
-			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps})
+			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps, Lasting: lasting})
 		} else if !m.leftEmpty() && m.role != presumedVoter {
-			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: wire.Apart})
+			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: wire.Apart, Lasting: lasting})
 		}
 	}
 }
@@ -156,7 +157,8 @@ func (r *Roster) reviewAway() {
 	kept := r.keptByPresent()
 	for _, machine := range r.edition.Away.List() {
 		if kept[machine.Digest] && !machine.Displaced {
-			r.edition.Away.Add(wire.Keeping{Addr: machine.Addr, Digest: wire.Apart})
+			machine.Digest = wire.Apart
+			r.edition.Away.Add(machine)
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 			for _, m := range list.Machines {
 				switch {
 				case !x.Selection.match(m):
-				case m.Gone && x.Manage != nil && len(x.Selection.Hosts) == 0 && !(m.Lasting && x.Manage.MustLast()): // It is no longer part of its site.
+				case m.Gone && x.Manage != nil && !x.isOnlyNamesake(lists, m) && !(m.Lasting && x.Manage.MustLast()): // It is no longer part of its site.
 					report.Gone = append(report.Gone, describe(list, m))
 				default:
 					report.Machines = append(report.Machines, describe(list, m))
@@ -167,6 +167,21 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 		}
 	}
 	return report, nil
+}
+
+// isOnlyNamesake reports whether --host names a machine, and none that is still in a site. One that has moved is listed at both places.
+func (x *exchange) isOnlyNamesake(lists map[string]*wire.MachineList, m wire.MachineInfo) bool {
+	return slices.ContainsFunc(x.Selection.Hosts, func(host string) bool {
+		present := func(other wire.MachineInfo) bool {
+			return !other.Gone && wire.Hosts{host}.Match(other.Addr, other.Name)
+		}
+		for site, list := range lists {
+			if list != nil && x.Selection.covers(site) && slices.ContainsFunc(list.Machines, present) {
+				return false
+			}
+		}
+		return wire.Hosts{host}.Match(m.Addr, m.Name)
+	})
 }
 
 func describe(list *wire.MachineList, info wire.MachineInfo) Machine {

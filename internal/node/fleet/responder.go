@@ -148,8 +148,11 @@ func (r *Responder) answer(ctx context.Context, c command, hooks inventory.Calle
 		return r.describe(ctx), nil
 	case c.changesStore():
 		answer, err := r.manage(ctx, *c.Manage, hooks)
-		if err == nil {
-			r.host.Log().Info("carried out a command", "by", c.By, "command", c.Manage.Action, "release", c.Manage.Subject())
+		log := r.host.Log().With("by", c.By, "command", c.Manage.Action, "release", c.Manage.Subject())
+		if problem := errcode.From(err); problem != nil {
+			log.Info("refused a request", "kind", problem.Kind, "error", problem.Message)
+		} else {
+			log.Info("carried out a command")
 		}
 		return answer, err
 	default:

@@ -39,8 +39,6 @@ type Config struct {
 	Labels wire.Labels
 	// Build is the release of Kettle.
 	Build string
-	// Lasting is set unless the machine is marked with --spot.
-	Lasting bool
 	// Fingerprint is a hash that is keyed with the fleet key.
 	Fingerprint func(text string) [16]byte
 	// Send passes a message to the coordinator. It is called on the loop.
@@ -99,7 +97,7 @@ func (c *Worker) announce() {
 }
 
 func (c *Worker) describe(m *wire.JobPoll) *wire.NodeStatus {
-	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Build: jobs.Clip(c.cfg.Build), Lasting: c.cfg.Lasting, Received: c.host.Received()}
+	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Build: jobs.Clip(c.cfg.Build), Received: c.host.Received()}
 	c.locked(func(now time.Time) {
 		reply.Rates = status.Bytes{
 			Origin: c.origin.Read(now, reply.Received.Origin),

@@ -45,9 +45,9 @@ type listed struct {
 
 func (b *Board) enter(addr wire.Addr, status *wire.NodeStatus) {
 	e := b.directory[addr]
-	if e == nil || e.Name != status.Name || e.Build != status.Build || e.Lasting != status.Lasting || !slices.Equal(e.Labels, status.Labels) {
+	if e == nil || e.Name != status.Name || e.Build != status.Build || !slices.Equal(e.Labels, status.Labels) {
 		e = &listed{MachineInfo: wire.MachineInfo{
-			Addr: addr, Name: status.Name, Labels: status.Labels, Build: status.Build, Lasting: status.Lasting,
+			Addr: addr, Name: status.Name, Labels: status.Labels, Build: status.Build,
 		}}
 		b.directory[addr] = e
 	}
@@ -102,8 +102,11 @@ func (b *Board) list(id uint64) *wire.MachineList {
 	if b.cfg.Away != nil {
 		away = b.cfg.Away()
 	}
-	for _, machine := range away.Keepers() { // Unlike the directory, that outlasts a restart of the site.
-		rest[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr, Lasting: true}}
+	lasting := map[wire.Addr]bool{}
+	for _, machine := range away.List() { // Unlike the directory, that outlasts a restart of the site.
+		if !machine.Displaced && (machine.Lasting || machine.Digest != wire.Apart) {
+			rest[machine.Addr], lasting[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr}}, machine.Lasting
+		}
 	}
 	maps.Copy(rest, b.directory)
 	for _, m := range b.sortedMembers() {
@@ -120,7 +123,7 @@ func (b *Board) list(id uint64) *wire.MachineList {
 			info := rest[addr].MachineInfo
 			info.Silent = true
 			info.Gone = true
-			info.Lasting = info.Lasting && slices.ContainsFunc(away.List(), func(k wire.Keeping) bool { return k.Addr == addr })
+			info.Lasting = lasting[addr]
 			list.Machines = append(list.Machines, info)
 		}
 	}

@@ -1,0 +1,15 @@
+# A restart of the site forgot a machine that was off
+
+Found by: an independent test of the operator's tools.
+
+2027-01-09
+
+**How it showed.** `unpin --all` exited 0, and did not name it. It came back with its pin.
+
+**The cause.** The directory is in memory. After a restart it was refilled only with the machines that keep something of their own.
+
+**The fix.** The saved list of machines that are away now says which are lasting, and the directory takes them all from there. That replaces a field of the members' status.
+
+**Elsewhere.** `nodes` lists them too. The saved list is bounded, and a roster of 0.2.0 has no such marks, so machines that left before the upgrade are at most named.
+
+**The test.** `TestAMachineThatIsOffIsMissedAfterItsSiteHasRestarted`.
