@@ -52,6 +52,7 @@ func TestAMachineThatIsOffIsMissedAfterItsSiteHasRestarted(t *testing.T) {
 		}
 	}
 	s.awaitWhole()
+	s.await("the machine is listed as gone", func() bool { return s.nodes[0].machines("nodes")[off.listen].State == fleet.Gone })
 	s.contains(s.nodes[0].run(5, "rm", "org/a", "--all"), off.listen)
 }
 
