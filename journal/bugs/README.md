@@ -265,6 +265,11 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A commit that nobody could name cost a copy](a-commit-that-nobody-could-name.md)
 - [The endpoint listed a Xet hash as a git hash](a-xet-hash-listed-as-a-git-hash.md)
 - [What stays open in access and at the endpoint](what-stays-open-in-access.md)
+- [Doctor passed a file that the next start refused](a-file-that-doctor-did-not-read.md)
+- [A host that had moved failed its commands](a-host-at-two-addresses.md)
+- [A restart of the site forgot a machine that was off](a-machine-that-a-restart-forgot.md)
+- [Doctor passed a machine that had missed a change of keys](a-stranger-that-doctor-forgot.md)
+- [The log missed commands from other machines that failed](commands-that-the-log-missed.md)
 
 ## storage and delivery
 
