@@ -3,9 +3,12 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,18 +43,29 @@ func TestAServerThatTakesFewRequestsGivesItsFile(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1).nodes[0]
 	data := make([]byte, 24*mib)
-	var requests, served atomic.Int32
+	var requests atomic.Int32
+	var mu sync.Mutex
+	var served []int // pieces, for each range
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet && requests.Add(1)%4 != 1 {
-			w.WriteHeader(http.StatusServiceUnavailable)
-			return
+		var first, last int
+		if _, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); last > 0 {
+			if requests.Add(1)%4 != 0 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			mu.Lock()
+			served = append(served, (last+1-first)/(mib/4))
+			mu.Unlock()
 		}
-		served.Add(1)
 		w.Header().Set("ETag", `"one"`)
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
 	}))
 	t.Cleanup(server.Close)
-	if must(n.tryPull(t.Context(), server.URL+"/w.bin", "")); served.Load() > 32 {
-		t.Errorf("96 pieces took %d of the requests that the server allows", served.Load())
+	must(n.tryPull(t.Context(), server.URL+"/w.bin", ""))
+	mu.Lock()
+	defer mu.Unlock()
+	// Half the slack is 12 pieces, so it takes eight ranges. The first ones are short, and leave gaps.
+	if len(served) > 18 || slices.Max(served) != 12 {
+		t.Errorf("the ranges that were served had %v pieces", served)
 	}
 }

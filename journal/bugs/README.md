@@ -201,6 +201,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [A piece could complete a file before its version was checked](a-piece-before-its-version-check.md)
 - [A paused source stalled a healthy one](a-paused-source-stalled-a-healthy-one.md)
 - [A registry could name an internal server](a-registry-that-named-an-internal-server.md)
 - [A secret in a query left its file public](a-secret-query-left-its-file-public.md)

@@ -16,4 +16,4 @@ second, 24 MiB took 20 requests and 11 s where the refusal is a 503, and 26 and 
 **The cost.** After an outage that was stated by 503s, the first leases are long, and spread later.
 
 **The test.** `TestAServerThatTakesFewRequestsGivesItsFile`. Its first form allowed three requests in all, and nothing in them showed a limit. Only a client that never asks for a range could pass.
-It now refuses three ranges of four, and counts the requests that are served.
+It now refuses three ranges of four, and allows 18 to be served, of which the longest must be just half the slack. Twelve runs took 11 or 12.

@@ -13,6 +13,6 @@ for headers to the client, also while a URL's version is confirmed. The coordina
 
 **A failed attempt.** With one request in the background, a long one that was lost in an outage kept the client from timing the server afterwards. A usual one now runs beside it.
 
-**Cost.** Two open requests, not one, to a server that keeps timing out. After a lease has hung for a minute, the release's next gets three. Each delivery halves the addition.
+**Cost.** With 40 s for each answer, a real pull of 3 MiB by URL took eight and a half minutes. Two open requests, not one, to a server that keeps timing out. After a lease has hung for a minute, the release's next gets three. Each delivery halves the addition.
 
 **Tests.** `TestAServerMayTakeAnyTimeToBegin`, `TestAnOriginMayTakeAnyTimeToBegin`, `TestLeasesOutlastAnOriginThatIsSlowToBegin`.

@@ -58,12 +58,13 @@ type body struct {
 // response is one request, cancelled if it is silent for longer than limit.
 type response struct {
 	io.ReadCloser
-	cancel   context.CancelFunc
-	watchdog watchdog
-	limit    time.Duration
-	longest  time.Duration
-	answered atomic.Bool // its headers have come
-	asking   atomic.Bool // it waits for headers: its own, or those of a request that confirms its version
+	cancel     context.CancelFunc
+	watchdog   watchdog
+	limit      time.Duration
+	longest    time.Duration
+	answered   atomic.Bool // its headers have come
+	asking     atomic.Bool // it waits for headers: its own, or those of a request that confirms its version
+	confirming atomic.Bool // it waits for body.confirm
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
@@ -127,12 +128,22 @@ func (b *body) worthAwaiting(answered bool) bool {
 		return true
 	case !b.job.Key.Tiny():
 		return false
-	case b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts:
+	case b.wasCutOff():
 		return true
 	case !answered || b.job.Location.URL != "":
 		return false
 	}
 	return !b.hubAnswers(minPatience)
+}
+
+func (b *body) wasCutOff() bool { return b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts }
+
+// confirm is [httpclient.ConfirmSoFar]. It must follow a read that succeeded. The HTTP client bounds its time.
+func (b *body) confirm() error {
+	b.response.confirming.Store(true)
+	defer b.response.confirming.Store(false)
+	defer b.response.watchdog.stop()
+	return httpclient.ConfirmSoFar(b.response.ReadCloser)
 }
 
 // canReopen reports whether the origin answers a new request for the file.
@@ -176,9 +187,9 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		ctx, cancel := context.WithCancel(b.ctx)
 		r := &response{cancel: cancel, limit: b.limit()}
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
-		r.watchdog.bounded = func() bool { return r.asking.Load() && b.awaitsHeaders(r.limit) }
+		r.watchdog.bounded = func() bool { return r.confirming.Load() || r.asking.Load() && b.awaitsHeaders(r.limit) }
 		ctx = httpclient.WithRequests(ctx, func() { r.asking.Store(true) })
-		ctx = httpclient.WithProgress(ctx, func() { r.watchdog.start(r.limit) }) // It is called only during a Read.
+		ctx = httpclient.WithProgress(ctx, func() { r.watchdog.start(r.limit) }) // It is called only during a Read or a confirm.
 		b.response = r
 		r.asking.Store(true)
 		r.watchdog.start(r.limit)

@@ -88,6 +88,11 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	return ret
 }
 
+// lapseAfter is how long a node may be held up before its leases go to others.
+const lapseAfter = time.Second
+
+// copyRun copies a lease's pieces. A file without a digest has its version checked before the last, which as a rule it cannot do
+// without. If that piece may come by another lease, any other could complete the file, so each is checked.
 func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
 	layout := job.Key.Layout()
 	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
@@ -96,8 +101,16 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 		ret.Bytes, ret.Latency, ret.Wasted = body.received, body.latency, body.received-kept+body.close()
 		ret.Crawled = body.crawled()
 	}()
-	for piece := job.First; piece < job.First+job.Count; piece++ {
-		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece))
+	last, contested := job.First+job.Count-1, job.Spent > 0
+	for piece := job.First; piece <= last; piece++ {
+		began := time.Now()
+		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece), func() error {
+			_, held := job.File.Claim(last)
+			if contested = contested || held || body.wasCutOff() || time.Since(began) > lapseAfter; contested {
+				return body.confirm()
+			}
+			return nil
+		})
 		if err != nil {
 			return err
 		}
@@ -109,8 +122,8 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 	return nil
 }
 
-// copyPiece reads one piece, and reports whether it was still needed.
-func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, err error) {
+// copyPiece reads one piece, and reports whether it was still needed. If so, it is kept once confirm has passed.
+func copyPiece(w *storage.Writer, body io.Reader, length int64, confirm func() error) (stored bool, err error) {
 	defer w.Abort()
 	var refused error
 	err = readChunks(body, length, func(data chunk.Buffer) {
@@ -118,6 +131,9 @@ func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, er
 			refused = w.WriteChunk(data)
 		}
 	})
+	if err == nil && refused == nil {
+		err = confirm()
+	}
 	if err != nil {
 		return false, err
 	}

@@ -40,6 +40,14 @@ type confirmed struct {
 	refusal error
 }
 
+// ConfirmSoFar checks the version of what has been read of a body, if that is from [Confirmed].
+func ConfirmSoFar(body io.Reader) error {
+	if b, ok := body.(*confirmed); ok && b.left > 0 {
+		return b.confirm()
+	}
+	return nil
+}
+
 func (b *confirmed) Read(p []byte) (int, error) {
 	if b.refusal != nil {
 		return 0, b.refusal
