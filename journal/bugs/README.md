@@ -257,6 +257,15 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A site left out an order that its wiped seeds had confirmed](a-site-left-out-an-order-of-its-wiped-seeds.md)
 - [Retiring many tags stopped publishing](retiring-many-tags-stopped-publishing.md)
 - [Three snapshots of twelve hid a tag](three-snapshots-of-twelve-hid-a-tag.md)
+- [A job leaves `main` at its own commit in a lasting cache](a-job-that-rewrites-main.md)
+- [A job waited for the hub although its files were held](a-job-without-its-token.md)
+- [A pin of many versions locked the store for minutes](a-pin-of-many-versions.md)
+- [After a reboot, a pod lost its release or got another](a-pod-that-lost-its-release-at-a-reboot.md)
+- [`rm ID --all` left the weights on machines with part of the release](a-removal-that-missed-parts.md)
+- [`pin` failed for a single file under an order](an-ordered-file-under-two-titles.md)
+- [A commit that nobody could name cost a copy](a-commit-that-nobody-could-name.md)
+- [The endpoint listed a Xet hash as a git hash](a-xet-hash-listed-as-a-git-hash.md)
+- [What stays open in access and at the endpoint](what-stays-open-in-access.md)
 
 ## storage and delivery
 
