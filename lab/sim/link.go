@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"reflect"
 	"slices"
 	"time"
 
@@ -146,12 +145,14 @@ func (l *link) Send(m wire.Message) {
 	l.push(segment{message: m})
 }
 
-// wireSize is about half of a message's size in memory. But a field that is not set takes no room on the wire, so the largest
-// messages, such as heartbeats, do not get heavier as they gain fields.
-func wireSize(m wire.Message) int64 {
-	const mostFixed = 344
-	unset := max(0, int(reflect.TypeOf(m).Elem().Size())-mostFixed)
-	return int64(wire.Weight(m)-unset) / 2
+// encodedSize is what a message takes on the wire. Its size in memory would be quicker to find, but then a field that it does not
+// even use would draw every schedule afresh.
+func (w *world) encodedSize(m wire.Message) int64 {
+	w.frame.Reset()
+	if err := wire.Encode(&w.frame, m); err != nil {
+		panic(err)
+	}
+	return int64(w.frame.Len())
 }
 
 // recode returns a message as its receiver would decode it.
@@ -189,7 +190,7 @@ func (l *link) transmit(s segment) {
 	w := l.owner.world
 	s.due = w.now + w.latency(l.owner.machine, l.peer)
 	if s.message != nil {
-		s.bytes = wireSize(s.message)
+		s.bytes = w.encodedSize(s.message)
 		s.due += w.send(l.owner.machine, l.peer, packetOverhead+s.bytes)
 		s.due += l.owner.carry(s.bytes) + l.peer.process.carry(s.bytes)
 		l.delivery.Sent += s.bytes

@@ -7,6 +7,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -56,6 +57,7 @@ type world struct {
 	faults   faults
 	waiting  int // pulls that have begun on a running machine, and not ended
 
+	frame  bytes.Buffer // for encodedSize
 	result Result
 	meter  *meter // nil unless the run is measured
 }

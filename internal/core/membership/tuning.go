@@ -119,6 +119,8 @@ const (
 	minSessionBytes = 256
 	// ordinaryRate, in bytes a second, is a median uplink at which a member whose suppliers all crawl is itself to blame.
 	ordinaryRate = 1 << 20
+	// uplinkTrial is longer than a node takes to try an uplink again that it has found slow.
+	uplinkTrial = 8 * time.Second
 	// stepDownFor is how long a node that has stepped down stays at the end of the line. Its link may have recovered.
 	stepDownFor = 10 * time.Minute
 	// maxSteppedDown ends the search for a better coordinator in a site whose links are all too slow.

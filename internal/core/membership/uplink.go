@@ -23,6 +23,13 @@ type uplink struct {
 	steppedDown time.Time     // when it last said that it had stepped down
 	delivery    wire.Delivery // of its session, just before the last heartbeat
 	slow        bool          // as of the last review
+	sound       time.Time     // the last review at which it had reported nothing wrong
+}
+
+// onTrial reports whether a verdict is too new to be worth a takeover. The ports of its neighbours may be what has failed, and
+// an uplink that still sends this much carries the sessions until it has been tried again.
+func (u *uplink) onTrial(now time.Time) bool {
+	return !u.reported.Choked && u.reported.Rate >= ordinaryRate && now.Sub(u.sound) < uplinkTrial
 }
 
 // uplinks is the coordinator's view of the site's links, and of its own.
@@ -75,20 +82,24 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	if now.Sub(u.reviewed) < uplinkReviewPause {
 		return false
 	}
-	congested := u.current.congested() && u.previous.congested()
+	// Pieces can put a sound link behind for a moment, so once they move it takes two reviews.
+	congested := u.current.congested() && (u.previous.congested() || u.median == 0)
 	*u = uplinks{reviewed: now, previous: u.current, median: r.medianUplink()}
 	r.fitInterval(now, u.median)
 	steppedDown := 0
 	fast := 0
 	for m := range r.all {
 		m.uplink.slow = m.uplink.reported.Slow || (m.uplink.reported.Choked && u.median >= ordinaryRate)
+		if !m.uplink.slow {
+			m.uplink.sound = now
+		}
 		if now.Sub(m.uplink.steppedDown) < stepDownFor {
 			m.uplink.slow = true
 			steppedDown++
 		}
 		if m.Addr == r.cfg.Self {
 			m.uplink.slow = m.uplink.slow || congested
-			stepDown = m.uplink.slow
+			stepDown = m.uplink.slow && (congested || !m.uplink.onTrial(now))
 		}
 		switch {
 		case !m.uplink.slow && m.Present() && m.role != nonVoter && (!m.Spot || r.cfg.Spot):

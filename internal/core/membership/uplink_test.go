@@ -116,3 +116,15 @@ func TestTheMedianUplinkLeavesOutMembersThatHaveSentNothing(t *testing.T) {
 		t.Errorf("the median is %d", o.MedianUplink())
 	}
 }
+
+func TestOneSlowSampleOfAnAmpleUplinkCausesNoTakeover(t *testing.T) {
+	o := running(t, 6)
+	o.stepsDown(6, nil)
+	o.rates = map[int]wire.Uplink{0: {Rate: 2 * ordinaryRate, Slow: true}}
+	if o.stepsDown(6, nil) {
+		t.Error("the coordinator steps down before its uplink has been tried again")
+	}
+	if !o.stepsDown(6, nil) {
+		t.Error("it stays, although the verdict stands")
+	}
+}
