@@ -64,6 +64,7 @@ func runNode(ctx context.Context, n controlled, socket *local.Socket, services .
 	// The services stop before the node. Their callers then see a node that went away and reconnect, instead of getting
 	// errors from one that is stopping.
 	nodeCtx, stopNode := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, n.AboutToStop)()
 	group.Go(func() error { return n.Run(nodeCtx) })
 	group.Go(func() error {
 		defer stopNode()

@@ -116,12 +116,6 @@ type Config struct {
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }
 
-// leaveTime is how long a stopping node waits for its last messages to be sent.
-const leaveTime = 50 * time.Millisecond
-
-// slowDiskLeaveWait bounds a goodbye that waits for the disk. The node could not exit during that write in any case.
-const slowDiskLeaveWait = time.Minute
-
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
 	resolver
@@ -129,6 +123,8 @@ type Node struct {
 	cfg Config
 	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
 	reloaded atomic.Pointer[Config]
+	// stopping is when AboutToStop was first called, or nil.
+	stopping atomic.Pointer[time.Time]
 
 	loop       *loop.Loop
 	core       *core.Node
@@ -395,6 +391,7 @@ func (n *Node) Run(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
+		n.AboutToStop()
 		n.table.Leave() // It needs the links, and so the loop.
 		stop()
 	})()
@@ -412,36 +409,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Wait()
 	n.origin.Close()
 	return n.openFiles.store.Close()
-}
-
-// leave runs the loop again, until another node has heard this one's goodbye.
-func (n *Node) leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), slowDiskLeaveWait)
-	defer cancel()
-	patience := time.AfterFunc(core.LeaveWait, cancel)
-	defer patience.Stop()
-	n.core.Leave()
-	n.loop.Run(ctx, leaver{n.core, n.roster, cancel, patience}, func(time.Time) {})
-	time.Sleep(leaveTime)
-}
-
-// leaver is the machine of a node that is leaving.
-type leaver struct {
-	*core.Node
-	roster   *rosterFile
-	done     func()
-	patience *time.Timer // calls done
-}
-
-// Flush implements loop.Machine.
-func (m leaver) Flush() time.Time {
-	due := m.Node.Flush()
-	if m.Left() {
-		m.done()
-	} else if m.SavingGoodbye() && !m.roster.failing {
-		m.patience.Reset(core.LeaveWait)
-	}
-	return due
 }
 
 // Watch is [loop.Loop.Watch].

@@ -23,7 +23,19 @@ func TestAHolderThatRestartsGracefullyCostsNoCopy(t *testing.T) {
 
 // The one that stays is slow to take over, as on a busy host.
 func TestALargeSiteShrinksToAMachineThatIsSlow(t *testing.T) {
-	st := story{nodes: 60, size: tiny, faults: []sim.Fault{fault(sim.Pause, 10, 15.5, 59)}, pulls: map[int]float64{59: 20}}
+	for _, pause := range []float64{2, 5.5, 7.5} {
+		wantNone(t, shrinkToOne(t, pause))
+	}
+}
+
+func TestASiteShrinksToAMachineThatIsPausedWhileTheRestStop(t *testing.T) {
+	knownissue.Expect(t, shrinkToOne(t, 11))
+}
+
+// shrinkToOne stops 59 machines at once, and pauses the last for so many seconds.
+func shrinkToOne(t *testing.T, pause float64) (bug error) {
+	t.Helper()
+	st := story{nodes: 60, size: tiny, faults: []sim.Fault{fault(sim.Pause, 10, 10+pause, 59)}, pulls: map[int]float64{59: 20}}
 	leave := fault(sim.Leave, 10, forGood)
 	for node := range st.nodes - 1 {
 		leave.Victims = append(leave.Victims, node)
@@ -35,9 +47,8 @@ func TestALargeSiteShrinksToAMachineThatIsSlow(t *testing.T) {
 	if r.Err != nil {
 		t.Fatal(r.Err)
 	}
-	var bug error
 	if r.Longest > 30*time.Second {
-		bug = fmt.Errorf("the pull took %s", r.Longest)
+		bug = fmt.Errorf("after a pause of %.1f s, the pull took %s", pause, r.Longest)
 	}
-	knownissue.Expect(t, bug)
+	return bug
 }

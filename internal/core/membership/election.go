@@ -257,7 +257,7 @@ func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 
 func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	s := newSearch(now, e.cfg, e.standby, e.ahead(), e.replyTimeout(), e.session.lag())
-	s.reserve = e.inReserve()
+	s.reserve, s.leaving = e.inReserve(), e.leaving != staying
 	s.setLast(now, &e.session)
 	newcomer := e.memory.line.size() == 0 && !e.eligible()
 	ordinary := e.memory.abridged && len(e.leadership.channels) == 0 // It is neither a steward nor a leader.

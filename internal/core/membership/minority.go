@@ -57,8 +57,12 @@ type minorityState struct {
 	since time.Time
 	// searched is how long it took to replace the last coordinator. The members that have not been met were last heard before that.
 	searched time.Duration
-	// regathered is when it began, or a machine that had long been missing last came back. If a cut is healing, more are on their way.
+	// returned is when a machine that had long been missing last came back. If a cut is healing, more are on their way.
+	returned time.Time
+	// regathered is when it began, or else the last return before the group became large enough for its present wait. That is Forever
+	// for a group that does not go on by itself.
 	regathered time.Time
+	wait       time.Duration
 	// reached is when the first late newcomer joined, or zero. If a cut kept it out, the missing are about to come too.
 	reached time.Time
 	// due is when the group could first have gone on, or zero.
@@ -139,13 +143,20 @@ func (r *Roster) outwaited(now time.Time, m *Entry, wait patience) bool {
 func (r *Roster) reviewMinority(now time.Time) {
 	s := &r.minority
 	if r.hasMajority {
-		s.since, s.reached, s.due = now, time.Time{}, time.Time{}
-		return
-	}
-	if now.Sub(s.regathered) < r.settleTime() || now.Sub(s.reached) < lateJoin || !r.hasListened(now) || !r.leaving.IsZero() {
+		s.since, s.reached, s.due, s.wait = now, time.Time{}, time.Time{}, Forever
 		return
 	}
 	wait, goesOn := r.patience(now)
+	if !goesOn {
+		wait.silent = Forever
+	}
+	if wait.silent < s.wait {
+		s.regathered = s.returned
+	}
+	s.wait = wait.silent
+	if now.Sub(s.regathered) < r.settleTime() || now.Sub(s.reached) < lateJoin || !r.hasListened(now) || !r.leaving.IsZero() {
+		return
+	}
 	if !goesOn || r.abridged && !r.unnamedQuietFor(now, wait.silent) {
 		return
 	}
@@ -162,7 +173,9 @@ func (r *Roster) reviewMinority(now time.Time) {
 	due := lostVotes > 0 || now.Sub(s.since) > wait.silent
 	g := r.group()
 	if awaited := r.tally.votes - lostVotes - g.voters; due && (awaited == 0 || g.lasting > awaited) {
-		if s.due = cmp.Or(s.due, now); !r.stillLosing(now, wait) {
+		s.due = cmp.Or(s.due, now)
+		healing := now.Sub(s.returned) < lateJoin && now.Sub(s.due) < lateJoin
+		if !healing && !r.stillLosing(now, wait) {
 			s.wentOn, s.waited = now, wait.silent
 			r.goOn(now, lost)
 		}
@@ -194,7 +207,7 @@ func (r *Roster) settleTime() time.Duration {
 // noteReturn is called when a machine that has been a member shows life, before that is recorded.
 func (r *Roster) noteReturn(now time.Time, m *Entry) {
 	if m == nil || now.Sub(m.heard) > max(r.settleTime(), silenceTimeout(r.intervalOf(m))) {
-		r.minority.regathered = now
+		r.minority.returned = now
 	}
 }
 

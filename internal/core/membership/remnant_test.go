@@ -2,7 +2,6 @@ package membership_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -39,11 +38,9 @@ func TestASurvivorThatComesLateHoldsUpNoGroup(t *testing.T) {
 		return waited
 	}
 	alone := wait(0)
-	var bug error
-	for back := (alone / 2).Truncate(time.Second); back < alone && bug == nil; back += time.Second {
+	for back := (alone / 2).Truncate(time.Second); back < alone; back += time.Second {
 		if with := wait(back, 7); with > alone+2*time.Second {
-			bug = fmt.Errorf("the group waits for %s, but for %s if a survivor joins after %s", alone, with, back)
+			t.Errorf("the group waits for %s, but for %s if a survivor joins after %s", alone, with, back)
 		}
 	}
-	knownissue.Expect(t, bug)
 }

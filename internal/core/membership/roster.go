@@ -103,7 +103,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		r.presumeSeeds(now, known.tombstones)
 	}
 	r.findOrAdd(now, cfg.Self).Spot = cfg.Spot
-	r.minority.since, r.minority.regathered = now, now
+	r.minority = minorityState{since: now, returned: now, regathered: now, wait: Forever}
 	if r.phase == takingOver && last.heard.Before(now) {
 		r.minority.searched = now.Sub(last.heard)
 	}

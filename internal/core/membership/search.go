@@ -28,6 +28,8 @@ type search struct {
 	quickest time.Duration
 	// patient is set if the node has just yielded to another coordinator; see bePatient.
 	patient bool
+	// leaving is set if the node looks for somebody to hear its goodbye. It will not ask again, so it waits for the slow; see mayYetHear.
+	leaving bool
 	// reserve is as in wire.CoordinatorInfo.
 	reserve bool
 
@@ -103,7 +105,7 @@ func (e *Election) ahead() []wire.Addr {
 	return voters
 }
 
-// bePatient is for a search that knows of a running coordinator. If the answers are late, it is probably this node's
+// bePatient is for a node that has just made way for another coordinator. If the answers are late, it is probably this node's
 // own link that is slow, and it would gain nothing by leading again. It would even lose the handshakes under way, and
 // so might never get to join.
 func (s *search) bePatient() {
@@ -157,7 +159,15 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		}
 		lead = false // Someone still hears a coordinator.
 	}
-	return nil, s.walk(now) && lead
+	return nil, s.walk(now) && lead && !(s.leaving && s.mayYetHear(now))
+}
+
+// mayYetHear reports whether some node has not answered although its machine is up. It may be the only one that stays.
+func (s *search) mayYetHear(now time.Time) bool {
+	if s.last.IsValid() {
+		s.candidate(now, s.last)
+	}
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.info == nil && (!c.failed || c.accepted()) })
 }
 
 // joinsThrough reports whether to have a session on the link to a candidate that names a coordinator. If it names another leader,
@@ -256,7 +266,7 @@ func (s *search) maintain(now time.Time, c *candidate) {
 	case !c.pending && c.info != nil && waited <= s.stride:
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
-	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.queued()):
+	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.queued()) && !(s.leaving && c.accepted()):
 		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
 		c.link.Close()
 		s.closed(now, c.link, wire.Broken)
@@ -300,9 +310,9 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 
 // queued reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
 // again would only add to its load.
-func (c *candidate) queued() bool {
-	return c.link != nil && c.since.IsZero() && c.link.Delivery().Accepted
-}
+func (c *candidate) queued() bool { return c.since.IsZero() && c.accepted() }
+
+func (c *candidate) accepted() bool { return c.link != nil && c.link.Delivery().Accepted }
 
 // take hands the candidate's link over, so that ending the search leaves it open.
 func (c *candidate) take() wire.Link {

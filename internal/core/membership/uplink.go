@@ -150,4 +150,5 @@ func (e *Election) stepDown(now time.Time) {
 	e.resign()
 	e.session.heartbeat.Slow = append(slices.Clone(slow), e.cfg.Self)
 	e.seek(now)
+	e.search.bePatient()
 }
