@@ -2,10 +2,12 @@ package sim_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // Handshakes are as much dearer as the site is smaller, so a successor that had to greet every member would take as long as at 20,000.
@@ -42,4 +44,48 @@ func TestAnySideOfASiteWithAbridgedRostersGathersAndGoesOn(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, r.Err)
 		}
 	}
+}
+
+// The seeds have as long a queue of handshakes as in a site of 10,000.
+func TestACrowdThatStartsAtOnceJoinsOnce(t *testing.T) {
+	t.Parallel()
+	const nodes = 1000
+	costs := sim.RealProcessors()
+	costs.Handshake, costs.Message = 10*costs.Handshake, 4*costs.Message
+	crowds := sim.Crowds(nodes, costs)
+	s := crowds[slices.IndexFunc(crowds, func(c sim.Crowd) bool { return c.Name == "cold-start" })].Scenario
+	s.Pulls, s.Releases = s.Pulls[:10], [][]int64{{2 * sim.MiB}}
+	const stewards = 2 * 24 // Each moves its session from its leader to the coordinator, and some are replaced as the line grows.
+	if r := sim.Run(s, nil); r.Err != nil || r.Formed < 0 || r.Sessions > nodes+stewards {
+		t.Errorf("%+v; error: %v", r.Turmoil, r.Err)
+	}
+}
+
+func TestSurvivorsGatherThoughTheyJoinedSecondsAgo(t *testing.T) {
+	wantNone(t, loseTheHeadAfterAMassJoin(t, 2))
+}
+
+func TestSurvivorsGatherThoughTheyJoinedAMomentAgo(t *testing.T) {
+	knownissue.Expect(t, loseTheHeadAfterAMassJoin(t, 0.2))
+}
+
+// loseTheHeadAfterAMassJoin has 55 machines join five, and the first 38 in line vanish so many seconds later.
+func loseTheHeadAfterAMassJoin(t *testing.T, after float64) (bug error) {
+	t.Helper()
+	const founders, lost = 5, 38
+	st := story{nodes: 60, size: tiny, pulls: map[int]float64{}}
+	st.faults = []sim.Fault{{Kind: sim.Destroy, Delay: seconds(5 + after), For: sim.Forever}}
+	for node := range lost {
+		st.faults[0].Victims = append(st.faults[0].Victims, node)
+	}
+	for node := founders; node < st.nodes; node++ {
+		st.pulls[node] = 5
+	}
+	s := st.scenario(0)
+	s.Head, s.Sites[0].Spares, s.GiveUpAfter = 4, st.nodes-founders, 30*time.Second
+	r := sim.Run(s, nil)
+	if r.Err != nil && !strings.Contains(r.Err.Error(), "no agreement") {
+		t.Fatal(r.Err)
+	}
+	return r.Err
 }

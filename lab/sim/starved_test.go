@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,7 +34,31 @@ func TestASiteThatIsBadlyStarvedGoesOn(t *testing.T) {
 
 func TestASiteWhosePausesAreHalfOfDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 8)) }
 
-func TestASiteWhosePausesAreAlmostDeadAfterGoesOn(t *testing.T) { knownissue.Expect(t, starve(t, 13)) }
+func TestASiteWhosePausesAreAlmostDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 13)) }
+
+func TestASiteWhosePausesPassDeadAfterGoesOn(t *testing.T) { knownissue.Expect(t, starve(t, 16)) }
+
+func TestAnElectionOnBusyCoresMakesNoStormOfHandshakes(t *testing.T) {
+	if r := electOnBusyCores(30 * time.Millisecond); r.Err != nil || r.Handshakes > 2000 {
+		t.Errorf("%d handshakes, and the pull took %s; error: %v", r.Handshakes, r.Longest, r.Err)
+	}
+}
+
+func TestAnElectionEndsThoughItsHandshakesTakeTheSuccessorManySeconds(t *testing.T) {
+	r := electOnBusyCores(150 * time.Millisecond)
+	if r.Err != nil && !strings.Contains(r.Err.Error(), "still wait") {
+		t.Fatal(r.Err)
+	}
+	knownissue.Expect(t, r.Err)
+}
+
+// electOnBusyCores has a site of 100 lose its coordinator in silence, and gives a pull 50 s.
+func electOnBusyCores(handshake time.Duration) sim.Result {
+	s := story{nodes: 100, size: tiny, faults: []sim.Fault{fault(sim.PowerOff, 70, 400, 0)}, pulls: map[int]float64{99: 72}}.scenario(0)
+	s.Processors = sim.Processors{Cores: 1, Handshake: handshake, Message: 200 * time.Microsecond}
+	s.BootSpread, s.DeadAfter, s.SplitWait, s.Deadline = time.Minute, time.Minute, time.Hour, seconds(122)
+	return sim.Run(s, nil)
+}
 
 // starve lets every machine run for 0.3 s after each pause, for five minutes. The pull needs half a second of the origin.
 func starve(t *testing.T, pause float64) (bug error) {

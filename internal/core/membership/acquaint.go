@@ -21,10 +21,14 @@ type acquainter struct {
 
 // acquaint sends the list to some of the members that lack one. Many share each, so that they can pass it to each other.
 func (r *Roster) acquaint(now time.Time) {
-	if r.abridged || r.rush {
+	if r.abridged {
 		return
 	}
-	a, left, waiting := &r.acquainter, maxAcquainted, false
+	most := maxAcquainted
+	if r.rush { // The coordinator has little time, and the longer the list, the more each takes.
+		most = max(1, most*watchedAs/max(len(r.members), watchedAs))
+	}
+	a, left, waiting := &r.acquainter, most, false
 	for m := range r.all {
 		switch {
 		case m.acquainted || m.steward || !m.Present() || left == 0:
@@ -36,7 +40,7 @@ func (r *Roster) acquaint(now time.Time) {
 			waiting = true
 		}
 	}
-	if waiting && left == maxAcquainted && now.Sub(a.listedAt) > r.interval() {
+	if waiting && left == most && now.Sub(a.listedAt) > r.interval() {
 		a.list, a.listedAt = &wire.Acquaintances{Contents: &wire.Contents{Members: wire.PackAddrs(r.line.addrs())}}, now
 	}
 }

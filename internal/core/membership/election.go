@@ -228,10 +228,16 @@ func (e *Election) Woke(now time.Time, pause time.Duration) {
 	e.session.woke(now, pause)
 	if e.roster != nil {
 		e.roster.woke(now, pause)
-	} else if e.session.link != nil && pause > e.cfg.longPause() {
+	} else if e.session.link != nil && e.mayCountAsDead(now, pause) {
 		// This node may have been declared dead, and the leases that wait in its session given to others.
 		e.loseSession(now)
 	}
+}
+
+// mayCountAsDead reports whether a long pause, with the silence before it, has left no room for a report to be late.
+func (e *Election) mayCountAsDead(now time.Time, pause time.Duration) bool {
+	silence := pause + max(0, now.Sub(e.session.heard)) + silenceTimeout(reportInterval(e.SiteSize()))
+	return pause > e.cfg.DeadAfter*2/3 && silence > e.cfg.DeadAfter
 }
 
 func (e *Election) loseSession(now time.Time) {
@@ -264,6 +270,8 @@ func (e *Election) beginSearch(now time.Time, hints ...wire.Addr) {
 	s.takesLeader = (newcomer || ordinary) && e.leaving == staying && !e.cfg.isSeed(e.cfg.Self)
 	if newcomer {
 		s.stride = crowdStride
+	} else if e.memory.line.size() == 0 { // A first boot leases nothing without every seed that is up, and the crowd queues at each.
+		s.busyAt = 1
 	}
 	// Any node that is ahead and answers will do, so a crowd need not all ask the same.
 	inCrowd := newcomer || ordinary && e.SiteSize() > e.cfg.crowd()

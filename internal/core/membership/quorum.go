@@ -95,7 +95,7 @@ func (r *Roster) quorumHeardLately(now time.Time) bool {
 		interval := r.intervalOf(m)
 		lately, quiet := max(silenceTimeout(interval)-interval-tickMargin, interval*3/2), now.Sub(m.heard)
 		// A starved coordinator's clock stands still for most of the time, and the other side's may not.
-		return quiet < lately && quiet+m.slept < max(r.cfg.DeadAfter, lately)
+		return quiet < lately && (m.slept == 0 || quiet+m.slept < r.cfg.DeadAfter)
 	}
 	return r.memos.heardLately.of(r, func() bool { return r.hasQuorum(heardLately) })
 }

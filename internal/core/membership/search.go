@@ -30,6 +30,9 @@ type search struct {
 	patient bool
 	// leaving is set if the node looks for somebody to hear its goodbye. It will not ask again, so it waits for the slow; see mayYetHear.
 	leaving bool
+	// busyAt is how many of the nodes ahead must have accepted a link, and not answered, for the site to count as busy and not
+	// them as paused. To ask more, or to lead, would then only make more handshakes, so the walk rests for busyPatience.
+	busyAt int
 	// reserve is as in wire.CoordinatorInfo.
 	reserve bool
 
@@ -58,7 +61,7 @@ type candidate struct {
 
 func newSearch(now time.Time, cfg Config, dialer wire.Dialer, ahead []wire.Addr, timeout, lag time.Duration) *search {
 	return &search{
-		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag, stride: retryPause,
+		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag, stride: retryPause, busyAt: heirs,
 		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
 	}
 }
@@ -228,10 +231,14 @@ func (s *search) onlyRoute(now time.Time, c *candidate) bool {
 // one silent node at a time at first, and for twice as many after each stride.
 func (s *search) walk(now time.Time) bool {
 	width := 1 << min(now.Sub(s.began)/(s.stride+2*s.lag), maxDoublings)
-	waiting := 0
+	waiting, queued := 0, 0
 	for _, addr := range s.ahead {
-		switch c := s.candidate(now, addr); {
-		case c.info != nil && s.yieldsTo(c):
+		c := s.candidate(now, addr)
+		if c.queued() {
+			queued++
+		}
+		switch {
+		case c.info != nil && s.yieldsTo(c), queued >= s.busyAt && now.Sub(s.began) < s.busyPatience():
 			return false
 		case c.info == nil && !c.failed:
 			waiting++
@@ -242,6 +249,9 @@ func (s *search) walk(now time.Time) bool {
 	}
 	return waiting == 0
 }
+
+// busyPatience is short beside what the next coordinator must wait for those nodes, if they are paused after all.
+func (s *search) busyPatience() time.Duration { return min(s.cfg.DeadAfter, DefaultDeadAfter) / 3 }
 
 // yieldsTo reports whether a node that has answered comes before this one. Each of two spot machines may take the other for a voter,
 // so they go by the other's own word.
@@ -266,7 +276,7 @@ func (s *search) maintain(now time.Time, c *candidate) {
 	case !c.pending && c.info != nil && waited <= s.stride:
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
-	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.queued()) && !(s.leaving && c.accepted()):
+	case c.pending && waited > 4*s.timeout && (waited > max(acceptedProbeTimeout, s.busyPatience()) || !c.queued()) && !(s.leaving && c.accepted()):
 		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
 		c.link.Close()
 		s.closed(now, c.link, wire.Broken)

@@ -99,9 +99,6 @@ func (c *Config) isDoor(addr wire.Addr) bool {
 	return len(c.Seeds) <= maxMissingSeeds && c.isSeed(addr)
 }
 
-// longPause is the longest pause after which a member is sure not to have been declared dead, with room for a report to be late.
-func (c *Config) longPause() time.Duration { return c.DeadAfter * 2 / 3 }
-
 func (c *Config) tellSession(peer wire.Addr, link wire.Link) {
 	if c.Session != nil && peer != c.Self {
 		c.Session(peer, link)

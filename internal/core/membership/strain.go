@@ -11,8 +11,8 @@ const (
 	strainGap = time.Second
 	// strainLife is how long the longer interval is kept after the last pause that needed it.
 	strainLife = 5 * time.Second
-	// maxStrainedInterval bounds the interval that starvation may ask for, as does Config.longPause.
-	maxStrainedInterval = 40 * time.Second
+	// maxStrainedInterval bounds the interval that starvation may ask for, as does Config.DeadAfter. A member refuses one of over a minute.
+	maxStrainedInterval = time.Minute - maxUsualInterval
 )
 
 // strain is what a coordinator knows of its own starvation.
@@ -30,7 +30,7 @@ func (r *Roster) notePause(now time.Time, pause time.Duration) {
 		return
 	}
 	if now.Sub(s.paused) < strainGap || now.Before(s.until) {
-		s.interval = max(r.strainedInterval(now), min(pause, maxStrainedInterval, r.cfg.longPause()))
+		s.interval = max(r.strainedInterval(now), min(pause, maxStrainedInterval, r.cfg.DeadAfter))
 		s.until = now.Add(strainLife)
 		// The members' timeouts follow only with their next heartbeats, so it takes steps.
 		r.stretch = max(r.stretch, min(s.interval-usual, r.stretch+r.interval()/2))
