@@ -14,8 +14,8 @@ import (
 // lentSavePause is the least time between two saves of what was lent, and so what a kill can forget of it.
 const lentSavePause = 250 * time.Millisecond
 
-// lentRecord is the pieces of one file that this node has taken from the origin for other sites. It is saved, and a new
-// coordinator is told of it, because they still count toward what the file has cost the site.
+// lentRecord is the pieces of one file that this node has taken from the origin for other sites, or seen leased in the budget.
+// It is saved, and a new coordinator is told of it, because they still count toward what the file has cost the site.
 type lentRecord struct {
 	pieces *bitset.BitSet
 	last   time.Time
@@ -62,6 +62,15 @@ func (n *Node) noteLent(key source.Key, piece int) {
 	r.pieces.Set(uint(piece))
 	r.last = n.now
 	n.lentUnsaved = true
+}
+
+// keepLoans follows an update of the budget, so that a loan outlasts its fetcher's disk.
+func (n *Node) keepLoans(loans []wire.LentPieces) {
+	for _, l := range loans {
+		for piece := range l.Pieces.Unpack(l.Key.Layout().Pieces()).EachSet() {
+			n.noteLent(l.Key, int(piece))
+		}
+	}
 }
 
 func (n *Node) forgetLent() {

@@ -328,6 +328,8 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.hearGiveUp(msg)
 	case *wire.Revoke:
 		n.revoke(msg.ID)
+	case *wire.Receipt:
+		n.hearReceipt(msg)
 	case *wire.Introduce:
 		n.swarm.Meet(msg)
 	case *wire.Draw:

@@ -29,6 +29,13 @@ func (r *receipts) raise(key source.Key, spent int64) {
 	}
 }
 
+// hearReceipt takes what has been spent to work around this node's silence.
+func (n *Node) hearReceipt(r *wire.Receipt) {
+	if n.holdings[r.Key] != nil {
+		n.receipts.raise(r.Key, r.Spent)
+	}
+}
+
 // dropReceipt forgets a file that neither the node nor its copy of the budget has, so that a later download starts afresh.
 func (n *Node) dropReceipt(key source.Key) {
 	if r := &n.receipts; r.spent[key] > 0 && n.holdings[key] == nil && n.spent(key) == 0 {
@@ -51,6 +58,7 @@ func (n *Node) replicate(update *wire.ReplicateBudget) {
 
 // keepReceipts follows an update of the budget that this node has sent or received.
 func (n *Node) keepReceipts(update *wire.ReplicateBudget) {
+	n.keepLoans(update.Lent)
 	r := &n.receipts
 	for _, a := range update.Accounts {
 		if r.spent[a.Key] > 0 || len(r.spent) < len(n.holdings)+wire.MaxReceipts {

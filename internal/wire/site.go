@@ -444,8 +444,18 @@ type ReplicateBudget struct {
 	// Saved is set on the record of what paused members hold, which every member keeps on disk. It is no part of a replica's
 	// copy, and may list a file once for each holder. One without Stored ends the record.
 	Saved bool `cbor:"5,keyasint,omitzero"`
+	// Lent are the pieces that have been leased for other sites since the last update. A replica saves them as a helper does.
+	Lent []LentPieces `cbor:"6,keyasint,omitempty"`
+	// Shunned are all the sites that are distrusted now.
+	Shunned []Distrust `cbor:"7,keyasint,omitempty"`
 	// Stored is set if the stored files, or the members that they cover, have changed.
 	Stored *StoredFiles `cbor:"30,keyasint,omitzero"`
+}
+
+// Distrust says for how much longer another site is distrusted, because it has sent wrong pieces.
+type Distrust struct {
+	Site string        `cbor:"1,keyasint"`
+	For  time.Duration `cbor:"2,keyasint"`
 }
 
 // ReplicateAck confirms a ReplicateBudget.

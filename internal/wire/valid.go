@@ -36,11 +36,14 @@ func valid(m Message) bool {
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
 			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) && all(m.Suspects, validAddr) &&
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) &&
-			len(m.Receipts) <= MaxReceipts && all(m.Receipts, func(r Receipt) bool { return r.Key.Valid() && r.Spent >= 0 })
+			len(m.Receipts) <= MaxReceipts && all(m.Receipts, Receipt.valid)
+	case *Receipt:
+		return m.valid()
 	case *Introduce:
 		return all(m.Peers, validAddr) && all(m.Partners, validAddr) && all(m.Outside, validAddr)
 	case *ReplicateBudget:
-		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 && a.Audited >= 0 })
+		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 && a.Audited >= 0 }) &&
+			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *InventoryRequest:
 		return len(m.Keys) <= MaxInventoryKeys
 	case *Surplus:
@@ -167,3 +170,5 @@ func endsInPiece(key source.Key, piece int, offset, end int64) bool {
 func all[T any](items []T, ok func(T) bool) bool {
 	return !slices.ContainsFunc(items, func(item T) bool { return !ok(item) })
 }
+
+func (r Receipt) valid() bool { return r.Key.Valid() && r.Spent >= 0 }

@@ -61,6 +61,7 @@ var examples = []Message{
 	&Surplus{ID: 1, Keys: []source.Key{key}},
 	&Keep{ID: 1},
 	&Checkpoint{ID: 1, Keeps: true},
+	&Receipt{Key: key, Spent: 1},
 	&InventoryRequest{ID: 1, Keys: []source.Key{key}, NextPage: true},
 	&Report{Inventory: &Inventory{}},
 	&Report{Inventory: &Inventory{Files: Fingerprints("8 bytes."), More: true, Answers: 1}},

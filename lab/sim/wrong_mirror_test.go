@@ -22,3 +22,15 @@ func TestALenderWithAWrongMirrorCostsNoCopy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestALenderWithAWrongMirrorIsLeftOutByTheNextCoordinatorToo(t *testing.T) {
+	s := twoSites(1, sim.Fault{Kind: sim.WrongBytes, Site: 1, For: sim.Forever}, fault(sim.Leave, 80, 82, 0))
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
+	first := sim.Run(s, nil)
+	s.Releases = append(s.Releases, s.Releases[0])
+	s.Pulls = append(s.Pulls, sim.Pull{Node: 2, Release: 1, At: seconds(100)})
+	both := sim.Run(s, nil)
+	if cost := both.OriginBytes - first.OriginBytes; first.Err != nil || both.Err != nil || cost > 32*sim.MiB*13/10 {
+		t.Errorf("the second file of 32 MiB cost %d MiB; errors: %v, %v", cost/sim.MiB, first.Err, both.Err)
+	}
+}

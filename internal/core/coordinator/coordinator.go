@@ -137,6 +137,7 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	}
 	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
 	c.tracker.Credit(replica, c.members())
+	c.table.Shun(c.now, replica.Shunned...)
 }
 
 func (c *Coordinator) members() (addrs []wire.Addr) {
@@ -326,7 +327,9 @@ func (c *Coordinator) plan(now time.Time) {
 
 	update := &wire.ReplicateBudget{
 		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.tracker.StoredChanges(), Round: c.awaitedRound(),
+		Lent: c.table.Book().NewLoans(), Shunned: c.table.Shunned(now),
 	}
+	c.sendReceipts(update.Accounts)
 	c.replicas.update(now, successors, update)
 	if c.cfg.Replicated != nil {
 		c.cfg.Replicated(update)

@@ -74,7 +74,7 @@ func (rs *replicas) dismiss(candidates []*membership.Entry) bool {
 // update sends the replicas what is new in an update, and the whole budget to the candidates that have no copy yet.
 func (rs *replicas) update(now time.Time, candidates []*membership.Entry, update *wire.ReplicateBudget) {
 	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !rs.sent.Lacks(a) })
-	changed := len(update.Accounts) > 0 || update.Stored != nil ||
+	changed := len(update.Accounts) > 0 || update.Stored != nil || len(update.Lent) > 0 || !slices.Equal(update.Shunned, rs.sent.Shunned()) ||
 		update.Term != rs.sent.Term() || update.Round > rs.asked
 	rs.sent.Update(update)
 	rs.asked = max(rs.asked, update.Round)
@@ -83,6 +83,7 @@ func (rs *replicas) update(now time.Time, candidates []*membership.Entry, update
 			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
 			m.Link.Send(&wire.ReplicateBudget{
 				Reset: true, Term: update.Term, Accounts: rs.sent.List(), Stored: rs.sent.Stored(), Round: update.Round,
+				Lent: update.Lent, Shunned: update.Shunned,
 			})
 		} else if changed {
 			m.Link.Send(update)
@@ -118,6 +119,19 @@ func (rs *replicas) skipUnresponsive(now time.Time, waiting bool) {
 			rs.members[i].upToDate = now
 		} else if now.Sub(r.upToDate) > confirmWait && !slices.Contains(rs.unresponsive, r.link) {
 			rs.unresponsive = append(rs.unresponsive, r.link)
+		}
+	}
+}
+
+// sendReceipts tells a file's silent holders of slack that has just been spent. It can be spent on them again only if their
+// disks last, whichever others are lost.
+func (c *Coordinator) sendReceipts(accounts []wire.Account) {
+	for _, a := range accounts {
+		if f := c.tracker.File(a.Key); f != nil && a.Spent > c.Spent(a.Key) {
+			silent := f.SilentHolders()
+			for _, h := range silent[:min(len(silent), replicaCount)] {
+				c.send(h.Member.Addr, &wire.Receipt{Key: a.Key, Spent: a.Spent})
+			}
 		}
 	}
 }

@@ -65,6 +65,9 @@ func (m *Member) reticence() int {
 	}
 }
 
+// SilentHolders returns the holdings of the members that are not present. The caller must not change the list.
+func (f *File) SilentHolders() []*Holding { return f.list(asSilent) }
+
 // ChiefHolder returns the member for the replicas to know of, if any, with its pieces unless it has all. A part is
 // worth naming only while much of the file has no second copy, since the slack covers the rest.
 func (f *File) ChiefHolder() (wire.Tag, wire.Bits) {

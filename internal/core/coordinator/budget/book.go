@@ -35,6 +35,7 @@ type Book struct {
 	leased   func(*availability.File) *bitset.BitSet
 	accounts map[source.Key]*account
 	lent     map[source.Key]*lentRecord
+	newLoans []wire.LentPieces
 	// inheritance is the memory that the inherited accounts take; see maxInheritance.
 	inheritance int
 	// touched are the files whose accounts have changed for another reason than a member's report.

@@ -21,6 +21,7 @@ type Copy struct {
 	term     uint64
 	accounts map[source.Key]wire.Account
 	words    int // in the accounts' sets of pieces
+	shunned  []wire.Distrust
 
 	// These are as in wire.StoredFiles.
 	stored  map[wire.Fingerprint]wire.StoredFile
@@ -37,7 +38,7 @@ func (c *Copy) Update(m *wire.ReplicateBudget) {
 	if m.Stored != nil {
 		c.updateStored(m.Stored)
 	}
-	c.term = m.Term
+	c.term, c.shunned = m.Term, m.Shunned
 	for _, a := range m.Accounts {
 		c.words -= words(c.accounts[a.Key])
 		delete(c.accounts, a.Key)
@@ -92,8 +93,11 @@ func (c *Copy) Handover() *wire.ReplicateBudget {
 	if c.term == 0 && len(c.accounts) == 0 {
 		return nil
 	}
-	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List(), Stored: c.Stored()}
+	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List(), Stored: c.Stored(), Shunned: c.shunned}
 }
+
+// Shunned is as in wire.ReplicateBudget.
+func (c *Copy) Shunned() []wire.Distrust { return c.shunned }
 
 // Term returns the latest term whose leases the copy accounts for.
 func (c *Copy) Term() uint64 { return c.term }

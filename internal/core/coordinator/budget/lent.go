@@ -44,6 +44,20 @@ func (b *Book) NoteLent(now time.Time, key source.Key, pieces *bitset.BitSet) {
 	}
 }
 
+// Lend is NoteLent for a lease of this coordinator's.
+func (b *Book) Lend(now time.Time, key source.Key, pieces *bitset.BitSet) {
+	b.NoteLent(now, key, pieces)
+	if len(b.newLoans) < wire.MaxLent {
+		b.newLoans = append(b.newLoans, wire.LentPieces{Key: key, Pieces: wire.Pack(pieces)})
+	}
+}
+
+// NewLoans returns what Lend has been given since the last call. Earlier loans are not passed on, or they would never grow old.
+func (b *Book) NewLoans() (loans []wire.LentPieces) {
+	loans, b.newLoans = b.newLoans, nil
+	return loans
+}
+
 // Lent returns the pieces of a file that the site has lent, or nil. The caller must not change them.
 func (b *Book) Lent(key source.Key) *bitset.BitSet {
 	if r := b.lent[key]; r != nil {

@@ -52,11 +52,30 @@ func (pr *provenance) note(site string, theirs *federation.Availability, pieces 
 func (t *Table) Mended(now time.Time, key source.Key, replaced wire.Bits) {
 	wrong := replaced.Unpack(key.Layout().Pieces())
 	for site, pieces := range t.watch(key).provenance.unproven {
-		until := now.Add(min(time.Duration(pieces.IntersectionCardinality(wrong))*shunPerPiece, maxShun))
-		if link := t.importLink(site); until.After(link.shunned) {
+		t.Shun(now, wire.Distrust{Site: site, For: time.Duration(pieces.IntersectionCardinality(wrong)) * shunPerPiece})
+	}
+}
+
+// Shun distrusts some sites, for at least so long.
+func (t *Table) Shun(now time.Time, shuns ...wire.Distrust) {
+	for _, s := range shuns {
+		if !slices.ContainsFunc(t.cfg.Sites, func(site *federation.Site) bool { return site.Name == s.Site }) {
+			continue
+		}
+		if link, until := t.importLink(s.Site), now.Add(min(s.For, maxShun)); until.After(link.shunned) {
 			link.shunned = until
 		}
 	}
+}
+
+// Shunned returns the distrusted sites, for the next coordinator. The times are in whole minutes, so that they seldom change.
+func (t *Table) Shunned(now time.Time) (shuns []wire.Distrust) {
+	for _, site := range t.cfg.Sites {
+		if link := t.imports[site.Name]; link != nil && now.Before(link.shunned) {
+			shuns = append(shuns, wire.Distrust{Site: site.Name, For: link.shunned.Sub(now).Truncate(time.Minute)})
+		}
+	}
+	return shuns
 }
 
 // suspects returns the sites that have sent wrong pieces, or may have.

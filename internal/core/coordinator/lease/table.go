@@ -376,7 +376,7 @@ func (t *Table) add(l *lease) {
 	t.leases = append(t.leases, l)
 	t.leasesOf[l.Key] = append(t.leasesOf[l.Key], l)
 	if f := t.cfg.Tracker.File(l.Key); f != nil && l.Lent {
-		t.book.NoteLent(l.granted, l.Key, f.Run(l.First, l.Count))
+		t.book.Lend(l.granted, l.Key, f.Run(l.First, l.Count))
 	}
 	t.book.Touch(l.Key)
 }
