@@ -83,7 +83,7 @@ type Tenure struct {
 	// Member is set if it was in that site, and has kept its disk since. Seed is set if it was one of SiteSize.Seeds.
 	Member bool `cbor:"1,keyasint,omitzero"`
 	Seed   bool `cbor:"2,keyasint,omitzero"`
-	// Secession is the ID of that of its roster.
+	// Secession is the ID of the last one that it has been part of, or has returned to.
 	Secession uint64 `cbor:"4,keyasint,omitzero"`
 	// Largest is the largest size that it has heard in the last hour.
 	Largest SiteSize `cbor:"3,keyasint,omitzero"`

@@ -321,7 +321,6 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 	}
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
-	e.memory.tenure.Secession = e.knownEdition().Secession.ID
 	link.Send(&wire.Join{
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,

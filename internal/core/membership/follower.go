@@ -95,7 +95,9 @@ func (s *session) close() {
 
 // hear takes a heartbeat. One that ends a long search was held up by a network cut, and does not count as jitter.
 func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
+	prompted := s.heartbeat.Prompt || heartbeat.Prompt // Two may be read before the next report.
 	s.heartbeat = *heartbeat
+	s.heartbeat.Prompt = prompted
 	s.heartbeat.Joined = nil
 	s.heartbeat.Voteless = nil
 	s.heartbeat.Unconfirmed = nil

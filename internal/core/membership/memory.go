@@ -110,7 +110,7 @@ func (m *memory) load(now time.Time, record Record) {
 	m.line.setUnconfirmed(record.Unconfirmed)
 	m.line.setKeepers(record.Keepers)
 	m.edition, m.self, m.abridged = record.Edition, record.Self, record.Abridged
-	m.tenure, m.agreedAt = wire.Tenure{Seed: record.Seed}, now
+	m.tenure, m.agreedAt = wire.Tenure{Seed: record.Seed, Secession: record.Edition.Secession.ID}, now
 	m.sizes.note(now, record.Largest)                                                     // No clock says how long the node was down, so the hour starts again.
 	if n := m.line.size(); m.edition.Number != 0 && record.Largest == (wire.SiteSize{}) { // It does not say, so all may be lasting.
 		m.sizes.note(now, wire.SiteSize{Voters: n, Machines: n})
@@ -146,6 +146,10 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	}
 	if _, listed := m.line.place(self); listed && !heartbeat.Doubtful && m.edition.Number != 0 {
 		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !m.line.awaitsConfirmation(self), heartbeat.Seed
+	}
+	// A secession that a minority has merely been reminded of has yet to count this node's return.
+	if !heartbeat.Doubtful || heartbeat.From != m.informant && heartbeat.From != self {
+		m.tenure.Secession = m.edition.Secession.ID
 	}
 	m.informant, m.unsaved = heartbeat.From, heartbeat.Unsaved
 	m.presumed = heartbeat.Presumed

@@ -242,7 +242,16 @@ func TestAMachineBehindACutIsForgottenOnlyOnceItsSiteHasStoppedCountingOnItsRepo
 	}
 }
 
+// A machine that returns may be probed before it coordinates itself, or after.
 func TestASecessionEndsOnceMostOfTheFormerMachinesAreBack(t *testing.T) {
+	t.Parallel()
+	for delay := range time.Duration(10) {
+		endASecession(t, delay*tick)
+	}
+}
+
+func endASecession(t *testing.T, delay time.Duration) {
+	t.Helper()
 	net := fleet{size: 9, seeds: []int{0}}.settled()
 	net.kill(upTo(0, 6)...)
 	net.pass(giveUpAfter + settle)
@@ -258,6 +267,7 @@ func TestASecessionEndsOnceMostOfTheFormerMachinesAreBack(t *testing.T) {
 				t.Fatalf("with %d back, that it has a majority is %t, and that it has seceded %t", back, n.Majority(), n.Seceded())
 			}
 		}
+		net.pass(delay)
 		net.start(1 + back)
 		net.pass(settle)
 	}

@@ -7,7 +7,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
+// At some moments a report is on its way, and its answer follows the prompt.
 func TestOnlyAnAnnouncementAsksMembersToReportAtOnce(t *testing.T) {
+	for delay := range time.Duration(6) {
+		announce(t, delay*tick)
+	}
+}
+
+func announce(t *testing.T, delay time.Duration) {
+	t.Helper()
 	net := settled(5, 0)
 	r, adder := net.nodes[0].Roster(), net.nodes[4]
 	prompted := func() (count int) {
@@ -19,7 +27,7 @@ func TestOnlyAnAnnouncementAsksMembersToReportAtOnce(t *testing.T) {
 		}
 		return count
 	}
-	net.pass(2 * tick) // A report that is on its way would pass for the answer.
+	net.pass(delay)
 	adder.keeps += 100
 	m := r.Member(adder.cfg.Self)
 	r.Reported(net.now, m, &wire.Report{Term: adder.Term(), Keeps: adder.keeps})
