@@ -211,6 +211,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An overtaken version took the room of the newest](an-overtaken-prefetch-took-the-room.md)
 - [A paused lease of a whole file stopped that file](a-paused-whole-file-lease-stopped-a-file.md)
 - [An order did not keep a held model](an-order-did-not-keep-a-held-model.md)
+- [A former leader that nobody would elect](a-former-leader-that-nobody-would-elect.md)
 
 ## storage and delivery
 
