@@ -13,6 +13,8 @@ Only then does the command end.
 The pull names the machine and the way out. `TestAPausedMemberIsNotCreditedWithAFileThatItHasJustEvicted` is expected to fail.
 The only cure is to announce an eviction, wait for the replicas, and then delete. That was worked through and not built: a machine that is cut off could then free no room, which
 would stall plain use to close a window of one round trip.
+Nor would it end one wait. A machine that is paused before the replicas have heard would still have the file, and pulls would wait for it just as long.
+The others have received the same messages whether it has evicted the file or not, so any rule that spares them this wait costs a copy beside every paused holder.
 
 **Cost.** A new message. `rm` and `gc` take two round trips longer, and up to 5 s on a machine that has no coordinator.
 

@@ -32,5 +32,14 @@ Three brakes were tried on a node that finds itself starved: waiting for handsha
 two probes at a time. Together they kept the coordinators to six, but agreement still took 61 and 70 s. That did not seem worth slower takeovers, and
 they were dropped. Cheaper handshakes would help more.
 
-`TestASiteWhosePausesAreAlmostDeadAfterGoesOn` is expected to fail: with such pauses, a pull ends only when they do. A machine cannot tell after one whether its leases have gone to others. The storm
-of handshakes itself has no test. The simulation charges no processor time, and real daemons show it only by racing the machine for minutes.
+[A later rule](an-election-on-busy-cores.md) did better.
+
+## Pauses of almost `--dead-after`
+
+2027-01-09. A member dropped its session after any pause of two thirds of `--dead-after`, so a site with such pauses never leased. That margin is right for 10,000 members, which report every 10 s.
+A member now adds up the pause, the time since its last heartbeat and its site's usual timeout, and keeps the session if that is under `--dead-after`. The interval may grow to 50 s,
+since a peer refuses a heartbeat that asks for over a minute. With `--dead-after` at 15 s, the longest pauses that a site outlives went from 10 s to 13.
+
+The check for [a starved minority](a-starved-minority.md) had relied on the old limit, and now compares with `--dead-after` itself. A coordinator that fails just after such pauses is replaced after 101 s at most.
+
+`TestASiteWhosePausesAreAlmostDeadAfterGoesOn` shows it. `TestASiteWhosePausesPassDeadAfterGoesOn` is expected to fail: a machine cannot tell after such a pause whether its leases have gone to others.

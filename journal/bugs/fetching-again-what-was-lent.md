@@ -19,5 +19,7 @@ If the wrong piece is among those that it takes back, it pays for an audit inste
 **Tests.** `TestALenderTakesBackWhatItLent`, `TestALenderTakesBackItsPiecesFromASpoiltCopy`, `TestALenderRepairsAWrongPieceThatItTakesBack`,
 `TestLoansSurviveARestart`, `TestAGuideInAnotherSiteIsNotBannedForACut`.
 
-**What is left.** The recorded check found that a loan is forgotten if its fetchers lose their disks and the coordinator restarts: `TestALoanIsRememberedThoughItsFetchersLoseTheirDisks` is expected
-to fail. Keeping loans on the replicas was considered, and not built. In that test the site has no disk left, and only the borrower knows. It is silent just then.
+**Fetchers that lose their disks.** The recorded check found that a loan was forgotten if they did, and the coordinator restarted: 1.42 copies. Since 2027-01-09 each lease for another site is also
+saved by the coordinator and its replicas, at up to four writes a second. `TestALoanIsRememberedByItsCoordinatorThroughARestart` shows it.
+
+**What is left.** `TestALoanIsRememberedThoughItsFetchersLoseTheirDisks` is expected to fail. There the site has no disk left, and only the borrower knows. It is silent just then, and a silent site must stop no pull.

@@ -19,5 +19,7 @@ file is evicted and fetched anew, and the budget is then lost.
 **Tests.** `TestALiveHolderKeepsTheBound`. If all those disks are lost together the slack is still spent twice:
 `TestTheSlackIsSpentOnceThoughEveryRecordOfItIsLost` is expected to fail.
 
+Since 2027-01-09 the silent holder is sent a receipt too, since the second spending needs its disk to last. A paused one reads that when it wakes. Nothing reaches one that is cut off, which is the half of that test that still fails.
+
 A tester found a cheaper case on real daemons, which cost 1.38 copies. The coordinator keeps no receipts of its own budget. So in a site of three whose holder is paused, the fetcher has the only one once the coordinator has restarted.
 To have the coordinator keep them too has not been tried. It must then also drop them when a file is gone, or a later download has no slack. `TestTheSlackIsSpentOnceThoughItsFetcherLosesItsDisk` is expected to fail.
