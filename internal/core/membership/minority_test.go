@@ -245,8 +245,8 @@ func TestAMachineBehindACutIsForgottenOnlyOnceItsSiteHasStoppedCountingOnItsRepo
 // A machine that returns may be probed before it coordinates itself, or after.
 func TestASecessionEndsOnceMostOfTheFormerMachinesAreBack(t *testing.T) {
 	t.Parallel()
-	for delay := range time.Duration(10) {
-		endASecession(t, delay*tick)
+	for delay := time.Duration(0); delay < 10*tick; delay += tick {
+		endASecession(t, delay)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 
 // At some moments a report is on its way, and its answer follows the prompt.
 func TestOnlyAnAnnouncementAsksMembersToReportAtOnce(t *testing.T) {
-	for delay := range time.Duration(6) {
-		announce(t, delay*tick)
+	for delay := time.Duration(0); delay < 6*tick; delay += tick {
+		announce(t, delay)
 	}
 }
 
