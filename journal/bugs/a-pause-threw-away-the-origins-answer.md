@@ -11,3 +11,6 @@ Found by: an independent test of stalls and the origin bound.
 **Other places checked.** The timers of bodies already work so. Those of dialling and of the handshake cost no bytes.
 
 **The tests.** `TestAPauseDoesNotCountAgainstTheOriginsAnswer`.
+
+**A file of 26 bytes** had been fetched twice in three runs of the recorded check, perhaps for this reason. On 2027-01-09 that did not repeat. The one run whose workload still exists broke no promise, and nor did two others.
+Six real daemons then took 3,945 such files once each, under 27 pauses and 37 restarts.
