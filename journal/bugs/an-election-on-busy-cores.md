@@ -20,7 +20,7 @@ since a first boot waits for that seed in any case.
 | 100 ms | No end in 228 s | The same |
 | 1,000 start at once, with handshakes ten times as dear | 1,358 joins | 1,015 |
 
-That this kept the publisher out of touch is a guess. With 400 real daemons on four shared cores, a publish ended 5 to 7 s after the coordinator's silent loss, with the fix or without.
+That this kept the publisher out of touch is a guess. With 400 real daemons on four shared cores, a publish ended 4 to 7 s after the coordinator's silent loss, with the fix or without.
 
 **What is left.** When the successor's queue is ten seconds long, the members do gather there. But it then resigns, probably to one of the three that led meanwhile, and all begin again. A rest of 10 s did no better.
 I suspected that it took its late heartbeats for a weak uplink, but acknowledging them at once changed nothing.
