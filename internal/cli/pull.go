@@ -52,7 +52,8 @@ func newPullCommand() *cobra.Command {
 from peers by its identifier. Print the resulting path.
 
 A URL of the hub, or hf://ORG/NAME[@REV][/PATH], names a repository or a part of
-one. Any other URL is checked only if it ends in sha256:HEX or #sha256=HEX.
+one. Any other URL is verified if it ends in sha256:HEX or #sha256=HEX, and
+otherwise checked against any checksum that its server gives.
 Presigned URLs of one object share a download, and signatures are never shown.
 
 oci://HOST/REPO:TAG, or @sha256:DIGEST, is an artifact in a registry with one file

@@ -201,6 +201,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [A paused source stalled a healthy one](a-paused-source-stalled-a-healthy-one.md)
+- [A registry could name an internal server](a-registry-that-named-an-internal-server.md)
+- [A secret in a query left its file public](a-secret-query-left-its-file-public.md)
+- [Uploads that a store does show](uploads-that-a-store-does-show.md)
+- [An addition for a URL cost a copy](an-addition-for-a-url-cost-a-copy.md)
+- [A whole download ran past its last needed piece](a-whole-download-that-ran-on.md)
+- [A capped machine held its site's download](a-capped-machine-held-a-download.md)
+- [An origin that was slow to begin](an-origin-that-was-slow-to-begin.md)
 - [A checksum of plainly uneven parts went unused](plainly-uneven-parts.md)
 - [An audit that spoiled a mended file](an-audit-that-spoiled-a-mended-file.md)
 - [Two equal reads of a half-written file](two-equal-reads-of-a-half-written-file.md)
@@ -235,6 +243,19 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Another hub's commit was remembered for the site](a-name-that-leads-elsewhere-in-an-outage.md)
 - [The next page led out of TLS](a-next-page-that-left-tls.md)
 - [A proxy that blocked the whole hub closed a repository](a-proxy-that-blocks-the-whole-hub.md)
+- [`rm --all` exited 0 while a machine was rebooting](a-command-that-excused-a-reboot.md)
+- [Python's `pull` gave links where it promised a copy](a-copy-that-was-a-link.md)
+- [A job that its cgroup froze stopped every other command](a-frozen-job-stopped-other-commands.md)
+- [The promises excused a kill for the last second of pieces](a-promise-that-excused-a-kill.md)
+- [One of two pulls through a small store exited 6](pulls-that-did-not-take-turns.md)
+- [Refusals of the store that stay](refusals-of-the-store-that-stay.md)
+- [Two hung files stopped the checks of all large files](two-hung-files-stopped-all-checks.md)
+- [A download that outlasted its tag](a-download-that-outlasted-its-tag.md)
+- [A drain to one voter stopped all reads](a-drain-to-one-voter-stopped-all-reads.md)
+- [A publish passed over a rack that was restarting](a-publish-passed-over-a-rack-that-was-restarting.md)
+- [A site left out an order that its wiped seeds had confirmed](a-site-left-out-an-order-of-its-wiped-seeds.md)
+- [Retiring many tags stopped publishing](retiring-many-tags-stopped-publishing.md)
+- [Three snapshots of twelve hid a tag](three-snapshots-of-twelve-hid-a-tag.md)
 
 ## storage and delivery
 
