@@ -271,6 +271,13 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A restart of the site forgot a machine that was off](a-machine-that-a-restart-forgot.md)
 - [Doctor passed a machine that had missed a change of keys](a-stranger-that-doctor-forgot.md)
 - [The log missed commands from other machines that failed](commands-that-the-log-missed.md)
+- [A secession went on after its machines were back](a-secession-that-never-ended.md)
+- [Each late survivor began its group's wait again](a-survivor-that-came-late.md)
+- [On busy cores, every member became a coordinator](an-election-on-busy-cores.md)
+- [Breaches of the origin bound that stay](breaches-that-stay.md)
+- [A new coordinator trusted a site with a wrong mirror again](distrust-that-ended-with-a-coordinator.md)
+- [The simulation charged messages by their size in memory](messages-at-their-real-size.md)
+- [Survivors that had just joined never found each other](survivors-that-had-just-joined.md)
 
 ## storage and delivery
 
