@@ -10,6 +10,8 @@ Found by: an independent test of the operator's tools.
 
 **The fix.** The saved list of machines that are away now says which are lasting, and the directory takes them all from there. That replaces a field of the members' status.
 
+The first attempt did not write the mark to the roster's file. Its test passed all the same, and only the script that had found the bug showed that. The roster's own test now has the mark.
+
 **Elsewhere.** `nodes` lists them too. The saved list is bounded, and a roster of 0.2.0 has no such marks, so machines that left before the upgrade are at most named.
 
 **The test.** `TestAMachineThatIsOffIsMissedAfterItsSiteHasRestarted`.

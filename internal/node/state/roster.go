@@ -36,6 +36,7 @@ const (
 	peakLine      = "peak voters %d vanished %d"
 	keepsLine     = "keeps %s %d"
 	awayLine      = "away %s %d"
+	lasting       = " lasting"
 	displaced     = " displaced"
 	moreAway      = "more away"
 	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
@@ -108,7 +109,7 @@ func readEntry(entry string, record *membership.Record) {
 		return
 	}
 	if machine, ok := readKeeping(entry, awayLine); ok {
-		machine.Displaced = strings.HasSuffix(entry, displaced)
+		machine.Lasting, machine.Displaced = strings.Contains(entry, lasting), strings.HasSuffix(entry, displaced)
 		record.Edition.Away.Add(machine)
 		return
 	}
@@ -220,6 +221,9 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	line(fmt.Sprintf(peakLine, record.Edition.PeakVoters, record.Edition.Vanished))
 	for _, machine := range record.Edition.Away.List() {
 		entry := fmt.Sprintf(awayLine, machine.Addr, machine.Digest)
+		if machine.Lasting {
+			entry += lasting
+		}
 		if machine.Displaced {
 			entry += displaced
 		}

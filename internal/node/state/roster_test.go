@@ -84,7 +84,7 @@ func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 		Largest: wire.SiteSize{Voters: 4, Seeds: 5, Machines: 6},
 		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Secession: wire.Secession{ID: 1 << 63, Awaited: 2}},
 	}
-	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 7, Displaced: true})
+	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 7, Displaced: true, Lasting: true})
 	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 8})
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
