@@ -56,7 +56,7 @@ type Origin interface {
 }
 
 // DefaultHub is the hub of a client that is configured with none.
-const DefaultHub = "https://huggingface.co"
+const DefaultHub = hf.PublicHub
 
 // Config says how to reach the origins.
 type Config struct {

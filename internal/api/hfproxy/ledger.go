@@ -36,6 +36,8 @@ type sending struct {
 	Common manifest.Hash `json:",omitzero"`
 	// hearsay is set if nobody has checked the caller's access. It may then neither read nor replace what Common has.
 	hearsay bool
+	// earlier counts if nothing was sent under any of the names.
+	earlier sent
 	// Named is when the branch had this version. It is long ago for a job that still holds an old commit.
 	Named time.Time
 	// Begins is set if the client starts from nothing, and Exempt if it may not be refused.
@@ -112,6 +114,9 @@ func (l *ledger) decide(s sending, changes map[manifest.Hash]sent) bool {
 	}
 	if !last.recent() && !s.Common.IsZero() {
 		last = l.lastSent(s.Common)
+	}
+	if !last.recent() {
+		last = s.earlier
 	}
 	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && last.recent()
 	if olderWasSent && (!s.Begins || !s.Listed.IsZero() && s.Listed.Before(last.Named)) {

@@ -23,6 +23,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/convert"
 )
 
 // Config is a mirror's settings.
@@ -52,6 +53,8 @@ type Mirror struct {
 	logged   *ttlcache.Cache[logLine, struct{}]
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
 	writes, unlistable *recentRepos
+	// earlier is what the daemon sent before its data folder was converted.
+	earlier map[string]convert.Served
 	// heldDigests has the SHA-256 that a job has worked out for each of its files, by key.
 	heldDigests sync.Map
 
@@ -86,6 +89,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 		ledger: openLedger(filepath.Join(cfg.Data, "resumes")), timing: usualTiming, traffic: newTraffic(),
 		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), leads: newNameBook(), logged: newLogged(),
 	}
+	m.earlier, _ = convert.ServedFile(cfg.Data).Load() // There is usually none.
 	m.resumes = newResumes(m.ledger.admit)
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())

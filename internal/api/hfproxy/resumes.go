@@ -20,6 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/convert"
 )
 
 // "wget -c" and "curl -C -" ask a branch for the rest of a file without saying which version they have, and check no hash.
@@ -103,6 +104,9 @@ func (t *transfer) sending() sending {
 		return sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret))
 	}
 	s := sending{Name: name(""), Version: t.version(), Named: t.listing.Taken, Exempt: namesVersion(t.r, etagOf(t.entry))}
+	if earlier, found := t.earlier[convert.ServedName(t.target, t.entry.Path)]; found && earlier.Key != t.entry.Key.String() {
+		s.earlier.At = earlier.At.Add(24 * time.Hour) // It was dated once a day.
+	}
 	// Any user can ask the ledger about a name, and must not learn which private files were sent. The realm is a secret that
 	// all readers share, but only the hub's API tells it, and only on some hubs.
 	if t.listing.Private {

@@ -26,7 +26,9 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 		// Anyone may list a repository that is gated, or that the hub has taken down.
 		listing.Private = true
 	case rev.Private != nil:
-		listing.Private = *rev.Private
+		if listing.Private = *rev.Private; !listing.Private {
+			c.judgeLogin(ctx, listing, token)
+		}
 		return nil
 	case token != "": // It is a mirror that does not say.
 		var proven bool

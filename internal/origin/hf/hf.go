@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -17,6 +19,8 @@ type Client struct {
 	hub   *url.URL
 	http  *httpclient.Client
 	links *linkCache
+	// open is when the hub last showed a repository to a caller with no token.
+	open atomic.Pointer[time.Time]
 }
 
 // New returns a client of the hub with the given base URL.
