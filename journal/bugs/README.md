@@ -201,6 +201,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [A piece could complete a file before its version was checked](a-piece-before-its-version-check.md)
 - [A paused source stalled a healthy one](a-paused-source-stalled-a-healthy-one.md)
 - [A registry could name an internal server](a-registry-that-named-an-internal-server.md)
 - [A secret in a query left its file public](a-secret-query-left-its-file-public.md)
@@ -265,6 +266,18 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A commit that nobody could name cost a copy](a-commit-that-nobody-could-name.md)
 - [The endpoint listed a Xet hash as a git hash](a-xet-hash-listed-as-a-git-hash.md)
 - [What stays open in access and at the endpoint](what-stays-open-in-access.md)
+- [Doctor passed a file that the next start refused](a-file-that-doctor-did-not-read.md)
+- [A host that had moved failed its commands](a-host-at-two-addresses.md)
+- [A restart of the site forgot a machine that was off](a-machine-that-a-restart-forgot.md)
+- [Doctor passed a machine that had missed a change of keys](a-stranger-that-doctor-forgot.md)
+- [The log missed commands from other machines that failed](commands-that-the-log-missed.md)
+- [A secession went on after its machines were back](a-secession-that-never-ended.md)
+- [Each late survivor began its group's wait again](a-survivor-that-came-late.md)
+- [On busy cores, every member became a coordinator](an-election-on-busy-cores.md)
+- [Breaches of the origin bound that stay](breaches-that-stay.md)
+- [A new coordinator trusted a site with a wrong mirror again](distrust-that-ended-with-a-coordinator.md)
+- [The simulation charged messages by their size in memory](messages-at-their-real-size.md)
+- [Survivors that had just joined never found each other](survivors-that-had-just-joined.md)
 
 ## storage and delivery
 
