@@ -278,6 +278,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A new coordinator trusted a site with a wrong mirror again](distrust-that-ended-with-a-coordinator.md)
 - [The simulation charged messages by their size in memory](messages-at-their-real-size.md)
 - [Survivors that had just joined never found each other](survivors-that-had-just-joined.md)
+- [A hub behind a login was open in an outage](a-hub-behind-a-login.md)
+- [A resume across an upgrade joined two versions](a-resume-across-an-upgrade.md)
 
 ## storage and delivery
 
