@@ -28,6 +28,11 @@ type search struct {
 	quickest time.Duration
 	// patient is set if the node has just yielded to another coordinator; see bePatient.
 	patient bool
+	// leaving is set if the node looks for somebody to hear its goodbye. It will not ask again, so it waits for the slow; see mayYetHear.
+	leaving bool
+	// busyAt is how many of the nodes ahead must have accepted a link, and not answered, for the site to count as busy and not
+	// them as paused. To ask more, or to lead, would then only make more handshakes, so the walk rests for busyPatience.
+	busyAt int
 	// reserve is as in wire.CoordinatorInfo.
 	reserve bool
 
@@ -56,7 +61,7 @@ type candidate struct {
 
 func newSearch(now time.Time, cfg Config, dialer wire.Dialer, ahead []wire.Addr, timeout, lag time.Duration) *search {
 	return &search{
-		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag, stride: retryPause,
+		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag, stride: retryPause, busyAt: heirs,
 		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
 	}
 }
@@ -103,7 +108,7 @@ func (e *Election) ahead() []wire.Addr {
 	return voters
 }
 
-// bePatient is for a search that knows of a running coordinator. If the answers are late, it is probably this node's
+// bePatient is for a node that has just made way for another coordinator. If the answers are late, it is probably this node's
 // own link that is slow, and it would gain nothing by leading again. It would even lose the handshakes under way, and
 // so might never get to join.
 func (s *search) bePatient() {
@@ -157,7 +162,15 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		}
 		lead = false // Someone still hears a coordinator.
 	}
-	return nil, s.walk(now) && lead
+	return nil, s.walk(now) && lead && !(s.leaving && s.mayYetHear(now))
+}
+
+// mayYetHear reports whether some node has not answered although its machine is up. It may be the only one that stays.
+func (s *search) mayYetHear(now time.Time) bool {
+	if s.last.IsValid() {
+		s.candidate(now, s.last)
+	}
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.info == nil && (!c.failed || c.accepted()) })
 }
 
 // joinsThrough reports whether to have a session on the link to a candidate that names a coordinator. If it names another leader,
@@ -218,10 +231,14 @@ func (s *search) onlyRoute(now time.Time, c *candidate) bool {
 // one silent node at a time at first, and for twice as many after each stride.
 func (s *search) walk(now time.Time) bool {
 	width := 1 << min(now.Sub(s.began)/(s.stride+2*s.lag), maxDoublings)
-	waiting := 0
+	waiting, queued := 0, 0
 	for _, addr := range s.ahead {
-		switch c := s.candidate(now, addr); {
-		case c.info != nil && s.yieldsTo(c):
+		c := s.candidate(now, addr)
+		if c.queued() {
+			queued++
+		}
+		switch {
+		case c.info != nil && s.yieldsTo(c), queued >= s.busyAt && now.Sub(s.began) < s.busyPatience():
 			return false
 		case c.info == nil && !c.failed:
 			waiting++
@@ -232,6 +249,9 @@ func (s *search) walk(now time.Time) bool {
 	}
 	return waiting == 0
 }
+
+// busyPatience is short beside what the next coordinator must wait for those nodes, if they are paused after all.
+func (s *search) busyPatience() time.Duration { return min(s.cfg.DeadAfter, DefaultDeadAfter) / 3 }
 
 // yieldsTo reports whether a node that has answered comes before this one. Each of two spot machines may take the other for a voter,
 // so they go by the other's own word.
@@ -256,7 +276,7 @@ func (s *search) maintain(now time.Time, c *candidate) {
 	case !c.pending && c.info != nil && waited <= s.stride:
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
-	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.queued()):
+	case c.pending && waited > 4*s.timeout && (waited > max(acceptedProbeTimeout, s.busyPatience()) || !c.queued()) && !(s.leaving && c.accepted()):
 		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
 		c.link.Close()
 		s.closed(now, c.link, wire.Broken)
@@ -300,9 +320,9 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 
 // queued reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
 // again would only add to its load.
-func (c *candidate) queued() bool {
-	return c.link != nil && c.since.IsZero() && c.link.Delivery().Accepted
-}
+func (c *candidate) queued() bool { return c.since.IsZero() && c.accepted() }
+
+func (c *candidate) accepted() bool { return c.link != nil && c.link.Delivery().Accepted }
 
 // take hands the candidate's link over, so that ending the search leaves it open.
 func (c *candidate) take() wire.Link {
