@@ -18,5 +18,7 @@ Found by: a review of the judges, and fresh seeds.
 | 500058 | A folder of 3,000 files has its record in a file. |
 | 500066 | A disk that was copied during a job keeps the hold for an hour. |
 | 500153 | A site whose disks have all been wiped needs `kettle init` again. |
+| 500178 | A web seed denies no identifier while a machine is away. |
+| 500205 | A pinned commit does not take the cache's branch back. |
 
-**The test.** `TestTheModelObjectsToEachFlawAndToNothingElse` has a case on each side of the rules about calls. The others were replayed.
+**The test.** `TestTheModelObjectsToEachFlawAndToNothingElse` has a case on each side of the rules about `add`, `publish` and wiped machines. The other seeds were replayed.

@@ -154,9 +154,12 @@ func (r *record) discreet(c *call) bool {
 	})
 }
 
-// rightRef is about a pull into the cache, by the branch, that had the cache to itself.
+// rightRef is about a pull into the cache, by the branch, that had the cache to itself. A remembered answer takes no branch back.
 func (r *record) rightRef(c *call) bool {
-	return !c.ok() || c.Do != "pull" || !c.Cache || c.By != "" || c.ref == c.commit ||
+	age := func(commit string) int {
+		return slices.IndexFunc(r.heads[c.Target], func(h head) bool { return h.Commit == commit })
+	}
+	return !c.ok() || c.Do != "pull" || !c.Cache || c.By != "" || c.ref == c.commit || c.remembered && age(c.ref) > age(c.commit) ||
 		r.called(span{c.from, c.read}, func(other *call) bool { return other != c && other.Cache && other.on == c.on })
 }
 
@@ -247,7 +250,9 @@ func (r *record) offered(c *call) bool {
 // toldNo holds that such a caller is refused, and not left to wait or given some other error.
 func (r *record) toldNo(c *call) bool {
 	asks := verbs[c.Do].gets && c.Do != "prefetch" && c.By != "id" && r.heads[c.Target] != nil
-	return !asks || c.ok() || c.refused() || c.quit || r.mayRead(c.Target, c.Token, r.lately(c)) ||
+	// A web seed is asked by identifier, which a machine that is off may have added.
+	unsure := c.Do == "webseed" && c.code == timedOut && r.happened(anyMachine, c.span, power...)
+	return !asks || unsure || c.ok() || c.refused() || c.quit || r.mayRead(c.Target, c.Token, r.lately(c)) ||
 		r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span) || r.pinned(c)
 }
 
