@@ -45,6 +45,8 @@ type Write struct {
 	All [][]byte
 	// CaughtUp is set if the note has this run as a voter. A copy of a disk then counts as an original.
 	CaughtUp bool
+	// Settled is set if a copy of a running disk has a place of its own on the register. It then counts as a mere backup, and may move.
+	Settled bool
 }
 
 // tableCopy is this machine's table. Invariant: it has every record of the log up to position.
@@ -190,11 +192,12 @@ func (r *Replica) save() {
 	if r.full {
 		due = r.now-r.failedAt >= retryTime // There may be room again.
 	}
-	behind := due || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position) || note.Stayed != r.onDisk.Stayed
+	settled := r.provenance == wire.Cloned && r.owner == r.cfg.Self && r.register.has(r.self) && r.knewLeader
+	behind := due || settled || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position) || note.Stayed != r.onDisk.Stayed
 	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
 		return
 	}
-	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: listed(note.Position, r.self.Run)}
+	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: listed(note.Position, r.self.Run), Settled: settled}
 	if r.writing.Least = r.writing.Records; r.mayDefer() {
 		r.writing.Least = slices.Clip(r.owed)
 	}
@@ -232,6 +235,9 @@ func (r *Replica) Saved(err error) {
 	r.writing, r.failure, r.failedAt = nil, err, r.now
 	if full := errors.Is(err, ErrFull); full || err == nil {
 		r.onDisk, r.owed, r.failure, r.full = written.Note, r.owed[r.owedThen:], nil, full
+		if written.Settled {
+			r.provenance = wire.Copied
+		}
 	}
 	if written.SavedWhole(err) {
 		r.unsaved = r.unsaved[len(written.Records):]

@@ -125,27 +125,27 @@ func (r *Replica) enrol(machines []wire.Standing) {
 		at[s.Self.Addr], lasting = &machines[i], lasting || !s.Spot && !s.Retiring
 	}
 	var changes []registration
-	// left has the registration of each disk that is not at its address.
-	left := map[uint64]registration{}
+	// left has the registrations of each disk that is not at its address. If its clones are not either, nobody can say which has moved.
+	left := map[uint64][]registration{}
 	for _, e := range g.disks {
 		switch s := at[e.Addr]; {
 		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at):
 			changes = append(changes, e.struck())
 		case s == nil || s.Self.Disk != e.Disk:
-			left[e.Disk] = e
+			left[e.Disk] = append(left[e.Disk], e)
 		case s.Spot != e.Spot || s.Rack != e.Rack:
 			changes = append(changes, registration{e.place, e.Generation + 2, s.Spot, s.Rack})
 		}
 	}
 	room := maxRegistered - len(g.disks)
 	for _, s := range machines {
-		old, moved := left[s.Self.Disk]
-		if g.has(s.Self) || s.Retiring || s.Spot && lasting || room <= 0 && !moved && !listed(r.position, s.Self.Run) {
+		old := left[s.Self.Disk]
+		if g.has(s.Self) || s.Retiring || s.Spot && lasting || room <= 0 && len(old) == 0 && !listed(r.position, s.Self.Run) {
 			continue
 		}
 		changes = append(changes, registration{placeOf(s.Self), g.latest[placeOf(s.Self)].Generation + 1, s.Spot, s.Rack})
-		if room--; moved && s.Provenance != wire.Cloned { // The original of a clone may still be in use.
-			changes = append(changes, old.struck())
+		if room--; len(old) == 1 && s.Provenance != wire.Cloned { // The original of a clone may still be in use.
+			changes = append(changes, old[0].struck())
 		}
 	}
 	r.changeRegister(changes)

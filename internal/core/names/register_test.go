@@ -367,3 +367,21 @@ func TestABackupOfALostSiteBringsOnlyItsTagsToTheNewOne(t *testing.T) {
 	s.mustResolve(rebuilt[0], "v1", "v2")
 	s.settle(s.machines...)
 }
+
+func TestAMachineThatWasOnceRestoredMayMove(t *testing.T) {
+	s := running(t, 6, 1)
+	voters, others := s.voters(s.machines[0])
+	m := others[0]
+	m.kill()
+	m.disk.Provenance = wire.Cloned
+	m.start()
+	s.run(10 * time.Second)
+	m.kill()
+	m.cfg.Self = address(99)
+	m.start()
+	s.run(10 * time.Second)
+	each(s.machines, (*machine).cutPower)
+	s.run(time.Minute)
+	each(s.machines, (*machine).start)
+	s.mustResolve(voters[0], "v1")
+}

@@ -295,11 +295,16 @@ func (m *machine) leave() {
 }
 
 func (m *machine) write(w names.Write) {
+	if m.disk.Note = w.Note; w.CaughtUp {
+		m.disk.Provenance = wire.Original
+	} else if w.Settled {
+		m.disk.Provenance = wire.Copied
+	}
 	if w.All != nil {
-		m.disk = names.Stored{Records: w.All, Note: w.Note, Lines: len(w.All)}
+		m.disk.Records, m.disk.Lines, m.disk.Unsynced = w.All, len(w.All), nil
 		return
 	}
-	m.disk = names.Stored{Records: slices.Concat(m.disk.Records, w.Records), Note: w.Note, Lines: m.disk.Lines + len(w.Records) + 1}
+	m.disk.Records, m.disk.Lines = slices.Concat(m.disk.Records, w.Records), m.disk.Lines+len(w.Records)+1
 }
 
 func (d *daemon) Save(w names.Write) {

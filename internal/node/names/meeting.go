@@ -2,7 +2,6 @@ package names
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -22,21 +21,33 @@ const (
 	maxJoinedFiles = 100_000
 	// maxMeetingFiles bounds those of all meetings together.
 	maxMeetingFiles = 10 * maxJoinedFiles
+	// mentionsPerFile is how many parts can share a file for the memory of one more.
+	mentionsPerFile = 32
 )
 
 // meetings are the parts that are waiting for each other at a coordinator. It saves nothing, since each part's command
 // repeats its call. The zero value is ready, and is safe for concurrent use.
 type meetings struct {
 	mu    sync.Mutex
-	byTag map[source.Target]meeting
+	byTag map[source.Target]*meeting
 }
 
 // meeting has the parts of one tag.
-type meeting map[source.Part]*waitingPart
+type meeting struct {
+	parts map[source.Part]*waitingPart
+	// files has theirs by path. Mentions counts each for every part that has it.
+	files               map[string]*sharedFile
+	pathBytes, mentions int
+}
+
+type sharedFile struct {
+	source.Entry
+	parts int
+}
 
 type waitingPart struct {
 	sum   manifest.Hash
-	files []source.Entry
+	files []*sharedFile
 	heard time.Time
 	// number is drawn when it arrives, and echoed is the Company of its last call.
 	number, echoed uint64
@@ -51,14 +62,17 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	tag := source.Target{Repo: strings.ToLower(call.Name), Revision: call.Tag}
 	held := ms.expire(now)
 	m := ms.byTag[tag]
-	own := m[call.Part]
+	if m == nil {
+		m = &meeting{parts: map[source.Part]*waitingPart{}, files: map[string]*sharedFile{}}
+	}
+	own := m.parts[call.Part]
 	if own != nil && own.sum != call.Sum {
 		own = nil
 	}
 	switch {
 	case call.Withdrawn:
 		if own != nil {
-			delete(m, call.Part)
+			m.remove(call.Part)
 			m.fail(call.Problem)
 		}
 		return wire.PartReply{}, nil
@@ -78,74 +92,87 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 		}
 		return wire.PartReply{}, problem
 	}
-	if m == nil {
-		m = meeting{}
-		ms.byTag[tag] = m
-	}
-	m[call.Part] = &waitingPart{sum: call.Sum, files: call.Files, heard: now, number: rand.Uint64()}
+	ms.byTag[tag] = m
+	m.add(call, now)
 	return m.describe(call), nil
 }
 
 // expire forgets the parts whose commands have fallen silent, and counts the files of the rest.
 func (ms *meetings) expire(now time.Time) (files int) {
 	if ms.byTag == nil {
-		ms.byTag = map[source.Target]meeting{}
+		ms.byTag = map[source.Target]*meeting{}
 	}
 	for tag, m := range ms.byTag {
-		maps.DeleteFunc(m, func(_ source.Part, p *waitingPart) bool { return now.Sub(p.heard) > partLife })
-		if files += m.countFiles(); len(m) == 0 {
+		for part, p := range m.parts {
+			if now.Sub(p.heard) > partLife {
+				m.remove(part)
+			}
+		}
+		if files += len(m.files) + m.mentions/mentionsPerFile; len(m.parts) == 0 {
 			delete(ms.byTag, tag)
 		}
 	}
 	return files
 }
 
-func (m meeting) countFiles() (files int) {
-	for _, p := range m {
-		files += len(p.files)
+// add takes in a part that has passed check.
+func (m *meeting) add(call wire.PartCall, now time.Time) {
+	p := &waitingPart{sum: call.Sum, heard: now, number: rand.Uint64()}
+	for _, e := range call.Files {
+		f := m.files[e.Path]
+		if f == nil {
+			f = &sharedFile{Entry: e}
+			m.files[e.Path], m.pathBytes = f, m.pathBytes+len(e.Path)
+		}
+		f.parts++
+		p.files = append(p.files, f)
 	}
-	return files
+	m.parts[call.Part], m.mentions = p, m.mentions+len(p.files)
 }
 
-func countPathBytes(files []source.Entry) (bytes int) {
-	for _, e := range files {
-		bytes += len(e.Path)
+func (m *meeting) remove(part source.Part) {
+	for _, f := range m.parts[part].files {
+		m.mentions--
+		if f.parts--; f.parts == 0 {
+			delete(m.files, f.Path)
+			m.pathBytes -= len(f.Path)
+		}
 	}
-	return bytes
+	delete(m.parts, part)
 }
 
 // fail ends the commands of all parts that are waiting, unless the problem is nil.
-func (m meeting) fail(problem *errcode.Error) {
-	for _, p := range m {
+func (m *meeting) fail(problem *errcode.Error) {
+	for _, p := range m.parts {
 		p.problem = cmp.Or(p.problem, problem)
 	}
 }
 
 // check returns an error if a new part does not go with those that are there. That is final only if the other has been heard
 // well after the new one first came, because its machine may have died with a call under way.
-func (m meeting) check(call wire.PartCall, now time.Time) *errcode.Error {
-	if m.countFiles()+len(call.Files) > maxJoinedFiles {
+func (m *meeting) check(call wire.PartCall, now time.Time) *errcode.Error {
+	files, pathBytes := len(m.files), m.pathBytes
+	var disputed *sharedFile
+	for _, e := range call.Files {
+		if f := m.files[e.Path]; f == nil {
+			files, pathBytes = files+1, pathBytes+len(e.Path)
+		} else if f.Entry != e {
+			disputed = f
+		}
+	}
+	if files > maxJoinedFiles {
 		return errcode.New(errcode.Invalid, "the parts of %s@%s have more than %d files", call.Name, call.Tag, maxJoinedFiles)
 	}
-	pathBytes := countPathBytes(call.Files)
-	for _, p := range m {
-		pathBytes += countPathBytes(p.files)
-	}
-	if problem := wire.CheckListing(m.countFiles()+len(call.Files), pathBytes); problem != nil {
+	if problem := wire.CheckListing(files, pathBytes); problem != nil {
 		return problem
 	}
-	keys := map[string]source.Key{}
-	for _, e := range call.Files {
-		keys[e.Path] = e.Key
-	}
-	for part, other := range m {
-		i := slices.IndexFunc(other.files, func(e source.Entry) bool { return keys[e.Path].Valid() && keys[e.Path] != e.Key })
+	for part, other := range m.parts {
 		var difference string
 		switch {
 		case part.Count != call.Part.Count:
 			difference = "the number of parts"
-		case i >= 0:
-			difference = strconv.Quote(other.files[i].Path)
+		case disputed != nil && slices.Contains(other.files, disputed):
+			difference = strconv.Quote(disputed.Path)
 		case part == call.Part:
 			difference = "which files that has"
 		default:
@@ -157,16 +184,16 @@ func (m meeting) check(call wire.PartCall, now time.Time) *errcode.Error {
 		}
 		return errcode.New(kind, "the commands for parts %s and %s of %s@%s disagree about %s", part, call.Part, call.Name, call.Tag, difference)
 	}
-	if len(m)+1 == call.Part.Count && m.countFiles()+len(call.Files) == 0 {
+	if len(m.parts)+1 == call.Part.Count && files == 0 {
 		return errcode.New(errcode.Invalid, "no part of %s@%s has any file", call.Name, call.Tag)
 	}
 	return nil
 }
 
 // describe says which parts are missing. If none is, it gives the first part the whole.
-func (m meeting) describe(call wire.PartCall) (reply wire.PartReply) {
+func (m *meeting) describe(call wire.PartCall) (reply wire.PartReply) {
 	for index := 1; index <= call.Part.Count; index++ {
-		if p := m[source.Part{Index: index, Count: call.Part.Count}]; p != nil && p.problem == nil {
+		if p := m.parts[source.Part{Index: index, Count: call.Part.Count}]; p != nil && p.problem == nil {
 			continue
 		}
 		if reply.Lacking++; reply.Lacking <= maxSample {
@@ -176,23 +203,23 @@ func (m meeting) describe(call wire.PartCall) (reply wire.PartReply) {
 	if reply.Lacking > 0 {
 		return reply
 	}
-	for _, p := range m {
+	for _, p := range m.parts {
 		reply.Company += p.number
 	}
-	for _, p := range m { // One that has not answered may be of an earlier run, whose machine died before it could withdraw it.
+	for _, p := range m.parts { // One that has not answered may be of an earlier run, whose machine died before it could withdraw it.
 		if p.echoed != reply.Company || call.Part.Index != 1 {
 			return reply
 		}
 	}
 	var whole source.Listing
-	for _, p := range m {
-		whole.Files = append(whole.Files, p.files...)
+	for _, f := range m.files {
+		whole.Files = append(whole.Files, f.Entry)
 	}
 	slices.SortFunc(whole.Files, func(a, b source.Entry) int { return strings.Compare(a.Path, b.Path) })
-	if whole.Files = slices.Compact(whole.Files); whole.Sum() != call.Joining {
+	if whole.Sum() != call.Joining {
 		reply.Whole = whole.Files
 		for index := 1; index <= call.Part.Count; index++ {
-			reply.Marks = append(reply.Marks, registry.PartMark(m[source.Part{Index: index, Count: call.Part.Count}].sum)...)
+			reply.Marks = append(reply.Marks, registry.PartMark(m.parts[source.Part{Index: index, Count: call.Part.Count}].sum)...)
 		}
 	}
 	return reply

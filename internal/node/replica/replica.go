@@ -181,6 +181,8 @@ func (s *Service) write(ctx context.Context) {
 		err := s.log.Save(w)
 		if s.mark.Renew(); w.CaughtUp && w.SavedWhole(err) {
 			s.mark.Adopt()
+		} else if w.Settled {
+			s.mark.Settle()
 		}
 		full := errcode.Is(err, errcode.NoSpace) || errors.Is(err, names.ErrFull)
 		if err != nil && !failing && !full { // A full disk is said often enough elsewhere.

@@ -72,6 +72,15 @@ func (m *Mark) Adopt() {
 	m.copied = nil
 }
 
+// Settle has a copy of a folder that was in use count as any other copy from now on.
+func (m *Mark) Settle() {
+	for i, path := range m.copied {
+		if start, ok := strings.CutSuffix(path, running); ok && os.Rename(path, start+stopped) == nil {
+			m.copied[i] = start + stopped
+		}
+	}
+}
+
 func (m *Mark) rename(state string) {
 	next := filepath.Join(m.dir, birth(m.own)+"."+rand.Text()+state)
 	if os.Rename(m.own, next) == nil {
