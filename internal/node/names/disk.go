@@ -37,6 +37,15 @@ func (c *copies) diskProblem() error {
 	return c.disk.problem()
 }
 
+// awaitProbe gives a disk that has failed the time for one more read, since it may have recovered.
+func (c *copies) awaitProbe(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkPause+memberTimeout)
+	defer cancel()
+	for c.diskProblem() != nil && ctx.Err() == nil {
+		pause(ctx, retryPause, nil)
+	}
+}
+
 // probeDisk reads one of the promises. After a failure it has that written anew, and every copy hashed.
 func (c *copies) probeDisk() {
 	key, found := c.beginProbe()

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -146,5 +147,23 @@ func TestAPublishWaitsForTheOnlyOtherRackUntilThatIsDead(t *testing.T) {
 		f.kill(apart)
 		f.agree(rest, rest...)
 		f.mustPublish(rest[1], "v2")
+	})
+}
+
+func TestAPublishDoesNotFailForADiskThatHasRecovered(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newFleet(t), &dyingDisk{hang: func() {}}
+		site := f.addSite("here", 3)
+		site[2].config.Disk = disk
+		f.boot(site...)
+		f.mustPublish(site[2], "v1")
+		disk.dead.Store(true)
+		time.Sleep(2 * checkPause)
+		if err := f.publish(site[2], "v2"); !errors.Is(err, syscall.EIO) {
+			t.Errorf("on a dead disk, it ends with %v", err)
+		}
+		disk.dead.Store(false)
+		f.mustPublish(site[2], "v2")
 	})
 }

@@ -240,6 +240,7 @@ func (p *publication) bind(ctx context.Context) error {
 	if err := p.copies.checkUndrained(); err != nil {
 		return err
 	}
+	p.copies.awaitProbe(ctx)
 	if err := p.findRole(ctx); err != nil {
 		return err
 	}
