@@ -411,7 +411,7 @@ func (r *record) errand(c *call, during span) bool {
 			return i != c.on && !r.crowded(i, during) && !r.mayBeDrained(i, during)
 		})
 		return second && !contested && !r.mayBeDrained(c.on, c.span) && !r.unpublished(c.Target, c.span) && r.whole(c.on, during) &&
-			r.speaks(r.trial.Machines[c.on].Site, during) && !r.awaitsRegister(c, during)
+			r.speaks(r.trial.Machines[c.on].Site, during) && !r.awaitsRegister(c, during) && !r.awaitsFounding(c, during)
 	}
 	return false
 }
@@ -421,6 +421,8 @@ func (r *record) mayRefuseAdd(c *call) bool {
 	switch {
 	case c.code == invalid && strings.Contains(c.said, "is drained"):
 		return r.mayBeDrained(c.on, c.span)
+	case c.code == timedOut && strings.Contains(c.said, "cannot reach most of its site"):
+		return r.lacksHalf(r.trial.Machines[c.on].Site, c.span)
 	case len(c.Flags) > 0:
 		return c.code == invalid && r.knownAsOffered(c)
 	}
