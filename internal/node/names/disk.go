@@ -2,6 +2,7 @@ package names
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
