@@ -34,6 +34,9 @@ func (n *Node) keptHere() ([]inventory.Release, error) {
 // Drain is [names.Service.Drain], and then fails if the node keeps anything else, since only the operator can say that this may go.
 // The keepers of the same files do not stand in for it: their copies end with the tag. Those under the same order do.
 func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
+	if undo && n.names.Drained() && !n.cfg.embedded() {
+		return n.undrain(ctx, waiting)
+	}
 	outcome, err := n.names.Drain(ctx, undo, waiting)
 	if err != nil || undo {
 		return outcome, err
@@ -122,7 +125,7 @@ func (n *Node) watchKeeps(ctx context.Context) {
 func (n *Node) tellKept() {
 	n.tellingKept.Lock()
 	defer n.tellingKept.Unlock()
-	digest, drained := n.keptDigest(), n.names.Drained()
+	digest, drained := n.keptDigest(), n.undraining.Load() == 0 && n.names.Drained()
 	n.loop.Post(func() {
 		n.core.SetKeeps(digest)
 		n.core.SetDrained(drained)

@@ -156,6 +156,8 @@ type Node struct {
 	// keptChanged wakes watchKeeps.
 	keptChanged chan struct{}
 	tellingKept sync.Mutex
+	// undraining counts the calls of undrain that are under way.
+	undraining atomic.Int32
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
@@ -252,4 +253,17 @@ func drainBesideOneKeeper(t *testing.T, pullFlags ...string) {
 	}
 	f.wipe(leaving)
 	f.awaitTwo(id, keepers)
+}
+
+func TestADrainIsUndoneOnlyOnceTheSiteHasHeardOfThat(t *testing.T) {
+	f := start(t, 3, 0)
+	n, rest := f.here[2], f.here[:2]
+	f.kettle(0, n, "drain")
+	each(rest, func(other *cluster.Node) { other.Signal(syscall.SIGSTOP) })
+	f.refused(unavailable, n, "drain --undo --timeout 3s")
+	dir := f.write(checkpoint("one"))
+	f.refused(invalid, n, "add "+dir, "is drained")
+	each(rest, func(other *cluster.Node) { other.Signal(syscall.SIGCONT) })
+	f.kettle(0, n, "drain", "--undo")
+	f.kettle(0, n, "add", dir)
 }

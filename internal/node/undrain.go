@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// undrain ends a drain once most of the site knows of that. A site forgets a drained machine that falls silent, and would deny
+// whatever that took on afterwards.
+func (n *Node) undrain(ctx context.Context, waiting func(reason string)) (names.Outcome, error) {
+	n.undraining.Add(1)
+	defer n.tellKept()
+	defer n.undraining.Add(-1)
+	n.tellKept()
+	await := func(ctx context.Context) error {
+		return n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, func(answered bool) bool {
+			return answered && n.core.Majority() && !n.core.Seceded()
+		})
+	}
+	quietly, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if await(quietly) != nil {
+		waiting("this machine stays drained until most of its site has heard otherwise; start the others or mend the link, " +
+			"or run `kettle give-up` if they are lost for good")
+		if err := await(ctx); err != nil {
+			return names.Outcome{}, err
+		}
+	}
+	return n.names.Drain(ctx, true, waiting)
+}
