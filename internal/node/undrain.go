@@ -16,14 +16,14 @@ func (n *Node) undrain(ctx context.Context, waiting func(reason string)) (names.
 	defer n.undraining.Add(-1)
 	n.tellKept()
 	await := func(ctx context.Context) error {
-		return n.checkpoint(ctx, wire.Checkpoint{Keeps: true}, func(answered bool) bool {
+		return n.checkpoint(ctx, wire.Checkpoint{Keeps: true, Saved: true}, func(answered bool) bool {
 			return answered && n.core.Majority() && !n.core.Seceded()
 		})
 	}
 	quietly, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if await(quietly) != nil {
-		waiting("this machine stays drained until most of its site has heard otherwise; start the others or mend the link, " +
+		waiting("this machine stays drained until most of its site has saved the undo; start the others or mend their links and disks, " +
 			"or run `kettle give-up` if they are lost for good")
 		if err := await(ctx); err != nil {
 			return names.Outcome{}, err

@@ -8,7 +8,7 @@ Found by: an independent test of the operator's tools.
 
 **The cause.** A site forgets a drained machine that falls silent, since that can have taken on nothing. But the undo asked nobody.
 
-**The fix.** The machine first reports that it is no longer drained, and removes its mark only once a majority has heard that. A side that has gone on without most of its site does not count.
+**The fix.** The machine first reports that it is no longer drained, and removes its mark only once a majority has saved that. A side that has gone on without most of its site does not count.
 
 **The cost.** `drain --undo` waits, until its `--timeout`, while most of the site is out of reach.
 
