@@ -132,8 +132,7 @@ type Node struct {
 	lentUnsaved bool
 	lentSaved   time.Time
 
-	keeps   uint64 // as in wire.Report
-	drained bool   // likewise
+	keeps uint64 // as in wire.Report
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before

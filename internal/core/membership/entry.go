@@ -200,7 +200,7 @@ func (m *Entry) tally() (t tally) {
 	if m.Present() {
 		t.presentVoters = t.voters
 	}
-	if m.Spot {
+	if m.mayVanish() {
 		t.presentSpotVoters = t.presentVoters
 	}
 	if m.role == presumedVoter {

@@ -143,7 +143,7 @@ func firstPresent(limit int, members iter.Seq[*Entry]) []*Entry {
 		case !m.Present():
 		case m.uplink.slow:
 			slow = append(slow, m)
-		case m.Spot && m.role != voter:
+		case m.mayVanish() && m.role != voter:
 			spot = append(spot, m)
 		default:
 			voters = append(voters, m)

@@ -62,7 +62,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
-	m.movedFrom = join.MovedFrom
+	m.movedFrom, m.drained = join.MovedFrom, join.Drained
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
@@ -95,6 +95,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	m.saving, m.drained, m.prompted, m.movedOut = report.Saving, report.Drained, false, false
+	r.retally(m)
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}

@@ -104,7 +104,7 @@ func (net *network) pass(d time.Duration) {
 				r.NeverGoOn(net.now)
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: n.keeps})
+				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: n.keeps, Drained: n.Drained()})
 			}
 			n.SayGoodbye()
 			if r := n.Roster(); r != nil {
