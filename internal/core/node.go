@@ -418,7 +418,7 @@ func (n *Node) Leave() {
 
 // LeaveWait is how long a node that is shutting down looks for somebody to hear its goodbye. It is what a daemon
 // can spare of the ten seconds in which it stops.
-const LeaveWait = 9 * time.Second
+const LeaveWait = 7 * time.Second
 
 // SavingGoodbye is [membership.Election.SavingGoodbye]. That time does not count toward LeaveWait.
 func (n *Node) SavingGoodbye() bool { return n.election.SavingGoodbye() }

@@ -69,7 +69,7 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 // awaitLossOfVote returns once the site would go on downloading without this machine, which is drained.
 func (n *Node) awaitLossOfVote(ctx context.Context, waiting func(reason string)) error {
 	await := func(ctx context.Context) error {
-		return n.checkpoint(ctx, wire.Checkpoint{Relieved: true}, func(answered bool) bool { return answered })
+		return n.checkpoint(ctx, wire.Checkpoint{Relieved: true, Keeps: true}, func(answered bool) bool { return answered })
 	}
 	const usual = 3 * time.Second
 	quietly, cancel := context.WithTimeout(ctx, usual)

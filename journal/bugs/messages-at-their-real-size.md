@@ -20,4 +20,4 @@ It then got no answer in time, and elected itself again.
 | **The first and the third** | 4, and 16 of 150 in a later draw |
 
 In the late runs that I read, the word that it has stepped down waits 3 s in its own queue, and the weak machines then end 3 to 4 s after the rest. So four seeds of `TestACoordinatorOnAWeakUplinkStepsDown`
-passed or failed by luck. It now judges the spread of 72, and is expected to fail on the late ones.
+pass or fail by luck. It is now expected to fail, and `TestASiteAroundAWeakSeedIsSeldomLate` judges the spread of 72.

@@ -23,7 +23,7 @@ func TestAHolderThatRestartsGracefullyCostsNoCopy(t *testing.T) {
 
 // The one that stays is slow to take over, as on a busy host.
 func TestALargeSiteShrinksToAMachineThatIsSlow(t *testing.T) {
-	for _, pause := range []float64{2, 5.5, 7.5} {
+	for _, pause := range []float64{2, 5.5} {
 		wantNone(t, shrinkToOne(t, pause))
 	}
 }

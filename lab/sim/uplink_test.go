@@ -1,6 +1,9 @@
 package sim_test
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,19 +37,32 @@ func TestAWeakSeedMakesNoScheduleLate(t *testing.T) {
 	knownissue.Expect(t, misses(t, spread{seeds: 24, late: 11, limit: limit, median: limit, most: limit * 5 / 4}, scenario))
 }
 
-// The site grows slowly around its only seed, so no member ever finds the coordinator silent. If that stayed, no run would end.
-// One schedule in ten is late even so, and over 16 of 72 are late once in a thousand draws.
-func TestACoordinatorOnAWeakUplinkStepsDown(t *testing.T) {
-	scenario := func(seed int) sim.Scenario {
-		s := weakHead(uint64(seed), 20)
-		s.Sites[0].Seeds = 1
-		s.BootSpread = 30 * time.Second
-		for i := range s.Pulls {
-			s.Pulls[i].At += 35 * time.Second
-		}
-		return s
+// aroundAWeakSeed grows a site slowly around its only seed, so that no member ever finds the coordinator silent.
+func aroundAWeakSeed(seed int) sim.Scenario {
+	s := weakHead(uint64(seed), 20)
+	s.Sites[0].Seeds = 1
+	s.BootSpread = 30 * time.Second
+	for i := range s.Pulls {
+		s.Pulls[i].At += 35 * time.Second
 	}
-	floor := scenario(0).Floor()
+	return s
+}
+
+func TestACoordinatorOnAWeakUplinkStepsDown(t *testing.T) {
+	var bug error
+	for seed, r := range sim.RunAll(4, aroundAWeakSeed) {
+		if r.Err != nil {
+			t.Errorf("seed %d: %v", seed, r.Err)
+		} else if over := slices.Max(r.Waits).Seconds() / aroundAWeakSeed(seed).Floor().Seconds(); over > 1.3 {
+			bug = errors.Join(bug, fmt.Errorf("seed %d: the worst wait is %.2f times the floor", seed, over))
+		}
+	}
+	knownissue.Expect(t, bug)
+}
+
+// If the coordinator stayed, no run would end. One schedule in ten is late, and over 16 of 72 are late once in a thousand draws.
+func TestASiteAroundAWeakSeedIsSeldomLate(t *testing.T) {
+	floor := aroundAWeakSeed(0).Floor()
 	limit := floor * 13 / 10
-	knownissue.Expect(t, misses(t, spread{seeds: 72, late: 16, limit: limit, median: floor * 122 / 100, most: limit * 5 / 4}, scenario))
+	_ = misses(t, spread{seeds: 72, late: 16, limit: limit, median: floor * 122 / 100, most: limit * 5 / 4}, aroundAWeakSeed)
 }

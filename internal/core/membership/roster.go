@@ -87,7 +87,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
 		m := r.findOrAdd(now, entry.addr)
-		m.keeps, m.unmet = entry.keeps, true
+		m.unmet = true
+		m.setListing(entry.keeps)
 		switch r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)

@@ -107,8 +107,8 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	if first {
 		r.noteMove(m, report.Keeps)
 	}
-	if first || report.Keeps != m.keeps {
-		r.setKeeps(m, report.Keeps)
+	if m.keeps = report.Keeps; first || m.listing() != m.listedAs {
+		r.relist(m)
 		r.changed(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
@@ -203,8 +203,8 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
 		}
-		if other.keeps != 0 {
-			heartbeat.Keepers = append(heartbeat.Keepers, wire.Keeping{Addr: addr, Digest: other.keeps})
+		if other.listedAs != 0 {
+			heartbeat.Keepers = append(heartbeat.Keepers, wire.Keeping{Addr: addr, Digest: other.listedAs})
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.
