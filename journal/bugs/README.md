@@ -280,6 +280,17 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Survivors that had just joined never found each other](survivors-that-had-just-joined.md)
 - [A hub behind a login was open in an outage](a-hub-behind-a-login.md)
 - [A resume across an upgrade joined two versions](a-resume-across-an-upgrade.md)
+- [A copy of a voter could not be drained](a-copy-of-a-voter-could-not-be-drained.md)
+- [A drain hung while 0.2.0 led the voters](a-drain-hung-under-an-earlier-leader.md)
+- [A keeper repeated an old disk error](a-keeper-repeated-an-old-disk-error.md)
+- [A keeper's record made no room](a-keepers-record-made-no-room.md)
+- [A tag of 64 digits gave an empty snapshot](a-tag-of-64-digits.md)
+- [Cache starved the table of names](cache-starved-the-table-of-names.md)
+- [Full voters that had restarted took no unpublish](full-voters-that-restarted-took-no-unpublish.md)
+- [One backup stopped a rebuilt site](one-backup-stopped-a-rebuilt-site.md)
+- [Recruits that could not promise stopped a repair](recruits-that-could-not-promise-stopped-repair.md)
+- [Two alarms of the recorded check](two-alarms-of-the-recorded-check.md)
+- [What the trials excused, and what they blamed wrongly](what-the-trials-excused.md)
 
 ## storage and delivery
 

@@ -73,7 +73,7 @@ func (r *Replica) join() {
 	if r.position.Index == 1 {
 		g.suspectLeader(r.random) // There is none yet.
 	}
-	r.group = g
+	r.group, r.restored = g, false
 }
 
 // leaveGroup ends this run's part in its epoch. The entries that it has withheld are committed, and the next epoch may
@@ -249,6 +249,9 @@ func (r *Replica) apply(e *raftpb.Entry) {
 		}
 	} else if len(e.GetData()) > 0 {
 		check(cbor.Unmarshal(e.GetData(), &next.records))
+	}
+	if len(next.records) > 0 {
+		next.position.Content = newContent(next.position)
 	}
 	g.setApplied(next.position)
 	if next.position.After(r.position) {
