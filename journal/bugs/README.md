@@ -291,6 +291,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Recruits that could not promise stopped a repair](recruits-that-could-not-promise-stopped-repair.md)
 - [Two alarms of the recorded check](two-alarms-of-the-recorded-check.md)
 - [What the trials excused, and what they blamed wrongly](what-the-trials-excused.md)
+- [The next coordinator forgot a drain](a-drain-that-was-forgotten.md)
+- [Drained machines still counted for the majority](drained-machines-still-counted.md)
 
 ## storage and delivery
 

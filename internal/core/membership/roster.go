@@ -87,7 +87,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
 		m := r.findOrAdd(now, entry.addr)
-		m.keeps, m.unmet = entry.keeps, true
+		m.unmet = true
+		m.setListing(entry.keeps)
 		switch r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
@@ -143,7 +144,7 @@ func firstPresent(limit int, members iter.Seq[*Entry]) []*Entry {
 		case !m.Present():
 		case m.uplink.slow:
 			slow = append(slow, m)
-		case m.Spot && m.role != voter:
+		case m.mayVanish() && m.role != voter:
 			spot = append(spot, m)
 		default:
 			voters = append(voters, m)
