@@ -10,4 +10,6 @@ Found by: an independent test of the operator's tools.
 
 **Fix.** It reads the catalog once, and stops between two records. `rm` and `add` already read it once. There is no cost.
 
+**A first attempt** left the daemon deaf to SIGTERM. Announcing the pins also read every listing of the repository for each pin. It now takes the branches from the catalog's index in memory.
+
 **Test.** `TestAPinThatIsCancelledMakesNoFurtherRecord`.

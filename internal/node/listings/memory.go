@@ -132,11 +132,12 @@ func (g *gate) isGone(commit source.Target) bool {
 
 // namesOf returns the branches and tags that have named a commit on this node.
 func (g *gate) namesOf(commit source.Target) (names []string) {
-	for item := range g.catalog.Named(commit) {
-		if item.Commit == commit.Revision {
-			names = append(names, item.Revisions...)
+	for name, named := range g.catalog.Names(commit) {
+		if named == commit.Revision {
+			names = append(names, name)
 		}
 	}
+	slices.Sort(names)
 	return slices.DeleteFunc(names, source.IsCommit)
 }
 

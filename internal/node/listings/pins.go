@@ -3,6 +3,7 @@ package listings
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -185,7 +186,7 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 	group.SetLimit(pinsAtOnce)
 	for _, pin := range pins {
 		target, err := source.ParseTarget(pin.Name)
-		if err != nil || pin.Private || target.Origin() == source.NoOrigin {
+		if err != nil || ctx.Err() != nil || pin.Private || target.Origin() == source.NoOrigin {
 			continue
 		}
 		if !target.Origin().HasRevisions() {
@@ -200,9 +201,7 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 			}
 			return nil
 		})
-		for item := range s.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
-			revisions = append(revisions, item.Revisions...)
-		}
+		revisions = slices.AppendSeq(revisions, maps.Keys(s.gate.catalog.Names(target))) // A branch that has moved on may have named this commit.
 		slices.Sort(revisions)
 		for _, revision := range slices.Compact(revisions) {
 			group.Go(func() error { s.announcePin(ctx, target, revision); return nil })

@@ -78,6 +78,21 @@ func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 	}
 }
 
+// Names returns the commit that each branch and tag of a target's repository has last named. It decodes no listing twice.
+func (c *Catalog) Names(target source.Target) map[string]string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	group, commits := c.group(groupOf(target.Repo, target.URL)), map[string]string{}
+	for _, s := range group {
+		for revision := range s.revisions {
+			if _, seen := commits[revision]; !seen && revision != s.commit {
+				commits[revision] = group[rank(group, func(s summary) (time.Time, bool) { return s.names(revision) })[0].at].commit
+			}
+		}
+	}
+	return commits
+}
+
 // Any reports whether the catalog has any listing.
 func (c *Catalog) Any() bool { return len(c.everything()) > 0 }
 
