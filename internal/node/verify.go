@@ -27,6 +27,7 @@ func (h collectorHost) Verify(ctx context.Context, key source.Key) (gc.Health, e
 			health <- gc.Damaged
 		case file.Held().All():
 			health <- gc.Whole
+			_ = file.GatherTwins(ctx) // That only saves room.
 		default:
 			health <- gc.Unfinished
 		}

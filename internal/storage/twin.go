@@ -104,6 +104,22 @@ func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderA
 	return "", mark{}
 }
 
+// GatherTwins gives a file that has just been verified those of its closed twins that have inodes of their own, as after a
+// restore without hard links. The quota counts them once. Inodes that anybody else has, or watches, are left as they are.
+func (f *File) GatherTwins(ctx context.Context) error {
+	s := f.store
+	return f.change(ctx, func(ctx context.Context) (err error) {
+		together := s.namesOf(f.key, f.stamp)
+		for _, twin := range s.Alike(f.key)[1:] {
+			apart := err == nil && f.frozen && !f.spoilt && slices.Contains(together, f.key) && !slices.Contains(together, twin)
+			if apart && !s.Published(twin) && !s.Exposed(twin) && !s.Exposed(f.key) && !f.data.HasWriter() {
+				err = s.follow(ctx, twin, f)
+			}
+		}
+		return err
+	})
+}
+
 // equal reports whether the file at path starts with the bytes of data, durably.
 func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size int64) bool {
 	other, err := s.fs.Open(path, vfs.Read)

@@ -1,0 +1,17 @@
+# A restore without hard links doubled the store
+
+Found by: an independent test of the operator's tools.
+
+2027-01-09
+
+**How it showed.** After `rsync -a`, a store with a quota of 100 MiB took 189 MiB, and nothing said so.
+
+**Cause.** An import links its data under two keys, and the quota counts them once. The copy gave each key an inode, and nothing joined them again.
+
+**Fix.** A file that has just been hashed gives its inode to its closed twins. Each start hashes all kept files, and `verify` the rest. An inode with a link outside the store is never joined, so nothing that was unshared is shared again.
+
+**Other places checked.** `keep-free` goes by the disk's own count, and was right.
+
+**Cost.** A `stat` for each twin at each check.
+
+**Test.** `TestARestoreWithoutHardLinksDoesNotDoubleTheStore`.
