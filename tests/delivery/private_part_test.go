@@ -1,0 +1,26 @@
+package delivery
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+func TestARemovalByIdentifierReachesMachinesWithPartOfAPrivateRelease(t *testing.T) {
+	repo := hub.Repo{Name: "org/private", Access: hub.Private, Tokens: []string{"one"}, Files: []hub.File{{Path: "a", Size: 9}, {Path: "b", Size: 9}}}
+	c := cluster.New(t, 0, repo)
+	c.Serve(2)
+	on := func(i int) cluster.User { return c.Me().With("KETTLE_DATA="+c.Nodes[i].Data, "HF_TOKEN=one") }
+	whole, part := on(0), on(1)
+	id := strings.Fields(whole.Run(0, "kettle", "hash", whole.Run(0, "kettle", "pull", repo.Name, "--to", "got").Stdout).Stdout)[0]
+	part.Run(0, "kettle", "pull", repo.Name, "a", "--to", "got")
+	var bug error
+	if whole.Start("kettle", "rm", id, "--all")().Code == 0 && part.Start("kettle", "ls", repo.Name)().Code == 0 {
+		bug = errors.New("rm exits 0, and the part stays")
+	}
+	knownissue.Expect(t, bug)
+}
