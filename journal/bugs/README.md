@@ -201,6 +201,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two comparisons stopped all other downloads](two-comparisons-stopped-all-downloads.md)
 - [A made-up ETag of one part](a-made-up-etag-of-one-part.md)
 - [A URL that was always dated now](a-url-that-was-always-dated-now.md)
+- [A piece could complete a file before its version was checked](a-piece-before-its-version-check.md)
 - [A paused source stalled a healthy one](a-paused-source-stalled-a-healthy-one.md)
 - [A registry could name an internal server](a-registry-that-named-an-internal-server.md)
 - [A secret in a query left its file public](a-secret-query-left-its-file-public.md)
@@ -256,6 +257,40 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A site left out an order that its wiped seeds had confirmed](a-site-left-out-an-order-of-its-wiped-seeds.md)
 - [Retiring many tags stopped publishing](retiring-many-tags-stopped-publishing.md)
 - [Three snapshots of twelve hid a tag](three-snapshots-of-twelve-hid-a-tag.md)
+- [A job leaves `main` at its own commit in a lasting cache](a-job-that-rewrites-main.md)
+- [A job waited for the hub although its files were held](a-job-without-its-token.md)
+- [A pin of many versions locked the store for minutes](a-pin-of-many-versions.md)
+- [After a reboot, a pod lost its release or got another](a-pod-that-lost-its-release-at-a-reboot.md)
+- [`rm ID --all` left the weights on machines with part of the release](a-removal-that-missed-parts.md)
+- [`pin` failed for a single file under an order](an-ordered-file-under-two-titles.md)
+- [A commit that nobody could name cost a copy](a-commit-that-nobody-could-name.md)
+- [The endpoint listed a Xet hash as a git hash](a-xet-hash-listed-as-a-git-hash.md)
+- [What stays open in access and at the endpoint](what-stays-open-in-access.md)
+- [Doctor passed a file that the next start refused](a-file-that-doctor-did-not-read.md)
+- [A host that had moved failed its commands](a-host-at-two-addresses.md)
+- [A restart of the site forgot a machine that was off](a-machine-that-a-restart-forgot.md)
+- [Doctor passed a machine that had missed a change of keys](a-stranger-that-doctor-forgot.md)
+- [The log missed commands from other machines that failed](commands-that-the-log-missed.md)
+- [A secession went on after its machines were back](a-secession-that-never-ended.md)
+- [Each late survivor began its group's wait again](a-survivor-that-came-late.md)
+- [On busy cores, every member became a coordinator](an-election-on-busy-cores.md)
+- [Breaches of the origin bound that stay](breaches-that-stay.md)
+- [A new coordinator trusted a site with a wrong mirror again](distrust-that-ended-with-a-coordinator.md)
+- [The simulation charged messages by their size in memory](messages-at-their-real-size.md)
+- [Survivors that had just joined never found each other](survivors-that-had-just-joined.md)
+- [A hub behind a login was open in an outage](a-hub-behind-a-login.md)
+- [A resume across an upgrade joined two versions](a-resume-across-an-upgrade.md)
+- [A copy of a voter could not be drained](a-copy-of-a-voter-could-not-be-drained.md)
+- [A drain hung while 0.2.0 led the voters](a-drain-hung-under-an-earlier-leader.md)
+- [A keeper repeated an old disk error](a-keeper-repeated-an-old-disk-error.md)
+- [A keeper's record made no room](a-keepers-record-made-no-room.md)
+- [A tag of 64 digits gave an empty snapshot](a-tag-of-64-digits.md)
+- [Cache starved the table of names](cache-starved-the-table-of-names.md)
+- [Full voters that had restarted took no unpublish](full-voters-that-restarted-took-no-unpublish.md)
+- [One backup stopped a rebuilt site](one-backup-stopped-a-rebuilt-site.md)
+- [Recruits that could not promise stopped a repair](recruits-that-could-not-promise-stopped-repair.md)
+- [Two alarms of the recorded check](two-alarms-of-the-recorded-check.md)
+- [What the trials excused, and what they blamed wrongly](what-the-trials-excused.md)
 
 ## storage and delivery
 

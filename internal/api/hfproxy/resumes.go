@@ -20,6 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/convert"
 )
 
 // "wget -c" and "curl -C -" ask a branch for the rest of a file without saying which version they have, and check no hash.
@@ -78,7 +79,7 @@ func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
 		return
 	}
 	for _, it := range items {
-		blob := it.OID
+		blob := cmp.Or(it.XetHash, it.OID)
 		if it.LFS != nil {
 			blob = cmp.Or(it.LFS.OID, blob)
 		}
@@ -89,16 +90,8 @@ func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
 // noteRelayed is noteListed for the hub's own answer.
 func (x *exchange) noteRelayed(p place, resp *http.Response) error {
 	return editBody(resp, func(body []byte) ([]byte, error) {
-		var listed []struct {
-			item
-			XetHash string
-		}
-		_ = json.Unmarshal(body, &listed) // What cannot be read frees no resume.
-		items := make([]item, len(listed))
-		for i, it := range listed {
-			items[i] = it.item
-			items[i].OID = cmp.Or(it.XetHash, it.OID)
-		}
+		var items []item
+		_ = json.Unmarshal(body, &items) // What cannot be read frees no resume.
 		x.noteListed(p, source.Listing{Repo: p.repo, Taken: httpclient.OriginTime(resp.Header, time.Now())}, items)
 		return body, nil
 	})
@@ -111,6 +104,9 @@ func (t *transfer) sending() sending {
 		return sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret))
 	}
 	s := sending{Name: name(""), Version: t.version(), Named: t.listing.Taken, Exempt: namesVersion(t.r, etagOf(t.entry))}
+	if earlier, found := t.earlier[convert.ServedName(t.target, t.entry.Path)]; found && earlier.Key != t.entry.Key.String() {
+		s.earlier.At = earlier.At.Add(24 * time.Hour) // It was dated once a day.
+	}
 	// Any user can ask the ledger about a name, and must not learn which private files were sent. The realm is a secret that
 	// all readers share, but only the hub's API tells it, and only on some hubs.
 	if t.listing.Private {

@@ -100,8 +100,8 @@ type Replica struct {
 	self   wire.Incarnation
 	site   Site
 	now    ticks
-	// absentSeeds are those that a coordinator does not hear.
-	absentSeeds []wire.Addr
+	// absentSeeds are those that a coordinator does not hear. If they are most, absentDisks are those of the register.
+	absentSeeds, absentDisks []wire.Addr
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
@@ -193,9 +193,7 @@ func (r *Replica) Observe(site Site) {
 		r.lastCoordinator = site.Coordinator
 	}
 	r.site = site
-	r.absentSeeds = slices.DeleteFunc(slices.Clone(site.Seeds), func(seed wire.Addr) bool {
-		return r.convener == nil || slices.Contains(site.Members, seed)
-	})
+	r.noteAbsent()
 }
 
 // Tick lets TickTime pass.
@@ -300,7 +298,7 @@ func (r *Replica) standing() wire.Standing {
 	s := wire.Standing{
 		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failing(),
 		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
-		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited, Full: r.full,
+		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited, Full: r.full, Restored: r.restored,
 	}
 	s.Withheld = s.Position.After(r.position)
 	if r.owner != r.cfg.Self {
