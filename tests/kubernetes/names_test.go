@@ -107,6 +107,20 @@ func withdrawBetweenTwoCalls(t *testing.T, first ...string) {
 	}
 }
 
+func TestAPodKeepsARetiredTagThoughItsCheckOutlastsACall(t *testing.T) {
+	k, trainer, worker := newWorker(t)
+	r := k.request("pod", "team/policy@one")
+	k.step(trainer, "one")
+	k.publish(r, codes.OK)
+	k.step(trainer, "two")
+	worker.Kill()
+	k.Must(unix.Unmount(r.TargetPath, 0))
+	k.publishBriefly(r, "does not answer")
+	worker.Boot()
+	k.publish(r, codes.OK)
+	k.wantStep(r.TargetPath, "one")
+}
+
 func TestAPodKeepsItsReleaseAcrossARebootByAnyName(t *testing.T) {
 	k, trainer, _ := newWorker(t)
 	folder := k.TempDir()

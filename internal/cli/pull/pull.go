@@ -171,6 +171,9 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 // Confirm fails unless the caller could still have what a pull has brought, as its origin may have taken access away since. The
 // latest tag of a name will do even if later ones have retired it, but not if it was withdrawn or the name has been rolled back.
 func (p *Pull) Confirm(ctx context.Context, node local.Client) error {
+	if l := p.held.Listing; l.Origin() == source.HTTPOrigin && l.Private && len(l.Files) == 1 && !l.Locate(l.Files[0]).HasOrigin() {
+		return nil // To look up a signed URL with no ETag is to download it again, and its server has just sent all of it for this signature.
+	}
 	remote, err := p.resolve(ctx, node)
 	unlisted := errors.Is(err, errUnlisted)
 	if unlisted {
