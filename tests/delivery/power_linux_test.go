@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -19,13 +20,17 @@ func cutPower(c *cluster.Cluster, u cluster.User, n *cluster.Node, image string)
 	const shutDown, withoutFlush = 0x8004587d, 2 // FS_IOC_SHUTDOWN and FS_SHUTDOWN_FLAGS_NOLOGFLUSH
 	home, err := os.Open(u.Home)
 	c.Must(err)
+	options := "loop"
+	if vfs.FilesystemType(u.Home) == "xfs" { // It refuses the UUID of a filesystem that is still mounted in some namespace.
+		options += ",nouuid"
+	}
 	c.Must(errors.Join(unix.IoctlSetPointerInt(int(home.Fd()), shutDown, withoutFlush), home.Close()))
 	n.Kill()
 	c.Await("the filesystem to be unused", func() bool { return unix.Unmount(u.Home, 0) == nil })
 	// Another test's mount namespace may still have the dead filesystem, and mount would use that again for the same file.
 	c.Must(exec.CommandContext(c.Context(), "cp", "--sparse=always", image, image+".next").Run())
 	c.Must(os.Rename(image+".next", image))
-	c.Must(exec.CommandContext(c.Context(), "mount", "-o", "loop", image, u.Home).Run())
+	c.Must(exec.CommandContext(c.Context(), "mount", "-o", options, image, u.Home).Run())
 	n.Boot()
 }
 
