@@ -41,3 +41,12 @@ func TestAJobIsGivenTheTokenOfItsHold(t *testing.T) {
 func TestAJobWithAnotherTokenDoesNotWaitForTheHub(t *testing.T) {
 	knownissue.Expect(t, askInAnOutage(t, "two", "3"))
 }
+
+func TestAJobThatChangesItsUserCanOpenItsCache(t *testing.T) {
+	n := cluster.New(t, 0, public).Me().Serve("--bootstrap-expect", "1")
+	var bug error
+	if n.Run(0, "kettle", "run", "--data", n.Data, public.Name, "--", "sh", "-c", `stat -c %a "$HF_HUB_CACHE"`).Stdout == "700" {
+		bug = errors.New("it is closed to other users")
+	}
+	knownissue.Expect(t, bug)
+}
