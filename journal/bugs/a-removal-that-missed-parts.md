@@ -10,6 +10,6 @@ Found by: an independent test of the operator's tools.
 
 **Fix.** The command first asks which commit the identifier is, and sends that too. `unpin` and `unhold` do the same. `pin` still fails on such a machine, which does lack the release.
 
-**Cost.** Those commands ask twice when they are given an identifier. A private release's name is not reported, so remove that by its name.
+**Cost.** Those commands ask twice when they are given an identifier. The commit goes without its name, which may be private.
 
-**Test.** `TestARemovalByIdentifierReachesMachinesWithPartOfTheRelease`.
+**Tests.** `TestARemovalByIdentifierReachesMachinesWithPartOfTheRelease` and `TestARemovalByIdentifierReachesMachinesWithPartOfAPrivateRelease`.

@@ -1,13 +1,11 @@
 package delivery
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestARemovalByIdentifierReachesMachinesWithPartOfAPrivateRelease(t *testing.T) {
@@ -18,9 +16,6 @@ func TestARemovalByIdentifierReachesMachinesWithPartOfAPrivateRelease(t *testing
 	whole, part := on(0), on(1)
 	id := strings.Fields(whole.Run(0, "kettle", "hash", whole.Run(0, "kettle", "pull", repo.Name, "--to", "got").Stdout).Stdout)[0]
 	part.Run(0, "kettle", "pull", repo.Name, "a", "--to", "got")
-	var bug error
-	if whole.Start("kettle", "rm", id, "--all")().Code == 0 && part.Start("kettle", "ls", repo.Name)().Code == 0 {
-		bug = errors.New("rm exits 0, and the part stays")
-	}
-	knownissue.Expect(t, bug)
+	whole.Run(0, "kettle", "rm", id, "--all")
+	part.Run(3, "kettle", "ls", repo.Name)
 }

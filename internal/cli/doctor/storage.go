@@ -63,7 +63,7 @@ func (e *exam) checkDisk(ctx context.Context) Finding {
 	if e.daemon != nil {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if report, err = (local.Client{Data: e.Data}).Manage(ctx, inventory.Request{Action: inventory.List}); err != nil {
+		if report, err = (local.Client{Data: e.Data}).Manage(ctx, inventory.Request{Action: inventory.List, OnlySpace: true}); err != nil {
 			return find("disk", Failed, "the daemon cannot list its files: %v", err)
 		}
 	}

@@ -87,7 +87,9 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	c.snapshot.Caller = caller
 	c.snapshot.Holds = c.holds.List()
 	c.snapshot.Deliveries = c.deliveries.current(files)
-	c.snapshot.SetFiles(files)
+	if c.snapshot.SetFiles(files); c.request.OnlySpace && c.request.Action == inventory.List {
+		return nil
+	}
 	for item := range c.cfg.Catalog.All() {
 		hidden := !c.snapshot.Caller.Operator && c.cfg.Closed != nil && c.cfg.Closed(item) // The operator may still pin it as public.
 		for _, r := range c.releasesOf(item) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -198,6 +199,18 @@ func TestAPinThatIsCancelledMakesNoFurtherRecord(t *testing.T) {
 		_, err := m.Manage(ctx, inventory.Request{Action: inventory.Pin, Names: []string{"org/model"}}, caller)
 		if pins := must(m.Pins()); err == nil || len(pins) > 0 {
 			t.Errorf("it ends with %v, and has made %d pins", err, len(pins))
+		}
+	})
+}
+
+func TestAReportOfSpaceNeedsNoListing(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/model", "a")
+		full := m.run(inventory.Pin, "org/model")
+		brief := must(m.Manage(t.Context(), inventory.Request{Action: inventory.List, OnlySpace: true}, inventory.Caller{}))
+		if len(brief.Releases) > 0 || brief.Usage != full.Usage || !reflect.DeepEqual(brief.Space, full.Space) {
+			t.Errorf("got %+v after %+v", brief, full)
 		}
 	})
 }

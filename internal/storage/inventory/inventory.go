@@ -32,6 +32,8 @@ type Request struct {
 	// UnusedFor, if set, makes Collect take the files that have not been used for so long.
 	UnusedFor time.Duration `json:"unused_for,omitempty"`
 	DryRun    bool          `json:"dry_run,omitempty"`
+	// OnlySpace has List report no releases, so that it need not read the catalog.
+	OnlySpace bool `json:"only_space,omitempty"`
 }
 
 // Changes reports whether the request may change what the node stores or keeps.
@@ -55,7 +57,7 @@ type Report struct {
 	Releases []Summary `json:"releases"`
 	// Meant has the public identifiers of which the request gave only the start.
 	Meant []string `json:"meant,omitempty"`
-	// Synonyms has NAME@COMMIT for each public release that the request named by its identifier.
+	// Synonyms has the commit of each release that the request named by its identifier.
 	Synonyms []string `json:"synonyms,omitempty"`
 	// Done counts the files that were removed or verified.
 	Done Count `json:"done,omitzero"`

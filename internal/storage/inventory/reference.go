@@ -112,12 +112,12 @@ func (s *Snapshot) Meant(releases []Release, names []string) (ids []string) {
 	return slices.Compact(ids)
 }
 
-// Synonyms returns NAME@COMMIT for each public release of a repository that one of some names means whole, by its identifier.
+// Synonyms returns the commit of each release that one of some names means whole, by its identifier. That tells no private name.
 func (s *Snapshot) Synonyms(releases []Release, names []string) (synonyms []string) {
 	for _, r := range releases {
 		identifies := func(name string) bool { return parse(name).startsAny(s.identifiers(r)) }
-		if !r.Private && !r.anonymous() && source.IsCommit(r.Version) && slices.ContainsFunc(names, identifies) {
-			synonyms = append(synonyms, r.Name+"@"+r.Version)
+		if !r.anonymous() && source.IsCommit(r.Version) && slices.ContainsFunc(names, identifies) {
+			synonyms = append(synonyms, r.Version)
 		}
 	}
 	return synonyms
