@@ -293,6 +293,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [What the trials excused, and what they blamed wrongly](what-the-trials-excused.md)
 - [The next coordinator forgot a drain](a-drain-that-was-forgotten.md)
 - [Drained machines still counted for the majority](drained-machines-still-counted.md)
+- [A restore without hard links doubled the store](a-restore-that-doubled-the-store.md)
+- [After a reboot, a large volume of a retired tag never mounted](a-retired-tag-that-outlasted-a-call.md)
+- [A volume of a signed URL without an ETag never mounted](a-signed-url-that-never-mounted.md)
+- [`doctor` failed the disk of a machine with a large catalog](doctor-failed-a-large-catalog.md)
 
 ## storage and delivery
 
