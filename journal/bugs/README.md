@@ -297,6 +297,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [After a reboot, a large volume of a retired tag never mounted](a-retired-tag-that-outlasted-a-call.md)
 - [A volume of a signed URL without an ETag never mounted](a-signed-url-that-never-mounted.md)
 - [`doctor` failed the disk of a machine with a large catalog](doctor-failed-a-large-catalog.md)
+- [A publish failed for a disk that had recovered](a-publish-failed-for-a-disk-that-had-recovered.md)
+- [A restored machine left its old address on the register](a-restored-machine-left-its-old-address.md)
+- [Files that parts shared were counted many times](shared-files-of-parts-counted-many-times.md)
 
 ## storage and delivery
 
