@@ -291,6 +291,15 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Recruits that could not promise stopped a repair](recruits-that-could-not-promise-stopped-repair.md)
 - [Two alarms of the recorded check](two-alarms-of-the-recorded-check.md)
 - [What the trials excused, and what they blamed wrongly](what-the-trials-excused.md)
+- [The next coordinator forgot a drain](a-drain-that-was-forgotten.md)
+- [Drained machines still counted for the majority](drained-machines-still-counted.md)
+- [A restore without hard links doubled the store](a-restore-that-doubled-the-store.md)
+- [After a reboot, a large volume of a retired tag never mounted](a-retired-tag-that-outlasted-a-call.md)
+- [A volume of a signed URL without an ETag never mounted](a-signed-url-that-never-mounted.md)
+- [`doctor` failed the disk of a machine with a large catalog](doctor-failed-a-large-catalog.md)
+- [A publish failed for a disk that had recovered](a-publish-failed-for-a-disk-that-had-recovered.md)
+- [A restored machine left its old address on the register](a-restored-machine-left-its-old-address.md)
+- [Files that parts shared were counted many times](shared-files-of-parts-counted-many-times.md)
 
 ## storage and delivery
 
