@@ -209,8 +209,9 @@ type NameReply struct {
 	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
 	// Divided are those that have lost so many machines that those may be going on with another table.
 	Divided []string `cbor:"23,keyasint,omitempty"`
-	// LostSeeds are some seeds of the sender's site, if so many are absent that they may be keeping orders as a new site.
+	// LostSeeds are some seeds of the site Seedless, if so many are absent that they may be keeping orders as a new site.
 	LostSeeds []Addr `cbor:"31,keyasint,omitempty"`
+	Seedless  string `cbor:"33,keyasint,omitzero"`
 	// Full is set if the sender's site binds no tags, because its voters' disks are full.
 	Full bool `cbor:"30,keyasint,omitzero"`
 	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
@@ -320,7 +321,7 @@ func (r *NameReply) valid() bool {
 	switch {
 	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(), !r.Orders.valid(),
 		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Divided, short), !upTo(maxSites, r.Contacts, validAddr),
-		!upTo(maxSites, r.LostSeeds, validAddr), !unsetOrValid(r.Apart),
+		!upTo(maxSites, r.LostSeeds, validAddr), !short(r.Seedless), !unsetOrValid(r.Apart),
 		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid), !validListing(&source.Listing{Files: r.Part.Whole}):
 		return false
 	}

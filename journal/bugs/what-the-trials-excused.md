@@ -20,5 +20,8 @@ Found by: a review of the judges, and fresh seeds.
 | 500153 | A site whose disks have all been wiped needs `kettle init` again. |
 | 500178 | A web seed denies no identifier while a machine is away. |
 | 500205 | A pinned commit does not take the cache's branch back. |
+| 500372 | Users' additions may fill only half of a store. |
+
+Of 389 fresh trials, nine failed. Eight are above. In seed 500287 Kettle was at fault: on a hub with no `_id`, two commits of a repository that had turned public each fetched the file that they share.
 
 **The test.** `TestTheModelObjectsToEachFlawAndToNothingElse` has a case on each side of the rules about `add`, `publish` and wiped machines. The other seeds were replayed.

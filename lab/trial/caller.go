@@ -448,11 +448,10 @@ func (c *caller) drain() {
 func (c *caller) undrain() {
 	f := c.fleet
 	from := f.lab.Now()
-	if code, _, _ := c.exec(false, f.kettle, "drain", "--undo", fmt.Sprint("--timeout=", c.timeout)); code == 0 {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.undrains = append(f.undrains, &call{on: c.on, span: span{from, f.lab.Now()}})
-	}
+	code, _, _ := c.exec(false, f.kettle, "drain", "--undo", fmt.Sprint("--timeout=", c.timeout))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.undrains = append(f.undrains, &call{on: c.on, span: span{from, f.lab.Now()}, code: code})
 }
 
 // retire drains a machine that is to be switched off if that succeeds.

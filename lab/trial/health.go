@@ -240,8 +240,8 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	f.mu.Lock()
 	damaged := f.happened(anyMachine, span{0, forever}, damage...)
 	lasting := f.called(span{0, forever}, func(c *call) bool {
-		// A copy of a disk that was made during a job does not show that the job has ended.
-		return c.on == i && (c.Do == "path" && !c.brief() || c.Do == "run" && f.happened(i, span{c.from, forever}, "old-disk"))
+		// A disk that was copied during a job does not show that the job has ended.
+		return c.on == i && (c.Do == "path" && !c.brief() || c.Do == "run" && f.happened(i, c.span, "old-disk"))
 	})
 	repairing := damaged && len(f.publications(published, forever)) > 0
 	f.mu.Unlock()

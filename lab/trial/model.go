@@ -428,10 +428,24 @@ func (r *record) mayRefuseAdd(c *call) bool {
 		return r.mayBeDrained(c.on, c.span)
 	case c.code == timedOut && strings.Contains(c.said, "cannot reach most of its site"):
 		return r.lacksHalf(r.trial.Machines[c.on].Site, c.span)
+	case c.code == noRoom && strings.Contains(c.said, "half of the store"):
+		return c.User != root && r.mayHaveAddedHalf(c)
 	case len(c.Flags) > 0:
-		return c.code == invalid && r.knownAsOffered(c)
+		return c.code == invalid && strings.Contains(c.said, "is public already") && r.knownAsOffered(c)
 	}
 	return c.code == denied && r.knownAsPrivate(c)
+}
+
+// mayHaveAddedHalf reports whether users' additions, up to a call, can take more than half of its machine's quota or disk.
+func (r *record) mayHaveAddedHalf(c *call) bool {
+	var bytes int64
+	for _, add := range r.calls {
+		if add.Do == "add" && add.on == c.on && add.User != root && add.from <= c.to {
+			bytes += add.size
+		}
+	}
+	m := r.trial.Machines[c.on]
+	return m.Quota > 0 && 2*bytes > m.Quota*mib || m.Disk > 0 && 2*bytes > m.Disk*mib
 }
 
 // knownAsOffered reports whether the machine of a private add may have all its files, or a large one, in a public addition or a

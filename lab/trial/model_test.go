@@ -94,7 +94,7 @@ func (x *story) refusedPrivateAdd(on int, public string) {
 	x.refusedAdd(on, public)
 	earlier := x.calls[len(x.calls)-1]
 	earlier.Flags, x.last.Flags = nil, earlier.Flags
-	x.fails(invalid)
+	x.last.code, x.last.said = invalid, "it is public already"
 }
 
 // addAfterRetiring makes the last call an add that is refused on a machine that has been drained.
@@ -222,6 +222,11 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		}},
 		{"one that waits for init after all were wiped", "", func(x *story) { x.publishAfter("wipe", "kettle init") }},
 		{"one that waits for it after a restart", "its floor", func(x *story) { x.publishAfter("restart", "kettle init") }},
+		{"one that waits for it after wipes in turn", "its floor", func(x *story) {
+			x.publishAfter("throttle", "kettle init")
+			x.fault("wipe", 50*s, 51*s, 1)
+			x.fault("wipe", 60*s, 61*s, 0)
+		}},
 		{"one that does not say what to run", "its floor", func(x *story) { x.publishAfter("restart", "why") }},
 		{"one that waits although they were only slow", "its floor", func(x *story) { x.publishAfter("throttle", "kettle give-up") }},
 		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},

@@ -137,20 +137,19 @@ func (r *record) awaitsRegister(c *call, during span) bool {
 			return false
 		}
 		left := r.on(site, span{off.from, off.from + time.Second})
-		return len(left) < 2 || r.downTogether(left, span{off.from, during.to})
+		endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
+		return len(left) < 2 || r.downTogether(left, 2, span{off.from, during.to}, endings...)
 	})
 }
 
-// awaitsFounding reports whether a call says that its site needs `kettle init`, and may: every machine of it that is on has lost its table.
+// awaitsFounding reports whether a call says that its site needs `kettle init`, and may: the machines that are on lost their tables together.
 func (r *record) awaitsFounding(c *call, during span) bool {
-	return strings.Contains(c.said, "kettle init") && !slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
-		return !r.happened(i, span{0, during.to}, amnesia...)
-	})
+	on := r.on(r.trial.Machines[c.on].Site, during)
+	return strings.Contains(c.said, "kettle init") && r.downTogether(on, len(on), span{0, during.to}, "wipe", "damage-records")
 }
 
-// downTogether reports whether, during a span, the daemon of one of some machines ended before that of another had rejoined them.
-func (r *record) downTogether(machines []int, during span) bool {
-	endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
+// downTogether reports whether, during a span, some faults ended the daemons of so many machines before the first had rejoined the rest.
+func (r *record) downTogether(machines []int, count int, during span, endings ...string) bool {
 	return slices.ContainsFunc(r.events, func(first *happening) bool {
 		if !slices.Contains(endings, first.Do) || !first.overlaps(during) || !first.disturbs(machines) {
 			return false
@@ -162,7 +161,7 @@ func (r *record) downTogether(machines []int, during span) bool {
 			}
 		}
 		away.to = min(away.to, during.to)
-		return len(slices.DeleteFunc(slices.Clone(machines), func(i int) bool { return !r.happened(i, away, endings...) })) > 1
+		return len(slices.DeleteFunc(slices.Clone(machines), func(i int) bool { return !r.happened(i, away, endings...) })) >= count
 	})
 }
 

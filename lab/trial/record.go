@@ -39,7 +39,7 @@ type record struct {
 	events []*happening
 	calls  []*call
 	losses []loss
-	// undrains are the calls of `drain --undo` that have succeeded.
+	// undrains are the calls of `drain --undo`.
 	undrains []*call
 	// emptied is when the trial began to empty every cache, after its last call. It is zero until then.
 	emptied time.Duration

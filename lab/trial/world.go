@@ -48,7 +48,8 @@ func (r *record) retired(machine int, during span) bool {
 func (r *record) mayBeDrained(machine int, during span) bool {
 	return r.called(span{0, during.to}, func(c *call) bool {
 		return (c.Do == "drain" || c.Do == "retire") && c.on == machine && !slices.ContainsFunc(r.undrains, func(undo *call) bool {
-			return undo.on == machine && undo.from >= c.to && undo.to < during.from &&
+			due := undo.ok() || !r.troubled(undo.back(memoryLag)) && !r.outvoted(undo.span) && r.connected(machine, machine, undo.span)
+			return due && undo.on == machine && undo.from >= c.to && undo.to < during.from &&
 				!r.happened(machine, span{undo.from, during.to}, "old-disk")
 		})
 	})

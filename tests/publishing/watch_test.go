@@ -144,3 +144,20 @@ func TestWatchFinishesAStepThatIsRetiredOnItsWay(t *testing.T) {
 	worker.Kill()
 	f.Await("the keeper has removed the old steps", func() bool { return len(f.releases(trainer)) == 1 })
 }
+
+func TestASlowReaderOfARetiredStepKeepsNoRoomFromThePublisher(t *testing.T) {
+	f := start(t, 2, 0, "--quota", "30MiB")
+	trainer, worker := f.here[0], f.Me().Serve("--spot", "--download-rate", "256KiB")
+	publish := func(tag string) {
+		weights := make([]byte, 12<<20)
+		_, _ = rand.Read(weights)
+		f.kettle(0, trainer, "publish", f.write(map[string][]byte{weightsPath: weights}), "team/policy@"+tag, "--keep", "1")
+	}
+	publish("one")
+	f.watch(worker, "team/policy")
+	f.Await("the download has begun", func() bool {
+		return slices.ContainsFunc(f.releases(worker), func(s inventory.Summary) bool { return s.InUse })
+	})
+	publish("two")
+	publish("three")
+}

@@ -203,7 +203,10 @@ func (r *Replica) lostSeeds() []wire.Addr {
 			absent, seeded = absent+1, seeded || slices.Contains(r.absentSeeds, e.Addr)
 		}
 	}
-	if !seeded || max(absent, r.site.Departed) < 2 {
+	if len(r.register.disks) == 0 || len(r.register.disks) >= maxRegistered { // It does not have every machine.
+		absent = max(absent, r.site.Departed)
+	}
+	if !seeded || absent < 2 {
 		return nil
 	}
 	return r.absentSeeds[:min(len(r.absentSeeds), maxVoters)]

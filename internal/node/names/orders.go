@@ -41,9 +41,9 @@ func (s *Service) doubtOrders(ctx context.Context, waiting func(reason string)) 
 		d, err = s.catchUp(ctx, waiting)
 	}
 	if d.caveat == "" && len(d.lostSeeds) > 0 {
-		d.divided = []string{s.cfg.Site}
+		d.divided = []string{d.seedless}
 		d.caveat = fmt.Sprintf("most seeds of site %s are absent, and may have taken orders as a new site; bring back %s, "+
-			"or run `kettle give-up` if that is lost for good", s.cfg.Site, strings.Trim(fmt.Sprint(d.lostSeeds), "[]"))
+			"or run `kettle give-up` in that site if that is lost for good", d.seedless, strings.Trim(fmt.Sprint(d.lostSeeds), "[]"))
 	}
 	return d, err
 }

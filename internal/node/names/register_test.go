@@ -164,9 +164,11 @@ func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
 }
 
 // hideOrder gives an order on two wiped machines that are cut off. It returns an error if the rest then vouch for a list without it.
-func (f *fleet) hideOrder(site []*machine) error {
+func (f *fleet) hideOrder(site []*machine, newcomers ...*machine) error {
+	roster := site
+	site = slices.Insert(slices.Clone(site), 1, newcomers...)
 	f.isolateTwoWiped(site, 1)
-	f.agree(site[2:], site[2:]...)
+	f.agree(roster, site[2:]...)
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	_, refusal := site[0].ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
@@ -293,6 +295,7 @@ func TestASiteThatHasLostOnlyItsSeedVouchesForItsOrders(t *testing.T) {
 	t.Parallel()
 	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
 		f.kill(site[0])
+		site[1].peak++ // A further machine has been marked as spot.
 		f.agree(site, site[1:]...)
 		if err := f.endNoSuchOrder(site[3]); !errcode.Is(err, errcode.FileNotFound) {
 			f.t.Errorf("an unkeep ends with %v", err)
@@ -304,6 +307,35 @@ func TestASiteThatHasLostOnlyItsSeedVouchesForItsOrders(t *testing.T) {
 func TestASoleSeedAndANewcomerConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
 	t.Parallel()
 	var bug error
-	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) { bug = f.hideOrder(slices.Insert(site, 1, f.addSite("here", 1)...)) })
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) { bug = f.hideOrder(site, f.addSite("here", 1)...) })
+	knownissue.Expect(t, bug)
+}
+
+func TestNoSiteVouchesForOrdersWhileAnotherLacksItsSeeds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 7), f.addSite("there", 2)
+		giveSeeds(here, here[6:])
+		f.start(there...)
+		f.boot(here...)
+		f.agree(there, there...)
+		f.kill(here[5:]...)
+		f.agree(here, here[:5]...)
+		unanswered, caveat, err := there[1].CatchUp(t.Context(), ignore)
+		if !slices.Equal(unanswered, []string{"here"}) || !strings.Contains(caveat, here[6].config.Self.String()) {
+			t.Errorf("%v have not answered, with the caveat %q: %v", unanswered, caveat, err)
+		}
+	})
+}
+
+// The rest lack one of their three seeds, and cannot know what others have been told.
+func TestWipedMachinesWithFewerSeedsConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
+	t.Parallel()
+	var bug error
+	onSite(t, 7, func(f *fleet, site []*machine) {
+		giveSeeds(site, []*machine{site[0], site[2], site[3]})
+		bug = f.hideOrder(site)
+	})
 	knownissue.Expect(t, bug)
 }

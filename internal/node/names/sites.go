@@ -31,6 +31,8 @@ type poller struct {
 	keepers                        []wire.Keeper
 	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
 	overdue bool
+	// lostSeeds are those of its last reply.
+	lostSeeds []wire.Addr
 }
 
 // enlist starts a poller for each other site that has none, and returns them all, in order of name.
@@ -124,8 +126,20 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.full = reply.Full
+	p.full, p.lostSeeds = reply.Full, reply.LostSeeds
 	p.divided, p.overdue = len(reply.Divided) > 0, false
+}
+
+// seedlessSite returns any other site that has reported [wire.NameReply.LostSeeds].
+func (c *coordinator) seedlessSite() (site string, lostSeeds []wire.Addr) {
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for _, p := range c.sites {
+		if len(p.lostSeeds) > 0 {
+			return p.site, p.lostSeeds
+		}
+	}
+	return "", nil
 }
 
 // pollSites has every other site polled, now or later, and returns those that do not answer, and those that may be

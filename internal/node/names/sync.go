@@ -26,7 +26,7 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
 	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
-		d.caveat, d.divided, d.lostSeeds = caveat(heard.Divided), heard.Divided, heard.LostSeeds
+		d.caveat, d.divided, d.seedless, d.lostSeeds = caveat(heard.Divided), heard.Divided, heard.Seedless, heard.LostSeeds
 	}
 	return d, err
 }
@@ -81,9 +81,13 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wir
 		func(c *coordinator) (reply wire.NameReply, _ error) {
 			if ask.Sites {
 				reply.Unanswered, reply.Divided = c.pollSites(ctx)
+				reply.Seedless, reply.LostSeeds = c.seedlessSite()
 			}
 			voters := s.replica.Status()
-			if reply.LostSeeds = voters.LostSeeds; voters.Divided {
+			if len(voters.LostSeeds) > 0 {
+				reply.Seedless, reply.LostSeeds = s.cfg.Site, voters.LostSeeds
+			}
+			if voters.Divided {
 				reply.Divided = append(reply.Divided, s.cfg.Site)
 			}
 			if ask.Keepers {
