@@ -300,6 +300,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A publish failed for a disk that had recovered](a-publish-failed-for-a-disk-that-had-recovered.md)
 - [A restored machine left its old address on the register](a-restored-machine-left-its-old-address.md)
 - [Files that parts shared were counted many times](shared-files-of-parts-counted-many-times.md)
+- [A drain that was undone behind a cut](a-drain-that-was-undone-behind-a-cut.md)
 
 ## storage and delivery
 
