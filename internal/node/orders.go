@@ -121,13 +121,13 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			}
 			defer n.noteKept()
 		}
-		keys, yielding := source.Keys(files), observer.Listed(listing, files)
-		room, err := n.collector.Reserve(ctx, storage.Need{Files: keys}, yielding...)
+		keys := source.Keys(files)
+		room, err := n.collector.Reserve(ctx, storage.Need{Files: keys}, observer.Listed(listing, files)...)
 		if err != nil {
 			return err
 		}
 		defer room.Release()
-		atRisk := n.collector.MakeRoomToUnshare(ctx, keys, yielding...)
+		atRisk := n.collector.MakeRoomToUnshare(ctx, keys) // No older version makes way, since the sharing may end by itself.
 		if atRisk != nil {
 			if atRisk = gc.AtRisk("it", atRisk); n.Has(files) { // They are not read again at every try.
 				return atRisk

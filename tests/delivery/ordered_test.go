@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,7 +18,8 @@ import (
 )
 
 var (
-	fitsOnce = hub.Repo{Name: "org/once", Files: []hub.File{{Path: shard, Size: 12 << 20}}}
+	fitsOnce  = hub.Repo{Name: "org/once", Files: []hub.File{{Path: shard, Size: 12 << 20}}}
+	fitsTwice = hub.Repo{Name: "org/twice", Files: []hub.File{{Path: shard, Size: 7 << 20}}}
 	// Evicting cached makes room for a copy of one of these shards, and not of both.
 	inShards = hub.Repo{Name: "org/shards", Files: []hub.File{{Path: "a.bin", Size: 6 << 20}, {Path: "b.bin", Size: 6 << 20}}}
 	cached   = hub.Repo{Name: "org/cached", Files: []hub.File{{Path: shard, Size: 4 << 20}}}
@@ -25,7 +27,7 @@ var (
 
 // onASmallDisk returns root on a machine that has room for one copy of fitsOnce, and no reflinks.
 func onASmallDisk(t *testing.T) (*cluster.Cluster, cluster.User) {
-	c := cluster.New(t, 0, fitsOnce, inShards, cached)
+	c := cluster.New(t, 0, fitsOnce, fitsTwice, inShards, cached)
 	c.User(aliceUID) // skips the test without root
 	root := c.Me()
 	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=20m"))
@@ -38,15 +40,18 @@ func order(c *cluster.Cluster, u cluster.User, target string) {
 	awaitMet(c, u)
 }
 
+// met does not match an order that has yet to see its first version.
+var met = regexp.MustCompile(`[1-9] versions?, on 1 of 1`)
+
 func awaitMet(c *cluster.Cluster, u cluster.User) {
-	c.Await("the order to be met", func() bool { return strings.Contains(u.Run(0, "kettle", "keep").Stdout, "on 1 of 1") })
+	c.Await("the order to be met", func() bool { return met.MatchString(u.Run(0, "kettle", "keep").Stdout) })
 }
 
 // awaitRisk waits until the only order has failed for want of a copy, and fails the test if it is met first.
 func awaitRisk(t *testing.T, c *cluster.Cluster, u cluster.User) {
 	c.Await("the order to name its risk", func() bool {
 		orders := u.Start("kettle", "keep")()
-		if strings.Contains(orders.Stdout, "on 1 of 1") {
+		if met.MatchString(orders.Stdout) {
 			t.Fatalf("the order is met:\n%s", orders.Stdout)
 		}
 		return strings.Contains(orders.Stdout+orders.Stderr, "saving over")
@@ -133,4 +138,55 @@ func TestAnOrderedFileIsPinnedByItsIdentifier(t *testing.T) {
 	if list := me.Run(0, "kettle", "ls").Stdout; strings.Count(list, id[:12]) != 1 {
 		t.Errorf("it is not listed once:\n%s", list)
 	}
+}
+
+func TestNoOrderedVersionMakesWayForACopyOfAHeldOne(t *testing.T) {
+	c, root := onASmallDisk(t)
+	root.Run(0, "kettle", "keep", fitsTwice.Name, "--all", "--newest", "2", "--interval", "1h")
+	awaitMet(c, root)
+	c.Inject(hub.Fault{Kind: hub.MoveBranch})
+	c.Await("the new version is held", func() bool {
+		root.Run(0, "kettle", "unhold", fitsTwice.Name)
+		root.Run(0, "kettle", "path", fitsTwice.Name)
+		return strings.Count(root.Run(0, "kettle", "ls").Stdout, fitsTwice.Name) == 2
+	})
+	root.Run(0, "kettle", "keep", fitsTwice.Name, "--all", "--newest", "2", "--interval", "1s")
+	c.Await("the order to see it", func() bool { return strings.Contains(root.Run(0, "kettle", "keep").Stdout, "2 versions") })
+	awaitRisk(t, c, root)
+	root.Run(0, "kettle", "unhold", fitsTwice.Name)
+	awaitMet(c, root)
+	if sent := c.Hub.Sent(cluster.Site); sent >= 3*fitsTwice.Files[0].Size {
+		t.Errorf("the older version was evicted: the hub has sent %d bytes", sent)
+	}
+}
+
+func TestAnOrderForOneFileOfSeveralKeepsItsIdentifier(t *testing.T) {
+	c := cluster.New(t, 0)
+	adder, keeper := c.Me().Serve(), c.Me().Serve("--label", "keeps=yes")
+	c.Settle()
+	me := adder.With("KETTLE_DATA=" + adder.Data)
+	me.Run(0, "sh", "-c", "mkdir own; echo a >own/a; echo b >own/b")
+	id := me.Run(0, "kettle", "add", "own").Stdout
+	me.Run(0, "kettle", "keep", id, "--label", "keeps=yes", "--include", "a")
+	awaitMet(c, me)
+	me.Run(5, "kettle", "rm", id, "--all")
+	keeper.Stop()
+	c.Must(os.RemoveAll(filepath.Join(keeper.Data, "catalog")))
+	keeper.Boot()
+	me.Run(0, "kettle", "pull", "--data", keeper.Data, id, "--include", "a", "--to", "got")
+	me.Run(0, "cmp", "own/a", "got/a")
+}
+
+func TestTheMachineThatAddedAnOrderedIdentifierIsDrainedForGood(t *testing.T) {
+	c := cluster.New(t, 0)
+	adder := c.Serve(3)[2]
+	me := adder.With("KETTLE_DATA=" + adder.Data)
+	me.Run(0, "sh", "-c", "echo weights >model.bin")
+	id := me.Run(0, "kettle", "add", "model.bin").Stdout
+	me.Run(0, "kettle", "keep", id, "--all")
+	c.Await("the order to be met", func() bool { return strings.Contains(me.Run(0, "kettle", "keep").Stdout, "on 3 of 3") })
+	me.Run(2, "kettle", "drain")
+	me.Run(0, "kettle", "rm", id)
+	me.Run(0, "kettle", "drain")
+	c.Await("the relief to be recorded", func() bool { return me.Start("grep", "-rq", "relieved", adder.Data+"/orders")().Code == 0 })
 }

@@ -54,7 +54,7 @@ type orderedCopy struct {
 	// shared is set if the last fetch left every file in the store, but found no room to give them inodes of their own. They
 	// are kept, but the order is not met.
 	shared   bool
-	reranked bool               // is set while the disk has another Rank
+	reranked bool               // is set while the disk has another Rank or Relieved
 	cancel   context.CancelFunc // is set while it is being fetched
 	task     Task               // of the last fetch
 	// older has the IDs of the copies whose room it may take, oldest first. The first standIns of them are no longer wanted.
@@ -65,9 +65,8 @@ type orderedCopy struct {
 	// yielded is set once a newer copy has been allowed to evict this one. If it then loses a file, it counts as never having arrived.
 	yielded bool
 	keys    map[source.Key]bool // an index of Files, made on first use
-	// audit is the last that was made for a machine which drains. Relieved is set if another has vouched at this one's last drain.
-	audit    *audit
-	relieved bool
+	// audit is the last that was made for a machine which drains.
+	audit *audit
 
 	held    map[string]int64 // by path
 	waiting map[string]string
@@ -249,7 +248,7 @@ func (c *copies) fetch(ctx context.Context, order registry.Order, task Task, k *
 		if k.shared = shared; shared && k.Arrived.IsZero() {
 			k.Arrived = time.Now()
 		}
-		if errcode.Is(err, errcode.NoSpace) && k.pressed < len(k.older) {
+		if errcode.Is(err, errcode.NoSpace) && !shared && k.pressed < len(k.older) {
 			k.pressed = max(k.pressed+1, k.standIns)
 		} else if err != nil {
 			k.backoff = min(max(2*k.backoff, firstRetry), lastRetry)
@@ -272,7 +271,7 @@ func (o observer) Listed(listing source.Listing, files []source.Entry) (yielding
 	o.guard.Lock()
 	defer o.guard.Unlock()
 	k := o.copy
-	k.Title, k.ID, k.Files, k.keys = listed.Title, listed.ID, listed.Files, nil
+	k.Title, k.ID, k.Files, k.Listed, k.keys = listed.Title, listed.ID, listed.Files, listed.Listed, nil
 	for _, id := range k.rivals() {
 		if rival := o.byID[id]; rival != nil && rival.protects() && errcode.Is(k.problem, errcode.NoSpace) {
 			yielding, rival.yielded = append(yielding, rival.release()), true
@@ -356,8 +355,10 @@ func (s *Service) Listings() map[manifest.Hash]source.Listing {
 	listings := map[manifest.Hash]source.Listing{}
 	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.saved && k.byIdentifier() && !k.Title.Private }) {
 		l := source.Listing{Files: record.Files, Taken: record.Arrived}
-		id, _ := l.ReleaseID()
-		if id == record.ID || len(l.Files) == 1 && manifest.FileID(l.Files[0].Key.Size, l.Files[0].Key.Digest, l.Files[0].Root) == record.ID {
+		if record.Listed != nil {
+			l.Files = record.Listed
+		}
+		if id, _ := l.ReleaseID(); id == record.ID || record.isLoneFile() {
 			listings[record.ID] = l
 		}
 	}

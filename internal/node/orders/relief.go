@@ -27,7 +27,7 @@ type audit struct {
 // AnswersFor returns the releases of which this machine's ordered copy may be the last. It does no I/O.
 func (s *Service) AnswersFor() (releases []inventory.Release) {
 	drained := s.host.Drained()
-	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.mayBeLast() && !(drained && k.relieved) }) {
+	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.mayBeLast() && !(drained && k.Relieved) }) {
 		releases = append(releases, record.release())
 	}
 	return releases
@@ -48,7 +48,8 @@ func (s *Service) SeekRelief(ctx context.Context, waiting func(reason string)) e
 		}
 		s.copies.guard.Lock()
 		if k := s.copies.byID[id]; k != nil {
-			k.relieved = relieved
+			k.Relieved, k.reranked = relieved, true
+			signal(s.copies.wake)
 		}
 		s.copies.guard.Unlock()
 		if err != nil {

@@ -27,6 +27,10 @@ type stored struct {
 	Arrived time.Time       `json:"arrived"`
 	// Rank is higher for a later version of the same repository, among this machine's copies for the order.
 	Rank uint64 `json:"rank,omitempty"`
+	// Listed has all the files of an identifier, if the order chooses only some. Those cannot be pulled without the rest of the list.
+	Listed []source.Entry `json:"listed,omitempty"`
+	// Relieved is set if another machine vouched for its own copy at this one's last drain.
+	Relieved bool `json:"relieved,omitempty"`
 }
 
 // record describes the copy that a task makes of some files of a listing.
@@ -39,7 +43,16 @@ func (t Task) record(listing source.Listing, files []source.Entry) stored {
 	if !t.Target.ID.IsZero() && listing.Published != nil { // The order does not end with that tag.
 		listing = source.Listing{Files: listing.Files}
 	}
-	return stored{Title: inventory.NewRelease(listing, revisions, id).Title, ID: id, Files: files}
+	s := stored{Title: inventory.NewRelease(listing, revisions, id).Title, ID: id, Files: files}
+	if s.byIdentifier() && len(files) < len(listing.Files) {
+		s.Listed = listing.Files
+	}
+	return s
+}
+
+// isLoneFile reports whether the copy's identifier is that of its only file.
+func (s stored) isLoneFile() bool {
+	return len(s.Files) == 1 && manifest.FileID(s.Files[0].Key.Size, s.Files[0].Key.Digest, s.Files[0].Root) == s.ID
 }
 
 func (s stored) byIdentifier() bool { return !s.ID.IsZero() && s.Title.Version == s.ID.String() }
@@ -47,7 +60,7 @@ func (s stored) byIdentifier() bool { return !s.ID.IsZero() && s.Title.Version =
 func (s stored) release() inventory.Release {
 	r := inventory.NewRelease(source.Listing{Files: s.Files}, nil, s.ID)
 	r.Title, r.Ordered, r.ByIdentifier, r.Promised = s.Title, true, s.byIdentifier(), !s.Arrived.IsZero()
-	if r.ByIdentifier && len(s.Files) == 1 { // The catalog knows a lone file by the identifier of a folder of it.
+	if r.ByIdentifier && s.isLoneFile() { // The catalog knows a lone file by the identifier of a folder of it.
 		if id, err := (source.Listing{Files: s.Files}).ReleaseID(); err == nil {
 			r.ID, r.Version = id, id.String()
 		}

@@ -69,9 +69,8 @@ func (g *Collector) Unshare(ctx context.Context, key source.Key) error {
 	return ctx.Err()
 }
 
-// MakeRoomToUnshare makes the room for all the copies that Unshare needs of some files. If they cannot all fit, it evicts nothing. It may
-// evict the releases that yield, as Reserve does.
-func (g *Collector) MakeRoomToUnshare(ctx context.Context, keys []source.Key, yielding ...inventory.Release) error {
+// MakeRoomToUnshare makes the room for all the copies that Unshare needs of some files. If they cannot all fit, it evicts nothing.
+func (g *Collector) MakeRoomToUnshare(ctx context.Context, keys []source.Key) error {
 	var need storage.Need
 	counted := map[source.Key]bool{}
 	spares := func(twin source.Key) bool { return counted[twin] || !g.cfg.Store.Overwritable(twin) }
@@ -83,7 +82,7 @@ func (g *Collector) MakeRoomToUnshare(ctx context.Context, keys []source.Key, yi
 	if need.Extra.Disk == 0 || g.cfg.Store.HasReflinks() {
 		return nil
 	}
-	room, err := g.Reserve(ctx, need, yielding...)
+	room, err := g.Reserve(ctx, need)
 	if err == nil {
 		room.Release()
 	}

@@ -59,6 +59,7 @@ func (c *chore) checkRemovable() error {
 			return errcode.New(errcode.Invalid, "that means only some files of %s@%.12s; name that to remove them all", r.Name, r.Version)
 		case r.Pinned && c.snapshot.Caller.Operator: // A user may still give up an addition that the operator has pinned.
 			return errcode.New(errcode.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)
+		case r.Ordered && len(r.Additions) > 0 && c.MayKeep() != nil: // Its drain needs the addition ended. The order keeps the files.
 		case r.Ordered && c.snapshot.Caller.Operator:
 			return errcode.New(errcode.Invalid, "a standing order has this machine keep %s@%.12s; `kettle unkeep` it first", r.Name, r.Version)
 		}
