@@ -301,6 +301,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A restored machine left its old address on the register](a-restored-machine-left-its-old-address.md)
 - [Files that parts shared were counted many times](shared-files-of-parts-counted-many-times.md)
 - [A drain that was undone behind a cut](a-drain-that-was-undone-behind-a-cut.md)
+- [An order evicted an older version to copy a held one](a-copy-that-evicted-an-ordered-version.md)
+- [An order for one file of several lost its identifier](an-order-for-one-file-of-several.md)
+- [Two gaps in a drain under an order](two-gaps-in-a-drain-under-an-order.md)
 
 ## storage and delivery
 
