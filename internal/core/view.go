@@ -75,3 +75,6 @@ func (n *Node) WhyNoCoordinator() string {
 	}
 	return ""
 }
+
+// Retired is [membership.Election.Retired].
+func (n *Node) Retired() []wire.Addr { return n.election.Retired() }

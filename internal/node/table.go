@@ -44,7 +44,7 @@ func (n *Node) tellTable(node *core.Node) {
 	n.tableSite = tableSite{coordinator, time.Now()}
 	site := names.Site{Coordinator: coordinator, Size: node.SiteSize()}
 	if coordinates {
-		site.Members = node.Present()
+		site.Members, site.Retired = node.Present(), node.Retired()
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
 		edition, lasting := n.roster.edition, len(node.Lasting())
 		site.Departed = max(edition.PeakVoters-lasting, 0)

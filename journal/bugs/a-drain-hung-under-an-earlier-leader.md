@@ -10,4 +10,7 @@ Found by: an independent test of the operator's tools.
 
 **The fix.** The machine also enters that record in its own table, and hands it to the coordinator before the drain ends. Every release passes on records that it does not know.
 
-**The test.** `TestAResignationNeedsNoLeaderThatKnowsIt`.
+**The other way round**, a tester drained a machine of 0.2.0 under an upgraded coordinator. It never resigned, so the site's next restart waited for it. The coordinator now strikes any member that is drained,
+keeps nothing and has no vote, while the voters have a leader.
+
+**The test.** `TestAResignationNeedsNoLeaderThatKnowsIt`, `TestADrainedMachineThatNeverResignsLeavesTheRegister`.

@@ -11,9 +11,11 @@ Found by: a comparison of the promises with the guide to publishing.
 **The fix.** A publish or a drain does not settle for one rack while a lasting machine of another is absent and not dead. It names that machine. The register now has each disk's rack, since a new coordinator
 knows only those of the members that it has heard.
 
+A tester then restarted that machine during its copy. The publisher turned to its own rack before the coordinator had missed anybody. It now waits 2 s, and asks that machine once more.
+
 **Not done.** A rack still does not count if each of its machines answers the coordinator and cannot take the copy: it is full, drained, stalled, or out of the publisher's reach. That can last for ever,
 and a publish is promised to fail for lack of room only if no two machines have any.
 
 **The cost.** If a site's only other rack goes, publishing waits until that is dead: 10 s after a stop or a crash, a minute after a cut, and 10 minutes if all of it is paused.
 
-**The test.** `TestAPublishWaitsForTheOnlyOtherRackUntilThatIsDead`.
+**The test.** `TestAPublishWaitsForTheOnlyOtherRackUntilThatIsDead`, `TestAPublishWaitsForARackThatRestartsDuringItsCopy`.

@@ -241,7 +241,7 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	damaged := f.happened(anyMachine, span{0, forever}, damage...)
 	lasting := f.called(span{0, forever}, func(c *call) bool {
 		// A disk that was copied during a job does not show that the job has ended.
-		return c.on == i && (c.Do == "path" && !c.brief() || c.Do == "run" && f.happened(i, c.span, "old-disk"))
+		return c.on == i && (c.Do == "path" && !c.brief() || c.Do == "run" && f.happened(i, span{c.from, c.to + c.For + linger}, "old-disk"))
 	})
 	repairing := damaged && len(f.publications(published, forever)) > 0
 	f.mu.Unlock()

@@ -213,3 +213,16 @@ func (m *memory) hearEdition(heartbeat *wire.Heartbeat) {
 		m.edition.Away = away // An equal list is not saved again.
 	}
 }
+
+// Retired returns the members, present or not, that are drained and keep nothing. Any node but the coordinator gets none.
+func (e *Election) Retired() (addrs []wire.Addr) {
+	if e.roster == nil {
+		return nil
+	}
+	for m := range e.roster.all {
+		if m.leftEmpty() {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}

@@ -129,7 +129,7 @@ func (r *Replica) enrol(machines []wire.Standing) {
 	left := map[uint64][]registration{}
 	for _, e := range g.disks {
 		switch s := at[e.Addr]; {
-		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at):
+		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at), (s == nil || s.Retiring) && r.hasRetired(e.Addr):
 			changes = append(changes, e.struck())
 		case s == nil || s.Self.Disk != e.Disk:
 			left[e.Disk] = append(left[e.Disk], e)
@@ -149,6 +149,11 @@ func (r *Replica) enrol(machines []wire.Standing) {
 		}
 	}
 	r.changeRegister(changes)
+}
+
+// hasRetired reports whether a drained machine can leave the register without resigning, which one of 0.2.0 never does.
+func (r *Replica) hasRetired(addr wire.Addr) bool {
+	return slices.Contains(r.site.Retired, addr) && r.led() && !slices.Contains(addrs(r.position.Voters, r.position.Outgoing), addr)
 }
 
 // Racks returns the rack of each machine on the register. The membership knows only those of the members that its coordinator has heard.

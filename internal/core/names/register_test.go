@@ -385,3 +385,16 @@ func TestAMachineThatWasOnceRestoredMayMove(t *testing.T) {
 	each(s.machines, (*machine).start)
 	s.mustResolve(voters[0], "v1")
 }
+
+func TestADrainedMachineThatNeverResignsLeavesTheRegister(t *testing.T) {
+	s := running(t, 6, 1)
+	drained, rest := s.machines[5], s.machines[:5]
+	s.retired = []wire.Addr{drained.cfg.Self}
+	s.stop(drained)
+	s.run(10 * time.Second)
+	s.retired = nil
+	each(rest, (*machine).cutPower)
+	s.run(time.Minute)
+	each(rest, (*machine).start)
+	s.mustResolve(rest[0], "v1")
+}

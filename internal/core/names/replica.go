@@ -57,6 +57,8 @@ type Site struct {
 	Majority bool
 	// Missing are the other members, and the machines that have left with kept files. Outdated answer with an earlier protocol.
 	Missing, Outdated []wire.Addr
+	// Retired are the members, heard or not, that are drained and keep nothing.
+	Retired []wire.Addr
 	// Departed is how many more lasting machines the site has had than it has now, apart from those that were drained or given up.
 	Departed int
 	// Divided is set if so many have vanished without a goodbye that they may be going on as a site of their own.

@@ -34,6 +34,8 @@ type site struct {
 	unheardSites bool
 	// outdated is [names.Site.Outdated].
 	outdated []wire.Addr
+	// retired is [names.Site.Retired].
+	retired []wire.Addr
 }
 
 type machine struct {
@@ -179,7 +181,7 @@ func (s *site) elect() {
 		if !m.awake() {
 			continue
 		}
-		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines)}, coordinators[m.side]
+		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines), Retired: s.retired}, coordinators[m.side]
 		if !m.reaches(chosen) {
 			chosen = m
 		}

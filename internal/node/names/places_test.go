@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -165,5 +167,30 @@ func TestAPublishDoesNotFailForADiskThatHasRecovered(t *testing.T) {
 		}
 		disk.dead.Store(false)
 		f.mustPublish(site[2], "v2")
+	})
+}
+
+func TestAPublishWaitsForARackThatRestartsDuringItsCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 4)
+		apart := site[3]
+		apart.config.Rack = "apart"
+		apart.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+			pause(ctx, checkPause, nil)
+			return ctx.Err()
+		}
+		f.boot(site...)
+		ended := make(chan error, 1)
+		go func() { ended <- f.publish(site[1], "v1") }()
+		time.Sleep(time.Second)
+		f.kill(apart)
+		time.Sleep(time.Second)
+		f.start(apart)
+		f.observe(site, site, false)
+		if err := <-ended; err != nil || !slices.Equal(keepersOf(site), []*machine{site[1], apart}) {
+			t.Errorf("the keepers are %v: %v", addrsOf(keepersOf(site)), err)
+		}
 	})
 }

@@ -39,8 +39,9 @@ type recruiter struct {
 	// slow are the first that have stalled. They may only be in a step that shows no progress, such as a long sync, and
 	// then every other node would stall too.
 	slow []wire.Keeper
-	// asked are all that have ever been chosen.
-	asked map[wire.Addr]wire.Keeper
+	// asked are all that have ever been chosen, and askedAgain those that have had a second chance for the sake of their racks.
+	asked      map[wire.Addr]wire.Keeper
+	askedAgain map[wire.Addr]bool
 	// steps has what each of those is doing, in the user's words, and said is the last reason that was given.
 	steps map[wire.Addr]string
 	said  string
@@ -60,7 +61,7 @@ type failure struct {
 func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting func(reason string)) *recruiter {
 	return &recruiter{
 		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
-		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{},
+		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{}, askedAgain: map[wire.Addr]bool{},
 		steps: map[wire.Addr]string{}, percents: map[wire.Addr]int64{}, measured: map[wire.Addr]time.Time{},
 	}
 }
@@ -193,14 +194,36 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		if i < 0 {
 			return r.explain(candidates, len(placed.Unanswered) == 0)
 		}
-		if len(r.chosen) == count-1 && placed.Apart.IsValid() && registry.SameRack(candidates[i], query.Beside) {
-			r.say(fmt.Sprintf("%s needs a copy in another rack, and %s does not answer; bring it back, or run `kettle give-up` if it is lost",
-				r.binding, placed.Apart))
+		node, now := candidates[i], true
+		if len(r.chosen) == count-1 && registry.SameRack(node, query.Beside) {
+			node, now = r.preferOtherRack(node, placed.Apart)
+		}
+		if !now {
 			return nil
 		}
-		r.enlist(candidates[i], hasNode(placed.Keepers, candidates[i]))
+		r.enlist(node, hasNode(placed.Keepers, node))
 	}
 	return nil
+}
+
+// preferOtherRack returns whom to ask in place of a node that would leave both copies in one rack, or false if it is better to wait.
+// A node of another rack that has broken off may only be restarting, so it is asked once more.
+func (r *recruiter) preferOtherRack(near wire.Keeper, absent wire.Addr) (_ wire.Keeper, now bool) {
+	if absent.IsValid() {
+		clear(r.askedAgain)
+		r.say(fmt.Sprintf("%s needs a copy in another rack, and %s does not answer; bring it back, or run `kettle give-up` if it is lost",
+			r.binding, absent))
+		return near, false
+	}
+	for addr, f := range r.failed {
+		node := r.asked[addr]
+		refused := errcode.Is(f.err, errcode.NoSpace) || errcode.Is(f.err, errcode.Invalid) || errors.Is(f.err, errStalled)
+		if !refused && !r.askedAgain[addr] && node.Site == near.Site && node.Rack != near.Rack {
+			r.askedAgain[addr] = time.Since(f.at) > beatPause
+			return node, r.askedAgain[addr]
+		}
+	}
+	return near, true
 }
 
 // enlist adds a node to those that are being asked.
