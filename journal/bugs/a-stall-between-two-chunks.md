@@ -13,4 +13,6 @@ The first guess was the life of an idle link, which has no part in it.
 
 **Other places checked.** A holder forgets a crowd after two seconds too, which is right: readers that have stalled cost it nothing.
 
+**What it broke.** On a node with no room, every chunk then spent seconds looking for some. That is now remembered too (`TestNoChunkLooksForRoomAgain`).
+
 **The test.** `TestADownloadInChunksThatStallsLeavesACopy`.

@@ -10,4 +10,6 @@ Found by: an independent test of the clients.
 
 **The fix.** It answers them from the table of names. A revision's history is its tag, and then the earlier ones. A check for the right to write still gets 403, with the reason.
 
+**Other places checked.** In `team/raw/refs`, the name was read as `team`, so its tags were refused too (`TestARepositoryMayBeNamedLikeAVerb`).
+
 **The test.** `TestPythonChecksAccessToAPublishedNameAndListsItsCommits`.

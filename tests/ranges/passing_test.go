@@ -31,19 +31,28 @@ func TestAClientThatWantsADigestGetsOneThoughThereIsNoRoom(t *testing.T) {
 }
 
 // Python gives up after ten silent seconds.
-func TestAResponseKeepsMovingWhileItsLastHolderIsAway(t *testing.T) {
+func TestAResponseKeepsMovingWhileItsLastHolderIsAway(t *testing.T) { readThroughAPause(t, 1) }
+
+func TestAResponseWithNoRoomWaitsForItsHolder(t *testing.T) {
+	readThroughAPause(t, 4, "--quota", "4MiB")
+}
+
+// readThroughAPause pauses a response's only holder until its client has had some signs of life.
+func readThroughAPause(t *testing.T, signs int, flags ...string) {
 	s := newSite(t, 1)
-	c := s.newClient("--download-rate", "16MiB")
+	c := s.newClient(append(flags, "--download-rate", "16MiB")...)
 	s.newClient() // The rest are a majority.
 	resp, err := c.get(mib, 26*mib)
 	s.Must(err)
 	defer resp.Body.Close()
 	s.Nodes[0].Pause()
 	var body []byte
-	for buffer, single := make([]byte, mib), false; !single; {
+	for buffer := make([]byte, mib); signs > 0; {
 		n, err := resp.Body.Read(buffer)
-		if body, single = append(body, buffer[:n]...), n == 1; err != nil {
+		if body = append(body, buffer[:n]...); err != nil {
 			t.Fatalf("the response ended with no sign of life: %v", err)
+		} else if n == 1 {
+			signs--
 		}
 	}
 	s.Nodes[0].Signal(syscall.SIGCONT)

@@ -2,12 +2,34 @@ package hfproxy
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 )
+
+// holderPause is the wait before the holders of a file are tried again.
+const holderPause = time.Second
+
+// outwaitHolders is fromHolders for a file that has no room here. A response that has begun cannot say that its holder is away,
+// so it waits for as long as its reserve lasts.
+func (t *transfer) outwaitHolders(deadline <-chan time.Time) error {
+	for {
+		err := t.fromHolders(deadline, true)
+		if !errors.Is(err, ranges.ErrHolderAway) || !t.begun || t.reserve.Len() == 0 || t.cut.Load() {
+			return err
+		}
+		select {
+		case <-time.After(holderPause):
+			t.beat()
+		case <-t.r.Context().Done():
+			return err
+		}
+	}
+}
 
 // passOn sends the rest of the response from a file's holders. If that is all of the file, its end waits for the check of its digest.
 func (t *transfer) passOn(file *ranges.File) error {

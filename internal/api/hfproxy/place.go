@@ -49,7 +49,8 @@ func parsePlace(parts []string) place {
 	}
 	length := min(2, len(parts))
 	isVerb := func(i int) bool { return len(parts) > i+1 && slices.Contains(repoVerbs, parts[i]) }
-	if isVerb(1) && !isVerb(2) {
+	asksHistory := p.api && (len(parts) == 3 && (parts[2] == "refs" || parts[2] == "auth-check") || len(parts) > 3 && parts[2] == "commits")
+	if isVerb(1) && !isVerb(2) && !asksHistory {
 		length = 1
 	}
 	p.repo = prefix + strings.Join(parts[:length], "/")

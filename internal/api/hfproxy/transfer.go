@@ -104,7 +104,7 @@ func (t *transfer) attempt(deadline <-chan time.Time) error {
 	if err == nil || errcode.From(err).Kind != errcode.NoSpace {
 		return err
 	}
-	switch other := t.fromHolders(deadline, true); {
+	switch other := t.outwaitHolders(deadline); {
 	case errors.Is(other, ranges.ErrHolderAway):
 		return errcode.New(errcode.Unavailable, "%s: this machine has no room for it, and %v", t.entry.Path, other)
 	case errors.Is(other, ranges.ErrNoHolder):
@@ -131,7 +131,9 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 	if t.digest = cmp.Or(t.digest, file.Digest()); t.owesDigest() {
 		return ranges.ErrNoHolder
 	}
-	if !must {
+	if must {
+		file.NoteNoRoom()
+	} else {
 		if !file.Admit(t.r.Context(), start, t.span.end, t.node.Fetching(t.entry.Key)) {
 			return errBetterWhole
 		}

@@ -3,6 +3,7 @@ package ranges
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jellydator/ttlcache/v3"
@@ -51,6 +52,8 @@ type demand struct {
 	chunks chunks
 	// whole is set once they seem to want all of the file.
 	whole bool
+	// roomless is set once the node has found no room for it.
+	roomless atomic.Bool
 }
 
 // demands has the demand for each file. It outlasts a [File], which a client loses by stalling between two ranges.
@@ -73,6 +76,9 @@ func (s *Service) Forget(key source.Key) { s.demands.byKey.Delete(key) }
 // Admit reports whether a range should be read from the holders, and not from a copy of the whole file. Fetching says
 // whether the node is getting one anyway. The caller must pass whatever it does not read of an admitted range to Forgo.
 func (f *File) Admit(ctx context.Context, start, end int64, fetching bool) bool {
+	if f.demand().roomless.Load() {
+		return true
+	}
 	asked, admitted := f.demand().add(f.key.Size, start, end, fetching)
 	if admitted && end-start > maxHeader && f.crowded(ctx, start, end) && asked > crowdGlance(f.key.Size) {
 		f.Forgo(end - start)
@@ -93,6 +99,9 @@ func (f *File) crowded(ctx context.Context, start, end int64) bool {
 	}
 	return f.inCrowd.Load()
 }
+
+// NoteNoRoom has every later range admitted. Finding that there is no room takes seconds, which each would pay again.
+func (f *File) NoteNoRoom() { f.demand().roomless.Store(true) }
 
 // Forgo takes back some bytes of an admitted range.
 func (f *File) Forgo(bytes int64) {

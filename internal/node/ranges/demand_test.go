@@ -1,6 +1,9 @@
 package ranges
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestWhichRangesAreLeftToTheSwarm(t *testing.T) {
 	const m, size = 1 << 20, 4 << 30
@@ -23,6 +26,18 @@ func TestWhichRangesAreLeftToTheSwarm(t *testing.T) {
 			if _, admitted := d.add(size, r[0], r[1], c.fetching); admitted != (i < c.admitted) {
 				t.Errorf("%s: range %d is admitted: %t", name, i, admitted)
 			}
+		}
+	}
+}
+
+func TestNoChunkLooksForRoomAgain(t *testing.T) {
+	const m = 10 << 20
+	f := &File{service: &Service{demands: newDemands()}, found: time.Now().Add(time.Hour)}
+	f.key.Size = 100 * m
+	f.NoteNoRoom()
+	for i := range int64(100) {
+		if !f.Admit(t.Context(), i*m, (i+1)*m, false) {
+			t.Fatalf("chunk %d was left to the swarm", i)
 		}
 	}
 }
