@@ -2,6 +2,7 @@ package names
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -35,6 +36,15 @@ func (c *copies) diskProblem() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.disk.problem()
+}
+
+// awaitProbe gives a disk that has failed the time for one more read, since it may have recovered.
+func (c *copies) awaitProbe(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkPause+memberTimeout)
+	defer cancel()
+	for c.diskProblem() != nil && ctx.Err() == nil {
+		pause(ctx, retryPause, nil)
+	}
 }
 
 // probeDisk reads one of the promises. After a failure it has that written anew, and every copy hashed.
