@@ -21,7 +21,7 @@ type Listing struct {
 	Realm string `json:"realm,omitempty"`
 	// Private listings are only for callers whose token the origin has accepted.
 	Private bool `json:"private,omitempty"`
-	// Unsure is set with Private if the origin has failed to say whether it serves callers without a token. The files are then
+	// Unsure is set if the origin has failed to say whether it serves callers without a token. With Private, the files are
 	// guarded as private ones are, but nothing that is known as public is closed.
 	Unsure bool `cbor:"unsure,omitempty" json:"-"`
 	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,

@@ -34,6 +34,8 @@ type sending struct {
 	Alias manifest.Hash `json:",omitzero"`
 	// Common, if set, counts if nothing was sent under those. It needs no secret, and comes from [commonName].
 	Common manifest.Hash `json:",omitzero"`
+	// Former is only read, after those. It is the name that the file had before its repository turned private, or public.
+	Former manifest.Hash `json:",omitzero"`
 	// hearsay is set if nobody has checked the caller's access. It may then neither read nor replace what Common has.
 	hearsay bool
 	// earlier counts if nothing was sent under any of the names.
@@ -112,8 +114,10 @@ func (l *ledger) decide(s sending, changes map[manifest.Hash]sent) bool {
 	if other := l.lastSent(s.Alias); !s.Alias.IsZero() && other.At.After(last.At) {
 		last = other
 	}
-	if !last.recent() && !s.Common.IsZero() {
-		last = l.lastSent(s.Common)
+	for _, name := range []manifest.Hash{s.Common, s.Former} {
+		if !last.recent() && !name.IsZero() && (!s.hearsay || name != commonName(name)) {
+			last = l.lastSent(name)
+		}
 	}
 	if !last.recent() {
 		last = s.earlier

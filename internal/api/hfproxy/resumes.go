@@ -109,8 +109,8 @@ func (t *transfer) sending() sending {
 	}
 	// Any user can ask the ledger about a name, and must not learn which private files were sent. The realm is a secret that
 	// all readers share, but only the hub's API tells it, and only on some hubs.
-	if t.listing.Private {
-		s.Name, s.Common = name(t.token()), commonName(s.Name)
+	if s.Former = commonName(s.Name); t.listing.Private {
+		s.Name, s.Common, s.Former = name(t.token()), s.Former, s.Name
 		if t.listing.Realm != "" && !t.listing.Partial {
 			s.Name, s.Alias = name(t.listing.Realm), s.Name
 		}

@@ -92,6 +92,11 @@ func TestAResponseStatesTheDigestOfTheWholeFile(t *testing.T) {
 }
 
 func TestAJobStatesTheDigestOfAFileThatIsListedWithoutOne(t *testing.T) {
+	wantDigestInJob(t, "")
+	wantDigestInJob(t, "bytes=1-")
+}
+
+func wantDigestInJob(t *testing.T, part string) {
 	content, folder := []byte("{}"), t.TempDir()
 	if err := os.WriteFile(filepath.Join(folder, "config.json"), content, 0o644); err != nil {
 		t.Fatal(err)
@@ -107,7 +112,7 @@ func TestAJobStatesTheDigestOfAFileThatIsListedWithoutOne(t *testing.T) {
 	}
 	defer job.Close()
 	r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/config.json", nil), httptest.NewRecorder()
-	r.Header = http.Header{"Want-Digest": {"SHA-256"}, "Range": {"bytes=1-"}}
+	r.Header = http.Header{"Want-Digest": {"SHA-256"}, "Range": {part}}
 	job.ServeHTTP(got, r)
 	if sum := sha256.Sum256(content); got.Header().Get("Digest") != "SHA-256="+base64.StdEncoding.EncodeToString(sum[:]) {
 		t.Errorf("the response has status %d and the headers %v", got.Code, got.Header())

@@ -120,3 +120,15 @@ func TestAReaderThatHasAskedForTheSizeMaySeekAfterAPush(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestNoResumeJoinsAcrossAChangeOfPrivacy(t *testing.T) {
+	for before, after := range map[hub.Access]hub.Access{hub.Public: hub.Private, hub.Private: hub.Public} {
+		t.Run(fmt.Sprint("from ", before), func(t *testing.T) {
+			w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Access, cfg.Repos[0].Tokens = before, []string{"good"} })
+			old, _ := w.content(shard)
+			w.expect(w.do("GET "+branchURL, goodToken, "Range: bytes=0-999"), 206, old[:1000])
+			w.hub.SetAccess("org/model", after, "good")
+			w.must(w.resumeOldPart(w.push(shardSize), goodToken))
+		})
+	}
+}

@@ -106,6 +106,7 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 		if l.Origin().HasRevisions() && !l.Unsure { // A signed URL does not imply that the file is closed to others.
 			g.closeToAll(l.Target(), l.Allowed)
 		}
+	case l.Unsure && g.ledger.Standing(anyone).Refused: // A yes to a token takes back no refusal of a caller with none.
 	default:
 		// A public listing needs no grant. But its date is by the origin's clock, and cannot be held against a refusal's age.
 		g.warn(g.ledger.Allow(anyone, l.Allowed))

@@ -69,3 +69,18 @@ func TestManyReadersOfASmallPartNeedOnlyThat(t *testing.T) {
 		}
 	})
 }
+
+func TestMachinesThatShareNoPieceThreeWaysAreNeverACrowd(t *testing.T) {
+	key := source.Key{Size: 1 << 30}
+	quarter := key.Layout().Pieces() / 4
+	for name, stages := range map[string][]int{"four stages": {0, 1, 2, 3}, "two replicas of each": {0, 1, 2, 3, 0, 1, 2, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			all := newCrowds()
+			for _, stage := range stages { // Each touches the one before, so together they ask for more than the file.
+				if all.add(&idleLink{}, &wire.Demand{Key: key, First: max(stage*quarter-1, 0), Last: (stage+1)*quarter - 1}) {
+					t.Errorf("%s are a crowd", name)
+				}
+			}
+		})
+	}
+}

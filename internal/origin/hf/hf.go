@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -19,13 +21,15 @@ type Client struct {
 	hub   *url.URL
 	http  *httpclient.Client
 	links *linkCache
-	// open is when the hub last showed a repository to a caller with no token.
-	open atomic.Pointer[time.Time]
+	// open is when the hub last showed each repository to a caller with no token.
+	open *ttlcache.Cache[string, time.Time]
+	// wantsLogin is set once it has refused such a caller a repository that it calls public.
+	wantsLogin atomic.Bool
 }
 
 // New returns a client of the hub with the given base URL.
 func New(client *httpclient.Client, hub *url.URL) *Client {
-	return &Client{hub: hub, http: client, links: newLinkCache()}
+	return &Client{hub: hub, http: client, links: newLinkCache(), open: ttlcache.New(ttlcache.WithCapacity[string, time.Time](maxOpen))}
 }
 
 // Address returns the hub's URL, with the proxy that leads to it, if any. Nodes with the same address are taken to ask

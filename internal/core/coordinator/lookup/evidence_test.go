@@ -242,3 +242,10 @@ func TestARefusedTokenGetsNoPublicMemoryUntilEveryoneIsLetInAgain(t *testing.T) 
 		}
 	}
 }
+
+func TestAStraysMemoryIsUsedIfThereIsNoOther(t *testing.T) {
+	s := rememberAt(t, "127.0.1.1")
+	s.outage(t)
+	s.remember(branch, nil, nil, commit("only", 1), nil)
+	wantCommit(t, s.answer(0), "only", true)
+}

@@ -40,8 +40,6 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	hub := b.hubs.of[from].address
 	usual := b.hubs.usual()
 	switch {
-	case target.Origin() == source.HubOrigin && r.question.Kind == wire.FindListing && slices.Contains(b.hubs.strays, from):
-		return memory{}, false
 	case target.Origin() != source.HubOrigin, !remote && hub == r.hub: // Any other origin's name means the same to every node.
 		offered.trusted = true
 	case !remote && hub != "" && hub != usual:
@@ -65,6 +63,9 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 			offered.trusted = true
 			offered.taken = last.Taken
 		}
+	}
+	if target.Origin() == source.HubOrigin && slices.Contains(b.hubs.strays, from) {
+		offered.trusted = false
 	}
 	return offered, true
 }

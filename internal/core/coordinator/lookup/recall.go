@@ -130,7 +130,7 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		} else if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			r.identify(m, m.Listing.Match(id))
 		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
-			if r.offers.add(offered); len(m.Leads) > 0 {
+			if r.offers.add(offered); len(m.Leads) > 0 && offered.trusted {
 				r.plain = append(r.plain, from)
 			}
 		}

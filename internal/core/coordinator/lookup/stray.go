@@ -8,7 +8,7 @@ import (
 )
 
 // In an outage nobody can second what one member remembers of a hub on plain HTTP. So each says where the hub's name leads on its
-// machine. A stray is a member on which it leads to none of the others' addresses, although most of them agree. Its memory is not used.
+// machine. A stray is a member on which it leads to none of the others' addresses, although most of them agree. Its memory comes last.
 
 // noteLeads takes the addresses in a member's reply to a recall.
 func (h *hubs) noteLeads(member wire.Addr, leads []string) {
@@ -41,7 +41,7 @@ func (h *hubs) findStrays() {
 	}
 }
 
-// dropStrays empties a recall that has taken a listing from a member which has turned out to be a stray. The next one does not take it.
+// dropStrays empties a recall that has trusted a listing from a member which has turned out to be a stray. The next one ranks it rightly.
 func (b *Broker) dropStrays(r *recall) {
 	if b.hubs.findStrays(); slices.ContainsFunc(b.hubs.strays, func(member wire.Addr) bool { return slices.Contains(r.plain, member) }) {
 		r.offers = offers{}
@@ -53,5 +53,5 @@ func (h *hubs) strayWarnings() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("the hub's name leads to another address on %s than on the other members, "+
-		"so nothing that is remembered there is used; check its DNS and /etc/hosts", name(h.strays))}
+		"so what is remembered there is used last; check its DNS and /etc/hosts", name(h.strays))}
 }
