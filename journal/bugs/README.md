@@ -304,6 +304,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An order evicted an older version to copy a held one](a-copy-that-evicted-an-ordered-version.md)
 - [An order for one file of several lost its identifier](an-order-for-one-file-of-several.md)
 - [Two gaps in a drain under an order](two-gaps-in-a-drain-under-an-order.md)
+- [A holder's pause cut a download that had no room](a-pause-that-cut-a-download.md)
 
 ## storage and delivery
 
