@@ -46,6 +46,7 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 	if opts.all && opts.selection.Any() {
 		return errcode.New(errcode.Invalid, "choose the machines with --site, --label and --host, or else with --all")
 	}
+	given := len(opts.request.Names)
 	if err := completeAcrossFleet(cmd, &opts); err != nil {
 		return err
 	}
@@ -66,7 +67,11 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 		fmt.Fprint(cmd.ErrOrStderr(), progress.Printable(fmt.Sprintf(
 			"%s  %s was not asked, since it has left its site. If it comes back, run this again.\n", m.Site, machineName(m))))
 	}
-	return cmp.Or(fleetVerdict(opts.request, report), err)
+	verdict := fleetVerdict(opts.request, report)
+	if commits := opts.request.Names[given:]; verdict != nil && len(commits) > 0 {
+		return fmt.Errorf("%w; when you run it again, name %s instead of its identifier, which no machine may know any more", verdict, strings.Join(commits, " "))
+	}
+	return cmp.Or(verdict, err)
 }
 
 // sureStart is how many digits name a private release on several machines. Their versions are not reported, so they cannot be compared.

@@ -12,4 +12,7 @@ Found by: an independent test of the operator's tools.
 
 **Cost.** Those commands ask twice when they are given an identifier. The commit goes without its name, which may be private.
 
+**What stays open.** An independent test showed that it takes a selected machine with the whole release, and a first run removes those. So a run that fails now names the commit to use
+(`TestAnUnfinishedRemovalByIdentifierNamesTheCommit`).
+
 **Tests.** `TestARemovalByIdentifierReachesMachinesWithPartOfTheRelease` and `TestARemovalByIdentifierReachesMachinesWithPartOfAPrivateRelease`.
