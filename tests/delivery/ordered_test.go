@@ -190,3 +190,17 @@ func TestTheMachineThatAddedAnOrderedIdentifierIsDrainedForGood(t *testing.T) {
 	me.Run(0, "kettle", "drain")
 	c.Await("the relief to be recorded", func() bool { return me.Start("grep", "-rq", "relieved", adder.Data+"/orders")().Code == 0 })
 }
+
+func TestAnOrderedFileOfARemovedRepositoryIsPulledInAnOutage(t *testing.T) {
+	repo := hub.Repo{Name: "org/nested", Files: []hub.File{{Path: "x/" + shard, Size: 2 << 20}, {Path: "a.txt", Size: 1}}}
+	c := cluster.New(t, 0, repo)
+	me := c.Me().With("KETTLE_DATA=" + c.Me().Serve("--bootstrap-expect", "1").Data)
+	me.Run(0, "kettle", "pull", repo.Name, "--to", "got")
+	id := strings.Fields(me.Run(0, "kettle", "hash", "got/x/"+shard).Stdout)[0]
+	order(c, me, id)
+	me.Run(0, "kettle", "rm", repo.Name)
+	c.Nodes[0].Restart()
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	me.Run(0, "kettle", "pull", id, "--to", "again", "--timeout", "90s")
+	me.Run(0, "cmp", "got/x/"+shard, "again/"+shard)
+}

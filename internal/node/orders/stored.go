@@ -60,7 +60,7 @@ func (s stored) byIdentifier() bool { return !s.ID.IsZero() && s.Title.Version =
 func (s stored) release() inventory.Release {
 	r := inventory.NewRelease(source.Listing{Files: s.Files}, nil, s.ID)
 	r.Title, r.Ordered, r.ByIdentifier, r.Promised = s.Title, true, s.byIdentifier(), !s.Arrived.IsZero()
-	if r.ByIdentifier && s.isLoneFile() { // The catalog knows a lone file by the identifier of a folder of it.
+	if r.OrderedAs = s.ID; r.ByIdentifier && s.isLoneFile() { // The catalog knows a lone file by the identifier of a folder of it.
 		if id, err := (source.Listing{Files: s.Files}).ReleaseID(); err == nil {
 			r.ID, r.Version = id, id.String()
 		}

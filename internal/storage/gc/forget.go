@@ -56,5 +56,5 @@ func (g *Collector) forgetEvicted() error {
 // isOrdered reports whether a listing may be that by which an ordered identifier is pulled.
 func (g *Collector) isOrdered(item catalog.Item) bool {
 	releases, err := g.published()
-	return err != nil || slices.ContainsFunc(releases, func(r inventory.Release) bool { return r.ByIdentifier && item.Has(r.ID) })
+	return err != nil || slices.ContainsFunc(releases, func(r inventory.Release) bool { return r.ByIdentifier && item.Has(r.OrderedAs) })
 }

@@ -55,6 +55,8 @@ type Release struct {
 	// ByIdentifier is set if it is ordered by its identifier, and no origin has it. Such a copy outlasts the addition or the tag
 	// that it came from, as a pin does.
 	ByIdentifier bool `json:"-"`
+	// OrderedAs is that identifier. For a lone file it is not ID.
+	OrderedAs manifest.Hash `json:"-"`
 	// Parts are the identifiers of the choices of its files that were pulled alone.
 	Parts []manifest.Hash `json:"-"`
 	// Asked are the files that have been asked for on this node, if that is known.
