@@ -149,7 +149,7 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 			for _, m := range list.Machines {
 				switch {
 				case !x.Selection.match(m):
-				case m.Gone && x.Manage != nil && !x.isOnlyNamesake(lists, m) && !(m.Lasting && x.Manage.MustLast()): // It is no longer part of its site.
+				case m.Gone && x.Manage != nil && !x.isOnlyNamesake(lists, m) && !x.misses(lists, m): // It is no longer part of its site.
 					report.Gone = append(report.Gone, describe(list, m))
 				default:
 					report.Machines = append(report.Machines, describe(list, m))
@@ -167,6 +167,19 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 		}
 	}
 	return report, nil
+}
+
+// misses reports whether an action is incomplete without a machine that has gone. It is not if that has joined another site.
+func (x *exchange) misses(lists map[string]*wire.MachineList, m wire.MachineInfo) bool {
+	same := func(other wire.MachineInfo) bool {
+		return !other.Gone && other.Addr == m.Addr && (undescribed(m) || other.Name == m.Name)
+	}
+	for _, list := range lists {
+		if list != nil && slices.ContainsFunc(list.Machines, same) {
+			return false
+		}
+	}
+	return m.Lasting && x.Manage.MustLast()
 }
 
 // isOnlyNamesake reports whether --host names a machine, and none that is still in a site. One that has moved is listed at both places.
