@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // newWorker starts a site with a namespace, and a driver for a spot machine in it.
@@ -140,4 +141,15 @@ func TestAPodKeepsItsReleaseAcrossARebootByAnyName(t *testing.T) {
 		k.publish(r, codes.OK)
 		k.wantStep(r.TargetPath, "one")
 	}
+}
+
+func TestAPodWithoutARecordKeepsARetiredTagAcrossAReboot(t *testing.T) {
+	k, trainer, _ := newWorker(t)
+	r := k.request("pod", "team/policy@one")
+	k.step(trainer, "one")
+	k.publish(r, codes.OK)
+	k.Must(os.Remove(filepath.Join(filepath.Dir(k.socket), fmt.Sprintf("mount-%.16x", sha256.Sum256([]byte(r.TargetPath))))))
+	k.step(trainer, "two")
+	k.Must(unix.Unmount(r.TargetPath, 0))
+	knownissue.Expect(t, k.tryPublish(t.Context(), r).Err())
 }
