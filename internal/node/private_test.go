@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -448,6 +449,26 @@ func TestAFileWhoseFirstCommitNobodyCanNameCostsNoSecondCopy(t *testing.T) {
 	}
 }
 
+// trickle counts the downloads of a repository's only file. The first crawls through its last tenth until hurry is set.
+func (d *detour) trickle(repo string, data []byte) (requests *atomic.Int32, hurry *atomic.Bool) {
+	requests, hurry = new(atomic.Int32), new(atomic.Bool)
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, repo+"/resolve/") || requests.Add(1) > 1 {
+			return false
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(len(data)))
+		rest := data
+		for step := len(data) * 9 / 10; !hurry.Load() && r.Context().Err() == nil; rest, step = rest[step:], 1 {
+			_, _ = w.Write(rest[:step])
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(50 * time.Millisecond)
+		}
+		_, _ = w.Write(rest)
+		return true
+	})
+	return requests, hurry
+}
+
 // leaseBesideAHolder has a small file leased from a second repository while its holder is down. The holder then comes back, and
 // pulls from there too. It returns an error if the second repository is asked for the file again.
 func leaseBesideAHolder(t *testing.T, uploadRate int64) error {
@@ -464,22 +485,7 @@ func leaseBesideAHolder(t *testing.T, uploadRate int64) error {
 	holder.stop()
 
 	data, _ := s.content("model.bin")
-	var requests atomic.Int32
-	var hurry atomic.Bool
-	d.set(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, tuned+"/resolve/") || requests.Add(1) > 1 {
-			return false
-		}
-		w.Header().Set("Content-Length", fmt.Sprint(size))
-		rest := data
-		for step := size * 9 / 10; !hurry.Load() && r.Context().Err() == nil; rest, step = rest[step:], 1 {
-			_, _ = w.Write(rest[:step])
-			_ = http.NewResponseController(w).Flush()
-			time.Sleep(50 * time.Millisecond)
-		}
-		_, _ = w.Write(rest)
-		return true
-	})
+	requests, hurry := d.trickle(tuned, data)
 	var pulls sync.WaitGroup
 	pulls.Go(func() { pullAll(s.nodes[:1], tuned, "") })
 	eventually(t, "the lease has begun", func() bool { return requests.Load() > 0 })
@@ -505,4 +511,74 @@ func TestAComparisonWaitsForALeaseOfItsFile(t *testing.T) {
 func TestALeaseThatAPeerOvertakesCostsASecondRepositoryNoCopy(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, leaseBesideAHolder(t, 0))
+}
+
+// addDuringADownload has an addition overtake the download of its content. If it is slow, it ends only after the pull.
+// It returns an error if the hub is asked for the file again.
+func addDuringADownload(t *testing.T, slow bool) error {
+	var d detour
+	s := startSite(t, repo(hub.File{Path: "model.bin", Size: 200 << 10, Plain: true}), 1, d.option(t))
+	data, _ := s.content("model.bin")
+	requests, hurry := d.trickle(model, data)
+	defer hurry.Store(true)
+	var pull sync.WaitGroup
+	pull.Go(func() { pullAll(s.nodes, model, "") })
+	eventually(t, "the download has begun", func() bool { return requests.Load() > 0 })
+	stored := func() error {
+		if slow {
+			hurry.Store(true)
+			pull.Wait()
+		}
+		return nil
+	}
+	must(s.nodes[0].Node.Add(t.Context(), []node.Addition{s.addition("model.bin", false)}, false, inventory.Caller{Operator: true, Confirm: stored}))
+	hurry.Store(true)
+	if pull.Wait(); requests.Load() > 1 {
+		return fmt.Errorf("the hub was asked for the file %d times", requests.Load())
+	}
+	return nil
+}
+
+func TestAnAdditionThatOvertakesADownloadCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	t.Log("CONTROL", addDuringADownload(t, false))
+	knownissue.Expect(t, addDuringADownload(t, true))
+}
+
+func TestTwoCommitsOfARepositoryThatHasTurnedPublicCostOneCopy(t *testing.T) {
+	t.Parallel()
+	var d detour
+	content := sharing(hub.Private, false)
+	s := startSite(t, content, 1, d.option(t))
+	pullAll(s.nodes, model, "owner")
+	s.hub.SetAccess(model, hub.Public)
+	var commits [2]string
+	for i := range commits {
+		files := append(slices.Clone(content.Repos[0].Files), hub.File{Path: fmt.Sprint("empty", i)})
+		commits[i] = must(s.hub.Commit(model, hub.DefaultBranch, files)).Commit
+	}
+	// The hub is busy until both commits have been asked for, so that neither pull ends before the other has begun.
+	var asked [2]atomic.Bool
+	began := time.Now()
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		i := slices.IndexFunc(commits[:], func(commit string) bool { return strings.HasSuffix(r.URL.Path, "/resolve/"+commit+"/model.bin") })
+		if i < 0 {
+			return false
+		}
+		asked[i].Store(true)
+		for !asked[1-i].Load() && r.Context().Err() == nil && time.Since(began) < patience/2 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return false
+	})
+	first := s.hub.Sent(siteName)
+	var pulls sync.WaitGroup
+	for _, commit := range commits {
+		pulls.Go(func() { pullAll(s.nodes, model+"@"+commit, "") })
+	}
+	var bug error
+	if pulls.Wait(); asked[0].Load() && asked[1].Load() && s.hub.Sent(siteName)-first > sharedSize {
+		bug = fmt.Errorf("the hub sent %d bytes of a file of %d, which was read under each commit", s.hub.Sent(siteName)-first, sharedSize)
+	}
+	knownissue.Expect(t, bug)
 }

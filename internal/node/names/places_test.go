@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -12,8 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAReleaseStaysInItsSiteAfterAnotherHasKeptItThroughACut(t *testing.T) {
@@ -192,5 +195,22 @@ func TestAPublishWaitsForARackThatRestartsDuringItsCopy(t *testing.T) {
 		if err := <-ended; err != nil || !slices.Equal(keepersOf(site), []*machine{site[1], apart}) {
 			t.Errorf("the keepers are %v: %v", addrsOf(keepersOf(site)), err)
 		}
+	})
+}
+
+func TestAPublishDoesNotSettleForOneRackBecauseTheOtherIsFull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 4)
+		apart := site[3]
+		apart.config.Rack = "apart"
+		apart.secure = func(context.Context, []source.Entry, func()) error { return errcode.New(errcode.NoSpace, "no room") }
+		f.boot(site...)
+		var bug error
+		if err := f.publish(site[1], "v1"); err == nil && !slices.Contains(keepersOf(site), apart) {
+			bug = fmt.Errorf("it succeeded with both copies in one rack, on %v", addrsOf(keepersOf(site)))
+		}
+		knownissue.Expect(t, bug)
 	})
 }
