@@ -38,7 +38,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 		// A helper sends no token, not even its own callers'.
 		x = &want{location: helperLocation(lease.Source), source: lease.Source.From, route: &route{}}
 	}
-	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key)))
+	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key, false)))
 	l.running[lease.ID] = cancel
 	hasOrigin := x != nil && x.hasOrigin()
 	if hasOrigin {

@@ -71,6 +71,7 @@ type slot struct {
 
 	loaded     bool
 	doubted    bool
+	adopted    bool            // it has a checksum of parts, and a sealed peer's piece hashes that are yet to be judged
 	spoiled    []manifest.Hash // the piece hashes from when the file was first doubted, until it is sealed
 	rechecking bool
 	received   status.Bytes

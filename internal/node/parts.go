@@ -13,26 +13,35 @@ import (
 // maxPartsPause bounds the pause before an origin that has failed is asked again about a file's parts.
 const maxPartsPause = 5 * time.Second
 
-// partSizes asks on behalf of a caller who wants the file. It waits for an origin that is failing, for as long as there is
-// such a caller: to doubt the file instead would blame peers that have sent the right bytes.
-func (s *openFiles) partSizes(key source.Key) storage.PartSizes {
+// partSizes is askPartSizes for a check. If they cannot be had, the file is doubted, since it may be damaged, and a peer or an
+// audit can mend it. But once it equals a sealed peer's, to doubt it would blame that peer, so the check fails with the reason.
+func (s *openFiles) partSizes(key source.Key, adopted bool) storage.PartSizes {
 	return func(ctx context.Context) ([]int64, error) {
-		for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxPartsPause) {
-			location, token := s.asker(ctx, key)
-			if !location.HasOrigin() {
-				return nil, errcode.New(errcode.Unavailable, "the file's checksum is of parts, and no pull can ask its origin for their sizes")
-			}
-			sizes, err := s.origin.PartSizes(ctx, location, token)
-			why := errcode.From(err)
-			if why == nil {
-				return sizes, nil
-			} else if !why.Passing() {
-				return nil, ctx.Err() // An audit will meet that error, and tell the caller whose it is.
-			}
-			s.log.Warn("waiting for an origin to give the sizes of a file's parts", "key", key, "kind", why.Kind)
-			if err := loop.Sleep(ctx, pause); err != nil {
-				return nil, err
-			}
+		sizes, err := s.askPartSizes(ctx, key)
+		if err != nil && !adopted {
+			return nil, ctx.Err()
+		}
+		return sizes, err
+	}
+}
+
+// askPartSizes asks on behalf of a caller who wants the file. It waits for an origin that is failing, for as long as there is
+// such a caller.
+func (s *openFiles) askPartSizes(ctx context.Context, key source.Key) ([]int64, error) {
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxPartsPause) {
+		location, token := s.asker(ctx, key)
+		if !location.HasOrigin() {
+			return nil, errcode.New(errcode.Invalid, "the file can be checked only with the sizes of its parts, "+
+				"and this pull may not ask its store for them; pull it by its address")
+		}
+		sizes, err := s.origin.PartSizes(ctx, location, token)
+		why := errcode.From(err)
+		if why == nil || !why.Passing() {
+			return sizes, err
+		}
+		s.log.Warn("waiting for an origin to give the sizes of a file's parts", "key", key, "kind", why.Kind)
+		if err := loop.Sleep(ctx, pause); err != nil {
+			return nil, err
 		}
 	}
 }

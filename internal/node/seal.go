@@ -17,7 +17,7 @@ func (s *openFiles) Seal(key source.Key) { s.startSeal(key, true) }
 
 func (s *openFiles) startSeal(key source.Key, mayExtend bool) {
 	asked, size := s.wants.lastAsked(key), s.releaseSize(key)
-	parts := s.partSizes(key)
+	parts := s.partSizes(key, s.slots[key] != nil && s.slots[key].adopted)
 	s.operate(key, func(sl *slot) func() {
 		return s.seal(storage.WithPartSizes(storage.InRelease(sl.ctx, size), parts), sl, asked, mayExtend)
 	})
@@ -54,7 +54,7 @@ func (s *openFiles) seal(ctx context.Context, sl *slot, asked time.Time, mayExte
 			s.log.Log(ctx, s.levelFor(sl.key), "sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote,
 				"since_last_piece", took)
 		}
-		sl.doubted = state == wire.Doubted
+		sl.doubted, sl.adopted = state == wire.Doubted, sl.adopted && state == wire.Partial
 		if sl.doubted && sl.spoiled == nil {
 			sl.spoiled = sl.file.Layer()
 		} else if state == wire.Sealed && sl.spoiled != nil {
@@ -141,7 +141,12 @@ func (s *openFiles) Adopt(key source.Key, layer []manifest.Hash) {
 		if len(dropped) > 0 {
 			s.log.Warn("dropping pieces that differ from a sealed peer's", "key", key, "pieces", len(dropped))
 		}
-		return s.reload(sl, err)
+		return func() {
+			if key.InParts() { // Its last check may have lacked the sizes of its parts, which is not the peer's fault.
+				sl.doubted, sl.adopted = false, true
+			}
+			s.reload(sl, err)()
+		}
 	})
 }
 

@@ -126,7 +126,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	return c.kinds[loc.Origin()].Open(ctx, loc, token, offset, length)
 }
 
-// PartSizes returns the size of each part of a file whose checksum is of parts. It is zero if the server does not tell.
+// PartSizes returns the size of each part of a file whose checksum is of parts.
 func (c *Client) PartSizes(ctx context.Context, loc source.Location, token string) ([]int64, error) {
 	kind, ok := c.kinds[loc.Origin()].(interface {
 		PartSizes(context.Context, source.Location, string) ([]int64, error)

@@ -11,7 +11,7 @@ import (
 
 type partSizesKey struct{}
 
-// PartSizes asks an origin for the sizes of a file's parts. They are zero where it does not tell.
+// PartSizes asks an origin for the sizes of a file's parts. With none, the file fails.
 type PartSizes func(context.Context) ([]int64, error)
 
 // WithPartSizes returns a context in which a file that fails a checksum of even parts is held to its true parts instead.

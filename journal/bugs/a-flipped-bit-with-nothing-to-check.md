@@ -7,7 +7,7 @@ Found by: a review of the limits against the promises.
 **Cause.** In part, Kettle left unused what some servers do give.
 
 **Fix.** It now uses [checksums that come only with the whole file, and those of parts by a URL](a-urls-checksum-was-dropped.md), [of one part](an-upload-in-one-part.md), and of
-[parts that only look even](uneven-parts-were-called-corrupt.md) or [plainly differ](plainly-uneven-parts.md). Those entries name the tests.
+[parts that only look even](uneven-parts-were-called-corrupt.md). Those entries name the tests. That of [parts that plainly differ](plainly-uneven-parts.md) stays unused.
 
 **What is left.** With only a size and an opaque ETag, the damaged answer is byte for byte what a sound server with another file would send. No check of that answer can tell.
 

@@ -15,14 +15,11 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnObjectInUnevenPartsIsHeldToThoseParts(t *testing.T) {
-	t.Run("the first and last suggest that all are alike", func(t *testing.T) { pullUneven(t, 6000, 5000, 7000, 3000) })
-	t.Run("they plainly differ", func(t *testing.T) { pullUneven(t, 3000, 5000, 6000, 7000) })
-}
-
-func pullUneven(t *testing.T, sizes ...int) {
+	sizes := []int{6000, 5000, 7000, 3000} // The first and the last suggest that all are alike.
 	c := cluster.New(t, 0)
 	var content, sums []byte
 	for i, size := range sizes {
@@ -67,4 +64,57 @@ func pullUneven(t *testing.T, sizes ...int) {
 		t.Fatal(err)
 	}
 	me.Run(0, "kettle", "add", file, "--url", server.URL+"/public/added.bin")
+}
+
+func TestAHolderOfUnevenPartsIsNotBlamedForWhatItsStoreSays(t *testing.T) {
+	sizes := []int{6000, 5000, 7000, 3000}
+	var content, sums []byte
+	for i, size := range sizes {
+		part := bytes.Repeat([]byte{byte(i)}, size)
+		sum := md5.Sum(part)
+		content, sums = append(content, part...), append(sums, sum[:]...)
+	}
+	var changed atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x-4"`, md5.Sum(sums)))
+		w.Header().Set("X-Amz-Request-Id", "1")
+		sent := content
+		part, _ := strconv.Atoi(r.FormValue("partNumber"))
+		if (part == 2 || part == 3) && changed.Load() { // No lookup asks for these.
+			if strings.HasSuffix(r.URL.Path, "/removed") {
+				http.NotFound(w, r)
+				return
+			}
+			w.Header().Set("ETag", fmt.Sprintf(`"%x-4"`, md5.Sum(nil)))
+			part = 5 - part
+		}
+		if part > 0 {
+			w.Header().Set("X-Amz-Mp-Parts-Count", "4")
+			sent = sent[:sizes[part-1]]
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(sent))
+	}))
+	defer server.Close()
+	c := cluster.New(t, 0)
+	nodes := c.Serve(2)
+	on := func(n *cluster.Node) cluster.User {
+		return c.Me().With("KETTLE_DATA="+n.Data, "AWS_ENDPOINT_URL="+server.URL, "AWS_EC2_METADATA_DISABLED=true")
+	}
+	var bug error
+	for _, target := range []string{"s3://models/removed", server.URL + "/public/replaced"} {
+		changed.Store(false)
+		on(nodes[0]).Run(0, "kettle", "pull", target, "--to", t.TempDir())
+		changed.Store(true)
+		if got := on(nodes[1]).Start("kettle", "pull", target, "--to", t.TempDir(), "--timeout", "1m")(); got.Code != 0 {
+			if bug = fmt.Errorf("a peer has %s, but: %s", target, got.Stderr); !strings.Contains(got.Stderr, "sizes of the parts") {
+				t.Error(bug)
+			}
+		}
+		if status := nodes[1].Status(); strings.Contains(status, "shunned") {
+			t.Fatal(status)
+		}
+		changed.Store(false)
+		on(nodes[1]).Run(0, "kettle", "pull", target, "--to", t.TempDir())
+	}
+	knownissue.Expect(t, bug)
 }

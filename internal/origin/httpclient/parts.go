@@ -3,11 +3,13 @@ package httpclient
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -56,8 +58,8 @@ func (ask AskPart) size(ctx context.Context, part, parts int) (int64, error) {
 	return size, err
 }
 
-// Complete gives a result of [Checksum] its size of a part, or returns zero if the store does not tell of its parts. Common tools give
-// all but the last one size. If they cannot have that, it is their mean size, and [AskPart.Sizes] has the true ones.
+// Complete gives a result of [Checksum] its size of a part, or returns zero. All parts but the last must be able to have one
+// size, as every common tool makes them.
 func (ask AskPart) Complete(ctx context.Context, sum source.Checksum, parts int, size int64) (_ source.Checksum, err error) {
 	if parts == 0 {
 		return sum, nil
@@ -70,24 +72,30 @@ func (ask AskPart) Complete(ctx context.Context, sum source.Checksum, parts int,
 	if parts > 1 && first > 0 {
 		last, err = ask.size(ctx, parts, parts)
 	}
-	if first <= 0 || last <= 0 {
+	if last <= 0 || last > first || first > source.MaxPartSize || first*int64(parts-1)+last != size {
 		return source.Checksum{}, err
-	}
-	count := int64(parts)
-	if last > first || first > source.MaxPartSize || first*(count-1)+last != size {
-		if rest := size - first - last; rest < count-2 || count == 1 || count == 2 && rest != 0 { // These cannot be sizes of its parts.
-			return source.Checksum{}, nil
-		}
-		first = min((size+count-1)/count, source.MaxPartSize)
 	}
 	sum.PartSize = uint32(first)
 	return sum, nil
 }
 
-// Sizes returns the size of every part, or zero for those of which the store does not tell.
-func (ask AskPart) Sizes(ctx context.Context) ([]int64, error) {
+// Sizes returns the size of every part of a file. It fails with Changed if the store does not give those of that version.
+func (ask AskPart) Sizes(ctx context.Context, file source.Entry) ([]int64, error) {
 	const atOnce = 16
-	_, parts, err := ask.part(ctx, 1)
+	untold := errcode.New(errcode.Changed, "the store no longer gives the sizes of the parts of %s, without which it cannot be checked; "+
+		"the object may have been replaced or removed", file.Path)
+	checked := AskPart(func(ctx context.Context, part int) (*http.Response, error) {
+		resp, err := ask(ctx, part)
+		if err != nil {
+			return nil, err
+		}
+		// Some stores give the part's own ETag, which has no count of parts.
+		if etag := StrongETag(resp.Header); strings.Contains(etag, "-") && etag != file.ETag {
+			return nil, untold
+		}
+		return resp, nil
+	})
+	_, parts, err := checked.part(ctx, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -96,9 +104,19 @@ func (ask AskPart) Sizes(ctx context.Context) ([]int64, error) {
 	heads.SetLimit(atOnce)
 	for i := range sizes {
 		heads.Go(func() (err error) {
-			sizes[i], err = ask.size(ctx, i+1, len(sizes))
+			sizes[i], err = checked.size(ctx, i+1, len(sizes))
 			return err
 		})
 	}
-	return sizes, heads.Wait()
+	if err := heads.Wait(); err != nil {
+		return nil, err
+	}
+	var total int64
+	for _, size := range sizes {
+		total += size
+	}
+	if total != file.Key.Size || slices.Contains(sizes, 0) {
+		return nil, untold
+	}
+	return sizes, nil
 }

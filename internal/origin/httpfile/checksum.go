@@ -57,5 +57,5 @@ func (c *Client) PartSizes(ctx context.Context, loc source.Location, token strin
 	if err != nil {
 		return nil, err
 	}
-	return c.partsAt(r, resp).Sizes(ctx)
+	return c.partsAt(r, resp).Sizes(ctx, loc.Entry)
 }

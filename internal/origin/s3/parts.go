@@ -55,5 +55,5 @@ func (c *Client) PartSizes(ctx context.Context, loc source.Location, token strin
 	if err != nil {
 		return nil, err
 	}
-	return b.partsOf(keyAt(loc)).Sizes(ctx)
+	return b.partsOf(keyAt(loc)).Sizes(ctx, loc.Entry)
 }
