@@ -37,3 +37,40 @@ func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate(t *testing.T) {
+	status := func(of func(*http.Request) bool, so, otherwise int) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.WriteHeader(map[bool]int{true: so, false: otherwise}[of(r)])
+		}
+	}
+	isHead := func(r *http.Request) bool { return r.Method == http.MethodHead }
+	hasID := func(r *http.Request) bool { return r.FormValue("id") != "" }
+	for name, c := range map[string]struct {
+		without http.HandlerFunc
+		private bool
+	}{
+		"only a GET is refused":  {status(isHead, 405, 403), true},
+		"a GET finds nothing":    {status(isHead, 405, 404), false},
+		"the id is judged first": {status(hasID, 403, 400), true},
+		"both name the file":     {status(hasID, 404, 400), false},
+		"a login":                {http.RedirectHandler("/login", http.StatusFound).ServeHTTP, true},
+		"the handler crashes":    {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, false},
+	} {
+		query := "id=7&code=" + secret
+		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/login":
+				w.Header().Set("Content-Type", "text/html")
+			case r.URL.RawQuery != query:
+				c.without(w, r)
+			default:
+				w.Header().Set("ETag", `"v1"`)
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+			}
+		})
+		if l := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin?" + query}); l.Private != c.private || l.Unsure {
+			t.Errorf("%s: private %t, unsure %t", name, l.Private, l.Unsure)
+		}
+	}
+}

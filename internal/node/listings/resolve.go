@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -18,7 +19,7 @@ func (s *Service) question(target source.Target, token string) wire.Question {
 	if target.Origin().HasPrefixes() {
 		q.Realm = source.RealmOf(s.cfg.Origin.Server(target, token))
 	}
-	if token != "" || q.Realm != "" {
+	if token != "" || q.Realm != "" || strings.Contains(target.URL, "?") { // A query may be a secret.
 		q.Grace = s.cfg.AccessGrace
 	}
 	return q
