@@ -26,6 +26,8 @@ type store struct {
 	pageSize int
 	// uploads has when each unfinished one began, by its key.
 	uploads map[string]time.Time
+	// dropsUploads has it hang up when it is asked for them.
+	dropsUploads bool
 	// after, if set, is called after each request, and may write.
 	after func(r *http.Request)
 }
@@ -36,6 +38,9 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.Lock()
 	defer s.Unlock()
 	if r.URL.Query().Has("uploads") {
+		if s.dropsUploads {
+			panic(http.ErrAbortHandler)
+		}
 		fmt.Fprint(w, "<ListMultipartUploadsResult>")
 		for key, began := range s.uploads {
 			fmt.Fprintf(w, "<Upload><Key>%s</Key><Initiated>%s</Initiated></Upload>", key, began.Format(time.RFC3339))

@@ -123,8 +123,7 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			if err != nil || !within {
 				return l, r.Garbled("a key that is not under the prefix")
 			}
-			// A key that ends in a slash stands for a folder, and the hub's client leaves its notes in what it downloads.
-			if !strings.HasSuffix(key, "/") && !strings.Contains("/"+path, "/.cache/huggingface/") {
+			if !leftOut(key, path) {
 				if source.IsPlaceholder(object.ETag) {
 					object.ETag += object.LastModified
 				}
@@ -199,6 +198,12 @@ func (b bucket) settledHead(ctx context.Context, key string) (*http.Response, er
 		err = httpclient.Unsettled(b.request(http.MethodHead, key).Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
 	}
 	return again, err
+}
+
+// leftOut reports whether an object is no part of its prefix. A key that ends in a slash stands for a folder, and the hub's
+// client leaves its notes in what it downloads.
+func leftOut(key, path string) bool {
+	return strings.HasSuffix(key, "/") || strings.Contains("/"+path, "/.cache/huggingface/")
 }
 
 // describe asks about one object, which proves that the caller may read it.

@@ -22,16 +22,20 @@ import (
 // abandonedAfter is the age at which an unfinished upload stops holding up pulls.
 const abandonedAfter = time.Hour
 
+// refusedWithin is how soon a gateway has dropped every try, if that is how it refuses the question.
+const refusedWithin = 5 * time.Second
+
 // uploads has when the latest unfinished upload of each path began.
 type uploads map[string]time.Time
 
 // uploadsUnder returns the recent ones on the first page of a prefix's uploads. There are none if the store will not tell
-// this caller. It fails only if the store does not answer.
+// this caller. It fails only if the store keeps it waiting in vain.
 func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error) {
 	r, found := b.request(http.MethodGet, prefix), uploads{}
 	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix}})
+	began := time.Now()
 	resp, err := b.send(ctx, r)
-	if why := errcode.From(err); why != nil && why.Kind == errcode.Unavailable && !why.Answered {
+	if why := errcode.From(err); why != nil && why.Kind == errcode.Unavailable && !why.Answered && time.Since(began) > refusedWithin {
 		return nil, err
 	} else if why != nil {
 		return found, ctx.Err()
@@ -47,7 +51,7 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error
 	_ = xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) // What it has read before an error is still true.
 	now := httpclient.ServerTime(resp.Header)
 	for _, u := range page.Upload {
-		if path, within := strings.CutPrefix(u.Key, prefix); within && path != "" &&
+		if path, within := strings.CutPrefix(u.Key, prefix); within && path != "" && !leftOut(u.Key, path) &&
 			now.Sub(u.Initiated) < abandonedAfter && u.Initiated.After(found[path]) {
 			found[path] = u.Initiated
 		}
@@ -55,10 +59,11 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error
 	return found, nil
 }
 
-// unfit returns those that no later upload has overtaken.
+// unfit returns those that no other upload has overtaken. An object may be dated by the second in which its upload began, and a
+// request that was repeated leaves another of that second.
 func (u uploads) unfit(objects map[string]object) (unfit []source.Unfit) {
 	for _, path := range slices.Sorted(maps.Keys(u)) {
-		if !objects[path].written.After(u[path]) {
+		if objects[path].written.Before(u[path].Truncate(time.Second)) {
 			unfit = append(unfit, source.NewUnfit(path, ""))
 		}
 	}

@@ -49,6 +49,7 @@ func TestAPrefixIsAwaitedWhileAnUploadInPartsIsUnderWay(t *testing.T) {
 		"a new shard":        {"run/3", 20 * time.Minute, true},
 		"overtaken by a try": {"run/2", 20 * time.Minute, false},
 		"abandoned":          {"run/3", 2 * time.Hour, false},
+		"left out":           {"run/.cache/huggingface/a", time.Minute, false},
 		"elsewhere":          {"other/2", time.Minute, false},
 	} {
 		s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new", "run/2": "old"}}
@@ -56,5 +57,20 @@ func TestAPrefixIsAwaitedWhileAnUploadInPartsIsUnderWay(t *testing.T) {
 		if _, err := s.lookUp(t, "s3://b/run/"); c.waits && !errors.Is(err, source.ErrUnsettled) || !c.waits && err != nil {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestAnUploadOfTheSameSecondAsItsObjectIsALeftover(t *testing.T) {
+	written := time.Unix(1e9, 0)
+	coming := uploads{"leftover": written.Add(time.Second / 2), "next": written.Add(time.Second)}
+	if got := coming.unfit(map[string]object{"leftover": {written: written}, "next": {written: written}}); len(got) != 1 || got[0].Path != "next" {
+		t.Errorf("it waits for %v", got)
+	}
+}
+
+func TestAGatewayThatDropsTheQuestionAboutUploadsGivesItsPrefix(t *testing.T) {
+	s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new"}, dropsUploads: true}
+	if files, err := s.lookUp(t, "s3://b/run/"); len(files) != 1 {
+		t.Errorf("got %v, %v", files, err)
 	}
 }
