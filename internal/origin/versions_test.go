@@ -215,6 +215,24 @@ func TestAFileWithOnlyAMovingDateComesIfItsBytesStandStill(t *testing.T) {
 	}
 }
 
+func TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow(t *testing.T) {
+	t.Parallel()
+	var seconds atomic.Int64
+	var spent atomic.Bool
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.Header.Get("Range") == "" && spent.Swap(true) {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
+		now := time.Unix(1e9+seconds.Add(1), 0).UTC()
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		http.ServeContent(w, r, "", now, strings.NewReader("weights"))
+	})
+	if got, err := fetchURL(t, newClient(t, ""), server+"/a.bin"); err != nil || string(got) != "weights" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestAFileWhoseWriterRestsHalfwayIsNotDelivered(t *testing.T) {
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"v2"`)

@@ -198,7 +198,7 @@ func (d *download) judge() error {
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
 }
 
-// readAgain returns io.EOF if the file has the same bytes a second later.
+// readAgain returns io.EOF if the file has the same bytes a second later, or if the link was good for only one download.
 func (d *download) readAgain() error {
 	pause(d.ctx, time.Second)
 	resp, err := d.client.sendPatiently(d.ctx, d.request)
@@ -207,7 +207,10 @@ func (d *download) readAgain() error {
 	}
 	if resp.StatusCode != http.StatusOK {
 		httpclient.Discard(resp)
-		return d.request.Refused(resp)
+		if why := d.request.Refused(resp); why.Passing() {
+			return why
+		}
+		return io.EOF
 	}
 	body, again := httpclient.Steady(d.request.Body(resp, httpclient.UnknownLength)), sha256.New()
 	defer body.Close()
