@@ -47,12 +47,12 @@ func TestAServerThatTakesFewRequestsGivesItsFile(t *testing.T) {
 	var mu sync.Mutex
 	var served []int // pieces, for each range
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1)%4 != 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		var first, last int
 		if _, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); last > 0 {
-			if requests.Add(1)%4 != 0 {
-				w.WriteHeader(http.StatusServiceUnavailable)
-				return
-			}
 			mu.Lock()
 			served = append(served, (last+1-first)/(mib/4))
 			mu.Unlock()

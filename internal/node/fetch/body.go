@@ -58,6 +58,7 @@ type body struct {
 // response is one request, cancelled if it is silent for longer than limit.
 type response struct {
 	io.ReadCloser
+	left       int64
 	cancel     context.CancelFunc
 	watchdog   watchdog
 	limit      time.Duration
@@ -143,7 +144,26 @@ func (b *body) confirm() error {
 	b.response.confirming.Store(true)
 	defer b.response.confirming.Store(false)
 	defer b.response.watchdog.stop()
-	return httpclient.ConfirmSoFar(b.response.ReadCloser)
+	return httpclient.ConfirmSoFar(b.response.ReadCloser, b.makeWay)
+}
+
+// makeWay ends the response early, for a server that answers nothing else meanwhile. That loses what is in flight, so it is done
+// once: from then on each piece has a response of its own, which has ended when its version is asked for.
+func (b *body) makeWay() {
+	if r := b.response; r.left > 0 && !b.job.Location.Unranged && !b.job.Key.Tiny() {
+		b.abandoned += min(r.left, wire.MaxData)
+		r.left = 0
+		_ = r.Close()
+		b.fetcher.piecewise.Set(b.job.Key, struct{}{}, time.Hour)
+	}
+}
+
+// nextLength returns how much the next response is asked for.
+func (b *body) nextLength() int64 {
+	if piece := b.job.Key.Layout().PieceLength; b.fetcher.piecewise.Has(b.job.Key) && !b.job.Location.Unranged && !b.job.Audit {
+		return min(b.left, piece-b.offset%piece)
+	}
+	return b.left
 }
 
 // canReopen reports whether the origin answers a new request for the file.
@@ -183,9 +203,12 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		return 0, io.EOF
 	}
 	began := time.Now()
+	if b.response != nil && b.response.left == 0 {
+		b.hangUp()
+	}
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
-		r := &response{cancel: cancel, limit: b.limit()}
+		r := &response{left: b.nextLength(), cancel: cancel, limit: b.limit()}
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
 		r.watchdog.bounded = func() bool { return r.confirming.Load() || r.asking.Load() && b.awaitsHeaders(r.limit) }
 		ctx = httpclient.WithRequests(ctx, func() { r.asking.Store(true) })
@@ -193,10 +216,11 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		b.response = r
 		r.asking.Store(true)
 		r.watchdog.start(r.limit)
-		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, r.left)
 		r.answered.Store(err == nil)
 		if errcode.Is(err, errcode.Unranged) {
 			b.abandoned += min(b.job.Key.Size, wire.MaxData)
+			b.fetcher.piecewise.Delete(b.job.Key)
 		}
 	}
 	r := b.response
@@ -204,6 +228,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		r.watchdog.start(r.limit)
 		r.asking.Store(false)
 		n, err = io.ReadAtLeast(r, p, 1)
+		r.left -= int64(n)
 	}
 	stalled := r.watchdog.stop()
 	r.longest = max(r.longest, time.Since(began))
@@ -234,7 +259,7 @@ func (b *body) hangUp() {
 	r := b.response
 	if r.ReadCloser != nil {
 		if b.ctx.Err() != nil {
-			b.abandoned += min(b.left, wire.InFlight)
+			b.abandoned += min(r.left, wire.InFlight)
 		}
 		_ = r.Close()
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -51,10 +53,15 @@ type Fetcher struct {
 	cuts     atomic.Int64 // that have ended
 	// heard is when the origin last sent this node a byte.
 	heard atomic.Pointer[time.Time]
+	// piecewise has the files whose servers have put off a question during a response.
+	piecewise *ttlcache.Cache[source.Key, struct{}]
 }
 
 // New returns a fetcher.
-func New(origin Origin) *Fetcher { return &Fetcher{origin: origin} }
+func New(origin Origin) *Fetcher {
+	const remembered = 256
+	return &Fetcher{origin: origin, piecewise: ttlcache.New(ttlcache.WithCapacity[source.Key, struct{}](remembered))}
+}
 
 // SetCutOff says whether the node's peers have fallen silent. If they have, the
 // origin's silence is probably the network's, and its bytes may yet arrive.

@@ -28,22 +28,23 @@ func JustWritten(h http.Header) bool {
 	return err == nil && ServerTime(h).Sub(modified).Abs() <= time.Second
 }
 
-// Confirmed returns a body of some length that withholds its last bytes unless confirm passes.
-func Confirmed(body io.ReadCloser, length int64, confirm func() error) io.ReadCloser {
+// Confirmed returns a body of some length that withholds its last bytes unless confirm passes. That calls makeWay if the
+// server may be putting it off because the body is still open.
+func Confirmed(body io.ReadCloser, length int64, confirm func(makeWay func()) error) io.ReadCloser {
 	return &confirmed{ReadCloser: body, left: length, confirm: confirm}
 }
 
 type confirmed struct {
 	io.ReadCloser
 	left    int64
-	confirm func() error
+	confirm func(makeWay func()) error
 	refusal error
 }
 
 // ConfirmSoFar checks the version of what has been read of a body, if that is from [Confirmed].
-func ConfirmSoFar(body io.Reader) error {
+func ConfirmSoFar(body io.Reader, makeWay func()) error {
 	if b, ok := body.(*confirmed); ok && b.left > 0 {
-		return b.confirm()
+		return b.confirm(makeWay)
 	}
 	return nil
 }
@@ -54,7 +55,7 @@ func (b *confirmed) Read(p []byte) (int, error) {
 	}
 	n, err := b.ReadCloser.Read(p)
 	if b.left -= int64(n); b.left == 0 && n > 0 {
-		if b.refusal = b.confirm(); b.refusal != nil {
+		if b.refusal = b.confirm(func() {}); b.refusal != nil {
 			return 0, b.refusal
 		}
 	}

@@ -54,14 +54,14 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	if err != nil || r.Presigned && loc.Modified == "" || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
 		return body, c.wanderers.noteChange(loc, err)
 	}
-	confirm := func() error {
-		return c.wanderers.noteChange(loc, c.confirmVersion(ctx, r, loc.Entry, resp.StatusCode == http.StatusPartialContent))
+	confirm := func(makeWay func()) error {
+		return c.wanderers.noteChange(loc, c.confirmVersion(ctx, r, loc.Entry, resp.StatusCode == http.StatusPartialContent, makeWay))
 	}
 	return httpclient.Confirmed(body, length, confirm), nil
 }
 
 // confirmVersion fails unless a file still has the listed version. Failing throws bytes away, so it waits for a server that is busy.
-func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file source.Entry, ranged bool) error {
+func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file source.Entry, ranged bool, makeWay func()) error {
 	r.IfMatch, r.IfNoneMatch, r.Range = "", file.ETag, httpclient.FirstByte
 	if file.Modified != "" { // The ETag is that of every version.
 		r.IfNoneMatch = ""
@@ -76,6 +76,9 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file 
 	if _, err := c.askVersion(head, r, http.MethodHead, file); err == nil {
 		return nil
 	}
+	if head.Err() != nil {
+		makeWay()
+	}
 	for tries := 1; ; tries++ {
 		httpclient.Progress(ctx)
 		busy, err := c.askVersion(ctx, r, http.MethodGet, file)
@@ -83,6 +86,7 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file 
 			return err
 		}
 		if busy {
+			makeWay()
 			httpclient.Progress(ctx)
 			pause(ctx, confirmPause/2+rand.N(confirmPause/2))
 		}

@@ -93,7 +93,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	if err != nil || loc.Modified == "" {
 		return body, err
 	}
-	return httpclient.Confirmed(body, length, func() error { // Such a store reads a file that may be written in place.
+	return httpclient.Confirmed(body, length, func(func()) error { // Such a store reads a file that may be written in place.
 		now, err := b.head(ctx, key)
 		if errcode.Is(err, errcode.FileNotFound) || err == nil && !httpclient.IsVersion(now.Header, loc.Entry) {
 			return r.Changed()
