@@ -34,10 +34,16 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error
 	r, found := b.request(http.MethodGet, prefix), uploads{}
 	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix}})
 	began := time.Now()
-	resp, err := b.send(ctx, r)
-	if why := errcode.From(err); why != nil && why.Kind == errcode.Unavailable && !why.Answered && time.Since(began) > refusedWithin {
-		return nil, err
-	} else if why != nil {
+	resp, unanswered := retry(ctx, func() (*http.Response, error) {
+		resp, err := b.send(ctx, r)
+		if why := errcode.From(err); why != nil && why.Kind == errcode.Unavailable && !why.Answered {
+			return nil, err
+		}
+		return resp, nil
+	})
+	if unanswered != nil && time.Since(began) > refusedWithin {
+		return nil, unanswered
+	} else if resp == nil {
 		return found, ctx.Err()
 	}
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
