@@ -83,7 +83,7 @@ func (n *Node) paceDownload(ctx context.Context, body io.Reader) io.Reader {
 }
 
 // paceWhole is paceDownload for a file that only one request can bring. Its size may be zero, for unknown. It calls capped after each
-// second that was mostly spent waiting for the limit, unless beginning again would pass the origin bound to save under a minute.
+// second that was mostly spent waiting for the limit, unless beginning again might pass the origin bound.
 func (n *Node) paceWhole(ctx context.Context, body io.Reader, size int64, capped func()) io.Reader {
 	var got int64
 	var waited time.Duration
@@ -93,8 +93,7 @@ func (n *Node) paceWhole(ctx context.Context, body io.Reader, size int64, capped
 		n.transport.AwaitDownload(ctx, bytes)
 		got, waited = got+int64(bytes), waited+time.Since(began)
 		if period := time.Since(since); period >= time.Second {
-			rate := n.reloaded.Load().DownloadRate
-			if rate > 0 && waited > period/2 && (size == 0 || got <= size/4 || (size-got)/rate >= 60) {
+			if n.reloaded.Load().DownloadRate > 0 && waited > period/2 && got+wire.InFlight <= size/4 {
 				capped()
 			}
 			since, waited = time.Now(), 0

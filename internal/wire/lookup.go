@@ -71,6 +71,8 @@ type Lookup struct {
 	Again bool `cbor:"4,keyasint,omitzero"`
 	// Rate is an asker's limit on downloads, in bytes a second, if it has one.
 	Rate int64 `cbor:"70,keyasint,omitzero"`
+	// Yield has a member end a download that it has offered to hand over.
+	Yield bool `cbor:"71,keyasint,omitzero"`
 }
 
 // PinAway begins the problem of a search for a pin, if one was made and the nodes that may have it were away.

@@ -9,10 +9,10 @@ Found by: an independent test of rate limits.
 **Cause.** Such a file is one download, which its agent kept until the end.
 
 **Fix.** Askers state their limits. A downloader says when it spends most of its time waiting for its own. The coordinator then has an asker with four times that limit, or none, begin again.
-The first goes on meanwhile, in case the other fails. Limits alone would not do: with an origin that is slower than both, a handover would cost a copy and gain nothing.
+Limits alone would not do: with an origin that is slower than both, a handover would cost a copy and gain nothing.
 
 **Other places checked.** Leases and audits are already taken from a slow member.
 
-**Cost.** What the first machine had downloaded. Past a quarter of a known size, it hands over only if it would need another minute.
+**Cost.** What the first machine had downloaded. The first version [passed the origin bound](a-handover-passed-the-origin-bound.md).
 
 **Test.** `TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag`.

@@ -77,6 +77,11 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		return
 	} else if open == nil {
 		return
+	} else if m.Yield {
+		if open.order = (order{}); open.busy {
+			open.stop()
+		}
+		return
 	}
 	if open.order = (order{m.Stamp, time.Now()}); open.busy {
 		r.pursueLeave(q, open, m.Download)
@@ -89,7 +94,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	}
 	open.busy = true
 	ctx, cancel := context.WithCancel(r.loop.Context())
-	open.detach = context.AfterFunc(open.ctx, cancel)
+	open.stop, open.detach = cancel, context.AfterFunc(open.ctx, cancel)
 	if q.Target.Origin().HasRevisions() && r.lookups < maxDetached {
 		open.detach()
 	}
@@ -135,6 +140,8 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			// One that timed out while this node was paused says nothing about the hub either.
 			failed := answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
 			switch {
+			case ctx.Err() != nil && open.ctx.Err() == nil && open.order.stamp != 0: // It has yielded, and been ordered again since.
+				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})
 			case ctx.Err() != nil, failed && open.ctx.Err() != nil:
 			case failed && paused():
 				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})

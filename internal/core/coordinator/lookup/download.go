@@ -62,7 +62,7 @@ func (b *Broker) WouldDownload(now time.Time, from wire.Addr, question wire.Ques
 }
 
 // HandOver takes a downloader's word that its own limit holds it back. An asker with a much higher limit, or none, then downloads
-// the file, if it has not tried yet. The first goes on until it has an answer, since the other may fail.
+// the file, if it has not tried yet. The first stops, or the two would pass the origin bound.
 func (b *Broker) HandOver(now time.Time, from wire.Addr, question wire.Question) {
 	const muchFaster = 4
 	q := b.find(from, question)
@@ -73,7 +73,7 @@ func (b *Broker) HandOver(now time.Time, from wire.Addr, question wire.Question)
 		_, tried := q.attempts[member]
 		if rate := q.askings[member].rate; !tried && !b.silent[member] && (rate == 0 || rate/muchFaster >= q.askings[from].rate) {
 			q.dismiss(from)
-			q.makeLate(from)
+			b.site.Send(from, &wire.Lookup{Question: question, Yield: true})
 			q.consulted = true
 			b.giveTurn(now, q, member)
 			return
