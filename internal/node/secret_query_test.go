@@ -26,7 +26,7 @@ func TestAURLWithASecretQueryHasTheAccessGrace(t *testing.T) {
 		}
 	}))
 	t.Cleanup(server.Close)
-	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.AccessGrace = time.Hour }).nodes[0]
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.AccessGrace = new(time.Hour) }).nodes[0]
 	pull := func() bool { return must(n.tryPull(t.Context(), server.URL+"/w.bin?token=right", "")).remembered }
 	pull()
 	down.Store(true)

@@ -8,7 +8,7 @@ Found by: an independent test of an earlier fix.
 
 **Cause.** [The check of each piece](a-piece-before-its-version-check.md) was refused while the piece's response held that connection.
 
-**Fix.** If the check is refused or hangs, the response is closed first. That node then asks for each piece of the file by itself, and checks between responses.
+**Fix.** If the check is refused or hangs, what has arrived is read into memory, and the response is closed. If that cut it short, the node then asks for each piece of the file by itself, and checks between responses.
 To keep pieces back until the response ends was rejected: the coordinator would take the lease for stalled.
 
 **Cost.** What was in flight, once for each node and file, and then a request for each piece.

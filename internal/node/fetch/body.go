@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	resumePause  = 50 * time.Millisecond
 	// crawlStalls is the number of stalls in one lease at which the origin counts as crawling.
 	crawlStalls = 3
+	// drainTime is enough to read what a socket's buffers hold.
+	drainTime = 100 * time.Millisecond
 )
 
 // patience is how long the origin may send nothing. It doubles with each stall,
@@ -144,18 +148,35 @@ func (b *body) confirm() error {
 	b.response.confirming.Store(true)
 	defer b.response.confirming.Store(false)
 	defer b.response.watchdog.stop()
-	return httpclient.ConfirmSoFar(b.response.ReadCloser, b.makeWay)
+	return httpclient.ConfirmSoFar(b.response.ReadCloser, sync.OnceFunc(b.makeWay))
 }
 
-// makeWay ends the response early, for a server that answers nothing else meanwhile. That loses what is in flight, so it is done
-// once: from then on each piece has a response of its own, which has ended when its version is asked for.
+// makeWay ends the response early, for a server that answers nothing else meanwhile. What has arrived is kept in memory, and the
+// check that follows covers it. If more was to come, some may be lost. So each piece then gets a response of its own, which has
+// ended when its version is asked for.
 func (b *body) makeWay() {
-	if r := b.response; r.left > 0 && !b.job.Location.Unranged && !b.job.Key.Tiny() {
-		b.abandoned += min(r.left, wire.MaxData)
-		r.left = 0
-		_ = r.Close()
+	r := b.response
+	if b.job.Location.Unranged || b.job.Key.Tiny() {
+		return
+	}
+	r.confirming.Store(false)
+	r.asking.Store(false)
+	defer r.confirming.Store(true)
+	r.watchdog.start(r.limit)
+	var arrived bytes.Buffer
+	var err error
+	step, most := make([]byte, wire.MaxData), min(r.left, 2*wire.InFlight)
+	for began := time.Now(); err == nil && int64(arrived.Len()) < most && time.Since(began) < drainTime; {
+		var n int
+		n, err = r.Read(step)
+		arrived.Write(step[:n])
+	}
+	_ = r.Close()
+	if lost := r.left - int64(arrived.Len()); lost > 0 {
+		b.abandoned += min(lost, wire.MaxData)
 		b.fetcher.piecewise.Set(b.job.Key, struct{}{}, time.Hour)
 	}
+	r.ReadCloser, r.left = io.NopCloser(&arrived), int64(arrived.Len())
 }
 
 // nextLength returns how much the next response is asked for.

@@ -76,7 +76,10 @@ func (n *narrow) Open(ctx context.Context, loc source.Location, token string, of
 	}), err
 }
 
-func (n *narrow) Read(p []byte) (int, error) { return n.unread.Read(p) }
+func (n *narrow) Read(p []byte) (int, error) {
+	time.Sleep(200 * time.Millisecond)
+	return n.unread.Read(p)
+}
 
 func (n *narrow) Close() error {
 	if n.unread.N > 0 {

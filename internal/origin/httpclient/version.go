@@ -29,7 +29,7 @@ func JustWritten(h http.Header) bool {
 }
 
 // Confirmed returns a body of some length that withholds its last bytes unless confirm passes. That calls makeWay if the
-// server may be putting it off because the body is still open.
+// server may be putting it off because the body is still open, and must then ask again.
 func Confirmed(body io.ReadCloser, length int64, confirm func(makeWay func()) error) io.ReadCloser {
 	return &confirmed{ReadCloser: body, left: length, confirm: confirm}
 }
