@@ -77,7 +77,8 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		return
 	} else if open == nil {
 		return
-	} else if m.Yield {
+	}
+	if m.Yield {
 		if open.order = (order{}); open.busy {
 			open.stop()
 		}
@@ -92,6 +93,12 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		r.reply(open.order, answer)
 		return
 	}
+	r.beginLookup(m, open)
+}
+
+// beginLookup puts an open question to the origin.
+func (r *resolver) beginLookup(m *wire.Lookup, open *question) {
+	q := m.Question
 	open.busy = true
 	ctx, cancel := context.WithCancel(r.loop.Context())
 	open.stop, open.detach = cancel, context.AfterFunc(open.ctx, cancel)
