@@ -61,7 +61,7 @@ func TestOnlyAnOutsideRegistryIsKeptFromInternalServers(t *testing.T) {
 			if err == nil {
 				_ = resp.Body.Close()
 			}
-			if errcode.Is(err, errcode.Denied) != (confined && registry == outside) {
+			if errcode.Is(err, errcode.Denied) != (confined && registry == outside) || err != nil && !errcode.From(err).Local {
 				t.Errorf("by %s, for a caller who is confined (%t): %v", registry, confined, err)
 			}
 		}
