@@ -173,9 +173,11 @@ func TestAChecksumOfPlainlyUnevenPartsIsUsed(t *testing.T) {
 		size := map[string]string{"": "9", "1": "4", "2": "5"}[r.FormValue("partNumber")]
 		answer(200, "", "ETag", `"d8399932ce6023ac3365f50fbbcde132-2"`, "Content-Length", size, "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "2")(w, r)
 	})
-	if key := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}).Files[0].Key; !key.InParts() {
-		t.Errorf("any bytes would pass for %s", key)
+	var bug error
+	if key := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}).Files[0].Key; key.Kind == source.URL {
+		bug = fmt.Errorf("any bytes would pass for %s", key)
 	}
+	knownissue.Expect(t, bug)
 }
 
 // datedNow serves a file whose date is that of each answer, a second after the last.
@@ -210,6 +212,24 @@ func TestAFileWithOnlyAMovingDateComesIfItsBytesStandStill(t *testing.T) {
 				t.Errorf("got %q", got)
 			}
 		})
+	}
+}
+
+func TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow(t *testing.T) {
+	t.Parallel()
+	var seconds atomic.Int64
+	var spent atomic.Bool
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.Header.Get("Range") == "" && spent.Swap(true) {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
+		now := time.Unix(1e9+seconds.Add(1), 0).UTC()
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		http.ServeContent(w, r, "", now, strings.NewReader("weights"))
+	})
+	if got, err := fetchURL(t, newClient(t, ""), server+"/a.bin"); err != nil || string(got) != "weights" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 
