@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	resumePause  = 50 * time.Millisecond
 	// crawlStalls is the number of stalls in one lease at which the origin counts as crawling.
 	crawlStalls = 3
+	// drainTime is enough to read what a socket's buffers hold.
+	drainTime = 100 * time.Millisecond
 )
 
 // patience is how long the origin may send nothing. It doubles with each stall,
@@ -58,6 +62,7 @@ type body struct {
 // response is one request, cancelled if it is silent for longer than limit.
 type response struct {
 	io.ReadCloser
+	left       int64
 	cancel     context.CancelFunc
 	watchdog   watchdog
 	limit      time.Duration
@@ -143,7 +148,43 @@ func (b *body) confirm() error {
 	b.response.confirming.Store(true)
 	defer b.response.confirming.Store(false)
 	defer b.response.watchdog.stop()
-	return httpclient.ConfirmSoFar(b.response.ReadCloser)
+	return httpclient.ConfirmSoFar(b.response.ReadCloser, sync.OnceFunc(b.makeWay))
+}
+
+// makeWay ends the response early, for a server that answers nothing else meanwhile. What has arrived is kept in memory, and the
+// check that follows covers it. If more was to come, some may be lost. So each piece then gets a response of its own, which has
+// ended when its version is asked for.
+func (b *body) makeWay() {
+	r := b.response
+	if b.job.Location.Unranged || b.job.Key.Tiny() {
+		return
+	}
+	r.confirming.Store(false)
+	r.asking.Store(false)
+	defer r.confirming.Store(true)
+	r.watchdog.start(r.limit)
+	var arrived bytes.Buffer
+	var err error
+	step, most := make([]byte, wire.MaxData), min(r.left, 2*wire.InFlight)
+	for began := time.Now(); err == nil && int64(arrived.Len()) < most && time.Since(began) < drainTime; {
+		var n int
+		n, err = r.Read(step)
+		arrived.Write(step[:n])
+	}
+	_ = r.Close()
+	if lost := r.left - int64(arrived.Len()); lost > 0 {
+		b.abandoned += min(lost, wire.MaxData)
+		b.fetcher.piecewise.Set(b.job.Key, struct{}{}, time.Hour)
+	}
+	r.ReadCloser, r.left = io.NopCloser(&arrived), int64(arrived.Len())
+}
+
+// nextLength returns how much the next response is asked for.
+func (b *body) nextLength() int64 {
+	if piece := b.job.Key.Layout().PieceLength; b.fetcher.piecewise.Has(b.job.Key) && !b.job.Location.Unranged && !b.job.Audit {
+		return min(b.left, piece-b.offset%piece)
+	}
+	return b.left
 }
 
 // canReopen reports whether the origin answers a new request for the file.
@@ -183,9 +224,12 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		return 0, io.EOF
 	}
 	began := time.Now()
+	if b.response != nil && b.response.left == 0 {
+		b.hangUp()
+	}
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
-		r := &response{cancel: cancel, limit: b.limit()}
+		r := &response{left: b.nextLength(), cancel: cancel, limit: b.limit()}
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
 		r.watchdog.bounded = func() bool { return r.confirming.Load() || r.asking.Load() && b.awaitsHeaders(r.limit) }
 		ctx = httpclient.WithRequests(ctx, func() { r.asking.Store(true) })
@@ -193,10 +237,11 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		b.response = r
 		r.asking.Store(true)
 		r.watchdog.start(r.limit)
-		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, r.left)
 		r.answered.Store(err == nil)
 		if errcode.Is(err, errcode.Unranged) {
 			b.abandoned += min(b.job.Key.Size, wire.MaxData)
+			b.fetcher.piecewise.Delete(b.job.Key)
 		}
 	}
 	r := b.response
@@ -204,6 +249,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		r.watchdog.start(r.limit)
 		r.asking.Store(false)
 		n, err = io.ReadAtLeast(r, p, 1)
+		r.left -= int64(n)
 	}
 	stalled := r.watchdog.stop()
 	r.longest = max(r.longest, time.Since(began))
@@ -234,7 +280,7 @@ func (b *body) hangUp() {
 	r := b.response
 	if r.ReadCloser != nil {
 		if b.ctx.Err() != nil {
-			b.abandoned += min(b.left, wire.InFlight)
+			b.abandoned += min(r.left, wire.InFlight)
 		}
 		_ = r.Close()
 	}

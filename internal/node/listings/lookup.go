@@ -78,6 +78,12 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	} else if open == nil {
 		return
 	}
+	if m.Yield {
+		if open.order = (order{}); open.busy {
+			open.stop()
+		}
+		return
+	}
 	if open.order = (order{m.Stamp, time.Now()}); open.busy {
 		r.pursueLeave(q, open, m.Download)
 		return
@@ -87,9 +93,15 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		r.reply(open.order, answer)
 		return
 	}
+	r.beginLookup(m, open)
+}
+
+// beginLookup puts an open question to the origin.
+func (r *resolver) beginLookup(m *wire.Lookup, open *question) {
+	q := m.Question
 	open.busy = true
 	ctx, cancel := context.WithCancel(r.loop.Context())
-	open.detach = context.AfterFunc(open.ctx, cancel)
+	open.stop, open.detach = cancel, context.AfterFunc(open.ctx, cancel)
 	if q.Target.Origin().HasRevisions() && r.lookups < maxDetached {
 		open.detach()
 	}
@@ -135,6 +147,8 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			// One that timed out while this node was paused says nothing about the hub either.
 			failed := answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
 			switch {
+			case ctx.Err() != nil && open.ctx.Err() == nil && open.order.stamp != 0: // It has yielded, and been ordered again since.
+				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})
 			case ctx.Err() != nil, failed && open.ctx.Err() != nil:
 			case failed && paused():
 				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})
