@@ -513,9 +513,8 @@ func TestALeaseThatAPeerOvertakesCostsASecondRepositoryNoCopy(t *testing.T) {
 	knownissue.Expect(t, leaseBesideAHolder(t, 0))
 }
 
-// addDuringADownload has an addition overtake the download of its content. If it is slow, it ends only after the pull.
-// It returns an error if the hub is asked for the file again.
-func addDuringADownload(t *testing.T, slow bool) error {
+func TestASlowAdditionThatOvertakesADownloadCostsNoCopy(t *testing.T) {
+	t.Parallel()
 	var d detour
 	s := startSite(t, repo(hub.File{Path: "model.bin", Size: 200 << 10, Plain: true}), 1, d.option(t))
 	data, _ := s.content("model.bin")
@@ -524,25 +523,17 @@ func addDuringADownload(t *testing.T, slow bool) error {
 	var pull sync.WaitGroup
 	pull.Go(func() { pullAll(s.nodes, model, "") })
 	eventually(t, "the download has begun", func() bool { return requests.Load() > 0 })
-	stored := func() error {
-		if slow {
-			hurry.Store(true)
-			pull.Wait()
-		}
+	slow := inventory.Caller{Operator: true, Confirm: func() error { // The addition is stored, but not yet open to all.
+		hurry.Store(true)
+		pull.Wait()
 		return nil
+	}}
+	must(s.nodes[0].Node.Add(t.Context(), []node.Addition{s.addition("model.bin", false)}, false, slow))
+	var bug error
+	if requests.Load() > 1 {
+		bug = fmt.Errorf("the hub was asked for the file %d times", requests.Load())
 	}
-	must(s.nodes[0].Node.Add(t.Context(), []node.Addition{s.addition("model.bin", false)}, false, inventory.Caller{Operator: true, Confirm: stored}))
-	hurry.Store(true)
-	if pull.Wait(); requests.Load() > 1 {
-		return fmt.Errorf("the hub was asked for the file %d times", requests.Load())
-	}
-	return nil
-}
-
-func TestAnAdditionThatOvertakesADownloadCostsNoCopy(t *testing.T) {
-	t.Parallel()
-	t.Log("CONTROL", addDuringADownload(t, false))
-	knownissue.Expect(t, addDuringADownload(t, true))
+	knownissue.Expect(t, bug)
 }
 
 func TestTwoCommitsOfARepositoryThatHasTurnedPublicCostOneCopy(t *testing.T) {

@@ -19,3 +19,4 @@ and a publish is promised to fail for lack of room only if no two machines have 
 **The cost.** If a site's only other rack goes, publishing waits until that is dead: 10 s after a stop or a crash, a minute after a cut, and 10 minutes if all of it is paused.
 
 **The test.** `TestAPublishWaitsForTheOnlyOtherRackUntilThatIsDead`, `TestAPublishWaitsForARackThatRestartsDuringItsCopy`.
+`TestAPublishDoesNotSettleForOneRackBecauseTheOtherIsFull` is expected to fail.

@@ -16,3 +16,4 @@ in the same way, and such public files must stay open to pulls by identifier.
 **Cost.** One more request for each lookup of a URL with a query. Such a private file has no pull by identifier.
 
 **Tests.** `TestAURLThatNeedsASecretInItsQueryIsPrivate`, `TestAFileBehindASecretQueryIsOnlyForThoseWhoKnowIt`.
+`TestASecretWithAPlainNameBehindA404MakesItsFilePrivate` is expected to fail: such a secret looks just like `?id=7`.

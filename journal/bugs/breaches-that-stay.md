@@ -20,4 +20,5 @@ since an abridged roster does not name the holder, and so nobody waits for it. A
 
 **A download and an addition of the same file** cost 1.31 copies of seven pieces, in two runs of the recorded check on slow disks. In the one that I read, the addition was whole while pieces 2 and 3 were on their way. The same machine then read pieces 2 to 6 again, one at a time.
 My reading is that the addition, not yet opened, made the file private elsewhere. The comparison that follows skips the pieces that the origin is known to have served, but a piece that comes too late to be stored is not hashed, and so not known.
-That is not confirmed, and no fix was tried.
+`TestASlowAdditionThatOvertakesADownloadCostsNoCopy` bears that out, and is expected to fail. It holds an addition between storing and opening, and a file of one piece is then asked for twice.
+Without the hold it was asked for once. No fix was tried.

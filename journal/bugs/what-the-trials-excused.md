@@ -23,5 +23,6 @@ Found by: a review of the judges, and fresh seeds.
 | 500372 | Users' additions may fill only half of a store. |
 
 Of 389 fresh trials, nine failed. Eight are above. In seed 500287 Kettle was at fault: on a hub with no `_id`, two commits of a repository that had turned public each fetched the file that they share.
+`TestTwoCommitsOfARepositoryThatHasTurnedPublicCostOneCopy` shows that, and is expected to fail.
 
 **The test.** `TestTheModelObjectsToEachFlawAndToNothingElse` has a case on each side of the rules about `add`, `publish` and wiped machines. The other seeds were replayed.
