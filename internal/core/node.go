@@ -39,9 +39,7 @@ type Config struct {
 	WANRate int64
 	// OriginRate applies to the whole site while this node coordinates.
 	OriginRate int64
-	// DownloadRate is this node's own limit, which its host applies.
-	DownloadRate int64
-	Rand         *rand.Rand
+	Rand       *rand.Rand
 	// Roster is what Host.Remember last saved.
 	Roster membership.Record
 	// Receipts are what Host.KeepReceipts last saved.

@@ -52,7 +52,7 @@ func (n *Node) stamp(q *question) *wire.Lookup {
 	q.sent, q.paused = n.hostNow, n.WatchPauses()
 	again := q.dropped
 	q.dropped, q.withheld, q.inParcel, q.overtaken = false, nil, false, false
-	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun, Again: again, Rate: n.cfg.DownloadRate}
+	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun, Again: again}
 }
 
 // setBegun notes whether this node is downloading the file of one of its own questions.

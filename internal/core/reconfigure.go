@@ -8,7 +8,6 @@ type Changes struct {
 	// Remotes may give other sites new seeds. It must name the same sites as before.
 	Remotes             map[string][]wire.Addr
 	OriginRate, WANRate int64
-	DownloadRate        int64
 }
 
 // Reconfigure applies changed settings to a running node.
@@ -16,7 +15,6 @@ func (n *Node) Reconfigure(c Changes) {
 	n.cfg.Site.Seeds, n.cfg.Site.Contacts = c.Seeds, c.Contacts
 	n.cfg.Remotes = c.Remotes
 	n.cfg.OriginRate = c.OriginRate
-	n.cfg.DownloadRate = c.DownloadRate
 	n.cfg.WANRate = c.WANRate
 	if n.coordinator != nil {
 		n.coordinator.Reconfigure(c.Remotes, c.OriginRate, c.WANRate)

@@ -27,9 +27,9 @@ const briefDownload = time.Second
 
 // Download implements listings.Host. It stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
 // zero. Asked is the last time at which the URL is known to have led to the file.
-func (h listingsHost) Download(ctx context.Context, target source.Target, token string, size int64, capped func(),
+func (h listingsHost) Download(ctx context.Context, target source.Target, token string, size int64,
 ) (record storage.Record, asked time.Time, err error) {
-	record, asked, err = h.receive(ctx, target, token, size, capped)
+	record, asked, err = h.receive(ctx, target, token, size)
 	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {
 		why.Local = true // It is no answer for the other machines that wait for this lookup.
 		return record, asked, why
@@ -37,8 +37,7 @@ func (h listingsHost) Download(ctx context.Context, target source.Target, token 
 	return record, asked, err
 }
 
-func (h listingsHost) receive(ctx context.Context, target source.Target, token string, size int64, capped func(),
-) (storage.Record, time.Time, error) {
+func (h listingsHost) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
 	store, collector := h.openFiles.store, h.openFiles.collector
 	need := storage.Footprint(size)
 	if slices.ContainsFunc(store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size }) {
@@ -63,7 +62,7 @@ func (h listingsHost) receive(ctx context.Context, target source.Target, token s
 	}
 	defer func() { _ = body.Close() }()
 	record, err := store.ImportStream(ctx, &watched{
-		body: h.paceWhole(ctx, body, size, capped), sum: sha256.New(), room: max(size, roomStep),
+		body: h.paceDownload(ctx, body), sum: sha256.New(), room: max(size, roomStep),
 		grow:  func(size int64) error { return h.roomForMore(ctx, size) },
 		admit: admit, reserved: room,
 	})

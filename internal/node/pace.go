@@ -82,25 +82,6 @@ func (n *Node) paceDownload(ctx context.Context, body io.Reader) io.Reader {
 	return paced{body, func(bytes int) { n.transport.AwaitDownload(ctx, bytes) }}
 }
 
-// paceWhole is paceDownload for a file that only one request can bring. Its size may be zero, for unknown. It calls capped after each
-// second that was mostly spent waiting for the limit, unless beginning again might pass the origin bound.
-func (n *Node) paceWhole(ctx context.Context, body io.Reader, size int64, capped func()) io.Reader {
-	var got int64
-	var waited time.Duration
-	since := time.Now()
-	return paced{body, func(bytes int) {
-		began := time.Now()
-		n.transport.AwaitDownload(ctx, bytes)
-		got, waited = got+int64(bytes), waited+time.Since(began)
-		if period := time.Since(since); period >= time.Second {
-			if n.reloaded.Load().DownloadRate > 0 && waited > period/2 && got+wire.InFlight <= size/4 {
-				capped()
-			}
-			since, waited = time.Now(), 0
-		}
-	}}
-}
-
 // paceOrigin holds a body to --origin-rate too.
 func (n *Node) paceOrigin(ctx context.Context, body io.Reader) io.Reader {
 	return paced{n.paceDownload(ctx, body), func(bytes int) { n.originPace.await(ctx, bytes) }}

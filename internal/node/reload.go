@@ -20,7 +20,6 @@ func (n *Node) Reload(cfg Config) error {
 		n.coded.wanRate = cfg.WANRate
 		n.core.Reconfigure(core.Changes{
 			Seeds: cfg.Join, Contacts: cfg.Contacts, Remotes: cfg.Remotes, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
-			DownloadRate: cfg.DownloadRate,
 		})
 	})
 }

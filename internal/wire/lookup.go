@@ -69,10 +69,6 @@ type Lookup struct {
 	Within time.Duration `cbor:"9,keyasint,omitzero"`
 	// Again is set if the coordinator has had no room for the question before.
 	Again bool `cbor:"4,keyasint,omitzero"`
-	// Rate is an asker's limit on downloads, in bytes a second, if it has one.
-	Rate int64 `cbor:"70,keyasint,omitzero"`
-	// Yield has a member end a download that it has offered to hand over.
-	Yield bool `cbor:"71,keyasint,omitzero"`
 }
 
 // PinAway begins the problem of a search for a pin, if one was made and the nodes that may have it were away.
@@ -200,8 +196,6 @@ type LookupProgress struct {
 	Download bool `cbor:"2,keyasint,omitzero"`
 	// Waited is set with Download. It is how long the member has had the question, under any coordinator.
 	Waited time.Duration `cbor:"9,keyasint,omitzero"`
-	// Capped is set if the agent's own limit holds its download back so much that a faster member had better begin again.
-	Capped bool `cbor:"70,keyasint,omitzero"`
 }
 
 // Correction tells a member what its hub has just said of a revision, so that the member can forget a false file list

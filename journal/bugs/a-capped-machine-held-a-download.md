@@ -15,4 +15,6 @@ Limits alone would not do: with an origin that is slower than both, a handover w
 
 **Cost.** What the first machine had downloaded. The first version [passed the origin bound](a-handover-passed-the-origin-bound.md).
 
-**Test.** `TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag`.
+**Undone.** The handover [threw away the only download](a-handover-threw-away-a-download.md), and is gone. This bug is open again.
+
+**Test.** `TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag` is an expected failure.

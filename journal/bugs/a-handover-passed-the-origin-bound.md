@@ -12,4 +12,6 @@ Found by: an independent test of an earlier fix.
 
 **Cost.** In the other cases the site goes at the capped machine's rate again. The capped machine fetches from its peer what it had downloaded. If the second fails, the download begins again.
 
-**Tests.** `TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag`. `TestACappedMachineHoldsUpNoOtherOverAFileOfUnknownSize` is an expected failure.
+**Undone.** The handover [threw away the only download](a-handover-threw-away-a-download.md), and is gone. This bug went with it.
+
+**Test.** `TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag` is an expected failure.

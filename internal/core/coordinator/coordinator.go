@@ -206,9 +206,6 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		} else {
 			c.lookups.Progressed(now, from.Addr, m.Question)
 		}
-		if m.Capped {
-			c.lookups.HandOver(now, from.Addr, m.Question)
-		}
 	case *wire.Lookup:
 		c.lookups.Ask(now, from.Addr, m)
 	case *wire.FindHolders:

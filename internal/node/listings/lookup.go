@@ -78,12 +78,6 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	} else if open == nil {
 		return
 	}
-	if m.Yield {
-		if open.order = (order{}); open.busy {
-			open.stop()
-		}
-		return
-	}
 	if open.order = (order{m.Stamp, time.Now()}); open.busy {
 		r.pursueLeave(q, open, m.Download)
 		return
@@ -93,15 +87,9 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		r.reply(open.order, answer)
 		return
 	}
-	r.beginLookup(m, open)
-}
-
-// beginLookup puts an open question to the origin.
-func (r *resolver) beginLookup(m *wire.Lookup, open *question) {
-	q := m.Question
 	open.busy = true
 	ctx, cancel := context.WithCancel(r.loop.Context())
-	open.stop, open.detach = cancel, context.AfterFunc(open.ctx, cancel)
+	open.detach = context.AfterFunc(open.ctx, cancel)
 	if q.Target.Origin().HasRevisions() && r.lookups < maxDetached {
 		open.detach()
 	}
@@ -147,8 +135,6 @@ func (r *resolver) beginLookup(m *wire.Lookup, open *question) {
 			// One that timed out while this node was paused says nothing about the hub either.
 			failed := answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
 			switch {
-			case ctx.Err() != nil && open.ctx.Err() == nil && open.order.stamp != 0: // It has yielded, and been ordered again since.
-				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})
 			case ctx.Err() != nil, failed && open.ctx.Err() != nil:
 			case failed && paused():
 				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})
@@ -195,9 +181,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		}
 		awaitLeave()
 		if err = ctx.Err(); err == nil {
-			record, current, err = r.host.Download(ctx, q.Target, token, unversioned.Size, func() {
-				r.loop.Post(func() { r.core.Send(&wire.LookupProgress{Question: q, Capped: true}) })
-			})
+			record, current, err = r.host.Download(ctx, q.Target, token, unversioned.Size)
 		}
 		allowed = time.Now()
 		if asked = allowed; err == nil {

@@ -72,8 +72,6 @@ type question struct {
 	leave chan struct{}
 	// detach lets the lookup that is under way outlast ctx.
 	detach func() bool
-	// stop ends that lookup.
-	stop context.CancelFunc
 }
 
 type asker struct {

@@ -82,9 +82,8 @@ type Host interface {
 	HoldsCommit(commit source.Target) bool
 	// Served reports whether a file is open and sealed, and a source's origin has served every piece of it.
 	Served(by access.Owner, key source.Key) bool
-	// Download stores a file whose key cannot be known until all of it has been read. It calls capped now and then while
-	// a faster member had better take over.
-	Download(ctx context.Context, target source.Target, token string, size int64, capped func()) (_ storage.Record, asked time.Time, _ error)
+	// Download stores a file whose key cannot be known until all of it has been read.
+	Download(ctx context.Context, target source.Target, token string, size int64) (_ storage.Record, asked time.Time, _ error)
 	// Downloaded takes in such files, and Compared counts other bytes from the origin. Both are called on the loop.
 	Downloaded([]storage.Record)
 	Compared(bytes int64)

@@ -20,7 +20,6 @@ const maxErrands = 4 * maxLate
 type asking struct {
 	stamp   int64
 	arrived time.Time
-	rate    int64 // as in wire.Lookup
 }
 
 // errand is an order to put a question to the origin. No two of a question's are sent at the same time.

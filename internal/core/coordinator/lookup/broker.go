@@ -201,7 +201,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	}
 	q.touched = now
 	waits := q.waits(from)
-	q.askings[from] = asking{m.Stamp, b.site.WallTime(now), m.Rate}
+	q.askings[from] = asking{m.Stamp, b.site.WallTime(now)}
 	if reusable := !waits && b.reusable(now, q, from); reusable && !b.mayHave(now, q, from) {
 		q.owed[from] = true
 	} else if reusable {

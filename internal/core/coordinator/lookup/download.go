@@ -11,7 +11,7 @@ import (
 
 // The lookup of a URL that has no ETag is a download of the whole file, so a second agent costs a second copy. An agent
 // asks before it begins, since it may have been replaced while it was silent. One that has begun keeps the question until it
-// answers, leaves or is dead, through its own silence and through a change of coordinator, unless it offers to hand over.
+// answers, leaves or is dead, through its own silence and through a change of coordinator.
 
 // sessionPatience is how long a downloading agent whose session has ended has to say that it is still at work.
 const sessionPatience = time.Second
@@ -58,26 +58,6 @@ func (b *Broker) WouldDownload(now time.Time, from wire.Addr, question wire.Ques
 	default:
 		b.Progressed(now, from, question)
 		b.sendAgent(now, q, from, &wire.Lookup{Question: question, Download: true})
-	}
-}
-
-// HandOver takes a downloader's word that its own limit holds it back. An asker with a much higher limit, or none, then downloads
-// the file, if it has not tried yet. The first stops, or the two would pass the origin bound.
-func (b *Broker) HandOver(now time.Time, from wire.Addr, question wire.Question) {
-	const muchFaster = 4
-	q := b.find(from, question)
-	if q == nil || q.downloader != from {
-		return
-	}
-	for _, member := range q.waiting {
-		_, tried := q.attempts[member]
-		if rate := q.askings[member].rate; !tried && !b.silent[member] && (rate == 0 || rate/muchFaster >= q.askings[from].rate) {
-			q.dismiss(from)
-			b.site.Send(from, &wire.Lookup{Question: question, Yield: true})
-			q.consulted = true
-			b.giveTurn(now, q, member)
-			return
-		}
 	}
 }
 
