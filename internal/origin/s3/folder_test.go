@@ -26,8 +26,8 @@ type store struct {
 	pageSize int
 	// uploads has when each unfinished one began, by its key.
 	uploads map[string]time.Time
-	// dropsUploads has it hang up when it is asked for them.
-	dropsUploads bool
+	// failUploads, if set, answers when it is asked for them.
+	failUploads func(http.ResponseWriter)
 	// after, if set, is called after each request, and may write.
 	after func(r *http.Request)
 }
@@ -38,8 +38,9 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.Lock()
 	defer s.Unlock()
 	if r.URL.Query().Has("uploads") {
-		if s.dropsUploads {
-			panic(http.ErrAbortHandler)
+		if s.failUploads != nil {
+			s.failUploads(w)
+			return
 		}
 		fmt.Fprint(w, "<ListMultipartUploadsResult>")
 		for key, began := range s.uploads {

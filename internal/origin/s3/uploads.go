@@ -29,22 +29,23 @@ const refusedWithin = 5 * time.Second
 type uploads map[string]time.Time
 
 // uploadsUnder returns the recent ones on the first page of a prefix's uploads. There are none if the store will not tell
-// this caller. It fails only if the store keeps it waiting in vain.
-func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error) {
+// this caller. Sure is unset after a failure that may be an outage. It fails only if the store keeps it waiting in vain.
+func (b bucket) uploadsUnder(ctx context.Context, prefix string) (_ uploads, sure bool, _ error) {
 	r, found := b.request(http.MethodGet, prefix), uploads{}
 	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix}})
 	began := time.Now()
 	resp, unanswered := retry(ctx, func() (*http.Response, error) {
 		resp, err := b.send(ctx, r)
-		if why := errcode.From(err); why != nil && why.Kind == errcode.Unavailable && !why.Answered {
+		why := errcode.From(err)
+		if sure = why == nil || !why.Passing(); !sure && why.Kind == errcode.Unavailable && !why.Answered {
 			return nil, err
 		}
 		return resp, nil
 	})
 	if unanswered != nil && time.Since(began) > refusedWithin {
-		return nil, unanswered
+		return nil, false, unanswered
 	} else if resp == nil {
-		return found, ctx.Err()
+		return found, sure, ctx.Err()
 	}
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
 	defer body.Close()
@@ -54,7 +55,7 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error
 			Initiated time.Time
 		}
 	}
-	_ = xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) // What it has read before an error is still true.
+	cut := xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) // What it has read before an error is still true.
 	now := httpclient.ServerTime(resp.Header)
 	for _, u := range page.Upload {
 		if path, within := strings.CutPrefix(u.Key, prefix); within && path != "" && !leftOut(u.Key, path) &&
@@ -62,7 +63,7 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (uploads, error
 			found[path] = u.Initiated
 		}
 	}
-	return found, nil
+	return found, cut == nil, nil
 }
 
 // unfit returns those that no other upload has overtaken. An object may be dated by the second in which its upload began, and a

@@ -69,8 +69,25 @@ func TestAnUploadOfTheSameSecondAsItsObjectIsALeftover(t *testing.T) {
 }
 
 func TestAGatewayThatDropsTheQuestionAboutUploadsGivesItsPrefix(t *testing.T) {
-	s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new"}, dropsUploads: true}
+	s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new"}, failUploads: hangUp}
 	if files, err := s.lookUp(t, "s3://b/run/"); len(files) != 1 {
 		t.Errorf("got %v, %v", files, err)
+	}
+}
+
+func hangUp(http.ResponseWriter) { panic(http.ErrAbortHandler) }
+
+func TestAStoreThatIsBackForTheListGivesNoHalfOfAnUpload(t *testing.T) {
+	for name, fail := range map[string]func(http.ResponseWriter){
+		"no answer":      hangUp,
+		"a proxy's 502":  func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadGateway) },
+		"half an answer": func(w http.ResponseWriter) { fmt.Fprint(w, "<ListMultipartUploadsResult>") },
+	} {
+		s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new"}, failUploads: fail}
+		s.uploads = map[string]time.Time{"run/2": time.Now()}
+		s.after = func(*http.Request) { s.failUploads = nil }
+		if files, err := s.lookUp(t, "s3://b/run/"); !errors.Is(err, source.ErrUnsettled) {
+			t.Errorf("%s: got %v, %v", name, files, err)
+		}
 	}
 }
