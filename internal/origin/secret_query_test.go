@@ -2,11 +2,15 @@ package origin
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
@@ -55,7 +59,7 @@ func TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate(t *testing.T) {
 		"the id is judged first": {status(hasID, 403, 400), true},
 		"both name the file":     {status(hasID, 404, 400), false},
 		"a login":                {http.RedirectHandler("/login", http.StatusFound).ServeHTTP, true},
-		"the handler crashes":    {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, false},
+		"the server hangs up":    {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, true},
 	} {
 		query := "id=7&code=" + secret
 		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
@@ -73,4 +77,26 @@ func TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate(t *testing.T) {
 			t.Errorf("%s: private %t, unsure %t", name, l.Private, l.Unsure)
 		}
 	}
+}
+
+func TestAServerThatIsBusyWithoutItsParametersIsWaitedForOnce(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithCancelCause(t.Context())
+	defer stop(nil)
+	var asked atomic.Int64
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == "a=1&b=2" {
+			w.Header().Set("ETag", `"v1"`)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+			return
+		}
+		if r.URL.RawQuery != "" && asked.Add(1) > 2 {
+			stop(errors.New("the wait begins again for a parameter"))
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	if _, err := newClient(t, "http://hub.invalid").Lookup(ctx, source.Target{URL: server + "/a.bin?a=1&b=2"}, "", nil); err != nil && ctx.Err() == nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, context.Cause(ctx))
 }

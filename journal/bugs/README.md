@@ -213,6 +213,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A checksum of plainly uneven parts went unused](plainly-uneven-parts.md)
 - [Kettle's own allow list closed a public artifact](an-allow-list-closed-a-public-artifact.md)
 - [A handover threw away the only download](a-handover-threw-away-a-download.md)
+- [A short outage hid an upload](a-short-outage-hid-an-upload.md)
+- [A refused second read gave a mix](a-refused-second-read-gave-a-mix.md)
+- [A server that refuses by hanging up](a-server-that-refuses-by-hanging-up.md)
 - [A handover passed the origin bound](a-handover-passed-the-origin-bound.md)
 - [A version check waited for its own response](a-version-check-inside-an-open-response.md)
 - [A second read threw away the file of a spent link](a-second-read-spent-a-link.md)

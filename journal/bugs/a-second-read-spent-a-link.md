@@ -12,4 +12,6 @@ Found by: an independent test of an earlier fix.
 
 **Cost.** Such a file has only the checks of its size, as in 0.2.0. Other URLs that are dated now still cost two copies, and beside an ETag of zeros they still wait: the alternative is a mix of two versions.
 
-**Test.** `TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow`.
+**Undone.** That [delivered a mix of two versions](a-refused-second-read-gave-a-mix.md). This bug is open again.
+
+**Test.** `TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow` is an expected failure.

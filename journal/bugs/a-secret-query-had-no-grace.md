@@ -8,7 +8,7 @@ Found by: an independent test of an earlier fix.
 
 **Cause.** A question had a grace only with a token. [Asking without the query](a-secret-query-left-its-file-public.md) took any lack of an answer for doubt.
 
-**Fix.** A URL with a query has the grace. No answer counts as a 500 does, if it happens twice, and the whole URL is answered after each.
+**Fix.** A URL with a query has the grace. No answer counts as a 500 does, if it happens twice, and the whole URL is answered after each. That [left files public](a-server-that-refuses-by-hanging-up.md), and now counts as a refusal.
 
 **Cost.** A node of 0.2.0 shares no lookup of such a URL with an upgraded one, so with no ETag each side downloads it. A server that hangs without the query still delays each lookup by 20 s.
 

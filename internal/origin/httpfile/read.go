@@ -202,7 +202,7 @@ func (d *download) judge() error {
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
 }
 
-// readAgain returns io.EOF if the file has the same bytes a second later, or if the link was good for only one download.
+// readAgain returns io.EOF if the file has the same bytes a second later.
 func (d *download) readAgain() error {
 	pause(d.ctx, time.Second)
 	resp, err := d.client.sendPatiently(d.ctx, d.request)
@@ -211,10 +211,7 @@ func (d *download) readAgain() error {
 	}
 	if resp.StatusCode != http.StatusOK {
 		httpclient.Discard(resp)
-		if why := d.request.Refused(resp); why.Passing() {
-			return why
-		}
-		return io.EOF
+		return d.request.Refused(resp)
 	}
 	body, again := httpclient.Steady(d.request.Body(resp, httpclient.UnknownLength)), sha256.New()
 	defer body.Close()

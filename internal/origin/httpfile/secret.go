@@ -38,8 +38,11 @@ func (c *Client) withoutQuery(ctx context.Context, r httpclient.Request) httpcli
 			if c.askWith(ctx, r, r.URL.RawQuery) != nil {
 				return httpclient.Unknown
 			}
-			if err = c.askWith(ctx, r, query); unanswered(err) && c.askWith(ctx, r, r.URL.RawQuery) != nil {
-				return httpclient.Unknown
+			if err = c.askWith(ctx, r, query); unanswered(err) {
+				if c.askWith(ctx, r, r.URL.RawQuery) != nil {
+					return httpclient.Unknown
+				}
+				return httpclient.No // Some servers refuse by hanging up.
 			}
 		}
 		if errcode.Is(err, errcode.Denied) || err == nil && query == "" {
