@@ -188,8 +188,14 @@ func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wi
 
 // absentRack returns a lasting machine that is not dead, from a rack that has neither a keeper nor any of the candidates.
 func (c *coordinator) absentRack(candidates []wire.Keeper, keeper wire.Keeper) wire.Addr {
+	c.mu.Lock()
+	site, outnumbered := c.site, c.outnumbered
+	c.mu.Unlock()
+	if !site.Majority && time.Since(outnumbered) > c.cfg.DeadAfter { // Only a majority declares members dead.
+		return wire.Addr{}
+	}
 	racks := c.replica.Racks()
-	for _, addr := range c.observed().Members {
+	for _, addr := range site.Members {
 		rack, registered := racks[addr]
 		standsIn := func(node wire.Keeper) bool { return node.Addr == addr || node.Site == c.cfg.Site && node.Rack == rack }
 		if registered && !standsIn(keeper) && !slices.ContainsFunc(candidates, standsIn) {

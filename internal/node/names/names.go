@@ -65,7 +65,9 @@ type Config struct {
 	BootstrapExpect int
 	// Grace is how long a release may lack a keeper before another is found.
 	Grace time.Duration
-	Log   *slog.Logger
+	// DeadAfter is how long a majority lets a member be silent.
+	DeadAfter time.Duration
+	Log       *slog.Logger
 	// Disk is what a keeper probes. It is the real filesystem unless it is set.
 	Disk vfs.FS
 }
@@ -145,6 +147,8 @@ type Service struct {
 	// listed has when a node that lists each namespace was last heard to.
 	listed map[string]time.Time
 	site   Site
+	// outnumbered is when this node last had a majority, or its start.
+	outnumbered time.Time
 	// term ends when another machine coordinates than termOf, or when this one begins or ceases to. It outlasts a moment
 	// without a coordinator, since members that all dialled again would make a busy one busier.
 	term    context.Context
@@ -233,7 +237,9 @@ func (s *Service) Observe(site Site) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was := s.site
-	s.site = site
+	if s.site = site; was.Majority || s.outnumbered.IsZero() {
+		s.outnumbered = time.Now()
+	}
 	if was.Coordinator == site.Coordinator {
 		return
 	}

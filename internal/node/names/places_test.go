@@ -194,3 +194,24 @@ func TestAPublishWaitsForARackThatRestartsDuringItsCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestVotersWithoutMostOfTheirSiteWaitForItsRackOnlyAsLongAsAMajorityWould(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 7)
+		for i, m := range site {
+			if m.config.DeadAfter = stallTime; i >= 3 {
+				m.config.Rack = "apart"
+			}
+		}
+		giveSeeds(site, site[:3])
+		f.boot(site...)
+		f.kill(site[3:]...)
+		lost := time.Now()
+		site[0].Observe(Site{Coordinator: site[0].config.Self, Members: addrsOf(site)})
+		if f.mustPublish(site[1], "v1"); time.Since(lost) < stallTime {
+			t.Error("it has not waited for the other rack")
+		}
+	})
+}
