@@ -216,6 +216,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A short outage hid an upload](a-short-outage-hid-an-upload.md)
 - [A refused second read gave a mix](a-refused-second-read-gave-a-mix.md)
 - [A server that refuses by hanging up](a-server-that-refuses-by-hanging-up.md)
+- [Two graces cost two copies](two-graces-cost-two-copies.md)
 - [A handover passed the origin bound](a-handover-passed-the-origin-bound.md)
 - [A version check waited for its own response](a-version-check-inside-an-open-response.md)
 - [A second read threw away the file of a spent link](a-second-read-spent-a-link.md)
