@@ -352,7 +352,7 @@ func (n *Node) WithRoom(ctx context.Context, files int, write func() error) erro
 
 // Traded implements names.Host.
 func (n namesHost) Traded(files []source.Key) (traded []source.Key) {
-	uses, _ := collectorHost{n.Node}.allUses(files) // It fails only if the node is stopping.
+	uses, _ := collectorHost{n.Node}.Uses(files) // It fails only if the node is stopping.
 	for i, use := range uses {
 		if use.Traded {
 			traded = append(traded, files[i])

@@ -17,15 +17,6 @@ type collectorHost struct{ node *Node }
 
 // Uses implements gc.Host.
 func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
-	uses, err := h.allUses(keys)
-	spared := h.node.names.Spared()
-	for i := range uses {
-		uses[i].Traded = uses[i].Traded && !spared[keys[i]]
-	}
-	return uses, err
-}
-
-func (h collectorHost) allUses(keys []source.Key) ([]gc.Use, error) {
 	uses := make([]gc.Use, len(keys))
 	err := h.node.loop.Call(func() {
 		for i, key := range keys {
@@ -93,13 +84,6 @@ func (h collectorHost) CloseAbandoned(ctx context.Context) error {
 // Remove implements gc.Host. Closing the file ends its uploads and tells the neighbours to ask elsewhere.
 // The site hears before the file is deleted, and a pull that comes a moment later waits for the removal.
 func (h collectorHost) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
-	if removed, err = h.remove(ctx, key, force); !removed && err == nil && !force && h.node.names.Spared()[key] {
-		return h.remove(ctx, key, true)
-	}
-	return removed, err
-}
-
-func (h collectorHost) remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
 	s := h.node.openFiles
 	done := make(chan error, 1)
 	s.loop.Post(func() {

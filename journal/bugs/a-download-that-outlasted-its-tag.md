@@ -13,7 +13,8 @@ No new download of it starts. An `unpublish` by name still stops both. The recor
 
 **Elsewhere.** Orders, volumes and plain pulls lost their source in the same way, and keep it now.
 
-**A first version** relied on plain eviction, which waits for neighbours. A tester then made `publish --keep` exit 6 with one slow reader. Neighbours now hold no such file back.
+**A first version** relied on plain eviction, which waits for neighbours. A tester then made `publish --keep` exit 6 with one slow reader. Neighbours now hold no file of an unpublished release back.
+A second version knew those files only from memory, and forgot them at a restart. The store now asks the table.
 `TestASlowReaderOfARetiredStepKeepsNoRoomFromThePublisher` shows that.
 
 **The cost.** `watch` can print a tag that `kettle tags` no longer lists. A keeper frees a retired step only after its downloads, unless it needs the room.

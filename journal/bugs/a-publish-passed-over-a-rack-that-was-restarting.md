@@ -11,7 +11,7 @@ Found by: a comparison of the promises with the guide to publishing.
 **The fix.** A publish or a drain does not settle for one rack while a lasting machine of another is absent and not dead. It names that machine. The register now has each disk's rack, since a new coordinator
 knows only those of the members that it has heard.
 
-A tester then restarted that machine during its copy. The publisher turned to its own rack before the coordinator had missed anybody. It now waits 2 s, and asks that machine once more.
+A tester then restarted that machine during its copy. The publisher turned to its own rack before the coordinator had missed anybody. It now waits 2 s, and asks that machine once more, after each of its restarts.
 
 The first version also waited ten minutes after the loss of the larger rack, since the voters that were left had no majority to declare it dead. They now wait for `--dead-after`.
 `TestVotersWithoutMostOfTheirSiteWaitForItsRackOnlyAsLongAsAMajorityWould` shows that.

@@ -159,5 +159,6 @@ func TestASlowReaderOfARetiredStepKeepsNoRoomFromThePublisher(t *testing.T) {
 		return slices.ContainsFunc(f.releases(worker), func(s inventory.Summary) bool { return s.InUse })
 	})
 	publish("two")
+	trainer.Restart()
 	publish("three")
 }

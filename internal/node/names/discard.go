@@ -47,16 +47,3 @@ func (c *copies) discard(ctx context.Context, ended []endedCopy) {
 func (c *copies) isFetched(e endedCopy) bool {
 	return slices.ContainsFunc(c.service.host.Traded(source.Keys(e.files)), func(key source.Key) bool { return !c.includes(key) })
 }
-
-// Spared returns the files that stay only for other machines' downloads. Those must not keep them from being evicted.
-func (s *Service) Spared() map[source.Key]bool {
-	s.copies.mu.Lock()
-	defer s.copies.mu.Unlock()
-	spared := map[source.Key]bool{}
-	for _, ended := range s.copies.spared {
-		for _, e := range ended.files {
-			spared[e.Key] = true
-		}
-	}
-	return spared
-}

@@ -188,10 +188,13 @@ func TestAPublishWaitsForARackThatRestartsDuringItsCopy(t *testing.T) {
 		ended := make(chan error, 1)
 		go func() { ended <- f.publish(site[1], "v1") }()
 		time.Sleep(time.Second)
-		f.kill(apart)
-		time.Sleep(time.Second)
-		f.start(apart)
-		f.observe(site, site, false)
+		for range 2 {
+			f.kill(apart)
+			time.Sleep(retryPause)
+			f.start(apart)
+			f.observe(site, site, false)
+			time.Sleep(2 * beatPause)
+		}
 		if err := <-ended; err != nil || !slices.Equal(keepersOf(site), []*machine{site[1], apart}) {
 			t.Errorf("the keepers are %v: %v", addrsOf(keepersOf(site)), err)
 		}

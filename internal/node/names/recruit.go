@@ -169,6 +169,9 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 			err = errCrowded
 		}
 	}
+	if err == nil && errors.Is(r.failed[node.Addr].err, errSilent) { // It is back, and may restart again.
+		delete(r.askedAgain, node.Addr)
+	}
 	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
 	return err == nil && reply.Copy == wire.CopyWhole, err
 }

@@ -177,7 +177,7 @@ func (g *Collector) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.evict(ctx, chosen, need)
+	return g.evict(ctx, chosen, need, nil)
 }
 
 // Warnings says what is wrong with the pins and the additions. It does not wait for the disk.

@@ -62,7 +62,7 @@ func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) erro
 // the next question discards.
 func (g *Collector) Answered(keep *wire.Keep) { offer(g.keeps, keep) }
 
-func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room) error {
+func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room, forced map[source.Key]bool) error {
 	before, _ := g.cfg.Store.Free()
 	var freed int64
 	var gone []evict.File
@@ -71,7 +71,7 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 		defer offer(g.evictedSome, struct{}{})
 	}
 	for _, f := range files {
-		removed, err := g.removeFile(ctx, f.Key, false)
+		removed, err := g.removeFile(ctx, f.Key, forced[f.Key])
 		if err != nil {
 			return err
 		}
