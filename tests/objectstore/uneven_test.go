@@ -19,7 +19,14 @@ import (
 )
 
 func TestAnObjectInUnevenPartsIsHeldToThoseParts(t *testing.T) {
-	sizes := []int{6000, 5000, 7000, 3000} // The first and the last suggest that all are alike.
+	pullUneven(t, true, 6000, 5000, 7000, 3000) // The first and the last suggest that all are alike.
+}
+
+func TestASoundObjectInPlainlyUnevenPartsComes(t *testing.T) {
+	pullUneven(t, false, 3000, 5000, 6000, 7000)
+}
+
+func pullUneven(t *testing.T, withDamage bool, sizes ...int) {
 	c := cluster.New(t, 0)
 	var content, sums []byte
 	for i, size := range sizes {
@@ -50,14 +57,16 @@ func TestAnObjectInUnevenPartsIsHeldToThoseParts(t *testing.T) {
 	for _, bucket := range []string{"s3://models", server.URL + "/public"} {
 		damaged.Store(false)
 		for _, name := range []string{"sound", "mended", "awaited"} {
-			damagedOnce.Store(name == "mended")
+			damagedOnce.Store(withDamage && name == "mended")
 			refusals.Store(map[string]int32{"awaited": 5}[name])
 			if got, err := os.ReadFile(me.Run(0, "kettle", "pull", bucket+"/"+name, "--to", t.TempDir()).Stdout); !bytes.Equal(got, content) {
 				t.Errorf("%s/%s gives other bytes (%v)", bucket, name, err)
 			}
 		}
-		damaged.Store(true)
-		me.Run(8, "kettle", "pull", bucket+"/damaged.bin", "--to", t.TempDir())
+		if withDamage {
+			damaged.Store(true)
+			me.Run(8, "kettle", "pull", bucket+"/damaged.bin", "--to", t.TempDir())
+		}
 	}
 	file := filepath.Join(t.TempDir(), "added.bin")
 	if err := os.WriteFile(file, content, 0o644); err != nil {
