@@ -16,5 +16,6 @@ The script of the audit now ends with what each failed scenario printed.
 
 **Also traced.** `TestAKeyIsChangedWithoutRestarts` failed in 1 of 24 runs, with fifteen daemons under the race detector on one shared core. Elections had spent the slack, the machine that never gets
 the new key may have had two pieces, and the test sets `--dead-after 1h`. That is the known wait for a silent sole holder. The test is unchanged. `TestARunEndsWhileADiskIsFrozen`, which had failed once, passed 15 of 15 on starved cores.
+`TestANewSignatureGoesOnFromAnExpiredOne` failed once at a load of over 120: its store stalled, two leases were given up, and 1.3 MB was sent twice where the test allows 1 MiB. No verified piece was fetched again. That test is unchanged too.
 
 **The test.** `TestAFaultStrikesAtItsProgressHoweverFastTheHubIs`.
