@@ -320,6 +320,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A holder's pause cut a download that had no room](a-pause-that-cut-a-download.md)
 - [A machine that had joined another site failed `pin --all`](a-machine-that-joined-another-site.md)
 - [An ordered file lost the listing of its commit](an-ordered-file-lost-its-commit.md)
+- [A whole site still took itself for split](a-reunion-that-never-ended.md)
+- [Drained machines were the majority for their own undo](drained-machines-that-undid-their-own-drain.md)
 
 ## storage and delivery
 
