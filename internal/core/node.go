@@ -130,7 +130,8 @@ type Node struct {
 	lentUnsaved bool
 	lentSaved   time.Time
 
-	keeps uint64 // as in wire.Report
+	keeps   uint64 // as in wire.Report
+	drained bool   // likewise
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before

@@ -57,7 +57,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Keeps: n.keeps, Drained: n.election.Drained(),
+		Keeps: n.keeps, Drained: n.drained,
 		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
@@ -179,8 +179,8 @@ func (n *Node) SetKeeps(keeps uint64) {
 
 // SetDrained gives the value for [wire.Report.Drained].
 func (n *Node) SetDrained(drained bool) {
-	n.reporter.urgent = n.reporter.urgent || drained != n.election.Drained()
-	n.election.SetDrained(drained)
+	n.reporter.urgent = n.reporter.urgent || drained != n.drained
+	n.drained = drained
 }
 
 // Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.

@@ -49,10 +49,8 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	}
 	n.tellKept()
 	kept, err := n.keptHere()
-	if err != nil {
+	if err != nil || len(kept) == 0 {
 		return outcome, err
-	} else if len(kept) == 0 {
-		return outcome, n.awaitLossOfVote(ctx, waiting)
 	}
 	var left []string
 	for _, r := range new(inventory.Snapshot).Summarise(kept) {
@@ -67,21 +65,6 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		"pull and pin on another machine what you still need, `kettle unpin` or `kettle rm` it here, and drain again; "+
 		"an order must also be met by a lasting machine of this site that is not drained, or else be ended with `kettle unkeep`",
 		english.WordSeries(left, "and"))
-}
-
-// awaitLossOfVote returns once the site would go on downloading without this machine, which is drained.
-func (n *Node) awaitLossOfVote(ctx context.Context, waiting func(reason string)) error {
-	await := func(ctx context.Context) error {
-		return n.checkpoint(ctx, wire.Checkpoint{Relieved: true, Keeps: true}, func(answered bool) bool { return answered })
-	}
-	const usual = 3 * time.Second
-	quietly, cancel := context.WithTimeout(ctx, usual)
-	defer cancel()
-	if await(quietly) == nil {
-		return nil
-	}
-	waiting("the site has no majority without this machine; start those that are missing, or run `kettle give-up`")
-	return await(ctx)
 }
 
 // relistOrdered gives the catalog those listings of ordered identifiers that it has lost. The files cannot be pulled without them.

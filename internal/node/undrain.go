@@ -11,22 +11,10 @@ import (
 // undrain ends a drain once most of the site knows of that. A site forgets a drained machine that falls silent, and would deny
 // whatever that took on afterwards.
 func (n *Node) undrain(ctx context.Context, waiting func(reason string)) (names.Outcome, error) {
-	// Drained machines that took back their votes first could make up the majority themselves.
-	if err := n.awaitMajority(ctx, waiting); err != nil {
-		return names.Outcome{}, err
-	}
 	n.undraining.Add(1)
 	defer n.tellKept()
 	defer n.undraining.Add(-1)
 	n.tellKept()
-	if err := n.awaitMajority(ctx, waiting); err != nil {
-		return names.Outcome{}, err
-	}
-	return n.names.Drain(ctx, true, waiting)
-}
-
-// awaitMajority returns once a majority that has not seceded has saved what this machine says of itself.
-func (n *Node) awaitMajority(ctx context.Context, waiting func(reason string)) error {
 	await := func(ctx context.Context) error {
 		return n.checkpoint(ctx, wire.Checkpoint{Keeps: true, Saved: true}, func(answered bool) bool {
 			return answered && n.core.Majority() && !n.core.Seceded()
@@ -34,10 +22,13 @@ func (n *Node) awaitMajority(ctx context.Context, waiting func(reason string)) e
 	}
 	quietly, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	if await(quietly) == nil {
-		return nil
+	if await(quietly) != nil {
+		waiting("this machine stays drained until most of its site has saved the undo; start the others or mend their links and disks, " +
+			"or run `kettle give-up` if they are lost for good")
+		if err := await(ctx); err != nil {
+			return names.Outcome{}, err
+		}
 	}
-	waiting("this machine stays drained until most of its site has saved the undo; start the others or mend their links and disks, " +
-		"or run `kettle give-up` if they are lost for good")
-	return await(ctx)
+	n.orders.EndRelief()
+	return n.names.Drain(ctx, true, waiting)
 }

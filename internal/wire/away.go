@@ -10,9 +10,6 @@ const MaxAway = 2048
 // removed what they shared with it.
 const Apart = ^uint64(0)
 
-// Retired is the [Keeping.Digest], in a roster, of a member that is drained and keeps nothing.
-const Retired = Apart - 1
-
 // Keeping is a machine that has kept files, such as additions and pins.
 type Keeping struct {
 	Addr Addr `cbor:"1,keyasint"`

@@ -26,6 +26,4 @@ type Checkpoint struct {
 	Saved bool `cbor:"3,keyasint,omitempty"`
 	// Enrolled asks for none unless their disks have some roster that lists the member.
 	Enrolled bool `cbor:"4,keyasint,omitempty"`
-	// Relieved asks for none while the site's majority depends on the member, which is drained.
-	Relieved bool `cbor:"5,keyasint,omitempty"`
 }

@@ -97,10 +97,8 @@ type Join struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
 	// Spot is set if the machine may be taken away at any time.
-	Spot bool `cbor:"4,keyasint,omitzero"`
-	// Drained is as in Report.
-	Drained bool   `cbor:"15,keyasint,omitzero"`
-	Tenure  Tenure `cbor:"12,keyasint,omitzero"`
+	Spot   bool   `cbor:"4,keyasint,omitzero"`
+	Tenure Tenure `cbor:"12,keyasint,omitzero"`
 	// Digest sums up the member's roster. Abridged is as in Heartbeat.
 	Digest   uint64 `cbor:"3,keyasint,omitzero"`
 	Abridged bool   `cbor:"13,keyasint,omitzero"`

@@ -322,6 +322,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An ordered file lost the listing of its commit](an-ordered-file-lost-its-commit.md)
 - [A whole site still took itself for split](a-reunion-that-never-ended.md)
 - [Drained machines were the majority for their own undo](drained-machines-that-undid-their-own-drain.md)
+- [A relief outlasted the undoing of its drain](a-relief-that-outlasted-an-undo.md)
 
 ## storage and delivery
 

@@ -16,3 +16,5 @@ and an addition after an undo waits for the roster to be saved again.
 **The cost.** A change of the roster for each drain. A coordinator of 0.2.0 takes such a member for one with files, and remembers it as before.
 
 **The test.** `TestADrainOutlastsItsCoordinator`.
+
+**Undone.** This fix [made sites deny additions](drained-machines-that-undid-their-own-drain.md), which is worse than the wait. The bug is open again, and `TestADrainOutlastsItsCoordinator` is expected to fail.

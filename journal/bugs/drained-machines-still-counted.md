@@ -14,3 +14,5 @@ For keeping copies and for the register it is still a lasting machine, since its
 **The cost.** `drain` takes about a second longer, and waits while the site has no majority without the machine. A coordinator of 0.2.0 leaves it its vote.
 
 **The tests.** `TestDrainedMachinesMayVanishOnceTheyAreRelieved` and `TestAMachineWhoseDrainIsUndoneVotesAgain`.
+
+**Undone.** This fix [made sites deny additions](drained-machines-that-undid-their-own-drain.md), which is worse than the wait. The bug is open again, and `TestMostOfASiteMayVanishOnceItIsDrained` is expected to fail.

@@ -9,11 +9,10 @@ Before drained machines gave up their votes, and rosters remembered drains, that
 
 **The cause.** An undo first had its machine report that it was not drained. The two then counted as lasting, were over half of the site, and went on within seconds.
 
-**The fix.** An undo first waits for a majority while its machine is still drained, and so has no vote.
+With one of three drained, such a denial outlasted the cut, and a crash of the coordinator stopped all downloads, since only two voters were left.
 
-**What is left.** A side that has gone on after `give-up` or `--give-up-after` is such a majority. `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` shows the first. That part is still a regression.
-Having rosters forget drains again should cure the case of a restart; it was not tried.
+**The first attempt.** An undo waited for a majority while its machine was still drained. That cured the first two cases, but not a side that had gone on after `give-up`, nor the crash.
 
-**Elsewhere.** A machine that stops being marked `--spot` was not checked.
+**The fix.** Both changes are undone: a drained machine keeps its vote in the membership, and rosters do not remember drains. Their own bugs were only waits.
 
-**The test.** `TestDrainedMachinesAreNoMajorityForTheirOwnUndo`.
+**The test.** `TestADrainIsUndoneOnlyOnceTheSiteHasHeardOfThat` guards the undo.

@@ -121,7 +121,12 @@ func TestAMachineIsDrainedWhileOthersKeepItsOrderedIdentifier(t *testing.T) {
 	on(1).Run(0, "kettle", "drain")
 	on(2).Run(0, "kettle", "drain")
 	on(3).Run(2, "kettle", "drain") // The other two copies may be wiped.
+	relieved := func() bool {
+		return on(1).Start("grep", "-r", "relieved", filepath.Join(c.Nodes[1].Data, "orders"))().Code == 0
+	}
+	c.Await("the relief to be saved", relieved)
 	on(1).Run(0, "kettle", "drain", "--undo")
+	c.Await("the undo to end the relief", func() bool { return !relieved() })
 	on(3).Run(0, "kettle", "drain")
 }
 

@@ -21,8 +21,7 @@ type checkpoint struct {
 }
 
 func (c *Coordinator) startCheckpoint(from *membership.Entry, m *wire.Checkpoint) {
-	if m.Keeps && !c.roster.Announce(from) || m.Saved && !c.roster.Saved(from) || m.Enrolled && !c.roster.Enrolled(from) ||
-		m.Relieved && !c.roster.Relieved(from) {
+	if m.Keeps && !c.roster.Announce(from) || m.Saved && !c.roster.Saved(from) || m.Enrolled && !c.roster.Enrolled(from) {
 		return // The member asks again.
 	}
 	if len(c.checkpoints) < maxCheckpoints {

@@ -29,7 +29,7 @@ type round struct {
 	cursor  int // in the changelog
 	// began is when it did, and current when there was last nothing for another round to tell.
 	began, current time.Time
-	// open is set until a quorum has saved the edition. Hurry is set when a goodbye or a drain waits for the next round.
+	// open is set until a quorum has saved the edition. Hurry is set when a goodbye waits for the next round.
 	open, hurry bool
 }
 

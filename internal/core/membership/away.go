@@ -22,31 +22,6 @@ func (r *Roster) MayKnowMore(now time.Time) bool {
 
 func (m *Entry) leftEmpty() bool { return m.keeps == 0 && m.drained }
 
-// listing is what the roster is to say that a member keeps.
-func (m *Entry) listing() uint64 {
-	if m.leftEmpty() {
-		return wire.Retired
-	}
-	return m.keeps
-}
-
-// setListing takes another roster's word for that.
-func (m *Entry) setListing(digest uint64) {
-	if m.keeps, m.drained = digest, digest == wire.Retired; m.drained {
-		m.keeps = 0
-	}
-}
-
-// doubtDrains is for a coordinator whose roster has proved to be old. Any drain that it has only read of may have been undone.
-func (r *Roster) doubtDrains() {
-	for _, m := range slices.Collect(r.all) {
-		if m.leftEmpty() && !m.hasJoined() {
-			m.setListing(0)
-			r.relist(m)
-		}
-	}
-}
-
 // AwaitsKeeper is MayKnowMore for the machines that are worth waiting for: members that may be restarting with files of their own.
 func (r *Roster) AwaitsKeeper(now time.Time) bool {
 	kept := r.keptByPresent()

@@ -256,32 +256,3 @@ func TestAMachineIsNotAwayAtAnOldAddressThatItsOwnRosterHasDropped(t *testing.T)
 	net.pass(2 * splitWait)
 	net.wantAway(t, "once the old address is dead")
 }
-
-func TestADrainOutlastsItsCoordinator(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		then  func(*network)
-		doubt bool
-	}{
-		"the coordinator is lost": {func(net *network) { net.kill(4); net.start(0) }, false},
-		"the site restarts":       {func(net *network) { net.kill(4); net.start(0, 1, 2, 3) }, false},
-		"it is undone, and the next coordinator has an old disk": {func(net *network) {
-			old := net.nodes[0].disk
-			net.nodes[4].SetDrained(false)
-			net.pass(settle)
-			net.kill(4)
-			net.nodes[0].disk = old
-			net.start(0, 1, 2, 3)
-		}, true},
-	} {
-		net := fleet{size: 5, seeds: []int{0}}.settled()
-		net.nodes[4].keeps = 0
-		net.nodes[4].SetDrained(true)
-		net.pass(settle)
-		c.then(net)
-		net.pass(deadAfter + settle)
-		if r := net.leaders()[0]; r.MayKnowMore(net.now) != c.doubt {
-			t.Errorf("%s: that others may know more is %t, and away are %v", name, !c.doubt, r.Away().List())
-		}
-	}
-}

@@ -60,9 +60,8 @@ func (r *Roster) NewEdition() {
 
 // hearEdition takes the number of another node's roster.
 func (r *Roster) hearEdition(number uint64) {
-	if e := &r.edition; number > e.foreign && (e.firstOwn == 0 || number < e.firstOwn || number > e.Number) {
-		e.foreign = number
-		r.doubtDrains()
+	if e := &r.edition; e.firstOwn == 0 || number < e.firstOwn || number > e.Number {
+		e.foreign = max(e.foreign, number)
 	}
 }
 

@@ -25,7 +25,6 @@ type Election struct {
 	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
 	madeWay     time.Time // when it last did so for a lasting machine
 
-	drained     bool // as in wire.Report
 	leaving     leaving
 	toldGoodbye wire.Link // the session on which it last said goodbye
 	repeats     int       // how often it has lost that while it saved the answer
@@ -323,7 +322,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 	known := e.knownLine()
 	_, listed := known.place(e.cfg.Self)
 	link.Send(&wire.Join{
-		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Drained: e.drained, Digest: e.memory.line.digest,
+		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), MovedFrom: e.memory.movedFrom, Blank: e.memory.blank,

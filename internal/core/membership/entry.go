@@ -64,7 +64,6 @@ type Entry struct {
 	movedOut bool
 	keeps    uint64      // as in wire.Report
 	drained  bool        // likewise
-	listedAs uint64      // its listing, as the line has it
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
 	newcomer bool        // it has its vote from this coordinator
@@ -137,9 +136,6 @@ func (m *Entry) Present() bool { return m.presence == Present }
 // joining reports whether the member has begun a session, and has yet to report in it.
 func (m *Entry) joining() bool { return m.Link != nil && m.nextHeartbeat.IsZero() }
 
-// hasJoined reports whether the member has a session with this coordinator, or has reported in one.
-func (m *Entry) hasJoined() bool { return m.Link != nil || !m.nextHeartbeat.IsZero() }
-
 // Paused reports whether the member is silent although its machine has held a connection open since it last reported.
 func (m *Entry) Paused() bool {
 	return !m.Present() && !m.exited() && !m.waived && m.accepting.After(m.reported)
@@ -204,7 +200,7 @@ func (m *Entry) tally() (t tally) {
 	if m.Present() {
 		t.presentVoters = t.voters
 	}
-	if m.mayVanish() {
+	if m.Spot {
 		t.presentSpotVoters = t.presentVoters
 	}
 	if m.role == presumedVoter {
@@ -282,11 +278,7 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.dropNonVoter(m)
 	ms.setRole(m, as)
 	ms.line.add(m.Addr)
-	if m.listedAs == wire.Retired && !m.leftEmpty() { // By the rosters so far, the site would forget it.
-		m.enrolled = 0
-	}
-	m.listedAs = m.listing()
-	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps, r.member = as == voteless, m.listedAs, m })
+	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps, r.member = as == voteless, m.keeps, m })
 	ms.log.add(m.Addr)
 	m.listed = ms.log.end()
 	if m.enrolled == 0 {
@@ -305,9 +297,10 @@ func (ms *memberSet) dropNonVoter(m *Entry) {
 	}
 }
 
-// relist follows a change in what a member keeps, or in whether it is drained.
-func (ms *memberSet) relist(m *Entry) {
-	if m.listing() != m.listedAs && m.role != nonVoter {
+// setKeeps takes a member's word on what it keeps.
+func (ms *memberSet) setKeeps(m *Entry, keeps uint64) {
+	changed := m.keeps != keeps
+	if m.keeps = keeps; changed && m.role != nonVoter {
 		ms.addToLine(m, m.role)
 	}
 }

@@ -80,7 +80,7 @@ func (r *Roster) group() (g group) {
 		}
 		g.machines++
 		g.agreed = g.agreed || m.tenure.Member
-		if m.mayVanish() && !spotLasts {
+		if m.Spot && !spotLasts {
 			continue
 		}
 		g.lasting++
@@ -266,7 +266,7 @@ func (r *Roster) noteReunion(m *Entry, join *wire.Join) {
 	if s.Awaited == 0 || !join.Tenure.Member || join.Tenure.Secession == s.ID || (m != nil && m.role != voteless) {
 		return
 	}
-	if (join.Spot || join.Drained) && r.tally.presentSpotVoters == 0 {
+	if join.Spot && r.tally.presentSpotVoters == 0 {
 		return
 	}
 	if s.Awaited--; s.Awaited == 0 {

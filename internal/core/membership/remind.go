@@ -112,17 +112,9 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 		}
 		adopted[addr] = !earlier && m.role != had
 	}
-	if later {
-		r.doubtDrains()
-	}
 	for _, k := range theirs.Keepers {
-		m := r.members[k.Addr]
-		if m == nil || m.Present() || k.Digest == wire.Retired && (!later || m.hasJoined() || theirs.Edition.Number < r.edition.foreign) {
-			continue
-		}
-		if later || m.keeps == 0 {
-			m.setListing(k.Digest)
-			r.relist(m)
+		if m := r.members[k.Addr]; m != nil && !m.Present() && (later || m.keeps == 0) {
+			r.setKeeps(m, k.Digest)
 		}
 	}
 	if later {

@@ -87,8 +87,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
 		m := r.findOrAdd(now, entry.addr)
-		m.unmet = true
-		m.setListing(entry.keeps)
+		m.keeps, m.unmet = entry.keeps, true
 		switch r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
@@ -144,7 +143,7 @@ func firstPresent(limit int, members iter.Seq[*Entry]) []*Entry {
 		case !m.Present():
 		case m.uplink.slow:
 			slow = append(slow, m)
-		case m.mayVanish() && m.role != voter:
+		case m.Spot && m.role != voter:
 			spot = append(spot, m)
 		default:
 			voters = append(voters, m)

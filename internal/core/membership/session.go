@@ -62,7 +62,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
-	m.movedFrom, m.drained = join.MovedFrom, join.Drained
+	m.movedFrom = join.MovedFrom
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
@@ -95,7 +95,6 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	m.saving, m.drained, m.prompted, m.movedOut = report.Saving, report.Drained, false, false
-	r.retally(m)
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}
@@ -107,8 +106,8 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	if first {
 		r.noteMove(m, report.Keeps)
 	}
-	if m.keeps = report.Keeps; first || m.listing() != m.listedAs {
-		r.relist(m)
+	if first || report.Keeps != m.keeps {
+		r.setKeeps(m, report.Keeps)
 		r.changed(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
@@ -203,8 +202,8 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
 		}
-		if other.listedAs != 0 {
-			heartbeat.Keepers = append(heartbeat.Keepers, wire.Keeping{Addr: addr, Digest: other.listedAs})
+		if other.keeps != 0 {
+			heartbeat.Keepers = append(heartbeat.Keepers, wire.Keeping{Addr: addr, Digest: other.keeps})
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.

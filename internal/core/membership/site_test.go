@@ -45,6 +45,7 @@ type node struct {
 	lag     time.Duration
 	queued  []membership.Record
 	written time.Time
+	drained bool
 }
 
 // pipe is one direction of a link.
@@ -104,7 +105,7 @@ func (net *network) pass(d time.Duration) {
 				r.NeverGoOn(net.now)
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: n.keeps, Drained: n.Drained()})
+				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp(), Saving: n.Saving(), Keeps: n.keeps, Drained: n.drained})
 			}
 			n.SayGoodbye()
 			if r := n.Roster(); r != nil {

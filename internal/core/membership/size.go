@@ -51,7 +51,7 @@ func (r *Roster) agreedSize() wire.SiteSize {
 		}
 		size.Machines++
 		// While spot machines vote, one that has not joined yet is probably another of them.
-		if m.role == voter && !m.mayVanish() && (m.Present() || r.tally.presentSpotVoters == 0) {
+		if m.role == voter && !m.Spot && (m.Present() || r.tally.presentSpotVoters == 0) {
 			size.Voters++
 		}
 	}
@@ -65,7 +65,7 @@ func (r *Roster) agreedSize() wire.SiteSize {
 
 // isAgreedSeed goes by the coordinator's seeds. If each machine went by its own, each could be its own only seed.
 func (r *Roster) isAgreedSeed(m *Entry) bool {
-	return m.role != presumedVoter && !m.mayVanish() && r.cfg.isSeed(m.Addr)
+	return m.role != presumedVoter && !m.Spot && r.cfg.isSeed(m.Addr)
 }
 
 // noteSize is called on every tick. A size that is still the agreed one never grows old.

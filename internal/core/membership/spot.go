@@ -9,23 +9,6 @@ import (
 
 // A spot machine is in the line of succession, since it holds pieces. But while the site has a lasting machine it has no vote,
 // so any number of them can vanish at once. It coordinates only if no voter answers, and makes way when one does.
-//
-// A drained machine may be switched off at any moment too, so wherever votes are concerned it counts as a spot machine.
-
-func (m *Entry) mayVanish() bool { return m.Spot || m.drained }
-
-func (e *Election) mayVanish() bool { return e.cfg.Spot || e.drained }
-
-// SetDrained gives the value for [wire.Report.Drained].
-func (e *Election) SetDrained(drained bool) { e.drained = drained }
-
-// Drained returns it.
-func (e *Election) Drained() bool { return e.drained }
-
-// Relieved reports whether no majority depends on a member any more, or else no other machine could take its vote.
-func (r *Roster) Relieved(m *Entry) bool {
-	return r.agreed() && (!m.hasVote() && r.line.pending[m.Addr] == 0 || r.hasOnly((*Entry).mayVanish))
-}
 
 // Machine is a member on which the site can keep what must not be lost.
 type Machine struct {
@@ -42,7 +25,7 @@ func (e *Election) Lasting() (machines []Machine) {
 	if r == nil {
 		return nil
 	}
-	allSpot := r.hasOnly(func(m *Entry) bool { return m.Spot })
+	allSpot := r.allSpot()
 	for m := range r.all {
 		if m.Present() && !r.isLeaving(m) && (allSpot || !m.Spot) {
 			machines = append(machines, Machine{Addr: m.Addr, Rack: m.Rack, Seed: r.cfg.isSeed(m.Addr), Spot: m.Spot})
@@ -68,10 +51,10 @@ func (r *Roster) isLeaving(m *Entry) bool {
 	return m.Leaving() || m.visiting || (m.Addr == r.cfg.Self && !r.leaving.IsZero())
 }
 
-// hasOnly reports whether all the machines that stay are of some kind. A voter that has not joined yet may not be.
-func (r *Roster) hasOnly(kind func(*Entry) bool) bool {
+// allSpot reports whether the site has no lasting machine that stays. A voter that has not joined yet may be one.
+func (r *Roster) allSpot() bool {
 	for _, m := range r.members {
-		if !kind(m) && !r.isLeaving(m) && (m.Present() || m.role == voter) {
+		if !m.Spot && !r.isLeaving(m) && (m.Present() || m.role == voter) {
 			return false
 		}
 	}
@@ -80,10 +63,10 @@ func (r *Roster) hasOnly(kind func(*Entry) bool) bool {
 
 // candidates returns the members that should have a vote, and have none.
 func (r *Roster) candidates() (found []*Entry) {
-	allSpot := r.hasOnly((*Entry).mayVanish)
+	allSpot := r.allSpot()
 	for m := range r.all {
 		there := m.Present() && !m.visiting || m.role == nonVoter
-		if there && (m.role == nonVoter || m.role == voteless) && (allSpot || !m.mayVanish()) {
+		if there && (m.role == nonVoter || m.role == voteless) && (allSpot || !m.Spot) {
 			found = append(found, m)
 		}
 	}
@@ -92,7 +75,7 @@ func (r *Roster) candidates() (found []*Entry) {
 
 // hasLastingVoter reports whether one is present, and stays.
 func (r *Roster) hasLastingVoter() bool {
-	return r.count(func(m *Entry) bool { return !m.mayVanish() && m.role == voter && m.Present() && !r.isLeaving(m) }) > 0
+	return r.count(func(m *Entry) bool { return !m.Spot && m.role == voter && m.Present() && !r.isLeaving(m) }) > 0
 }
 
 // relieveSpot takes the votes of spot machines once the lasting ones are a majority without them.
@@ -100,14 +83,13 @@ func (r *Roster) relieveSpot(now time.Time) {
 	if r.tally.presentSpotVoters == 0 || !r.agreed() || !r.hasLastingVoter() {
 		return
 	}
-	relieved := slices.DeleteFunc(slices.Collect(r.all), func(m *Entry) bool { return !m.mayVanish() || m.role != voter })
+	relieved := slices.DeleteFunc(slices.Collect(r.all), func(m *Entry) bool { return !m.Spot || m.role != voter })
 	// Voters that it has never met may be spot machines too, and keep their votes until they are dead.
 	if lasting := r.tally.presentVoters - r.tally.presentSpotVoters; 2*lasting <= r.tally.votes-len(relieved) {
 		return
 	}
 	for _, m := range relieved {
 		r.takeVote(now, m, wire.Addr{})
-		r.round.hurry = r.round.hurry || m.drained
 	}
 }
 
@@ -116,7 +98,7 @@ func (r *Roster) relieveSpot(now time.Time) {
 func (e *Election) shouldMakeWay(now time.Time) bool {
 	r := e.roster
 	inVain := r.began.Sub(e.madeWay) < r.settleTime() && now.Sub(e.madeWay) < stepDownFor
-	if !e.mayVanish() || inVain || r.members[e.cfg.Self].hasVote() {
+	if !e.cfg.Spot || inVain || r.members[e.cfg.Self].hasVote() {
 		return false
 	}
 	return len(r.line.changes) == 0 && r.hasLastingVoter()
@@ -125,5 +107,5 @@ func (e *Election) shouldMakeWay(now time.Time) bool {
 // inReserve reports whether this node coordinates only if no voter does.
 func (e *Election) inReserve() bool {
 	_, listed := e.memory.line.place(e.cfg.Self)
-	return e.mayVanish() && listed && !e.memory.line.votes(e.cfg.Self)
+	return e.cfg.Spot && listed && !e.memory.line.votes(e.cfg.Self)
 }

@@ -1,7 +1,6 @@
 package membership_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -43,40 +42,4 @@ func TestSpotMachinesFollowTheGroupThatTheyReach(t *testing.T) {
 	if net.nodes[6].Roster() == nil {
 		t.Error("the lasting machine does not coordinate its side")
 	}
-}
-
-func TestDrainedMachinesMayVanishOnceTheyAreRelieved(t *testing.T) {
-	t.Parallel()
-	for _, drained := range [][]int{upTo(0, 8), upTo(2, 10)} { // The first has the coordinator.
-		net := fleet{size: 10, seeds: []int{4}}.settled()
-		relieved := func(i int) bool {
-			return slices.ContainsFunc(net.leaders(), func(r *membership.Roster) bool { return r.Relieved(r.Member(net.nodes[i].cfg.Self)) })
-		}
-		for _, i := range drained {
-			if net.nodes[i].SetDrained(true); relieved(i) {
-				t.Fatalf("node %d is relieved while it has a vote", i)
-			}
-		}
-		for began := net.now; slices.ContainsFunc(drained, func(i int) bool { return !relieved(i) }); net.pass(tick) {
-			if net.now.Sub(began) > settle {
-				t.Fatal("some are never relieved")
-			}
-		}
-		net.vanish(drained...)
-		net.pass(settle)
-		net.wantSite(t, "without the drained", slices.DeleteFunc(upTo(0, 10), func(i int) bool { return slices.Contains(drained, i) })...)
-	}
-}
-
-func TestAMachineWhoseDrainIsUndoneVotesAgain(t *testing.T) {
-	t.Parallel()
-	net := fleet{size: 3, seeds: []int{0}}.settled()
-	for _, drained := range []bool{true, false} {
-		net.nodes[1].SetDrained(drained)
-		net.nodes[2].SetDrained(drained)
-		net.pass(settle)
-	}
-	net.vanish(0)
-	net.pass(settle)
-	net.wantSite(t, "without the third", 1, 2)
 }

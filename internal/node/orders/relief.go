@@ -59,6 +59,16 @@ func (s *Service) SeekRelief(ctx context.Context, waiting func(reason string)) e
 	return ctx.Err()
 }
 
+// EndRelief forgets who has vouched. Those machines may have gone by the next drain.
+func (s *Service) EndRelief() {
+	s.copies.guard.Lock()
+	defer s.copies.guard.Unlock()
+	for _, k := range s.copies.byID {
+		k.Relieved, k.reranked = false, k.reranked || k.Relieved
+	}
+	signal(s.copies.wake)
+}
+
 func (s *Service) askToVouch(ctx context.Context, holder wire.Addr, id uint64) bool {
 	for {
 		reply, _, err := s.fleet.CallOrders(ctx, holder, wire.OrderCall{Vouch: id})
