@@ -46,7 +46,7 @@ seeds:
 
 spot:
   # Machines with this label, as KEY or KEY=VALUE, may be taken away at any time: karpenter.sh/capacity-type=spot, say, or
-  # cloud.google.com/gke-spot. Any number of them can then vanish, and the rest go on. They are never seeds, so keep three others.
+  # cloud.google.com/gke-spot. Any number of them can then vanish without a pause. They are never seeds, so keep three others.
   nodeLabel: ""
 
 zone:
