@@ -1,9 +1,10 @@
 package hfproxy
 
 import (
-	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -33,21 +34,44 @@ func (t *transfer) outwaitHolders(deadline <-chan time.Time) error {
 
 // passOn sends the rest of the response from a file's holders. If that is all of the file, its end waits for the check of its digest.
 func (t *transfer) passOn(file *ranges.File) error {
-	start, sum := t.span.start+t.sent, sha256.New()
-	body, checked := io.Writer(reserving{t}), t.span.end-start == t.span.size && !t.digest.IsZero()
-	if checked {
-		body = io.MultiWriter(sum, body)
+	if t.contradicts(file.Layer()) {
+		return t.errFalseHolder()
 	}
 	t.early = file.Layer()
+	start := t.span.start + t.sent
+	body, checked := io.Writer(reserving{t}), t.span.end-t.span.start == t.span.size && !t.digest.IsZero()
+	if checked {
+		// What the store has sent is read again. It has the same piece hashes, and so the same bytes.
+		if _, err := file.Copy(&t.passed, t.passed.length, start, t.awaitPart); err != nil {
+			return err
+		}
+		body = io.MultiWriter(body, &t.passed)
+	}
 	sent, err := file.Copy(body, start, t.span.end, t.awaitPart)
 	if t.sent += sent; err != nil {
 		return err
 	}
-	if checked && manifest.Hash(sum.Sum(nil)) != t.digest {
+	if checked && manifest.Hash(t.passed.sum.Sum(nil)) != t.digest {
 		return t.errFalseHolder()
 	}
 	_, err = t.Write(nil)
 	return err
+}
+
+// contradicts reports whether bytes have been sent by other piece hashes than these.
+func (t *transfer) contradicts(layer []manifest.Hash) bool {
+	return t.sent > 0 && t.early != nil && !slices.Equal(t.early, layer)
+}
+
+// prefixSum is the hash of a file's first bytes.
+type prefixSum struct {
+	sum    hash.Hash
+	length int64
+}
+
+func (s *prefixSum) Write(p []byte) (int, error) {
+	s.length += int64(len(p))
+	return s.sum.Write(p)
 }
 
 func (t *transfer) errFalseHolder() error {

@@ -23,19 +23,48 @@ func TestAFileThatPassesThroughIsNotFinishedUnlessItHasItsDigest(t *testing.T) {
 	w.node.Remotes, w.node.WANRate = map[string][]wire.Addr{far.Site: far.Join}, 1<<30
 	w.start()
 
-	for range 100 { // The sites may have yet to find each other.
-		got := httptest.NewRecorder()
-		x := &exchange{Mirror: w.mirror, w: got, r: httptest.NewRequestWithContext(t.Context(), http.MethodGet, branchURL, nil)}
-		listing, err := x.lookUp("org/model", "main")
-		w.must(err)
-		passing := x.newTransfer(x.asked, listing, listing.Files[0])
-		passing.digest[0]++ // The holder's bytes match its piece hashes, and not this.
-		if err = passing.fromHolders(nil, true); got.Body.Len() == shardSize {
-			t.Fatalf("all of it was sent: %v", err)
-		} else if errcode.Is(err, errcode.Corrupt) {
-			return
+	// Each of these sends the start of the response, before holders send the rest.
+	for name, begin := range map[string]func(*transfer, *faltering){
+		"in one go": func(*transfer, *faltering) {},
+		"after a break": func(passing *transfer, got *faltering) {
+			got.onWrite = func() { passing.cut.Store(true) }
+			_ = passing.fromHolders(nil, true)
+			got.onWrite = func() {}
+			passing.cut.Store(false)
+		},
+		"after the store ran out of room": func(passing *transfer, _ *faltering) {
+			n, _ := passing.Write([]byte(content[:1000]))
+			passing.sent = int64(n)
+		},
+	} {
+		for _, lie := range []byte{0, 1} {
+			for began := time.Now(); ; time.Sleep(300 * time.Millisecond) { // The sites may have yet to find each other.
+				got := &faltering{httptest.NewRecorder(), func() {}}
+				x := &exchange{Mirror: w.mirror, w: got, r: httptest.NewRequestWithContext(t.Context(), http.MethodGet, branchURL, nil)}
+				listing, err := x.lookUp("org/model", "main")
+				w.must(err)
+				passing := x.newTransfer(x.asked, listing, listing.Files[0])
+				passing.digest[0] += lie // The holder's bytes match its piece hashes, and not this.
+				begin(passing, got)
+				err = passing.fromHolders(nil, true)
+				if lie == 0 && err == nil && got.Body.String() == content ||
+					lie != 0 && errcode.Is(err, errcode.Corrupt) && got.Body.Len() < shardSize {
+					break
+				} else if got.Body.Len() >= shardSize || errcode.Is(err, errcode.Corrupt) || time.Since(began) > time.Minute {
+					t.Fatalf("%s, with a digest that is off by %d, %d bytes were sent: %v", name, lie, got.Body.Len(), err)
+				}
+			}
 		}
-		time.Sleep(300 * time.Millisecond)
 	}
-	t.Error("no holder was found")
+}
+
+// faltering lets a test break off a response after a write.
+type faltering struct {
+	*httptest.ResponseRecorder
+	onWrite func()
+}
+
+func (f *faltering) Write(p []byte) (int, error) {
+	f.onWrite()
+	return f.ResponseRecorder.Write(p)
 }

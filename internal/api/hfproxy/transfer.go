@@ -3,12 +3,12 @@ package hfproxy
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -50,6 +50,8 @@ type transfer struct {
 	digest manifest.Hash
 	// early has the piece hashes by which bytes were sent before the file was sealed.
 	early []manifest.Hash
+	// passed covers what holders have sent of a whole file, in all attempts.
+	passed prefixSum
 	// doubted is set once the stored copy has failed a check.
 	doubted bool
 	// names are those that have lately led to the commit, if that is what the request asks for.
@@ -59,6 +61,7 @@ type transfer struct {
 
 func (x *exchange) newTransfer(target source.Target, listing source.Listing, e source.Entry) *transfer {
 	t := &transfer{exchange: x, target: target, listing: listing, entry: e, span: spanOf(x.r, etagOf(e), e.Key.Size)}
+	t.passed.sum = sha256.New()
 	if e.Key.Kind == source.SHA256 {
 		t.digest = e.Key.Digest
 	}
@@ -210,7 +213,7 @@ func (w *allButLast) Write(p []byte) (int, error) {
 func (t *transfer) sendLoan(loan *share[storage.Excerpt], body io.Writer) error {
 	if loan.err != nil {
 		return loan.err
-	} else if t.begun && t.early != nil && !slices.Equal(t.early, loan.value.Layer) {
+	} else if t.contradicts(loan.value.Layer) {
 		return t.errFalseHolder()
 	}
 	t.saveNames()
