@@ -1,7 +1,9 @@
 package httpclient
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"net/url"
@@ -23,17 +25,43 @@ func (c *Client) checkHanded(ctx context.Context, r Request, at *url.URL) error 
 	if c.OnHub(at) || c.origins.Allows(server) {
 		return nil
 	}
-	if at.Scheme == "https" && IsPublic(ctx, at.Hostname()) {
-		return nil
+	var unresolved error
+	if at.Scheme == "https" {
+		internal, err := hasInternalAddress(ctx, at)
+		if err == nil && !internal || r.Registry != nil && c.onlyProxyKnows(at, err) {
+			return nil
+		}
+		unresolved = err
 	}
-	return r.Fail(errcode.Denied, "its link leads to %s, which is not a public HTTPS server; "+
-		"if that belongs to the origin, run every node with `--allow-origin %[1]s`", server)
+	if r.Registry != nil {
+		internal, err := hasInternalAddress(ctx, r.Registry)
+		if internal { // It is the operator's own, and so is its store.
+			return nil
+		} else if !c.onlyProxyKnows(r.Registry, err) {
+			unresolved = cmp.Or(unresolved, err)
+		}
+	}
+	const advice = "if that belongs to the origin, run every node with `--allow-origin %[1]s`"
+	if r.Registry != nil && unresolved != nil {
+		why := r.Fail(errcode.Unavailable, "its link leads to %s, and DNS does not say whether it may (%v); "+advice, server, unresolved)
+		why.Exhausted = exhausted(unresolved)
+		return why
+	}
+	why := r.Fail(errcode.Denied, "its link leads to %s, which is not a public HTTPS server; "+advice, server)
+	why.Local = r.Registry != nil // The origin has refused nothing.
+	return why
 }
 
-// IsPublic reports whether a host is known to have only addresses that the internet routes.
-func IsPublic(ctx context.Context, host string) bool {
-	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	return err == nil && !slices.ContainsFunc(addrs, isInternal)
+// hasInternalAddress reports whether a server has an address that the internet does not route.
+func hasInternalAddress(ctx context.Context, server *url.URL) (bool, error) {
+	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", server.Hostname())
+	return slices.ContainsFunc(addrs, isInternal), err
+}
+
+// onlyProxyKnows reports whether a server is reached through a proxy, and this network's DNS has said that it has no such name.
+func (c *Client) onlyProxyKnows(server *url.URL, lookup error) bool {
+	why, failed := errors.AsType[*net.DNSError](lookup)
+	return failed && why.IsNotFound && c.Proxy(server) != ""
 }
 
 // notPublic are the ranges that netip counts as global and not private, although the internet does not route them,

@@ -47,8 +47,10 @@ type Request struct {
 	Presigned bool
 	// Confined is set when every hop must be to an allowed origin.
 	Confined bool
-	// Handed is set when a peer or an outside registry supplies the URL, so that no hop may lead to an internal server.
+	// Handed is set when a peer or a registry supplies the URL, so that no hop may lead to an internal server.
 	Handed bool
+	// Registry is that registry, if it is one. It may name any server if it is known to be internal itself.
+	Registry *url.URL
 	// Missing is what a 404 means when the server does not say.
 	Missing errcode.Kind
 	// StopAt, if set, picks a redirect to return instead of following it.

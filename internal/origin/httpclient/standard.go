@@ -3,8 +3,6 @@ package httpclient
 import (
 	"net/http"
 	"strings"
-
-	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // Standard returns the client in the form that libraries take. A hop that gets no response fails as in [Client.Send], with
@@ -19,9 +17,7 @@ type standard struct {
 func (s standard) RoundTrip(hop *http.Request) (*http.Response, error) {
 	if s.request.Handed {
 		if err := s.client.checkHanded(hop.Context(), s.request, hop.URL); err != nil {
-			why := errcode.From(err)
-			why.Local = true // The origin has refused nothing.
-			return nil, why
+			return nil, err
 		}
 	}
 	hop = hop.Clone(hop.Context())

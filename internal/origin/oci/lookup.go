@@ -48,7 +48,7 @@ type document struct {
 // Lookup implements origin.Origin. Each has a new session: a bearer token outlasts the access for which it was given, so
 // only a new one is a new yes.
 func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing) (source.Listing, error) {
-	r, err := c.newRequest(ctx, target.Repo, target.Confined)
+	r, err := c.newRequest(target.Repo, target.Confined)
 	if err != nil {
 		return source.Listing{}, err
 	}

@@ -67,18 +67,18 @@ func (c *Client) Server(target source.Target, _ string) string {
 
 // newRequest returns what a caller's requests to a repository have in common. A registry names its own token service and store of
 // blobs. One on the internet may not send a confined caller to an internal server in that way.
-func (c *Client) newRequest(ctx context.Context, repo string, confined bool) (httpclient.Request, error) {
+func (c *Client) newRequest(repo string, confined bool) (httpclient.Request, error) {
 	server := c.Server(source.Target{Repo: repo}, "")
 	if confined && !c.http.Allows(server) {
 		return httpclient.Request{}, httpclient.Forbidden(server)
 	}
 	at, err := url.Parse(server)
-	return httpclient.Request{Handed: err == nil && confined && httpclient.IsPublic(ctx, at.Hostname())}, err
+	return httpclient.Request{Handed: confined, Registry: at}, err
 }
 
 // Open implements origin.Origin. Most registries redirect to a store, and that link then serves the blob's other ranges.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error) {
-	r, err := c.newRequest(ctx, loc.Repo, loc.Confined)
+	r, err := c.newRequest(loc.Repo, loc.Confined)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func TestOnlyAnOutsideRegistryIsKeptFromInternalServers(t *testing.T) {
 	defer client.Close()
 	for _, registry := range []string{outside, inside} {
 		for _, confined := range []bool{false, true} {
-			r, err := New(client).newRequest(t.Context(), registry+"/lab/model", confined)
+			r, err := New(client).newRequest(registry+"/lab/model", confined)
 			if err != nil {
 				t.Fatal(err)
 			}
