@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
@@ -25,8 +24,8 @@ func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
 		{"api_key=" + secret, http.StatusInternalServerError, true},
 		{"token=unused", http.StatusOK, false},
 		{"download=true", http.StatusOK, false},
-		{"id=7", http.StatusNotFound, false},
-		{"id=7", http.StatusInternalServerError, false},
+		{"id=7", http.StatusNotFound, true},
+		{"id=7", http.StatusInternalServerError, true},
 	} {
 		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.RawQuery == "" && c.without != http.StatusOK {
@@ -55,9 +54,9 @@ func TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate(t *testing.T) {
 		private bool
 	}{
 		"only a GET is refused":  {status(isHead, 405, 403), true},
-		"a GET finds nothing":    {status(isHead, 405, 404), false},
+		"a GET finds nothing":    {status(isHead, 405, 404), true},
 		"the id is judged first": {status(hasID, 403, 400), true},
-		"both name the file":     {status(hasID, 404, 400), false},
+		"both name the file":     {status(hasID, 404, 400), true},
 		"a login":                {http.RedirectHandler("/login", http.StatusFound).ServeHTTP, true},
 		"the server hangs up":    {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, true},
 	} {
@@ -98,5 +97,7 @@ func TestAServerThatIsBusyWithoutItsParametersIsWaitedForOnce(t *testing.T) {
 	if _, err := newClient(t, "http://hub.invalid").Lookup(ctx, source.Target{URL: server + "/a.bin?a=1&b=2"}, "", nil); err != nil && ctx.Err() == nil {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, context.Cause(ctx))
+	if err := context.Cause(ctx); err != nil {
+		t.Error(err)
+	}
 }

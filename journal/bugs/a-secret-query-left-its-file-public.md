@@ -16,4 +16,18 @@ in the same way, and such public files must stay open to pulls by identifier.
 **Cost.** One more request for each lookup of a URL with a query. Such a private file has no pull by identifier.
 
 **Tests.** `TestAURLThatNeedsASecretInItsQueryIsPrivate`, `TestAFileBehindASecretQueryIsOnlyForThoseWhoKnowIt`.
-`TestASecretWithAPlainNameBehindA404MakesItsFilePrivate` is expected to fail: such a secret looks just like `?id=7`.
+
+## A secret with a plain name
+
+**How it showed.** `?x=SECRET` stayed public if its server answered 404 without it. So did any secret whose server answered 200 with another file, or with an error in words.
+
+**Cause.** The file was public unless something showed a secret. Three rounds of more signs (names, [each parameter in turn](other-ways-to-refuse-a-missing-secret.md), [hanging up](a-server-that-refuses-by-hanging-up.md))
+each left a case open, since such a secret looks just like `?id=7`.
+
+**Fix.** The file is private unless the server offers the same one with no query: the same size, and the same ETag or past date. A size alone is no evidence, since checkpoints of one model share it.
+The list of names and the questions about single parameters are gone.
+
+**Cost.** A public file behind `?id=7`, or behind any query on a server with no ETag or date, has no pull by identifier, and outlasts an outage by only `--access-grace`. Whoever has the URL pulls it as before, at one copy for the site.
+A listing that was saved as public stays so until its URL is looked up again.
+
+**Tests.** `TestASecretWithAPlainNameBehindA404MakesItsFilePrivate`, `TestAURLWithAQueryIsPublicOnlyIfTheSameFileComesWithout`.

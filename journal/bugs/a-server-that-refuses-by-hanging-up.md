@@ -12,6 +12,6 @@ Found by: an independent test of an earlier fix.
 
 **Cost.** A public file has no pull by identifier if its server crashes without a parameter.
 
-**Still open.** A 429 or 503 is waited out for each parameter in turn: 39 s for four. To stop at the first would leave a file public if a later question is refused.
+**A wait that it brought.** A 429 or 503 was waited out for each parameter in turn: 39 s for four. Now that [only a yes makes a file public](a-secret-query-left-its-file-public.md#a-secret-with-a-plain-name), there is one question, and one wait of about 8 s.
 
-**Tests.** `TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate`. `TestAServerThatIsBusyWithoutItsParametersIsWaitedForOnce` is an expected failure.
+**Tests.** `TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate`, `TestAServerThatIsBusyWithoutItsParametersIsWaitedForOnce`.

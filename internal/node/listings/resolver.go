@@ -208,7 +208,7 @@ func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string
 	if listing.Partial {
 		return // During an outage it would be mistaken for the whole commit.
 	}
-	if listing.Unsure && listing.Private && slices.ContainsFunc(r.catalog.Public(q.Target), func(item catalog.Item) bool { return item.Commit == listing.Commit }) {
+	if listing.Unsure && listing.Private && slices.ContainsFunc(r.catalog.Public(q.Target), func(item catalog.Item) bool { return sameVersion(item.Listing, listing) }) {
 		return // It would close what is known as public.
 	}
 	if listing.Published != nil { // Names in the catalog are the hub's, so save these by identifier only.

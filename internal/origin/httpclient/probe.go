@@ -21,11 +21,16 @@ const (
 
 // Probe returns the verdict of a request for some proof of access. It repeats once a failure that asks for no pause.
 func Probe(ctx context.Context, prove func() error) Verdict {
-	why := errcode.From(prove())
-	if why != nil && why.Passing() && why.RetryAfter == 0 && ctx.Err() == nil {
-		why = errcode.From(prove())
+	err := prove()
+	if why := errcode.From(err); why != nil && why.Passing() && why.RetryAfter == 0 && ctx.Err() == nil {
+		err = prove()
 	}
-	switch {
+	return VerdictOf(err)
+}
+
+// VerdictOf returns what the result of one such request shows.
+func VerdictOf(err error) Verdict {
+	switch why := errcode.From(err); {
 	case why == nil:
 		return Yes
 	case why.Passing(), why.Local, why.OverAllowance:

@@ -53,7 +53,7 @@ func newRequest(address, token string, confined bool) (httpclient.Request, error
 	return r, nil
 }
 
-// Lookup implements origin.Origin. A presigned URL is always private, and so is one whose query is a secret.
+// Lookup implements origin.Origin. A presigned URL is always private, and so is one whose query may be a secret.
 // A URL on the hub is probed without the token
 // first, and is private exactly if that fails.
 //
@@ -77,10 +77,10 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
-	listing := source.Listing{URL: address, Taken: time.Now(), Files: []source.Entry{file}}
+	listing := source.Listing{URL: address, Taken: time.Now(), Files: []source.Entry{file.Entry}}
 	listing.Private = r.Presigned || r.Token != ""
 	if !listing.Private && r.URL.RawQuery != "" {
-		public := c.withoutQuery(ctx, r)
+		public := c.withoutQuery(ctx, r, file.likeness)
 		listing.Private, listing.Unsure = public != httpclient.Yes, public == httpclient.Unknown
 	}
 	// A URL that leads somewhere new each time has no version. One that picks among mirrors may pick one twice.
@@ -93,7 +93,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 			file.Key = source.Key{Size: again.Key.Size}
 		}
 	}
-	if file.Key.Valid() && c.wavers(ctx, r, address, file) {
+	if file.Key.Valid() && c.wavers(ctx, r, address, file.Entry) {
 		file.Key = source.Key{Size: file.Key.Size}
 	}
 	if !file.Key.Valid() {
@@ -103,12 +103,18 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	return listing, nil
 }
 
+// probed is a file as a probe has found it.
+type probed struct {
+	source.Entry
+	likeness likeness
+}
+
 // probe asks for a file's first byte, which unlike HEAD shows whether ranges work and is allowed by links signed for GET.
 // The key of an unversioned file has at most a size.
 //
 // Many servers make their ETag of a file's size and its time in seconds, so a second write in the same second keeps it.
 // A file that has just been written is therefore asked for again once that second is over.
-func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (source.Entry, error) {
+func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (probed, error) {
 	const mostPauses = 3
 	file, fresh, err := c.probeOnce(ctx, r, address)
 	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
@@ -125,13 +131,13 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 }
 
 // probeOnce sets fresh if the key rests on an ETag alone, and the file has just been written.
-func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address string) (_ source.Entry, fresh bool, _ error) {
+func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address string) (_ probed, fresh bool, _ error) {
 	r.Range = httpclient.FirstByte
 	resp, stated := c.glance(ctx, r)
 	if resp == nil {
 		var err error
 		if resp, err = c.sendInSeries(ctx, r); err != nil {
-			return source.Entry{}, false, err
+			return probed{}, false, err
 		}
 		httpclient.Discard(resp)
 		// The answer to a HEAD may have a checksum that a range's lacks, and a hiccup must not give the file another key.
@@ -142,11 +148,12 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 		}
 	}
 
-	file, err := describeProbed(r, resp, address, stated)
+	entry, err := describeProbed(r, resp, address, stated)
+	file := probed{entry, likenessOf(r, resp)}
 	if err != nil || file.Key.Kind != source.URL {
 		return file, false, err
 	}
-	sum, err := c.checksum(ctx, r, resp, file, stated > 0 || resp.Request.Method == http.MethodHead)
+	sum, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead)
 	if file.Key = file.Key.With(sum); sum.Algorithm == 0 && source.IsPlaceholder(file.ETag) {
 		file.Modified = httpclient.PlaceholderDate(resp.Header)
 		if file.Key = file.Key.At(file.Modified); file.Modified == "" {
