@@ -12,6 +12,21 @@ Found by: an independent test of an earlier fix.
 
 **Other places checked.** A 502 and an answer that was cut short hid uploads in the same way, and have the same fix.
 
-**Cost.** A second list after such a failure, and a second question behind a gateway that always fails it. A store that fails both questions, but answers the list between them, still passes for such a gateway.
+**Cost.** A second list after such a failure, and a second question behind a gateway that always fails it. A store that fails both questions, but answers the list between them, still passed for such a gateway.
 
 **Test.** `TestAStoreThatIsBackForTheListGivesNoHalfOfAnUpload`.
+
+## So did throttling
+
+Found by: an independent test of that fix.
+
+**How it showed.** A store answered a tenth of all requests with 503 SlowDown. 4 of 30 pulls that were already waiting for a shard exited 0 without it. At three tenths, 25 of 30 did.
+
+**Cause.** Two failures of any kind counted as a gateway's refusal, and a waiting pull asks every few seconds. Nor was a failure with a status tried again, as a list's is.
+
+**Fix.** Every passing failure is tried again. Throttling is never a refusal. Nor is any passing failure for a bucket that has answered the question within the hour: it fails the lookup, which the pull repeats.
+More tries alone would only make it rarer.
+
+**Cost.** A few more tries behind a gateway that always fails the question. A node's first lookup still takes a store for one if every try of both questions fails, without throttling, while the list between them works.
+
+**Test.** `TestAStoreThatFailsToTellOfUploadsIsNotTakenToHaveNone`.

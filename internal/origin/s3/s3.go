@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -24,6 +26,8 @@ const maxRegions = 1024
 // Client looks up and reads objects. It is safe for concurrent use.
 type Client struct {
 	http *httpclient.Client
+	// telling has the addresses of the buckets that have lately told of their uploads.
+	telling *ttlcache.Cache[string, struct{}]
 
 	mu sync.Mutex
 	// regions has, by bucket address, the regions that stores have named in place of the one that was tried.
@@ -32,7 +36,7 @@ type Client struct {
 
 // New returns a client.
 func New(client *httpclient.Client) *Client {
-	return &Client{http: client, regions: map[string]string{}}
+	return &Client{http: client, regions: map[string]string{}, telling: ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxRegions))}
 }
 
 // Server implements origin.Origin. It is the bucket's address, since two stores may have buckets of the same name.

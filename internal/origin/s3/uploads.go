@@ -29,23 +29,28 @@ const refusedWithin = 5 * time.Second
 type uploads map[string]time.Time
 
 // uploadsUnder returns the recent ones on the first page of a prefix's uploads. There are none if the store will not tell
-// this caller. Sure is unset after a failure that may be an outage. It fails only if the store keeps it waiting in vain.
+// this caller. Sure is unset after a failure that may be an outage, or else a gateway's way to refuse the question.
 func (b bucket) uploadsUnder(ctx context.Context, prefix string) (_ uploads, sure bool, _ error) {
+	began := time.Now()
+	found, err := retry(ctx, func() (uploads, error) { return b.askUploads(ctx, prefix) })
+	switch why := errcode.From(err); {
+	case why == nil:
+		b.client.telling.Set(b.address, struct{}{}, abandonedAfter)
+		return found, true, nil
+	case !why.Passing():
+		return nil, true, ctx.Err()
+	case why.Kind == errcode.Throttled, b.client.telling.Has(b.address), !why.Answered && time.Since(began) > refusedWithin:
+		return nil, false, err
+	}
+	return nil, false, ctx.Err()
+}
+
+func (b bucket) askUploads(ctx context.Context, prefix string) (uploads, error) {
 	r, found := b.request(http.MethodGet, prefix), uploads{}
 	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix}})
-	began := time.Now()
-	resp, unanswered := retry(ctx, func() (*http.Response, error) {
-		resp, err := b.send(ctx, r)
-		why := errcode.From(err)
-		if sure = why == nil || !why.Passing(); !sure && why.Kind == errcode.Unavailable && !why.Answered {
-			return nil, err
-		}
-		return resp, nil
-	})
-	if unanswered != nil && time.Since(began) > refusedWithin {
-		return nil, false, unanswered
-	} else if resp == nil {
-		return found, sure, ctx.Err()
+	resp, err := b.send(ctx, r)
+	if err != nil {
+		return nil, err
 	}
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
 	defer body.Close()
@@ -55,7 +60,9 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (_ uploads, sur
 			Initiated time.Time
 		}
 	}
-	cut := xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) // What it has read before an error is still true.
+	if xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) != nil {
+		return nil, r.Garbled("something other than a list of uploads")
+	}
 	now := httpclient.ServerTime(resp.Header)
 	for _, u := range page.Upload {
 		if path, within := strings.CutPrefix(u.Key, prefix); within && path != "" && !leftOut(u.Key, path) &&
@@ -63,7 +70,7 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (_ uploads, sur
 			found[path] = u.Initiated
 		}
 	}
-	return found, cut == nil, nil
+	return found, nil
 }
 
 // unfit returns those that no other upload has overtaken. An object may be dated by the second in which its upload began, and a

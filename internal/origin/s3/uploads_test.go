@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -88,6 +91,45 @@ func TestAStoreThatIsBackForTheListGivesNoHalfOfAnUpload(t *testing.T) {
 		s.after = func(*http.Request) { s.failUploads = nil }
 		if files, err := s.lookUp(t, "s3://b/run/"); !errors.Is(err, source.ErrUnsettled) {
 			t.Errorf("%s: got %v, %v", name, files, err)
+		}
+	}
+}
+
+func TestAStoreThatFailsToTellOfUploadsIsNotTakenToHaveNone(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		status            int
+		code              string
+		toldBefore, waits bool
+	}{
+		"throttled":             {503, "SlowDown", false, true},
+		"failing now":           {500, "InternalError", true, true},
+		"a gateway that cannot": {500, "InternalError", false, false},
+		"no such call":          {501, "NotImplemented", false, false},
+		"no longer allowed":     {403, "AccessDenied", true, false},
+	} {
+		s := &store{pageSize: 1000, objects: map[string]string{"run/1": "new"}, uploads: map[string]time.Time{"run/2": time.Now()}}
+		var failing atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !failing.Load() || !r.URL.Query().Has("uploads") {
+				s.ServeHTTP(w, r)
+				return
+			}
+			w.WriteHeader(c.status)
+			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", c.code)
+		}))
+		t.Cleanup(server.Close)
+		client := newClient(t)
+		lookUp := func() *errcode.Error {
+			_, err := client.Lookup(t.Context(), source.Target{URL: "s3://b/run/"}, tokenOf(account{Endpoint: server.URL}), nil)
+			return errcode.From(err)
+		}
+		if c.toldBefore && lookUp() != nil {
+			t.Fatalf("%s: the first lookup failed", name)
+		}
+		failing.Store(true)
+		if why := lookUp(); (why != nil) != c.waits || c.waits && !why.Passing() {
+			t.Errorf("%s: got %v", name, why)
 		}
 	}
 }
