@@ -159,7 +159,10 @@ func (r *record) rightRef(c *call) bool {
 	age := func(commit string) int {
 		return slices.IndexFunc(r.heads[c.Target], func(h head) bool { return h.Commit == commit })
 	}
-	return !c.ok() || c.Do != "pull" || !c.Cache || c.By != "" || c.ref == c.commit || c.remembered && age(c.ref) > age(c.commit) ||
+	stays := c.remembered && age(c.ref) > age(c.commit) && r.called(span{0, c.from}, func(earlier *call) bool {
+		return earlier.on == c.on && earlier.User == c.User && earlier.Target == c.Target && (earlier.commit == c.ref || earlier.quit)
+	})
+	return !c.ok() || c.Do != "pull" || !c.Cache || c.By != "" || c.ref == c.commit || stays ||
 		r.called(span{c.from, c.read}, func(other *call) bool { return other != c && other.Cache && other.on == c.on })
 }
 
@@ -251,7 +254,7 @@ func (r *record) offered(c *call) bool {
 func (r *record) toldNo(c *call) bool {
 	asks := verbs[c.Do].gets && c.Do != "prefetch" && c.By != "id" && r.heads[c.Target] != nil
 	// A web seed is asked by identifier, which a machine that is off may have added.
-	unsure := c.Do == "webseed" && c.code == timedOut && r.happened(anyMachine, c.span, power...)
+	unsure := c.Do == "webseed" && c.code == timedOut && c.to-c.from < c.timeout && r.formerMemberIsOff(c.span)
 	return !asks || unsure || c.ok() || c.refused() || c.quit || r.mayRead(c.Target, c.Token, r.lately(c)) ||
 		r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span) || r.pinned(c)
 }
@@ -438,9 +441,11 @@ func (r *record) mayRefuseAdd(c *call) bool {
 
 // mayHaveAddedHalf reports whether users' additions, up to a call, can take more than half of its machine's quota or disk.
 func (r *record) mayHaveAddedHalf(c *call) bool {
-	var bytes int64
+	bytes, counted := c.size, map[string]bool{c.asked.Commit: true}
 	for _, add := range r.calls {
-		if add.Do == "add" && add.on == c.on && add.User != root && add.from <= c.to {
+		refused := add.to < c.from && slices.Contains([]int{invalid, denied, noRoom}, add.code)
+		if add.Do == "add" && add.on == c.on && add.User != root && add.from <= c.to && !refused && !counted[add.asked.Commit] {
+			counted[add.asked.Commit] = true
 			bytes += add.size
 		}
 	}

@@ -118,6 +118,31 @@ func (x *story) waitAfterWipe(off int) {
 	x.timesOut()
 }
 
+// unsureWebSeed has the last call ask a web seed for a private file, and get no refusal, while a machine is off from some moment on.
+func (x *story) unsureWebSeed(off time.Duration) {
+	x.fault("unplug", off, forever, 2)
+	x.last.Do, x.last.Token = "webseed", ""
+	x.fails(timedOut)
+}
+
+// addOverHalf has the last call be a user's add that is refused for its share, after another. Two such, but not one, are over half.
+func (x *story) addOverHalf(earlier func(*call)) {
+	x.trial.Machines[0].Quota = 3
+	x.last.Do, x.last.Target, x.last.User, x.last.got = "add", checkpoint, bob, nil
+	x.last.asked, x.last.size = release("second"), mib
+	x.before(earlier)
+	x.last.code, x.last.said = noRoom, "over half of the store"
+}
+
+// rememberedIntoCache has the last call pull a remembered commit into a cache whose branch names a later one.
+func (x *story) rememberedIntoCache(earlier func(*call)) {
+	x.last.Cache, x.last.commit, x.last.ref = true, "new", "new"
+	x.before(earlier)
+	x.last.got, x.last.commit, x.last.remembered = map[string]string{shard: "old"}, "old", true
+	x.fault("restore", 60*s, 61*s, 0, 1, 2)
+	x.fault("hub-outage", 90*s, 110*s)
+}
+
 // before records an earlier call that is like the last.
 func (x *story) before(change func(*call)) {
 	earlier := *x.last
@@ -269,6 +294,18 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		{"a page that is served", "web page", func(x *story) { x.last.Do, x.last.got = "trespass", nil }},
 		{"a stale branch in the cache", "cache's branch", func(x *story) {
 			x.last.Cache, x.last.commit, x.last.ref = true, "new", "old"
+		}},
+		{"a branch that memory does not take back", "", func(x *story) { x.rememberedIntoCache(func(*call) {}) }},
+		{"one that no pull has put there", "cache's branch", func(x *story) { x.rememberedIntoCache(func(c *call) { c.on = 1 }) }},
+		{"a web seed that is unsure while a machine is off", "", func(x *story) { x.unsureWebSeed(30 * s) }},
+		{"the same for one that was never on", "is told so", func(x *story) { x.unsureWebSeed(0); x.trial.Absent = []int{2} }},
+		{"one that waits", "is told so", func(x *story) { x.unsureWebSeed(30 * s); x.timesOut() }},
+		{"additions over a user's share", "", func(x *story) { x.addOverHalf(func(c *call) { c.asked = release("first") }) }},
+		{"the same addition counted twice", "source succeeds", func(x *story) { x.addOverHalf(func(*call) {}) }},
+		{"a refused addition counted", "source succeeds", func(x *story) {
+			x.addOverHalf(func(c *call) {
+				c.asked, c.size, c.code, c.said = release("first"), 2*mib, noRoom, "over half of the store"
+			})
 		}},
 		{"a file that nobody wanted", "nobody asked", func(x *story) {
 			x.hub.Responses = []history.Response{{Site: "a", File: "other", Sent: 2}}

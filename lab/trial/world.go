@@ -34,6 +34,14 @@ func (r *record) happened(machine int, during span, faults ...string) bool {
 	})
 }
 
+// formerMemberIsOff reports whether a machine that has ever been on is off during a span.
+func (r *record) formerMemberIsOff(during span) bool {
+	first := slices.IndexFunc(r.events, func(e *happening) bool { return e.Do == "unplug" && slices.Equal(e.On, r.trial.Absent) })
+	return slices.ContainsFunc(r.events, func(e *happening) bool {
+		return slices.Contains(power, e.Do) && e.overlaps(during) && (first < 0 || e != r.events[first])
+	})
+}
+
 // called reports whether a call during a span matches.
 func (r *record) called(during span, match func(*call) bool) bool {
 	return slices.ContainsFunc(r.calls, func(c *call) bool { return c.overlaps(during) && match(c) })
