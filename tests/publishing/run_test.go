@@ -124,6 +124,31 @@ func TestAJobKeepsTheCommitOfTheHubThatRunHoldsAndKeepsItPrivate(t *testing.T) {
 	}
 }
 
+func TestAJobWithinAJobGetsTheTagsThatBothHold(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	f.publish(n, "one", "team/policy@1")
+	f.publish(n, "two", "team/policy@2")
+	within := func(target string, variables ...string) job {
+		return f.run(n.User, n, slices.Concat([]string{"team/policy@1", "--", "env"}, variables,
+			[]string{n.Command("kettle").Path, "run", "--quiet", "--data", n.Data, target})...)
+	}
+	within("org/model").gets("GET /team/policy/resolve/main/config.json", "", "", 200, "one")
+
+	second := within("team/policy@2")
+	second.gets("GET /team/policy/resolve/main/config.json", "", "", 200, "two")
+	repo := filepath.Join(second.cache, "models--team--policy")
+	commit, _ := os.ReadFile(filepath.Join(repo, "refs", "1"))
+	if outer, own := wordIn(filepath.Join(repo, "snapshots", string(commit))), wordIn(second.cached("team/policy")); outer != "one" || own != "two" {
+		t.Errorf("offline, the inner job finds %q and %q", outer, own)
+	}
+
+	// A job that has chosen another endpoint must not take the name there.
+	within("org/model", "HF_ENDPOINT="+f.Hub.URL(cluster.Site)+"/.").gets("GET /team/policy/resolve/1/config.json", "", "", 200, "one")
+	n.Kill()
+	second.gets("GET /team/policy/resolve/1/config.json", "", "", 200, "one")
+}
+
 func TestAJobTakesNoNamespaceToItsUsersMirror(t *testing.T) {
 	f := start(t, 2, 0)
 	n := f.here[0]

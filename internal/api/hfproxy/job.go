@@ -45,6 +45,8 @@ type Job struct {
 	// must pass check.
 	daemon *Mirror
 	check  func(ctx context.Context, query string) error
+	// Nested is set if the user's endpoint is that of a job around this one. That job answers for every name that this one does not hold.
+	Nested bool
 }
 
 // NewJob returns the endpoint of a job that holds some releases of a hub. If daemon is set, it connects to an endpoint
@@ -135,10 +137,14 @@ func (j *Job) route(x *exchange, p place) error {
 			}
 		}
 	}
+	outers := j.Nested && pinned == nil
+	if outers {
+		x.Mirror = j.other
+	}
 	if refs && ofRepo != nil {
 		return x.serveHeldRefs(p, ofRepo)
 	}
-	if x.Mirror != j.daemon {
+	if x.Mirror != j.daemon && !outers {
 		if err := j.check(x.r.Context(), x.r.URL.RequestURI()); errcode.Is(err, errcode.Invalid) && j.daemon != nil {
 			x.Mirror = j.daemon
 		} else if err != nil {

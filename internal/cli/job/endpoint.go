@@ -22,12 +22,23 @@ type Hubs struct {
 	Check func(ctx context.Context, query string) error
 }
 
+// endpointVariable has the address of the job's endpoint, whatever the job has made of HF_ENDPOINT.
+const endpointVariable = "KETTLE_JOB_ENDPOINT"
+
+// isNested reports whether this process's hub clients use a job that is still running.
+func isNested() bool {
+	_, err := os.Stat(os.Getenv(namesVariable))
+	outer := os.Getenv(endpointVariable)
+	return err == nil && outer != "" && outer == os.Getenv("HF_ENDPOINT")
+}
+
 // serve starts the job's endpoint. It is in this process, so it outlasts a restart of the daemon, as the holds do.
 func serve(releases []hfproxy.Release, hubs Hubs) (address string, stop func(), err error) {
 	handler, err := hfproxy.NewJob(releases, hubs.Own, hubs.Daemon, os.Getenv("HF_ENDPOINT"), hubs.Check)
 	if err != nil {
 		return "", nil, err
 	}
+	handler.Nested = isNested()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		handler.Close()
@@ -45,7 +56,7 @@ func serve(releases []hfproxy.Release, hubs Hubs) (address string, stop func(), 
 
 func endpointVariables(address string, hubs Hubs) []string {
 	// A kettle command in the job must not take the job's endpoint for its hub.
-	variables := []string{"HF_ENDPOINT=" + address, "KETTLE_HUB=" + hubs.Setting}
+	variables := []string{"HF_ENDPOINT=" + address, endpointVariable + "=" + address, "KETTLE_HUB=" + hubs.Setting}
 	// Python sends even loopback requests to a proxy, unless it is told not to. Programs differ in which spelling they
 	// read.
 	for name, other := range map[string]string{"no_proxy": "NO_PROXY", "NO_PROXY": "no_proxy"} {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,6 +79,9 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		stop()
 		remove()
 	}
+	if isNested() {
+		addOuterCommits(cache)
+	}
 	addUsersRepos(cache)
 	variables = append(variables, "HF_HUB_CACHE="+cache, namesVariable+"="+namesPath)
 	variables = append(variables, endpointVariables(address, hubs)...)
@@ -134,6 +138,30 @@ func addSnapshot(cache string, held hfproxy.Release) error {
 		err = cmp.Or(err, snapshot.WriteRef(revision))
 	}
 	return err
+}
+
+// addOuterCommits links to what the job around this one has of the repositories that this one holds, where it lacks that.
+func addOuterCommits(cache string) {
+	outer, _ := hfcache.Root()
+	held, _ := os.ReadDir(cache)
+	for _, repo := range held {
+		_ = fs.WalkDir(os.DirFS(outer), repo.Name(), func(name string, e fs.DirEntry, err error) error {
+			from, to := filepath.Join(outer, name), filepath.Join(cache, name)
+			switch part := strings.Split(name, "/"); {
+			case err != nil:
+			case e.IsDir():
+				_ = os.Mkdir(to, 0o777)
+			case len(part) > 2 && part[1] == "refs": // Clients write these in place.
+				commit, err := os.ReadFile(from)
+				if _, own := os.Lstat(to); err == nil && own != nil {
+					_ = os.WriteFile(to, commit, 0o666)
+				}
+			case len(part) > 2 && part[1] != "blobs":
+				_ = os.Symlink(from, to)
+			}
+			return nil
+		})
+	}
 }
 
 // addUsersRepos links to the repositories that the command would have found in the user's own caches.
