@@ -35,6 +35,7 @@ func (r *Roster) reviewEdition() {
 		e.own = false // Another coordinator may make editions meanwhile.
 		return
 	}
+	r.countReunions()
 	if !r.phase.firstBoot() {
 		switch {
 		case !e.own || e.heard > e.Number:

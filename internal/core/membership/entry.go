@@ -67,6 +67,8 @@ type Entry struct {
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
 	newcomer bool        // it has its vote from this coordinator
+	// returnedTo is the ID of a secession that has yet to count its return, or zero.
+	returnedTo uint64
 
 	presence Presence
 	heard    time.Time

@@ -147,8 +147,7 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	if _, listed := m.line.place(self); listed && !heartbeat.Doubtful && m.edition.Number != 0 {
 		m.tenure.Member, m.tenure.Seed = m.tenure.Member || !m.line.awaitsConfirmation(self), heartbeat.Seed
 	}
-	// A secession that a minority has merely been reminded of has yet to count this node's return.
-	if !heartbeat.Doubtful || heartbeat.From != m.informant && heartbeat.From != self {
+	if !heartbeat.Doubtful { // Otherwise the secession has yet to count this node's return.
 		m.tenure.Secession = m.edition.Secession.ID
 	}
 	m.informant, m.unsaved = heartbeat.From, heartbeat.Unsaved

@@ -213,6 +213,7 @@ func (r *Roster) noteReturn(now time.Time, m *Entry) {
 
 // goOn makes the group a site of its own.
 func (r *Roster) goOn(now time.Time, lost []*Entry) {
+	r.countReunions()
 	r.secede(now)
 	r.dropUnnamed()
 	var dead []*Entry
@@ -260,17 +261,31 @@ func (r *Roster) secede(now time.Time) {
 	}
 }
 
-// noteReunion counts a lasting machine that joins from a site which does not know of this one's secession. m is its entry, or nil.
-func (r *Roster) noteReunion(m *Entry, join *wire.Join) {
+// noteReunion notes whether a member with no vote is a lasting machine from a site which does not know of this roster's secession.
+func (r *Roster) noteReunion(m *Entry) {
+	s, lasting := r.edition.Secession, !m.Spot || r.tally.presentSpotVoters > 0
+	if s.Awaited > 0 && lasting && m.tenure.Member && m.tenure.Secession != s.ID {
+		m.returnedTo = s.ID
+	}
+}
+
+// countReunion counts such a member. That takes a majority, since a minority's count is lost when it yields to another coordinator.
+func (r *Roster) countReunion(m *Entry) {
 	s := &r.edition.Secession
-	if s.Awaited == 0 || !join.Tenure.Member || join.Tenure.Secession == s.ID || (m != nil && m.role != voteless) {
+	if s.Awaited == 0 || m.returnedTo != s.ID || m.Link == nil {
 		return
 	}
-	if join.Spot && r.tally.presentSpotVoters == 0 {
-		return
-	}
+	m.returnedTo, m.tenure.Secession = 0, s.ID
 	if s.Awaited--; s.Awaited == 0 {
 		*s = wire.Secession{}
+	}
+}
+
+func (r *Roster) countReunions() {
+	if r.edition.Secession.Awaited > 0 {
+		for m := range r.all {
+			r.countReunion(m)
+		}
 	}
 }
 

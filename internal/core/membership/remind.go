@@ -129,6 +129,11 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 			r.abridgedAt = now
 		}
 		r.abridged, r.abridgement = theirs.Abridged, nil
+		for m := range r.all {
+			if m.returnedTo = 0; m.Link != nil && m.role != voter {
+				r.noteReunion(m)
+			}
+		}
 	}
 	// The history of each vote comes from the roster that has decided it.
 	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })

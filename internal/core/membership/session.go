@@ -29,9 +29,9 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	if join.Late && r.minority.reached.IsZero() {
 		r.minority.reached = now
 	}
-	r.noteReunion(r.members[join.Member], join)
 	r.minority.sizes.note(now, join.Tenure.Largest)
 	m := r.findOrAdd(now, join.Member)
+	hadVote := m.role == voter
 	m.acquainted = join.Acquainted && m.role != nonVoter
 	r.hangUp(m)
 	r.hungUp(now)
@@ -62,7 +62,13 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
+	if !hadVote {
+		r.noteReunion(m)
+	}
 	m.movedFrom = join.MovedFrom
+	if r.agreed() {
+		r.countReunion(m)
+	}
 	r.mayBeRunning(m)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
