@@ -109,7 +109,9 @@ func (r *Replica) tickConvener() {
 		r.hangUp(c.pull.addr) // It is compared again when it follows again.
 		c.pull.serial = 0
 	}
-	r.callMembers()
+	if r.callMembers(); r.awaitedTables > 0 {
+		r.noteAbsent()
+	}
 	if r.now%pingTime == 0 {
 		r.nominate()
 	}
@@ -199,6 +201,7 @@ func (r *Replica) compare(p *peer) {
 	c := r.convener
 	switch {
 	case r.hasTableOf(p):
+		p.merged = p.follow.Standing.Self.Run
 		if s := p.follow.Standing; !s.Withheld && (!s.Restored || !r.led() || !isOfLostSite(s.Position, r.position)) {
 			r.reach(s.Position)
 		}

@@ -115,7 +115,7 @@ func (r *Replica) load(table Table, stored Stored) {
 func (r *Replica) Learn(records ...[]byte) {
 	for _, record := range records {
 		if r.enter(record) {
-			r.active = true
+			r.Use()
 			r.unsaved = append(r.unsaved, record)
 		}
 	}

@@ -180,15 +180,31 @@ func (r *Replica) doubtUnfounded(n census) (trouble string) {
 	return ""
 }
 
-// noteAbsent goes through the members once for all the lookups that follow.
+// noteAbsent goes through the members once for all the lookups that follow. One that has rejoined is absent until its table is here.
 func (r *Replica) noteAbsent() {
-	present := func(addr wire.Addr) bool { return r.convener == nil || slices.Contains(r.site.Members, addr) }
-	r.absentSeeds, r.absentDisks = slices.DeleteFunc(slices.Clone(r.site.Seeds), present), nil
+	present := func(addr wire.Addr) bool {
+		return r.convener == nil || slices.Contains(r.site.Members, addr) && !r.awaitsTable(addr)
+	}
+	r.absentSeeds, r.absentDisks, r.awaitedTables = slices.DeleteFunc(slices.Clone(r.site.Seeds), present), nil, 0
+	if len(r.absentSeeds) < majority(len(r.site.Seeds)) {
+		return
+	}
 	for _, e := range r.register.disks {
-		if len(r.absentSeeds) >= majority(len(r.site.Seeds)) && !present(e.Addr) {
+		if !present(e.Addr) {
 			r.absentDisks = append(r.absentDisks, e.Addr)
 		}
 	}
+	for _, addr := range r.site.Members {
+		if r.awaitsTable(addr) {
+			r.awaitedTables++
+		}
+	}
+}
+
+// awaitsTable reports whether a member may have brought records that the coordinator lacks.
+func (r *Replica) awaitsTable(addr wire.Addr) bool {
+	p := r.peers[addr]
+	return r.active && addr != r.cfg.Self && (p == nil || p.merged == 0 || p.merged != p.standing.Self.Run)
 }
 
 // lostSeeds returns the absent seeds, if they are enough for doubtUnfounded. With empty disks they would take orders as a new site, and
@@ -204,7 +220,7 @@ func (r *Replica) lostSeeds() []wire.Addr {
 		}
 	}
 	if len(r.register.disks) == 0 || len(r.register.disks) >= maxRegistered { // It does not have every machine.
-		absent = max(absent, r.site.Departed)
+		absent = max(absent, r.site.Departed+r.awaitedTables)
 	}
 	if !seeded || absent < 2 {
 		return nil

@@ -57,6 +57,8 @@ type follower struct {
 	fedAt  ticks
 	// pulled is the digest that its table had when this machine last fetched that.
 	pulled uint64
+	// merged is its run, once this machine has had all of its table.
+	merged uint64
 	// isListed is set while it is in parked or waiting.
 	isListed bool
 }

@@ -104,6 +104,8 @@ type Replica struct {
 	now    ticks
 	// absentSeeds are those that a coordinator does not hear. If they are most, absentDisks are those of the register.
 	absentSeeds, absentDisks []wire.Addr
+	// awaitedTables then counts the members whose tables it has yet to get.
+	awaitedTables int
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
@@ -146,7 +148,12 @@ func New(cfg Config, table Table, stored Stored, host Host, random *rand.Rand) *
 func (r *Replica) draw() uint64 { return r.random.Uint64()>>3 | 1 }
 
 // Use says that names are in use.
-func (r *Replica) Use() { r.active = true }
+func (r *Replica) Use() {
+	if !r.active {
+		r.active = true
+		r.noteAbsent()
+	}
+}
 
 // Active reports whether names are known to be in use.
 func (r *Replica) Active() bool { return r.active }
@@ -230,7 +237,7 @@ func (r *Replica) Receive(link wire.Link, m wire.Message) {
 		link.Close()
 		return
 	}
-	r.active = true
+	r.Use()
 	from := r.heardOn(link)
 	switch m := m.(type) {
 	case *wire.TablePing:

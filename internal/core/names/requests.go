@@ -34,7 +34,7 @@ func (r *Replica) Init() (id uint64) { return r.ask(wire.TableRequest{Init: true
 func (r *Replica) Cancel(id uint64) { delete(r.requests, id) }
 
 func (r *Replica) ask(m wire.TableRequest) uint64 {
-	r.active = true
+	r.Use()
 	r.serial++
 	m.From, m.ID, m.Epoch = r.self, r.serial, r.position.Epoch
 	r.requests[m.ID] = &request{message: &m, sentAt: r.now}

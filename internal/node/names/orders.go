@@ -3,7 +3,9 @@ package names
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
@@ -40,12 +42,30 @@ func (s *Service) doubtOrders(ctx context.Context, waiting func(reason string)) 
 	for began := time.Now(); err == nil && len(d.lostSeeds) > 0 && time.Since(began) < memberTimeout && pause(ctx, retryPause, nil); {
 		d, err = s.catchUp(ctx, waiting)
 	}
+	if err == nil && len(d.lostSeeds) == 0 && !s.hasVoters() {
+		s.askSeeds(ctx)
+	}
 	if d.caveat == "" && len(d.lostSeeds) > 0 {
 		d.divided = []string{d.seedless}
 		d.caveat = fmt.Sprintf("most seeds of site %s are absent, and may have taken orders as a new site; bring back %s, "+
 			"or run `kettle give-up` in that site if that is lost for good", d.seedless, strings.Trim(fmt.Sprint(d.lostSeeds), "[]"))
 	}
 	return d, err
+}
+
+// askSeeds is for a site that has never used its table. Its coordinator awaits no member's, though seeds may have just rejoined with orders.
+func (s *Service) askSeeds(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	site := s.observed()
+	var asking sync.WaitGroup
+	for _, seed := range s.cfg.Seeds() {
+		if seed != s.cfg.Self && (slices.Contains(site.Members, seed) || len(site.Members) < site.Size) {
+			// If it is absent, the coordinator says whether that matters.
+			asking.Go(func() { _, _ = s.exchange(ctx, peer{addr: seed, site: s.cfg.Site}, wire.NameSync{}, 0) })
+		}
+	}
+	asking.Wait()
 }
 
 // ChangeOrders has the voters commit the records that choose returns from an up-to-date table, or else those that the

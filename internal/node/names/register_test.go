@@ -163,17 +163,22 @@ func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
 	})
 }
 
+func (f *fleet) giveOrder(m *machine) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	_, err := m.ChangeOrders(ctx, ignore, func(*registry.Table) ([]registry.Order, error) {
+		return []registry.Order{{StandingOrder: someOrder, Generation: 1}}, nil
+	})
+	return err
+}
+
 // hideOrder gives an order on two wiped machines that are cut off. It returns an error if the rest then vouch for a list without it.
 func (f *fleet) hideOrder(site []*machine, newcomers ...*machine) error {
 	roster := site
 	site = slices.Insert(slices.Clone(site), 1, newcomers...)
 	f.isolateTwoWiped(site, 1)
 	f.agree(roster, site[2:]...)
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-	defer cancel()
-	_, refusal := site[0].ChangeOrders(ctx, func(string) {}, func(*registry.Table) ([]registry.Order, error) {
-		return []registry.Order{{StandingOrder: someOrder, Generation: 1}}, nil
-	})
+	refusal := f.giveOrder(site[0])
 	if unanswered, _, err := site[3].CatchUp(f.t.Context(), func(string) {}); refusal == nil && err == nil && len(unanswered) == 0 {
 		return errors.New("an order is confirmed, and the rest of the site would leave it out with no warning")
 	}
@@ -338,4 +343,48 @@ func TestWipedMachinesWithFewerSeedsConfirmNoOrderThatTheirSiteLeavesOut(t *test
 		bug = f.hideOrder(site)
 	})
 	knownissue.Expect(t, bug)
+}
+
+// The membership hears them before the coordinator has their tables.
+func TestASiteLeavesOutNoOrderOfWipedSeedsThatHaveJustRejoined(t *testing.T) {
+	t.Parallel()
+	for _, namespaces := range [][]string{{"team"}, nil} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 7)
+			for _, m := range site {
+				m.config.Namespaces = namespaces
+			}
+			wiped, rest := site[:2], site[2:]
+			giveSeeds(site, wiped[:1])
+			f.boot(site...)
+			f.wipe(wiped...)
+			f.move(1, wiped...)
+			f.boot(wiped...)
+			f.agree(site, rest...)
+			if err := f.giveOrder(wiped[0]); err != nil {
+				t.Fatal(err)
+			}
+			listed := func() (has bool) {
+				rest[1].read(func(t *registry.Table) { has = t.EverOrdered() })
+				return has
+			}
+			if namespaces == nil { // The rest call them only for the list.
+				wiped[0].mute.Store(true)
+				wiped[1].mute.Store(true)
+				f.move(0, wiped...)
+			}
+			f.observe(site, slices.Concat(rest, wiped), false)
+			if unanswered, _, err := rest[1].CatchUp(t.Context(), ignore); err == nil && len(unanswered) == 0 && !listed() {
+				t.Errorf("with the namespaces %q, the order is left out with no warning", namespaces)
+			}
+			f.move(0, wiped...)
+			wiped[0].mute.Store(false)
+			wiped[1].mute.Store(false)
+			time.Sleep(stallTime)
+			if unanswered, _, err := rest[1].CatchUp(t.Context(), ignore); err != nil || len(unanswered) > 0 || !listed() {
+				t.Errorf("with the namespaces %q, %v have not answered, and that the order is listed is %t: %v", namespaces, unanswered, listed(), err)
+			}
+		})
+	}
 }
