@@ -16,7 +16,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -68,8 +67,8 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 			"%s  %s was not asked, since it has left its site. If it comes back, run this again.\n", m.Site, machineName(m))))
 	}
 	verdict := fleetVerdict(opts.request, report)
-	if commits := opts.request.Names[given:]; verdict != nil && len(commits) > 0 {
-		return fmt.Errorf("%w; when you run it again, name %s instead of its identifier, which no machine may know any more", verdict, strings.Join(commits, " "))
+	if synonyms := opts.request.Names[given:]; verdict != nil && len(synonyms) > 0 {
+		return fmt.Errorf("%w; when you run it again, name %s instead of its identifier, which no machine may know any more", verdict, strings.Join(synonyms, " "))
 	}
 	return cmp.Or(verdict, err)
 }
@@ -78,14 +77,13 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 const sureStart = 12
 
 // completeAcrossFleet writes out the starts of versions in a request that changes stores. No machine can tell by itself that such a
-// start means another release on the next one. A request that ends something also gets the commit of each identifier, which a machine
-// with only part of the release cannot work out.
+// start means another release on the next one. A request that ends something also gets a synonym of each identifier, for the machines
+// that have only part of the release.
 func completeAcrossFleet(cmd *cobra.Command, opts *manageOptions) error {
 	names := opts.request.Names
 	ends := opts.request.Action != inventory.Pin
 	unsure := func(name string) bool {
-		_, notID := manifest.ParseHash(strings.ToLower(name))
-		return source.IsShortID(strings.ToLower(name)) || ends && notID == nil
+		return source.IsShortID(strings.ToLower(name)) || ends && inventory.MayBeIdentifier(name)
 	}
 	if !opts.request.Changes() || !slices.ContainsFunc(names, unsure) {
 		return nil
@@ -153,6 +151,9 @@ func fleetVerdict(request inventory.Request, report fleet.Report) error {
 	}
 	for _, name := range request.Names {
 		if !slices.ContainsFunc(report.Machines, func(m fleet.Machine) bool { return !slices.Contains(m.Missing, name) }) {
+			if i := slices.IndexFunc(report.Machines, func(m fleet.Machine) bool { return m.Unsure }); i >= 0 && inventory.MayBeIdentifier(name) {
+				return inventory.Unidentified(machineName(report.Machines[i]), name)
+			}
 			return errcode.New(errcode.FileNotFound, "no selected machine has anything of %s", name)
 		}
 	}

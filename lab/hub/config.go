@@ -57,6 +57,8 @@ type Repo struct {
 	// Tokens are those that may read a private or gated repository.
 	Tokens []string
 	Files  []File
+	// ForkOf names a repository whose bytes and commits this one has, given the same Files.
+	ForkOf string
 	// Info has further fields of its description, such as "tags".
 	Info map[string]any
 }

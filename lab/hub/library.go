@@ -51,6 +51,8 @@ type repo struct {
 	name   string
 	info   map[string]any
 	policy atomic.Pointer[policy]
+	// original is the name from which its bytes and commits are made.
+	original string
 	// revisions holds, for each branch and each commit, what it has meant, oldest first.
 	revisions map[string][]*commit
 }
@@ -83,10 +85,10 @@ func newLibrary(cfg Config) (*library, error) {
 		if l.repos[r.Name] != nil {
 			return nil, fmt.Errorf("repository %s is defined twice", r.Name)
 		}
-		l.repos[r.Name] = &repo{name: r.Name, info: r.Info, revisions: map[string][]*commit{}}
+		l.repos[r.Name] = &repo{name: r.Name, original: cmp.Or(r.ForkOf, r.Name), info: r.Info, revisions: map[string][]*commit{}}
 		l.SetAccess(r.Name, r.Access, r.Tokens...)
 		for _, f := range r.Files {
-			recipes = append(recipes, f.recipe(r.Name))
+			recipes = append(recipes, f.recipe(l.repos[r.Name].original))
 		}
 	}
 	for _, f := range cfg.Bare {
@@ -159,7 +161,7 @@ func (l *library) Commit(repoName, branch string, files []File) (history.Release
 		if f.Path == "" || f.Size < 0 || (i > 0 && f.Path == files[i-1].Path) {
 			return history.Release{}, fmt.Errorf("%s: file %q needs a path of its own and a size", repoName, f.Path)
 		}
-		recipes[i] = f.recipe(repoName)
+		recipes[i] = f.recipe(r.original)
 	}
 	blobs := l.hash(recipes)
 
@@ -167,7 +169,7 @@ func (l *library) Commit(repoName, branch string, files []File) (history.Release
 	defer l.mu.Unlock()
 	c := &commit{}
 	var text strings.Builder
-	fmt.Fprintln(&text, repoName, branch, len(r.revisions[branch]))
+	fmt.Fprintln(&text, r.original, branch, len(r.revisions[branch]))
 	for i, f := range files {
 		c.entries = append(c.entries, entry{f, blobs[i]})
 		l.publish(blobs[i], repoName+"/"+f.Path)

@@ -120,6 +120,8 @@ type Answer struct {
 	Store   *inventory.Report `json:"store,omitempty"`
 	Missing []string          `json:"missing,omitempty"`
 	Omitted int               `json:"omitted,omitempty"`
+	// Unsure is set if an identifier among Missing may be that of a release of which the machine has pulled only part.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // command is the body of a wire.Command, as JSON.

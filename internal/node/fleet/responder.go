@@ -189,9 +189,10 @@ func (r *Responder) manage(ctx context.Context, request inventory.Request, hooks
 	names := request.Names
 	request.Names = nil
 	for _, name := range names {
-		switch _, err := r.host.Manage(ctx, inventory.Request{Action: inventory.List, Names: []string{name}}, caller); {
+		switch found, err := r.host.Manage(ctx, inventory.Request{Action: inventory.List, Names: []string{name}}, caller); {
 		case errcode.Is(err, errcode.FileNotFound):
 			answer.Missing = append(answer.Missing, name)
+			answer.Unsure = answer.Unsure || slices.Contains(found.InDoubt, request.Action)
 		case err != nil:
 			return answer, err
 		default:

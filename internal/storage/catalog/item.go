@@ -25,6 +25,9 @@ type Item struct {
 // Added reports whether the listing is of files that somebody has added by hand, on this machine or on one that it pulled them from.
 func (i Item) Added() bool { return i.record.Added }
 
+// Entire reports whether the listing is known to have every file of its version. One that was got by identifier may be of a part.
+func (i Item) Entire() bool { return len(i.record.Revisions) > 0 }
+
 // MarkAdded makes an item count as added from now on.
 func (c *Catalog) MarkAdded(item Item) error {
 	item.record.Added = true

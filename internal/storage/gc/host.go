@@ -68,7 +68,10 @@ func (g *Collector) published() ([]inventory.Release, error) {
 // releasesOf returns the release that a remembered listing is of, once for each name that it is published under.
 func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
 	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
-	r.Parts, r.Asked = item.Parts(), source.Keys(item.Copy().Chosen())
+	r.Parts, r.Asked, r.Entire = item.Parts(), source.Keys(item.Copy().Chosen()), item.Entire()
+	if !r.ID.IsZero() {
+		r.Identified = len(r.Paths)
+	}
 	if g.cfg.Published != nil && item.Origin() == source.NoOrigin {
 		for _, title := range g.cfg.Published.Titles(item.Sum()) {
 			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Repeats: r.Repeats, Parts: r.Parts, Asked: r.Asked})

@@ -128,6 +128,11 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	} else {
 		c.chosen, err = c.snapshot.Select(c.request.Names, caller.Operator)
 	}
+	if errcode.Is(err, errcode.FileNotFound) {
+		if c.report.InDoubt = c.snapshot.InDoubt(c.request.Names); slices.Contains(c.report.InDoubt, c.request.Action) {
+			err = inventory.Unidentified("this node", c.request.Names...)
+		}
+	}
 	for name, m := range c.snapshot.Meanings {
 		if err == nil && m.Part && c.request.Action != inventory.List { // It would act on other files than that, or on more.
 			err = errcode.New(errcode.Invalid, "%s means only some files, and `kettle %s` is for whole releases; `kettle ls` names those",

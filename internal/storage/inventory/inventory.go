@@ -57,8 +57,10 @@ type Report struct {
 	Releases []Summary `json:"releases"`
 	// Meant has the public identifiers of which the request gave only the start.
 	Meant []string `json:"meant,omitempty"`
-	// Synonyms has the commit of each release that the request named by its identifier.
+	// Synonyms has another name for each release that the request named by its identifier.
 	Synonyms []string `json:"synonyms,omitempty"`
+	// InDoubt is as in [Snapshot.InDoubt]. It comes with the error that a name chooses nothing.
+	InDoubt []Action `json:"-"`
 	// Done counts the files that were removed or verified.
 	Done Count `json:"done,omitzero"`
 	// Freed is the disk space gained, which leaves out what delivered copies hold on to.

@@ -112,17 +112,6 @@ func (s *Snapshot) Meant(releases []Release, names []string) (ids []string) {
 	return slices.Compact(ids)
 }
 
-// Synonyms returns the commit of each release that one of some names means whole, by its identifier. That tells no private name.
-func (s *Snapshot) Synonyms(releases []Release, names []string) (synonyms []string) {
-	for _, r := range releases {
-		identifies := func(name string) bool { return parse(name).startsAny(s.identifiers(r)) }
-		if !r.anonymous() && source.IsCommit(r.Version) && slices.ContainsFunc(names, identifies) {
-			synonyms = append(synonyms, r.Version)
-		}
-	}
-	return synonyms
-}
-
 // Complete returns the one of some hashes of which a text is the start, or else the text. It fails if there are several. A published
 // release's commit is the start of its identifier, so those two count as one.
 func Complete(text string, hashes []string) (string, error) {
@@ -142,7 +131,7 @@ func (s *Snapshot) Names(r Release, name string) bool { return s.names(r, s.read
 
 func (s *Snapshot) names(r Release, ref reference) bool {
 	return ref.addresses(r) || !ref.part && ref.means(r) || ref.startsAny(s.identifiers(r)) ||
-		!r.anonymous() && source.Abbreviates(ref.text, r.Version)
+		!r.anonymous() && source.Abbreviates(ref.text, r.Version) || r.hasAlias(ref.text)
 }
 
 // identifiers returns those by which the whole of a release goes.

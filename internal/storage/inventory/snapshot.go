@@ -57,6 +57,10 @@ type Release struct {
 	ByIdentifier bool `json:"-"`
 	// OrderedAs is that identifier. For a lone file it is not ID.
 	OrderedAs manifest.Hash `json:"-"`
+	// Entire is set if Paths is known to have every file of the version.
+	Entire bool `json:"-"`
+	// Identified counts the files that ID covers, if that is known. A part that was pulled by its identifier goes by that.
+	Identified int `json:"-"`
 	// Parts are the identifiers of the choices of its files that were pulled alone.
 	Parts []manifest.Hash `json:"-"`
 	// Asked are the files that have been asked for on this node, if that is known.
@@ -165,7 +169,8 @@ func (s *Snapshot) Add(r Release) {
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
-	known.Ordered = known.Ordered || r.Ordered
+	known.Ordered, known.Entire = known.Ordered || r.Ordered, known.Entire || r.Entire
+	known.Identified = max(known.Identified, r.Identified)
 	known.Parts, known.Asked = append(known.Parts, r.Parts...), append(known.Asked, r.Asked...)
 	known.Additions, known.Repeats = append(known.Additions, r.Additions...), known.Repeats || r.Repeats
 	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.
