@@ -172,7 +172,7 @@ func (s *openFiles) tryClosed(ctx context.Context, key source.Key) diskFinding {
 		return diskFinding{well: errors.Is(err, storage.ErrAbsent), err: err}
 	}
 	defer func() { _ = file.Close() }() // If that fails, so will the next use.
-	if _, err := file.Reread(ctx); err != nil {
+	if _, err := file.Mend(ctx); err != nil {
 		return diskFinding{err: err}
 	}
 	aside, err := file.Aside()

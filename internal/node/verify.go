@@ -18,8 +18,10 @@ import (
 func (h collectorHost) Verify(ctx context.Context, key source.Key) (gc.Health, error) {
 	health := make(chan gc.Health, 1)
 	err := h.node.openFiles.use(ctx, key, func(ctx context.Context, file *storage.File) error {
-		if _, err := file.Reread(ctx); err != nil {
+		if sealed, err := file.Mend(ctx); err != nil {
 			return err
+		} else if sealed { // The try tells the site.
+			h.node.loop.Post(func() { h.node.openFiles.retryLater(key, nil) })
 		}
 		ok, err := file.Verify(ctx) // Opening may have given up the bad pieces already.
 		switch aside, _ := file.Aside(); {

@@ -90,7 +90,9 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 		for _, piece := range pieces {
 			fault := cmp.Or(claimsErr, ErrChanged)
 			if !claims[piece].Hash.IsZero() {
-				fault = f.rereadPiece(ctx, piece, claims[piece])
+				if fault = f.rereadPiece(ctx, piece, claims[piece]); fault != nil && f.takeFromTwin(ctx, piece, claims[piece]) {
+					fault = nil
+				}
 			}
 			if gained = gained || fault == nil; fault != nil {
 				failed[piece] = fault
@@ -111,6 +113,16 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 	return gained, err
 }
 
+// Mend is Reread for a file that no pull may come to seal. It seals a kept one that has become whole, and reports whether it did.
+func (f *File) Mend(ctx context.Context) (sealed bool, _ error) {
+	gained, err := f.Reread(ctx)
+	if err == nil && gained && f.Held().All() && f.key.Kind != source.URL && f.store.Kept(f.key) {
+		_, failure := f.Seal(ctx) // Else the next pull does.
+		sealed = failure == nil
+	}
+	return sealed, err
+}
+
 // recoverClaims fills in the lost claims of some pieces, if those pieces and the held ones together match the file's digest.
 // They do as soon as the bad ones among them have been fetched again. The caller holds changing.
 func (f *File) recoverClaims(ctx context.Context, pieces []int, claims []Claim) error {
@@ -126,6 +138,12 @@ func (f *File) recoverClaims(ctx context.Context, pieces []int, claims []Claim) 
 		return err
 	}
 	t, err := f.salvage(ctx, watched{f, whole}, header{})
+	if t == nil {
+		f.tryTwins(func(twin io.ReaderAt) bool {
+			t, _ = f.salvage(ctx, watched{f, twin}, header{})
+			return t != nil
+		})
+	}
 	if t == nil {
 		return err
 	}

@@ -120,6 +120,31 @@ func (f *File) GatherTwins(ctx context.Context) error {
 	})
 }
 
+// takeFromTwin reports whether it could copy a piece from a twin. The caller holds changing.
+func (f *File) takeFromTwin(ctx context.Context, piece int, claim Claim) bool {
+	f.tryTwins(func(twin io.ReaderAt) bool {
+		_, err := f.provePiece(ctx, twin, piece, claim)
+		return err == nil && f.endShut() == nil && f.copyPiece(ctx, twin, piece, claim) == nil
+	})
+	_, held := f.Claim(piece)
+	return held
+}
+
+// tryTwins calls try with the data of each twin that has another inode, until that succeeds. The caller holds changing.
+func (f *File) tryTwins(try func(twin io.ReaderAt) bool) {
+	for _, twin := range f.store.Alike(f.key)[1:] {
+		data, err := f.store.fs.Open(f.store.Path(twin), vfs.Read)
+		if err != nil {
+			continue
+		}
+		info, err := data.Stat()
+		done := err == nil && info.Inode != f.stamp.Inode && try(data)
+		if _ = data.Close(); done {
+			return
+		}
+	}
+}
+
 // equal reports whether the file at path starts with the bytes of data, durably.
 func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size int64) bool {
 	other, err := s.fs.Open(path, vfs.Read)

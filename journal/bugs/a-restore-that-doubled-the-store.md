@@ -15,3 +15,7 @@ Found by: an independent test of the operator's tools.
 **Cost.** A `stat` for each twin at each check.
 
 **Test.** `TestARestoreWithoutHardLinksDoesNotDoubleTheStore`.
+
+**A damaged copy beside a sound one.** If the addition's own inode had gone bad before the two were joined, pulls waited for a source, although the other key had every byte.
+A piece that was put aside is now also looked for in twins with other inodes, and checked like any other. That alone left a whole file that nobody sealed, so a kept file
+that has become whole is now sealed at once, which joins the two. It costs one `open` of each twin for each bad piece (`TestADamagedAdditionIsMendedFromItsTwinAfterARestore`).
