@@ -323,6 +323,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A whole site still took itself for split](a-reunion-that-never-ended.md)
 - [Drained machines were the majority for their own undo](drained-machines-that-undid-their-own-drain.md)
 - [A relief outlasted the undoing of its drain](a-relief-that-outlasted-an-undo.md)
+- [A job within a job gave the latest tag of a name that the outer one held](a-job-within-a-job.md)
+- [Three waivers of the trials' judge were too wide](three-waivers-that-were-too-wide.md)
+- [An order was left out just as a cut healed](an-order-left-out-as-a-cut-healed.md)
+- [`unpin ID --all` unpinned a fork](an-identifier-that-meant-a-fork.md)
 
 ## storage and delivery
 
