@@ -52,6 +52,8 @@ type convener struct {
 	// best are the members to nominate, as of rankedAt.
 	best     []wire.Addr
 	rankedAt ticks
+	// strays is [Status.Strays], as of then.
+	strays []string
 	// called counts the turns that members have had in callMembers.
 	called int
 }
@@ -159,6 +161,7 @@ func (r *Replica) nominate() {
 			r.enrol(machines)
 		}
 		c.best, c.rankedAt = r.bestMembers(machines, unheard), r.now
+		_, c.strays = r.register.absent(machines)
 	}
 	r.candidates, r.nominatedAt = c.best, r.now
 	for _, addr := range addrs(r.position.Voters, r.position.Outgoing) {
@@ -374,8 +377,10 @@ func selves(machines []wire.Standing) (selves []wire.Incarnation) {
 // list names the first few of some machines.
 func list(machines []wire.Addr) string {
 	var names []string
-	for _, addr := range machines[:min(len(machines), maxVoters)] {
+	for _, addr := range machines {
 		names = append(names, addr.String())
 	}
-	return strings.Join(names, ", ")
+	return firstFew(names)
 }
+
+func firstFew(names []string) string { return strings.Join(names[:min(len(names), maxVoters)], ", ") }

@@ -86,14 +86,15 @@ type tableCopy struct {
 }
 
 func (r *Replica) load(table Table, stored Stored) {
-	if stored.Note.Site != r.cfg.Site { // The machine has moved to another site, and brings only its records.
-		stored.Note = Note{Inherited: stored.Note.Inherited && stored.Note.Site == ""}
+	old := stored.Note
+	if old.Site != r.cfg.Site { // The machine has moved to another site, and brings only its records.
+		stored.Note = Note{Inherited: old.Inherited && old.Site == ""}
 	}
 	r.tableCopy = tableCopy{
 		table: table, position: stored.Note.Position, journalID: r.draw(), marks: map[uint64]int{},
 		owner: cmp.Or(stored.Note.Owner, r.cfg.Self), disk: cmp.Or(stored.Note.Disk, r.draw()), floor: stored.Note.Floor,
 		onDisk: stored.Note, lines: stored.Lines, provenance: stored.Provenance, stayed: stored.Note.Stayed, inherited: stored.Note.Inherited,
-		register: register{latest: map[place]registration{}, addresses: map[uint64]int{}},
+		register: newRegister(),
 	}
 	if stored.Provenance == wire.Unmarked && stored.Note.Disk != 0 { // The table has been copied by itself.
 		r.provenance = wire.Cloned
@@ -108,6 +109,9 @@ func (r *Replica) load(table Table, stored Stored) {
 	if stored.Unsynced != nil { // It is all written again.
 		r.onDisk, r.unsaved, r.failure = Note{Floor: r.floor}, slices.Clone(r.journal), stored.Unsynced
 		r.leaptTo = r.position
+	}
+	if old.Site != r.cfg.Site && r.cfg.Self.IsValid() {
+		r.depart(old, stored.Records)
 	}
 }
 

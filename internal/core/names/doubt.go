@@ -97,9 +97,9 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 	case len(r.register.disks) == 0:
 		return r.doubtRoster(n, !t.mostLost && len(n.heard) >= r.cfg.BootstrapExpect)
 	case len(absent) > 0 && t.mostLost:
-		return gone + list(absent) + " may know more; bring it back" + orGiveUp
+		return gone + firstFew(absent) + " may know more; bring it back" + orGiveUp
 	case len(absent) > 0:
-		return "the voters on published names have restarted, perhaps with old disks, and " + list(absent) + " may know more; bring it back" + orGiveUp
+		return "the voters on published names have restarted, perhaps with old disks, and " + firstFew(absent) + " may know more; bring it back" + orGiveUp
 	case t.mostWiped && tally(n.heard, wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
 		return "the last machines to vote on published names (" + list(addrs(n.latest.Voters)) + ") have lost their disks, and no other " +
 			"may have their last changes; restore them, or run `kettle give-up` to go on with what the others know"
@@ -107,24 +107,11 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 	return ""
 }
 
-// callRegister returns where the disks on the register were that have not been heard. It counts as witnesses the others that
+// callRegister names the disks on the register that have not been heard. It counts as witnesses the others that
 // were following the voters to their last moment. One that said goodbye knows nothing of the time since.
-func (r *Replica) callRegister(n census) (absent []wire.Addr, witnesses int) {
-	heard := map[place]bool{}
-	for _, s := range n.heard {
-		if !r.register.has(s.Self) {
-			continue
-		}
-		if heard[placeOf(s.Self)] = true; s.Stayed && !isCopy(s) {
-			witnesses++
-		}
-	}
-	for _, e := range r.register.disks {
-		if !heard[e.place] {
-			absent = append(absent, e.Addr)
-		}
-	}
-	return distinct(absent), witnesses
+func (r *Replica) callRegister(n census) (absent []string, witnesses int) {
+	absent, _ = r.register.absent(n.heard)
+	return absent, tally(n.heard, func(s wire.Standing) bool { return r.register.has(s.Self) && s.Stayed && !isCopy(s) })
 }
 
 // doubtRoster is for a table from a release that kept no register, so that only the membership knows who may have more of it. Two

@@ -11,7 +11,7 @@ import (
 
 // The register lists the site's lasting disks, whether their machines run or not. It says who must be heard before disks alone may
 // start an epoch, and whether spot machines may vote. The coordinator enters each member. A disk leaves only when its machine is
-// drained or given up, is marked as spot, or comes back with an empty one.
+// drained or given up, is marked as spot, joins another site, or comes back with an empty one.
 //
 // Its changes are records of the table, which passes on those that it does not understand. So they need no leader, and copies merge.
 
@@ -21,6 +21,14 @@ const registerPrefix = `{"disks":`
 type registerRecord struct {
 	Disks []registration `json:"disks"`
 	Site  string         `json:"site"`
+	// Departed changes nothing by itself, since it may come ahead of that disk's other records.
+	Departed departure `json:"departed,omitzero"`
+}
+
+func (c registerRecord) encode() []byte {
+	record, err := json.Marshal(c)
+	check(err)
+	return record
 }
 
 // place is a disk at an address. Clones of one disk have a place each.
@@ -54,6 +62,12 @@ type register struct {
 	disks []registration
 	// addresses counts those that each disk has had.
 	addresses map[uint64]int
+	// departed has the disks that have turned up in other sites, and the last generation that each is certain to have left behind.
+	departed map[place]uint64
+}
+
+func newRegister() register {
+	return register{latest: map[place]registration{}, addresses: map[uint64]int{}, departed: map[place]uint64{}}
 }
 
 func isRegisterRecord(record []byte) bool { return bytes.HasPrefix(record, []byte(registerPrefix)) }
@@ -63,6 +77,9 @@ func (g *register) merge(record []byte, site string) {
 	var changes registerRecord
 	if !isRegisterRecord(record) || json.Unmarshal(record, &changes) != nil || changes.Site != site {
 		return
+	}
+	if changes.Departed.Addr.IsValid() {
+		g.noteDeparture(changes.Departed)
 	}
 	for _, e := range changes.Disks {
 		old, known := g.latest[e.place]
@@ -105,9 +122,7 @@ func (g *register) isNew(s *wire.Standing, at map[wire.Addr]*wire.Standing) bool
 }
 
 func (r *Replica) registerRecord(changes ...registration) []byte {
-	record, err := json.Marshal(registerRecord{changes, r.cfg.Site})
-	check(err)
-	return record
+	return registerRecord{Disks: changes, Site: r.cfg.Site}.encode()
 }
 
 func (r *Replica) changeRegister(changes []registration) {
@@ -129,11 +144,11 @@ func (r *Replica) enrol(machines []wire.Standing) {
 	left := map[uint64][]registration{}
 	for _, e := range g.disks {
 		switch s := at[e.Addr]; {
-		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at), (s == nil || s.Retiring) && r.hasRetired(e.Addr):
+		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at), (s == nil || s.Retiring) && r.hasLeft(e):
 			changes = append(changes, e.struck())
 		case s == nil || s.Self.Disk != e.Disk:
 			left[e.Disk] = append(left[e.Disk], e)
-		case s.Spot != e.Spot || s.Rack != e.Rack:
+		case s.Spot != e.Spot || s.Rack != e.Rack || g.hasDeparted(e):
 			changes = append(changes, registration{e.place, e.Generation + 2, s.Spot, s.Rack})
 		}
 	}
@@ -151,9 +166,11 @@ func (r *Replica) enrol(machines []wire.Standing) {
 	r.changeRegister(changes)
 }
 
-// hasRetired reports whether a drained machine can leave the register without resigning, which one of 0.2.0 never does.
-func (r *Replica) hasRetired(addr wire.Addr) bool {
-	return slices.Contains(r.site.Retired, addr) && r.led() && !slices.Contains(addrs(r.position.Voters, r.position.Outgoing), addr)
+// hasLeft reports whether a disk can leave the register without resigning: it is in another site, or it is drained, and a machine of
+// 0.2.0 never resigns. That takes a leader, since without one the disk may know more than the site.
+func (r *Replica) hasLeft(e registration) bool {
+	return (slices.Contains(r.site.Retired, e.Addr) || r.register.hasDeparted(e) && r.position.Epoch.Founded()) &&
+		r.led() && !slices.Contains(addrs(r.position.Voters, r.position.Outgoing), e.Addr)
 }
 
 // Racks returns the rack of each machine on the register. The membership knows only those of the members that its coordinator has heard.

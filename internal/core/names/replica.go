@@ -20,6 +20,7 @@
 //	leader.go    deciding commands, and answering once they are durable
 //	voters.go    choosing and changing the voters
 //	register.go  the site's lasting disks
+//	strays.go    those of them that seem to have gone for good
 //	convene.go   starting an epoch
 //	doubt.go     whom that waits for
 //	links.go     the machines that this one talks to
@@ -92,6 +93,8 @@ type Status struct {
 	Full bool
 	// Failing are the voters that cannot save, on a coordinator.
 	Failing []wire.Addr
+	// Strays, on a coordinator, names the disks that seem to have gone for good, and that a restart of the site would wait for.
+	Strays []string
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
@@ -280,6 +283,9 @@ func (r *Replica) Status() Status {
 		Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters),
 		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided, Full: r.mostVotersAreFull(),
 		Failing: r.votersThat(func(s wire.Standing) bool { return s.Failing }), LostSeeds: r.lostSeeds(),
+	}
+	if r.convener != nil {
+		status.Strays = r.convener.strays
 	}
 	slices.SortFunc(status.Voters, wire.Addr.Compare)
 	return status
