@@ -323,6 +323,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A whole site still took itself for split](a-reunion-that-never-ended.md)
 - [Drained machines were the majority for their own undo](drained-machines-that-undid-their-own-drain.md)
 - [A relief outlasted the undoing of its drain](a-relief-that-outlasted-an-undo.md)
+- [A job within a job gave the latest tag of a name that the outer one held](a-job-within-a-job.md)
+- [Three waivers of the trials' judge were too wide](three-waivers-that-were-too-wide.md)
 
 ## storage and delivery
 
