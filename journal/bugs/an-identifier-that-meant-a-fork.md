@@ -6,8 +6,10 @@ Found by: a review of [an earlier fix](a-removal-that-missed-parts.md), and then
 
 **How it showed.** A machine had pinned and held part of a fork. `unpin`, `unhold` and `rm` of the original's identifier, with `--all`, ended all of that.
 Worse, `rm --all` with the identifier of two files removed the whole release elsewhere, if one machine had pulled those two by that identifier.
+An independent test of the core then lost an addition: `rm --all` of a file that had once been published ended that of a folder with only that file.
 
 **Cause.** The command sent the identifier's bare commit too. Forks have the same commit, and so has the whole of which an identifier is a part.
+A published file's commit is the start of its folder's identifier.
 
 **Fix.** It sends `NAME@COMMIT`, or a hash of that if the name is private. A part's identifier gets no second name. If a machine cannot tell, because only a peer gave it the listing,
 the hash covers the list of files too. A first attempt had only that last rule, and failed: a pull by identifier also saves the hub's list of the whole commit.
@@ -16,4 +18,4 @@ the hash covers the list of files too. A first attempt had only that last rule, 
 
 **Cost.** A machine of 0.2.0 does not understand the hash, and keeps its part of a private release, as it does among its own kind.
 
-**Tests.** `TestAnIdentifierDoesNotMeanPartOfAFork` and `TestTheIdentifierOfAPartDoesNotRemoveTheWholeElsewhere`.
+**Tests.** `TestAnIdentifierDoesNotMeanPartOfAFork`, `TestRemovingAFileThatWasPublishedLeavesTheAdditionOfItsFolderElsewhere` and `TestTheIdentifierOfAPartDoesNotRemoveTheWholeElsewhere`.

@@ -26,3 +26,18 @@ func TestAModelFromTheHubPullsByIdentifierThoughTheKeepersOfItsPublishedCopyAreO
 	}
 	f.kettle(0, user, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
 }
+
+func TestRemovingAFileThatWasPublishedLeavesTheAdditionOfItsFolderElsewhere(t *testing.T) {
+	f := &fleet{Cluster: cluster.New(t, 0)}
+	for range 2 {
+		f.here = append(f.here, f.Me().Serve("--namespace", "team"))
+	}
+	publisher, adder, dir := f.here[0], f.Me().Serve("--namespace", "team", "--spot"), f.Me().Home
+	f.Settle()
+	adder.Run(0, "sh", "-c", `echo weights >"$0"/m.gguf`, dir)
+	folder, file := f.kettle(0, adder, "add", dir).Stdout, f.kettle(0, publisher, "add", dir+"/m.gguf").Stdout
+	f.kettle(0, publisher, "publish", dir+"/m.gguf", "team/m@v1")
+	f.kettle(0, publisher, "unpublish", "team/m@v1")
+	f.Await("the keepers let go", func() bool { return publisher.Start("kettle", "rm", file, "--all", "--data", publisher.Data)().Code == 0 })
+	f.kettle(0, publisher, "pull", folder, "--to", f.Me().Home)
+}
