@@ -25,3 +25,5 @@ file still gives a week, because the whole job may be running.
 | The cgroup that the job is in | It shows death only where the scheduler gives each job one, and a daemon in a container does not see it. |
 | A PID namespace, whose end kills the workers | It needs root or a user namespace, and changes what MPI and `sudo` see. |
 | A seccomp listener, which hangs up after the last process | It needs `no_new_privs`, which breaks `sudo`, and is lost when the daemon restarts. |
+
+**Reversed, 2027-01-09.** The keyring is back, with the hour in place of the week where there is none. [The bug's entry](bugs/run-and-its-guard-killed-together.md) says why.

@@ -27,5 +27,10 @@ A worker that starts a login of its own leaves the keyring. That has [an entry o
 **Cost.** A job in a container that is killed whole keeps its hold for a week, or until `kettle unhold` or a reboot. Each job needs an inode, a save of
 the record as it starts and ends, and two of its user's keys. Keys that it adds to its session keyring end with it.
 
+**Removed, and brought back.** 0.2.0 had [a fixed hour](../an-hour-after-the-guard.md) instead, which broke a promise either way: a worker lost its files after it, and a dead job kept its room for it.
+No lock or descriptor can do better, since launchers close them, and the keyring is the only mark found that an ordinary user can make and a sandboxed daemon can read. It is back, with two changes.
+A fate that is unknown gets the hour, and not the week. And `unhold` ends a job without a guard even while its keyring lives, because an unreaped process or a mount can keep that.
+One case is worse than under 0.2.0: a worker with a login of its own that is under a second old, or in another PID namespace than the daemon, gets no hour if all the rest of its job is killed.
+
 **Tests.** `TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether`, `TestAJobKeepsItsFilesThoughItsLockIsDeleted`, and those in
-`internal/storage/hold/job_linux_test.go`.
+`internal/storage/hold/orphan_linux_test.go`.

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -120,6 +122,18 @@ func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T)
 	m.Must(worker.Kill())
 	alice.Run(0, "kettle", "unhold", public.Name)
 	m.awaitGone(dir)
+}
+
+func TestTheNextJobHasTheRoomOfOneThatWasKilledWhole(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, false); err != nil {
+		t.Skip("this test needs the kernel's keyrings:", err)
+	}
+	alice := m.user(aliceUID)
+	dir, worker := m.orphan(alice)
+	m.Must(worker.Kill())
+	m.awaitGone(dir)
+	alice.Run(0, "kettle", "run", other.Name, "--", "true")
 }
 
 func TestAJobKeepsItsFilesThoughItsLockIsDeleted(t *testing.T) {

@@ -21,8 +21,7 @@ import (
 // The guard is a small process between `kettle run` and the command. It has the locks, adopts the command's orphans, and
 // ends only after the last of them. If either it or `kettle run` is killed, the other kills the job, and waits for
 // whatever it may not kill. The command inherits the locks too, but that alone would not do: Python and sudo close the
-// descriptors that they do not know. So if both are killed, the node finds the guard's mark in the locks, and keeps the
-// holds for [hold.OrphanLife].
+// descriptors that they do not know. So if both are killed, the node goes by the guard's [hold.Notes].
 
 // GuardCommand is the first argument with which Run starts the program again, to have it call [Guard].
 const GuardCommand = "guard-job"
@@ -60,7 +59,7 @@ func Guard(args []string) error {
 	adoptOrphans()
 	runtime.LockOSThread() // The kernel kills the command when the thread that started it ends.
 	var pid int
-	err := hold.BeginJob(locks)
+	notes, err := hold.BeginJob(locks)
 	if err == nil {
 		pid, err = syscall.ForkExec(args[1], args[2:], &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: dieWithParent()})
 	}
@@ -73,6 +72,7 @@ func Guard(args []string) error {
 	// The command stays with the terminal. The guard must survive a kill of that group, and keep none of its pipes open.
 	_, _ = unix.Setsid()
 	_, _, _ = os.Stdin.Close(), os.Stdout.Close(), os.Stderr.Close()
+	stopNoting := keepNoting(notes)
 	if status, ok := supervise(pid, ended, signalsFrom(line)); ok {
 		report(outcome{Status: status})
 		for anyChildEnds() {
@@ -81,6 +81,7 @@ func Guard(args []string) error {
 		_ = syscall.Kill(pid, syscall.SIGKILL) // Finding the others takes longer.
 		killDescendants()
 	}
+	stopNoting()
 	hold.EndJob(locks)
 	return nil
 }

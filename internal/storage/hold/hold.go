@@ -5,7 +5,7 @@
 // while the hold lasts. It lasts while any of these is true:
 //
 //   - its time has not run out;
-//   - one of its jobs has its lock;
+//   - one of its jobs has its lock, or has left a process behind;
 //   - it is mounted as a volume, by a driver that will say when it is not.
 //
 // None of them needs a running node, so holds outlive restarts.
@@ -176,12 +176,15 @@ func (s *Set) Expire(ctx context.Context) {
 	}
 }
 
-// EndTime makes a hold's time run out now. Running jobs and volumes still keep it.
+// EndTime makes a hold's time run out now. Volumes, and jobs that have their locks, still keep it.
 func (s *Set) EndTime(id string) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	h := s.holds[id]
-	if h == nil || h.Until.IsZero() {
+	if h == nil {
+		return nil
+	}
+	if h.endOrphans(); h.Until.IsZero() {
 		return nil
 	}
 	r := h.record

@@ -3,6 +3,7 @@ package hold
 import (
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,32 +21,14 @@ import (
 //
 // Each job has a lock file of its own, which the hold's record names. The job runs while that is locked. But a process can close
 // the lock and outlive those who have it, so a free lock proves nothing. The file is therefore not empty from just before the
-// job's first process until just after its last. If it is left so, the job's guard was killed, and nothing shows whether a
-// worker lives on. The hold then lasts a fixed time.
+// job's first process until just after its last. If it is left so, the job's guard was killed, and its note decides.
 
 // lockPrefix starts the name of a lock file, .lock_RANDOM_BOOT.
 const lockPrefix = ".lock"
 
-// OrphanLife is how long a hold outlasts a job whose guard was killed. That lets a surviving worker load its model. It is no
-// longer because a scheduler's last resort kills a job whole, and the next job may need the room.
+// OrphanLife is how long a hold outlasts a job whose guard was killed, if nothing shows whether a worker lives on. That lets one load
+// its model. It is no longer because a scheduler's last resort kills a job whole, and the next job may need the room.
 const OrphanLife = time.Hour
-
-// BeginJob marks a job's locks, before its first process starts. A length needs no room on the disk.
-func BeginJob(locks []*os.File) error {
-	for _, lock := range locks {
-		if err := lock.Truncate(1); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// EndJob clears the marks, after the job's last process has ended.
-func EndJob(locks []*os.File) {
-	for _, lock := range locks {
-		_ = lock.Truncate(0) // The hold then lasts for OrphanLife.
-	}
-}
 
 // newLock makes a lock file, and returns it locked. Only the node can open it.
 func (h *hold) newLock() (*os.File, error) {
@@ -73,26 +56,40 @@ func (h *hold) lock(name string, flag, how int) (*os.File, error) {
 // judgeJob says by the name of its lock file whether a job runs, or may for all that a failed call says. If not, doubt is how
 // long its hold should last nevertheless.
 func (h *hold) judgeJob(name string) (running bool, doubt time.Duration) {
-	running, doubt = h.readLock(name)
-	if parts := strings.Split(name, "_"); len(parts) == 3 && isOtherBoot(parts[2]) {
-		doubt = 0 // No worker outlives its machine.
-	}
-	return running, doubt
-}
-
-func (h *hold) readLock(name string) (running bool, doubt time.Duration) {
-	file, err := h.lock(name, os.O_RDONLY, unix.LOCK_EX)
-	if errors.Is(err, fs.ErrNotExist) { // Somebody has deleted it, and the whole job may still be running.
-		return false, doubtLife
-	} else if err != nil {
+	parts := strings.Split(name, "_")
+	text, err := h.readLock(name)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return true, 0
+	case len(parts) == 3 && isOtherBoot(parts[2]): // No worker outlives its machine.
+		return false, 0
+	case err != nil: // Somebody has deleted it, and the whole job may still be running.
+		return false, doubtLife
 	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err != nil, 0
+	if state := judgeNote(text); state != jobUnknown {
+		return state == jobRuns, 0
 	}
 	return false, OrphanLife
+}
+
+// readLock fails unless the lock is free.
+func (h *hold) readLock(name string) ([]byte, error) {
+	file, err := h.lock(name, os.O_RDONLY, unix.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return io.ReadAll(io.LimitReader(file, maxNote))
+}
+
+// endOrphans stops counting the jobs that have lost their guards. Besides a process, a file or a mount can keep a keyring alive.
+func (h *hold) endOrphans() {
+	for _, name := range h.Jobs {
+		if file, err := h.lock(name, os.O_RDWR, unix.LOCK_EX); err == nil {
+			EndJob([]*os.File{file})
+			_ = file.Close()
+		}
+	}
 }
 
 func isOtherBoot(boot string) bool { return boot != "" && thisBoot() != "" && boot != thisBoot() }

@@ -20,10 +20,13 @@ func jobsHold(t *testing.T, data string) (d *Draft, lock *os.File, file string) 
 	return d, lock, filepath.Join(data, folder, entry.Path)
 }
 
+// leaveNote is BeginJob where the kernel gives no keyring.
+func leaveNote(lock *os.File) error { return (&Notes{locks: []*os.File{lock}}).write() }
+
 func TestAJobWhoseGuardWasKilledLeavesAHoldForAFixedTime(t *testing.T) {
 	data := t.TempDir()
 	d, lock, file := jobsHold(t, data)
-	check(t, errors.Join(BeginJob([]*os.File{lock}), lock.Close()))
+	check(t, errors.Join(leaveNote(lock), lock.Close()))
 	d.set.List()
 	s := open(data, slog.DiscardHandler)
 	if holds := s.List(); len(holds) != 1 || time.Until(holds[0].Until).Round(OrphanLife/2) != OrphanLife {
@@ -38,7 +41,7 @@ func TestAJobWhoseGuardWasKilledLeavesAHoldForAFixedTime(t *testing.T) {
 func TestNoJobOutlivesARestartOfItsMachine(t *testing.T) {
 	data := t.TempDir()
 	d, lock, file := jobsHold(t, data)
-	check(t, errors.Join(BeginJob([]*os.File{lock}), lock.Close()))
+	check(t, errors.Join(leaveNote(lock), lock.Close()))
 	earlier := strings.Replace(lock.Name(), thisBoot(), "earlier", 1)
 	d.hold.Jobs = []string{filepath.Base(earlier), lockPrefix + "_LOST_earlier"}
 	check(t, errors.Join(os.Rename(lock.Name(), earlier), d.hold.save(d.hold.record)))
@@ -49,7 +52,7 @@ func TestNoJobOutlivesARestartOfItsMachine(t *testing.T) {
 
 func TestAJobThatHasEndedLeavesNoHold(t *testing.T) {
 	d, lock, file := jobsHold(t, t.TempDir())
-	check(t, BeginJob([]*os.File{lock}))
+	check(t, leaveNote(lock))
 	if d.set.List(); !d.set.HasCommit("Org/Model", "") {
 		t.Error("a running job has no hold")
 	}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package hold
+
+func joinNewKeyring() int { return 0 }
+
+func keyringState(int) jobState { return jobUnknown }

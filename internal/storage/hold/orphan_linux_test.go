@@ -1,0 +1,129 @@
+package hold
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// onOwnThread runs f on a thread that ends with it, and so takes its keyrings along.
+func onOwnThread(t *testing.T, f func() error) {
+	t.Helper()
+	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, false); err != nil {
+		t.Skip("this test needs the kernel's keyrings:", err)
+	}
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		done <- f()
+	}()
+	check(t, <-done)
+}
+
+// The first thread cannot end, so no other goroutine may have it.
+func init() { runtime.LockOSThread() }
+
+// orphaned returns the hold of a job whose guard has been killed, the path of its file, and its one worker, which may have begun a login.
+func orphaned(t *testing.T, login bool) (d *Draft, file string, worker *exec.Cmd) {
+	d, lock, file := jobsHold(t, t.TempDir())
+	worker = exec.CommandContext(t.Context(), "sleep", "300")
+	var notes *Notes
+	onOwnThread(t, func() (err error) {
+		if notes, err = BeginJob([]*os.File{lock}); err == nil && login {
+			_, err = unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0)
+		}
+		return errors.Join(err, worker.Start())
+	})
+	t.Cleanup(func() { _ = worker.Wait() })
+	notes.Saw([]int{worker.Process.Pid})
+	check(t, lock.Close())
+	eventually(t, func() bool { return !login || keyringState(notes.note.Keyring) == jobEnded })
+	d.set.List()
+	return d, file, worker
+}
+
+func eventually(t *testing.T, so func() bool) {
+	t.Helper()
+	for began := time.Now(); !so(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("gave up waiting")
+		}
+	}
+}
+
+func afterOrphanLife(d *Draft, file string) error {
+	d.hold.Uptime, d.hold.Until = d.hold.Uptime-OrphanLife, d.hold.Until.Add(-OrphanLife)
+	d.set.List()
+	_, err := os.Stat(file)
+	return err
+}
+
+func TestAWorkerThatOutlivesItsGuardKeepsItsFolder(t *testing.T) {
+	d, file, _ := orphaned(t, false)
+	check(t, afterOrphanLife(d, file))
+	check(t, d.set.EndTime(filepath.Base(d.hold.dir)))
+	if d.set.List(); exists(file) {
+		t.Error("the hold cannot be ended")
+	}
+}
+
+func TestAJobThatIsKilledWholeFreesItsRoom(t *testing.T) {
+	d, file, worker := orphaned(t, false)
+	_, _ = worker.Process.Kill(), worker.Wait()
+	eventually(t, func() bool { return len(d.set.List()) == 0 && !exists(file) })
+}
+
+func TestAWorkerThatHasLeftItsJobsKeyringKeepsItsFiles(t *testing.T) {
+	if _, file, _ := orphaned(t, true); !exists(file) {
+		t.Error("the folder has been removed")
+	}
+}
+
+// withoutAKeyring is orphaned where the kernel gives none. The lock is then the same whether or not a worker lives on.
+func withoutAKeyring(t *testing.T) (d *Draft, file string) {
+	d, lock, file := jobsHold(t, t.TempDir())
+	check(t, errors.Join(leaveNote(lock), lock.Close()))
+	d.set.List()
+	return d, file
+}
+
+func TestAWorkerWithoutAKeyringKeepsItsFolder(t *testing.T) {
+	knownissue.Expect(t, afterOrphanLife(withoutAKeyring(t)))
+}
+
+func TestAJobWithoutAKeyringThatIsKilledWholeFreesItsRoom(t *testing.T) {
+	var bug error
+	if _, file := withoutAKeyring(t); exists(file) {
+		bug = errors.New("the hold goes on")
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAJobFindsTheKeysOfItsSession(t *testing.T) {
+	onOwnThread(t, func() error {
+		if _, err := unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0); err != nil {
+			return err
+		}
+		_, err := unix.AddKey("user", "ticket", []byte("secret"), unix.KEY_SPEC_SESSION_KEYRING)
+		_, begun := BeginJob(nil)
+		if err = errors.Join(err, begun); err == nil {
+			_, err = unix.KeyctlSearch(unix.KEY_SPEC_SESSION_KEYRING, "user", "ticket", 0)
+		}
+		return err
+	})
+}
+
+func TestJobsLeaveAUserHalfOfTheQuotaOfKeys(t *testing.T) {
+	const usage = "    0:    10 9/9 4/1000000 44/25000000\n 1000:   100 100/100 100/200 900/20000\n"
+	if isShortOfKeys(usage, 0) || !isShortOfKeys(usage, 1000) || isShortOfKeys(usage, 1001) {
+		t.Error("the wrong users are short of keys")
+	}
+}
