@@ -325,6 +325,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A relief outlasted the undoing of its drain](a-relief-that-outlasted-an-undo.md)
 - [A job within a job gave the latest tag of a name that the outer one held](a-job-within-a-job.md)
 - [Three waivers of the trials' judge were too wide](three-waivers-that-were-too-wide.md)
+- [An order was left out just as a cut healed](an-order-left-out-as-a-cut-healed.md)
+- [`unpin ID --all` unpinned a fork](an-identifier-that-meant-a-fork.md)
 
 ## storage and delivery
 
