@@ -38,6 +38,8 @@ func TestRemovingAFileThatWasPublishedLeavesTheAdditionOfItsFolderElsewhere(t *t
 	folder, file := f.kettle(0, adder, "add", dir).Stdout, f.kettle(0, publisher, "add", dir+"/m.gguf").Stdout
 	f.kettle(0, publisher, "publish", dir+"/m.gguf", "team/m@v1")
 	f.kettle(0, publisher, "unpublish", "team/m@v1")
-	f.Await("the keepers let go", func() bool { return publisher.Start("kettle", "rm", file, "--all", "--data", publisher.Data)().Code == 0 })
+	f.Await("the keepers let go", func() bool {
+		return publisher.Start("kettle", "rm", file, "--all", "--data", publisher.Data)().Code == 0
+	})
 	f.kettle(0, publisher, "pull", folder, "--to", f.Me().Home)
 }
