@@ -52,6 +52,17 @@ func TestNoRandomHistoryOfALargeSiteMakesTwoQuorums(t *testing.T) {
 	}
 }
 
+// The same in a small site, while machines are drained and taken back.
+func TestNoRandomHistoryWithDrainsMakesTwoQuorums(t *testing.T) {
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		h := newHistory(seed)
+		h.drains = true
+		if err := h.run(); err != nil {
+			t.Errorf("seed %d: %v, after %s", seed, err, strings.Join(h.log, "; "))
+		}
+	}
+}
+
 func (h *history) withSlowDisks(seed uint64) *history {
 	random := rand.New(rand.NewPCG(seed, 1))
 	h.slowDisks = true
@@ -67,8 +78,8 @@ type history struct {
 	rand *rand.Rand
 	log  []string
 	// twice is how long there have been two quorums.
-	twice     time.Duration
-	slowDisks bool
+	twice             time.Duration
+	slowDisks, drains bool
 }
 
 const shortGrace, shortDeadAfter = 4 * time.Second, 8 * time.Second
@@ -142,6 +153,13 @@ func (h *history) pause() time.Duration {
 func (h *history) strike() {
 	some := h.rand.Perm(len(h.nodes))[:1+h.rand.IntN(1+h.rand.IntN(len(h.nodes)-1))]
 	within := func(n *node) bool { return slices.Contains(some, slices.Index(h.nodes, n)) }
+	if h.drains && h.rand.IntN(3) == 0 {
+		h.note("drain or undo %v", some)
+		for _, i := range some {
+			h.nodes[i].drained = !h.nodes[i].drained
+		}
+		return
+	}
 	if h.slowDisks && h.rand.IntN(4) == 0 {
 		h.note("restart %v behind a cut", some)
 		h.kill(some...)

@@ -213,7 +213,8 @@ func TestGoodbyesLeaveTheLastTwoMachinesInCharge(t *testing.T) {
 	s.mustResolve(s.machines[0], "v1", "v2")
 }
 
-// mustGoOnWithOneMore wants a machine that runs alone to be one of two voters, and the other's return to be enough.
+// mustGoOnWithOneMore wants a machine that runs alone to be one of two voters, to say that it waits for the other, and
+// that one's return to be enough.
 func (s *site) mustGoOnWithOneMore(m *machine) (other *machine) {
 	s.Helper()
 	s.run(time.Second)
@@ -225,8 +226,10 @@ func (s *site) mustGoOnWithOneMore(m *machine) (other *machine) {
 		s.Fatalf("the wrong machines vote, %v", s)
 	}
 	other = voters[1-slices.Index(voters, m)]
+	s.mustWait(m, other.cfg.Self.String(), "kettle give-up")
 	other.start()
 	s.settle(voters...)
+	s.mustPublish(m, "later")
 	return other
 }
 
@@ -315,6 +318,37 @@ func TestNoChangeIsConfirmedOnOneDiskOfThree(t *testing.T) {
 	}
 	each(s.machines, heal)
 	s.await("it is confirmed", func() bool { return confirmed })
+}
+
+func TestTheOnlyVoterOfThreeThatCanSaveSaysWhomItWaitsFor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		s := newSite(t, seed, 3, 1)
+		each(s.machines, (*machine).start)
+		s.settle(s.machines...)
+		m := s.machines
+		s.random.Shuffle(3, func(i, j int) { m[i], m[j] = m[j], m[i] })
+		each(m[:2], fill)
+		confirmed := false
+		m[2].publish("v1", "good", func(ok bool) { confirmed = ok })
+		s.run(10 * time.Second)
+		trouble := m[2].Status().Trouble
+		isNamed := func(m *machine) bool { return strings.Contains(trouble, m.cfg.Self.String()) }
+		named := slices.IndexFunc(m, isNamed) // The other may have lost its vote.
+		if confirmed || named < 0 || isNamed(m[2]) || !strings.Contains(trouble, "mend those disks, or run `kettle give-up`") {
+			t.Fatalf("seed %d: that it is confirmed is %t, %v", seed, confirmed, s)
+		}
+		switch seed % 3 {
+		case 0:
+			heal(m[named])
+		case 1:
+			heal(m[1-named])
+		default:
+			s.giveUp(m[2])
+		}
+		s.await("it is confirmed", func() bool { return confirmed })
+		s.mustResolve(m[2], "v1")
+	}
 }
 
 func TestAfterAPowerCutEveryLastingMachineMatters(t *testing.T) {

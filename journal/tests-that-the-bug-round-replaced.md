@@ -1,0 +1,50 @@
+# Tests that the bug round replaced
+
+2027-01-09
+
+Some tests of 0.2.0 demanded what turned out to be a bug, most often that a site go on unattended where [that can hide a tag](a-register-of-disks.md). Each needed a successor as strict.
+A reader who wrote none of them compared both versions and their helper functions, without running them. The tests that this found weaker or missing were then mended, as the table says.
+
+"Loud" means that the test demands the missing machine's address and `kettle give-up`, and then success.
+
+| Removed test | Why | Successor | Verdict |
+|---|---|---|---|
+| `TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost` | A goodbye does not weaken what is kept | `TestACleanRestartInAnyOrderWaitsForAMachineThatWasJustLost` | As strict: same orders, loud |
+| `TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine` | A goodbye does not weaken what is kept | `TestACleanRestartThatBeginsWithTheCoordinatorWaitsForALostMachine` | As strict: loud |
+| `TestAColdBackupOfTheLastMachineWaitsForTheExpectedSize` | The register replaces the setting | `TestAColdBackupOfTheLastMachineWaitsForTheOthers` | Stricter: needs no `--bootstrap-expect`, and names the machine |
+| `TestADrainFailsWhileAnythingButAPublishedReleaseIsPinnedOrAdded` | Pins and additions outlast a tag | `TestADrainFailsWhileAnythingIsPinnedOrAdded` | Stricter: two more refusals, then success |
+| `TestADrainPassesAPinnedFileThatOthersKeep` | It demanded that bug | `TestADrainFailsForAPinnedFileThatOthersKeep` | As strict, reversed: names the pin, and passes after `unpin` |
+| `TestADrainedMachineAndOneThatCannotSaveLoseTheirVotes` | A voter is replaced, never dropped | `TestADrainedMachineLosesItsVoteAndOneThatCannotSaveIsReplaced` | As strict |
+| `TestALargeRecordGoesToTheStateFolder` | Renamed | `TestALargeRecordLeavesNothingBehind` | Same body |
+| `TestAMachineThatKeptNothingIsForgotten` | A denial needs every machine that could have added it | `TestOnlyAMemberThatMayKeepSomethingIsWaitedFor` | As strict: a dead keeper is still away, but not waited for |
+| `TestARebuildWaitsForMachinesThatHaveLeftOnlyIfTheWholeSiteHasStopped` | A goodbye does not weaken what is kept | `TestARebuildWaitsForMachinesThatHaveLeft` | As strict: loud. The half about a stopped site is now `TestTheLossOfBothDisksOfTheLastTwoMachinesIsNotPassedOver` and `TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp` |
+| `TestAStampFromBeforeARestartIsNoProof` | Exit 0 is about the bytes there now | `TestAFileIsReadWhateverItsStampSays` | Stricter: needs no restart |
+| `TestAfterAPowerCutOnlyTheVotersMatter` (two packages) | Restarted voters hear the register | `TestAfterAPowerCutEveryLastingMachineMatters`; `TestAfterAPowerCutOneMachineOfEightIsWaitedForUntilItIsGivenUp` | As strict: both loud |
+| `TestAnEarlierCopyOfAnotherMachinesAdditionStaysCache` | All that may have been added is kept | `TestWhatWasOnlyPulledByIdentifierStaysCacheAfterAnUpgrade`; `TestWhatMayHaveBeenAddedIsKept` | **Weaker**: the puller's half is now an expected failure, for format 2 only. The adder's half holds. The two look alike on disk, and keeping is safe for both |
+| `TestAnEarlierFormatIsRaisedAtOnceAndRememberedUntilItIsConverted` | Raised only once there is room | `TestAnEarlierFormatIsRememberedUntilItIsConverted` | As strict: also checks that opening changes nothing |
+| `TestAnUpgradeStartsFromAMajoritysTablesAndLaterOnesMergeIn` | Waits for enough of its old roster | `TestAnUpgradeStartsFromAllTablesButOneAndThatMergesIn` | As strict: loud, and the last merges in |
+| `TestGoodbyesLeaveTheLastMachineInCharge` | A goodbye does not weaken what is kept | `TestGoodbyesLeaveTheLastTwoMachinesInCharge` | As strict: loud |
+| `TestLogsThatKeepChangingHoldUpNoLookup` | A listing must be of one moment | `TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem` | As strict for excluded logs; chosen ones must now wait. It does not check that the wait names one |
+| `TestMachinesThatVanishAFewAtATimeAreForgotten` | A denial needs every machine that could have added it | `TestMachinesThatVanishAFewAtATimeAreRememberedAndNotWaitedFor` | As strict, reversed: doubt, and no wait |
+| `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatLeftLongAgo` | A goodbye does not weaken what is kept | `TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatWasDrained` | As strict for a drained machine. For one that only left, `TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp` is loud, though it wipes no disk |
+| `TestTheLastMachineOfASiteMayUnpublish` | A goodbye does not weaken what is kept | `TestTheLastMachineOfASiteMayUnpublishOnceTheOtherIsGivenUp` | As strict: loud |
+| `TestTheLossOfTheOnlyVotersDiskHidesNoTagOfASeed` | A goodbye no longer leaves one voter who can publish | None of its own. `TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers`; `TestTheLossOfTheOnlyVotersDiskHidesNoTag` | Covered: the first has the same history without a seed's help, demands that the publish fails, then success. The second is loud |
+| `TestTheOneMachineThatStaysInheritsTheVote` | A voter is never just dropped | `TestTheOneMachineThatStaysInheritsAVote` | As strict: loud, for the same 24 seeds. At first it did not check the wait |
+| `TestTwoOfThreeVotersThatCannotSaveLoseTheirVotes` | A voter is replaced, never dropped | `TestOneOfTwoVotersThatCannotSaveGivesWayToTheOnlySpare`; `TestNoChangeIsConfirmedOnOneDiskOfThree`; `TestTheOnlyVoterOfThreeThatCanSaveSaysWhomItWaitsFor` | As strict with the last, which was added for this. For the same 100 seeds the sound machine names a full voter and `kettle give-up`, and the publish succeeds after that or once either disk is mended |
+| `TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp` | Only the operator founds a site | `TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem` | Stricter: names the seed, `give-up` is not enough, and `init` is |
+| `TestWipedSeedsThatHavePublishedDenyNoNameThatTheyHaveLost` | Wiped seeds can no longer publish by themselves | None of its own. `TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies`; `TestTwoWipedMachinesThatReachNobodyElseHideNoTag` | Covered: no publish, no denial, a wait that says `kettle init`, and success after the cut. Neither asks what they say of a lost tag after a second `init` |
+
+## Tests of fixes that were undone
+
+Weaker, with no successor as strict. Each follows a reverted fix, and is in docs/known-issues.
+
+| Test | Change |
+|---|---|
+| `TestADrainOutlastsItsCoordinator` | Two cases became one expected failure. The third, in which the site must doubt, was dropped by mistake and is now `TestACoordinatorWithADiskFromBeforeAnUndoStillDoubts` |
+| `TestDrainedMachinesMayVanishOnceTheyAreRelieved` | Now the expected failure `TestMostOfASiteMayVanishOnceItIsDrained` |
+| `TestACappedMachineHoldsUpNoOtherOverAURLWithoutAnETag` | Now an expected failure |
+| `TestAChecksumOfPlainlyUnevenPartsIsUsed`; "they plainly differ" in `TestAnObjectInUnevenPartsIsHeldToThoseParts` | Now an expected failure; `TestASoundObjectInPlainlyUnevenPartsComes` injects no damage |
+
+`TestNoRandomHistoryWithDrainsMakesTwoQuorums` and `TestAMachineWhoseDrainIsUndoneVotesAgain` went with one such fix, and are back: a drain still lowers the size that a site remembers.
+
+`TestDrainedMachinesAreNoMajorityForTheirOwnUndo` no longer applies, since drained machines vote again. `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` was removed although its bug remained.
