@@ -47,4 +47,4 @@ Weaker, with no successor as strict. Each follows a reverted fix, and is in docs
 
 `TestNoRandomHistoryWithDrainsMakesTwoQuorums` and `TestAMachineWhoseDrainIsUndoneVotesAgain` went with one such fix, and are back: a drain still lowers the size that a site remembers.
 
-`TestDrainedMachinesAreNoMajorityForTheirOwnUndo` no longer applies, since drained machines vote again. `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` was removed although its bug remained.
+`TestDrainedMachinesAreNoMajorityForTheirOwnUndo` no longer applies, since drained machines vote again. `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` was removed although its bug remained, and is back as an expected failure.

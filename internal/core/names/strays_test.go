@@ -45,8 +45,8 @@ func (s *site) strays() string {
 	return strings.Join(all, "; ")
 }
 
-// expectWaitForStray wants a disk to be reported before a restart and during the wait that follows, and a give-up to end both.
-func (s *site) expectWaitForStray(stray string) {
+// restartWithout returns an error if the site waits for a stray. It wants that named before and during the wait, and a give-up to end both.
+func (s *site) restartWithout(stray string) error {
 	s.Helper()
 	if said := s.strays(); said != stray {
 		s.Fatalf("the strays are %q", said)
@@ -55,8 +55,7 @@ func (s *site) expectWaitForStray(stray string) {
 	m, bug := s.machines[0], errors.New("the site waits for a disk that is gone")
 	m.resolve("v1", func(binding) { bug = nil })
 	if s.run(time.Minute); bug == nil {
-		knownissue.Expect(s.T, nil)
-		return
+		return nil
 	}
 	s.mustWait(m, stray, "kettle give-up")
 	s.giveUp(m)
@@ -65,7 +64,7 @@ func (s *site) expectWaitForStray(stray string) {
 	}
 	s.powerCycle()
 	s.mustResolve(m, "v1")
-	knownissue.Expect(s.T, bug)
+	return bug
 }
 
 func TestAMachineThatMovesToAnotherSiteLeavesTheRegister(t *testing.T) {
@@ -86,7 +85,7 @@ func TestAMachineThatMovesToAnotherSiteAndAddressLeavesTheRegister(t *testing.T)
 	m := s.machines[3]
 	s.remove(m)
 	s.hear(s.inAnotherSite(m.disk, address(99)))
-	s.expectWaitForStray(m.cfg.Self.String() + " (whose disk, or a copy, has joined another site)")
+	knownissue.Expect(t, s.restartWithout(m.cfg.Self.String() + " (whose disk, or a copy, has joined another site)"))
 }
 
 // Sites exchange large tables in parts, so the news of a move may come before the tags that only that disk has.
@@ -155,7 +154,7 @@ func TestADiskThatABackupHasOverwrittenLeavesTheRegister(t *testing.T) {
 	s := running(t, 7, 1)
 	_, others := s.voters(s.machines[0])
 	s.restoreOver(others[0], others[1])
-	s.expectWaitForStray("an earlier disk of " + others[1].cfg.Self.String())
+	knownissue.Expect(t, s.restartWithout("an earlier disk of " + others[1].cfg.Self.String()))
 }
 
 // The machines that answer see the same as when that disk was overwritten.
