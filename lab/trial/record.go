@@ -170,6 +170,9 @@ func (c *call) String() string {
 	if c.Do == "pull" {
 		text += fmt.Sprintf(" (%v, cache %t, fresh %t)", c.Flags, c.Cache, c.fresh)
 	}
+	if c.Do == "rm" && c.shown != "" {
+		text += fmt.Sprintf(" (ls then shows %q)", c.shown)
+	}
 	if c.waited != "" {
 		text += fmt.Sprintf(" (waited: %s)", c.waited)
 	}
