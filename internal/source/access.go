@@ -57,9 +57,11 @@ func (l Listing) PublicOwner() Owner {
 }
 
 // Scope returns what the origin has let a caller read by giving it the listing. A hub lets a caller into a whole
-// repository. A store may show one caller objects that it hides from another, so there it is these very files.
+// repository, though a [Listing.Showcase] does not show that. A store may show one caller objects that it hides from another, so there it is these very files.
 func (l Listing) Scope() Owner {
-	if l.URL == "" {
+	if l.Realm != "" && l.Showcase() {
+		return OwnerOf(fmt.Sprint(l.Owner(), l.Commit))
+	} else if l.URL == "" {
 		l.Unsure = false // It is not remembered.
 		return l.Owner()
 	}

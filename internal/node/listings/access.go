@@ -173,9 +173,10 @@ func (s *Service) heldInstead(ctx context.Context, q wire.Question, token string
 	if !errcode.Is(err, errcode.RevisionNotFound) || !q.Target.NamesCommit() || !s.host.HoldsCommit(q.Target) {
 		return source.Listing{}, false
 	}
-	current, _, err := s.resolveRepo(ctx, s.gate.branchOf(q.Target), token, func(string) {})
+	current, _, err := s.resolveInstead(ctx, q.Target, token, func(string) {})
 	held, found := s.gate.catalog.Search(q.Target, func(item catalog.Item) bool {
-		return item.Realm == current.Realm && item.Private == current.Private && s.gate.hasHad(item.Listing, q.Credential)
+		return item.Realm == current.Realm && item.Private == current.Private && current.SpeaksFor(item.Listing) &&
+			s.gate.hasHad(item.Listing, q.Credential)
 	})
 	if err != nil || !found {
 		return source.Listing{}, false

@@ -98,6 +98,10 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 		if g.warn(g.ledger.Refuse(caller, l.Allowed, false)); !l.Unsure {
 			g.closeToAll(l.Target(), l.Allowed)
 		}
+	case l.Private && l.Showcase() && g.ledger.Standing(caller).Refused: // That takes back no refusal.
+		if !remembered && !l.Unsure {
+			g.closeToAll(l.Target(), l.Allowed)
+		}
 	case remembered && l.Private: // The grant outlives the machine that had it, and is no younger for that.
 		g.warn(g.ledger.Grant(caller, access.Grant{Scope: l.Scope(), At: l.Granted}))
 	case remembered:

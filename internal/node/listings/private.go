@@ -273,6 +273,9 @@ func (p *Permit) askLender(ctx context.Context, owner access.Owner, commit sourc
 	patience := sync.OnceValue(func() *time.Timer { return time.AfterFunc(borrowPatience, cancel) })
 	defer func() { patience().Stop() }()
 	l, _, err := p.service.resolveRepo(ctx, commit, p.token, func(string) { patience() })
+	if errcode.Is(err, errcode.RevisionNotFound) { // A squashed history still has its files.
+		l, _, err = p.service.resolveInstead(ctx, commit, p.token, func(string) { patience() })
+	}
 	if err != nil || l.Owner() != owner {
 		return lender{asked: time.Now()}, ctx.Err() == nil
 	}

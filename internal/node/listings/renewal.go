@@ -3,6 +3,7 @@ package listings
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -95,7 +96,7 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 		if gone && commit.Origin().HasRevisions() {
 			// A forced push takes no access away. But a gated repository tells anyone that it has no such commit, and so
 			// does one that has only inherited the name.
-			current, _, err = s.resolveRepo(ctx, s.gate.branchOf(commit), token, waiting)
+			current, _, err = s.resolveInstead(ctx, commit, token, waiting)
 			err = finalFor(listing, token, err)
 			gone = refusalIn(err, token) == wire.RevisionRefused
 			other = err == nil && listing.Private && !current.Private && (listing.Realm == "" || listing.Partial)
@@ -103,6 +104,8 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 		switch {
 		case err == nil && commit.Repo == listing.Repo && (other || otherRealms(listing, current)):
 			return errOtherRepository(commit.Repo)
+		case err == nil && listing.Private && current.Commit != commit.Revision && !current.SpeaksFor(listing):
+			return errcode.New(errcode.Denied, "%s no longer has this commit, nor any file that would confirm access to it; pull another revision", commit.Repo)
 		case err == nil:
 			s.gate.permissions.addAt(key, current.Allowed)
 		case gone && listing.Private && commit.Origin().HasRevisions():
@@ -115,6 +118,28 @@ func (s *Service) renew(ctx context.Context, listing source.Listing, token strin
 		}
 	}
 	return nil
+}
+
+// resolveInstead asks about access to a repository, once one of its commits is gone. Some have only a card on their default
+// branch, and the weights on others.
+func (s *Service) resolveInstead(ctx context.Context, gone source.Target, token string, waiting func(string),
+) (_ source.Listing, remembered bool, _ error) {
+	const mostBranches = 4
+	branch := s.gate.branchOf(gone)
+	current, remembered, err := s.resolveRepo(ctx, branch, token, waiting)
+	if err != nil || !current.Private || !current.Showcase() {
+		return current, remembered, err
+	}
+	names := slices.DeleteFunc(slices.Concat(s.gate.namesOf(gone), slices.Sorted(maps.Keys(s.gate.catalog.Names(gone)))), func(name string) bool {
+		return name == branch.Revision || source.IsCommit(name)
+	})
+	for _, name := range names[:min(len(names), mostBranches)] {
+		other, fromMemory, err := s.resolveRepo(ctx, source.Target{Repo: gone.Repo, Revision: name}, token, waiting)
+		if !errcode.Is(err, errcode.RevisionNotFound) && (err != nil || !other.Showcase()) {
+			return other, fromMemory, err
+		}
+	}
+	return current, remembered, nil
 }
 
 func errOtherRepository(name string) error {

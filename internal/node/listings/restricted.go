@@ -41,8 +41,7 @@ func (s *Service) confirmRestricted(ctx context.Context, listing source.Listing,
 			gone = outlives && refusalIn(finalFor(listing, token, err), token) == wire.RevisionRefused
 		}
 		if gone {
-			commit.Revision = source.DefaultRevision
-			if current, fromMemory, err = s.resolveRepo(ctx, commit, token, discreet); err == nil && !current.Private {
+			if current, fromMemory, err = s.resolveInstead(ctx, commit, token, discreet); err == nil && (!current.Private || !current.SpeaksFor(listing)) {
 				err = denial
 			}
 		}

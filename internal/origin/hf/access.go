@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -56,7 +55,7 @@ func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token 
 		return true, nil
 	}
 	bySize := func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) }
-	slices.SortStableFunc(files, func(a, b source.Entry) int { return cmp.Or(openness(a)-openness(b), bySize(b, a)) })
+	slices.SortStableFunc(files, func(a, b source.Entry) int { return cmp.Or(a.Openness()-b.Openness(), bySize(b, a)) })
 	guarded, largest := files[0], slices.MaxFunc(files, bySize)
 	err := c.proveFile(ctx, listing.Locate(guarded), token)
 	if errcode.Is(err, errcode.FileNotFound) {
@@ -74,7 +73,7 @@ func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token 
 // others, or may hide all that way from a caller without access.
 func (c *Client) proveWithout(ctx context.Context, listing source.Listing, missing source.Entry, files []source.Entry, token string,
 ) (proven bool, _ error) {
-	others := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return e == missing || openness(e) > max(openness(missing), 1) })
+	others := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return e == missing || e.Openness() > max(missing.Openness(), 1) })
 	if len(others) > maxSubstitutes { // A sample cannot show that it serves none, so then even the card counts as a lesser file.
 		sample := make([]source.Entry, maxSubstitutes)
 		for i := range sample {
@@ -98,25 +97,10 @@ func (c *Client) proveWithout(ctx context.Context, listing source.Listing, missi
 func speaksFor(served, other source.Entry) bool {
 	const lesser = 100 // Such a file may be the settings of a run.
 	alike := isLinked(served.Key.Kind) || !isLinked(other.Key.Kind) && path.Ext(served.Path) == path.Ext(other.Path)
-	if openness(served) != openness(other) && max(openness(served), openness(other)) > 1 { // One is a card or a picture.
-		return openness(served) < openness(other)
+	if served.Openness() != other.Openness() && max(served.Openness(), other.Openness()) > 1 { // One is a card or a picture.
+		return served.Openness() < other.Openness()
 	}
 	return alike && served.Key.Size >= other.Key.Size/lesser
-}
-
-// openness ranks a file by how likely a hub is to show it to callers whom it has not let in.
-func openness(e source.Entry) int {
-	name := strings.ToLower(e.Path)
-	starts := func(prefix string) bool { return strings.HasPrefix(path.Base(name), prefix) }
-	switch {
-	case slices.ContainsFunc([]string{"readme", "licen", "notice", "use_policy"}, starts):
-		return 3
-	case strings.HasPrefix(name, "."), slices.Contains([]string{".md", ".pdf", ".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp", ".mp4"}, path.Ext(name)):
-		return 2
-	case source.IsDataFile(name):
-		return 0
-	}
-	return 1
 }
 
 // proveFile returns nil if the hub gives a token a file's digest, size or first byte. A cached link would prove only that the token used to work.
