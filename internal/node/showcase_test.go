@@ -59,7 +59,7 @@ func TestACommitWithOnlyACardLetsNobodyThroughAGate(t *testing.T) {
 		t.Errorf("after a forced push, a stranger's pull ended with %v", err)
 	}
 	openCard(listing.Commit, "4bpw")
-	if err := n.fetchAll(listing, "another stranger"); !errcode.Is(err, errcode.Denied) {
+	if err := n.fetchAll(listing, "outsider"); !errcode.Is(err, errcode.Denied) {
 		t.Errorf("with only the card left, a stranger's pull ended with %v", err)
 	}
 }
