@@ -108,6 +108,8 @@ type OrderCall struct {
 	Holders uint64 `cbor:"5,keyasint,omitzero"`
 	// Vouch names an ordered copy, which the receiver is to hash. It is repeated while the reply is pending.
 	Vouch uint64 `cbor:"6,keyasint,omitzero"`
+	// Waited goes with Vouch, and is how long ago the first such call was made. No hash counts that began earlier.
+	Waited time.Duration `cbor:"7,keyasint,omitzero"`
 }
 
 // OrderReply answers an OrderCall.

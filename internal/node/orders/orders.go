@@ -163,7 +163,7 @@ func (s *Service) Serve(ctx context.Context, call wire.OrderCall) (reply wire.Or
 	case call.Holders != 0:
 		reply.Holders, err = s.holders(ctx, call.Holders)
 	case call.Vouch != 0:
-		reply = s.copies.vouch(call.Vouch)
+		reply = s.copies.vouch(call.Vouch, call.Waited)
 	default:
 		err = errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self.Addr)
 	}

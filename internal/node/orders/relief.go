@@ -12,16 +12,13 @@ import (
 // No origin has what is ordered by identifier, so a drained machine answers for its copy until one that stays has vouched for another.
 // A machine is marked as drained before it asks, and vouches for nothing from then on, so two never relieve each other.
 
-const (
-	// vouchPause spaces the questions to a machine that is hashing its copy. Its verdict is good for verdictAge.
-	vouchPause = 100 * time.Millisecond
-	verdictAge = 10 * time.Second
-)
+// vouchPause spaces the questions to a machine that is hashing its copy.
+const vouchPause = 100 * time.Millisecond
 
 // audit is one hashing of a copy. Its fields are guarded as the copy's are.
 type audit struct {
 	started, right bool
-	ended          time.Time
+	asked, ended   time.Time
 }
 
 // AnswersFor returns the releases of which this machine's ordered copy may be the last. It does no I/O.
@@ -70,8 +67,8 @@ func (s *Service) EndRelief() {
 }
 
 func (s *Service) askToVouch(ctx context.Context, holder wire.Addr, id uint64) bool {
-	for {
-		reply, _, err := s.fleet.CallOrders(ctx, holder, wire.OrderCall{Vouch: id})
+	for began := time.Now(); ; {
+		reply, _, err := s.fleet.CallOrders(ctx, holder, wire.OrderCall{Vouch: id, Waited: time.Since(began)})
 		if err != nil || !reply.Pending || loop.Sleep(ctx, vouchPause) != nil {
 			return err == nil && reply.Vouched
 		}
@@ -90,7 +87,7 @@ func (s *Service) holders(ctx context.Context, order uint64) (holders []wire.Add
 }
 
 // vouch answers [wire.OrderCall.Vouch].
-func (c *copies) vouch(id uint64) (reply wire.OrderReply) {
+func (c *copies) vouch(id uint64, waited time.Duration) (reply wire.OrderReply) {
 	if c.host.Drained() {
 		return reply
 	}
@@ -100,8 +97,11 @@ func (c *copies) vouch(id uint64) (reply wire.OrderReply) {
 	if k == nil || !k.whole || !k.saved {
 		return reply
 	}
-	if k.audit == nil || !k.audit.ended.IsZero() && time.Since(k.audit.ended) > verdictAge {
-		k.audit = &audit{}
+	if waited < vouchPause { // A hash that began now would seem too old if a later call took longer on its way than this one.
+		return wire.OrderReply{Pending: true}
+	}
+	if k.audit == nil || !k.audit.ended.IsZero() && time.Since(k.audit.asked) > waited {
+		k.audit = &audit{asked: time.Now()}
 		signal(c.wake)
 	}
 	return wire.OrderReply{Pending: k.audit.ended.IsZero(), Vouched: k.audit.right}
