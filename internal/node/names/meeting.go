@@ -38,6 +38,8 @@ type meeting struct {
 	// files has theirs by path. Mentions counts each for every part that has it.
 	files               map[string]*sharedFile
 	pathBytes, mentions int
+	// failure is the last that has ended the commands of its parts.
+	failure failure
 }
 
 type sharedFile struct {
@@ -73,7 +75,7 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	case call.Withdrawn:
 		if own != nil {
 			m.remove(call.Part)
-			m.fail(call.Problem)
+			m.fail(call.Problem, now)
 		}
 		return wire.PartReply{}, nil
 	case own != nil && own.problem != nil:
@@ -83,12 +85,15 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 		return m.describe(call), nil
 	case call.Waited == 0:
 		return wire.PartReply{NeedsFiles: true}, nil
+	case now.Sub(m.failure.at) < min(call.Waited-time.Millisecond, partLife):
+		// It was being kept out then, and would now wait for parts that have ended.
+		return wire.PartReply{}, m.failure.err
 	case held+len(call.Files) > maxMeetingFiles:
 		return wire.PartReply{}, errcode.New(errcode.Unavailable, "too many other parts are waiting at the coordinator")
 	}
 	if problem := m.check(call, now); problem != nil {
 		if !problem.Passing() {
-			m.fail(problem)
+			m.fail(problem, now)
 		}
 		return wire.PartReply{}, problem
 	}
@@ -108,7 +113,7 @@ func (ms *meetings) expire(now time.Time) (files int) {
 				m.remove(part)
 			}
 		}
-		if files += len(m.files) + m.mentions/mentionsPerFile; len(m.parts) == 0 {
+		if files += len(m.files) + m.mentions/mentionsPerFile; len(m.parts) == 0 && now.Sub(m.failure.at) > partLife {
 			delete(ms.byTag, tag)
 		}
 	}
@@ -142,7 +147,10 @@ func (m *meeting) remove(part source.Part) {
 }
 
 // fail ends the commands of all parts that are waiting, unless the problem is nil.
-func (m *meeting) fail(problem *errcode.Error) {
+func (m *meeting) fail(problem *errcode.Error, now time.Time) {
+	if problem != nil {
+		m.failure = failure{now, problem}
+	}
 	for _, p := range m.parts {
 		p.problem = cmp.Or(p.problem, problem)
 	}

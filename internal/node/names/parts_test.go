@@ -172,3 +172,16 @@ func TestPartsThatArePublishedAgainRestoreAReleaseThatHasLostBothKeepers(t *test
 		second.wantWhole(a, b)
 	})
 }
+
+func TestEveryPartThatHasDisagreedIsRefused(t *testing.T) {
+	t.Parallel()
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		var ranks []*rank
+		for i, m := range site {
+			ranks = append(ranks, f.startPart(m, i+1, 3, shard("a", byte('a'+i))))
+		}
+		for _, r := range ranks {
+			r.wantError(errcode.Invalid, `about "a"`)
+		}
+	})
+}
