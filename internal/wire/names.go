@@ -252,6 +252,8 @@ type Keeper struct {
 	// Bytes is the size of its copies.
 	Bytes  int64  `cbor:"5,keyasint,omitzero"`
 	Copies []Copy `cbor:"6,keyasint,omitempty"`
+	// Makeshift is set on a spot machine that counts as lasting because its site has no other.
+	Makeshift bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Copy is the state of one node's copy of the binding with a key.

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // patient keeps a site from replacing lost keepers by itself.
@@ -266,4 +268,33 @@ func TestADrainIsUndoneOnlyOnceTheSiteHasHeardOfThat(t *testing.T) {
 	each(rest, func(other *cluster.Node) { other.Signal(syscall.SIGCONT) })
 	f.kettle(0, n, "drain", "--undo")
 	f.kettle(0, n, "add", dir)
+}
+
+// The machine that was off sees what it would see if the drained one had been retired for good.
+func TestAMachineThatMissedAnUndoDeniesNoLaterAddition(t *testing.T) {
+	f := start(t, 2, 0, "--restart-grace", "1s")
+	off, n := f.here[0], f.here[1]
+	pull := func(id string) cluster.Result {
+		return off.Start("kettle", "pull", "--data", off.Data, id, "--to", t.TempDir(), "--timeout", "1m")()
+	}
+	denies := func() bool { return pull(strings.Repeat("ab", 32)).Code == notFound }
+	f.kettle(0, n, "drain")
+	n.Stop()
+	f.Await("the drained machine is forgotten", func() bool {
+		roster, _ := os.ReadFile(filepath.Join(off.Data, "roster"))
+		return strings.Contains(string(roster), "dead "+n.Listen) && denies()
+	})
+	off.Kill()
+	n.Boot()
+	f.kettle(0, n, "give-up")
+	f.kettle(0, n, "drain", "--undo")
+	id := strings.TrimSpace(f.kettle(0, n, "add", f.write(checkpoint("one"))).Stdout)
+	n.Stop()
+	off.Boot()
+	f.Await("it answers again", func() bool { return answersForNames(off) })
+	var bug error
+	if r := pull(id); r.Code == notFound {
+		bug = errors.New(r.Stderr)
+	}
+	knownissue.Expect(t, bug)
 }

@@ -58,6 +58,11 @@ func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
 	return c
 }
 
+// PassOverMakeshifts keeps such machines from being chosen. The copies that they have still count.
+func (c *CopyIndex) PassOverMakeshifts() {
+	c.nodes = slices.DeleteFunc(c.nodes, func(node wire.Keeper) bool { return node.Makeshift })
+}
+
 // Note adds a copy to the index.
 func (c *CopyIndex) Note(key uint64, node wire.Keeper, state wire.CopyState) {
 	node.Copies = nil
@@ -155,6 +160,10 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 	if adopting {
 		sources = c.Having(key, wire.CopyCached)
 	}
+	if len(sources) == 0 && len(keepers) == Copies && len(c.Having(key, wire.CopyFilling)) == 0 {
+		// They may lack different files, and the room for those. One more machine tries.
+		sources = keepers
+	}
 	if len(sources) == 0 {
 		return wire.Keeper{}, false
 	}
@@ -242,7 +251,7 @@ func (c *CopyIndex) Surplus(key uint64, site string, homes []string) (surplus, e
 	if len(homes) == 0 || slices.Contains(homes, site) {
 		homes = []string{site}
 	}
-	away := func(k wire.Keeper) int64 { return count(!slices.Contains(homes, k.Site)) }
+	away := func(k wire.Keeper) int64 { return 2*count(!slices.Contains(homes, k.Site)) + count(k.Makeshift) }
 	slices.SortFunc(whole, func(a, b wire.Keeper) int {
 		return cmp.Or(cmp.Compare(away(a), away(b)), compareRank(key, a.Addr, b.Addr))
 	})

@@ -17,8 +17,14 @@ func TestAConnectionThatLeadsBackToThePublisherMakesNoSecondCopy(t *testing.T) {
 		meant.config.Rack = "apart"
 		publisher.forwarded = map[wire.Addr]*machine{meant.config.Self: publisher}
 		f.boot(site...)
-		f.mustPublish(publisher, "v1")
-		if key := registry.Key(release); !site[0].copies.has(key) && !meant.copies.has(key) {
+		if f.publish(publisher, "v1") == nil {
+			t.Fatalf("it succeeded with copies on %v", addrsOf(keepersOf(site)))
+		}
+		set(publisher, &publisher.forwarded, nil)
+		for _, link := range get(publisher, &publisher.links) {
+			link.Close()
+		}
+		if f.mustPublish(publisher, "v1"); !meant.copies.has(registry.Key(release)) {
 			t.Error("only the publisher has a copy")
 		}
 	})

@@ -32,7 +32,9 @@ type coordinator struct {
 	// lasting and absent are the last answer of Host.Lasting.
 	lasting map[wire.Addr]wire.Keeper
 	absent  bool
-	sites   map[string]*poller
+	// missed has when each machine left that list, for Config.DeadAfter.
+	missed map[wire.Addr]time.Time
+	sites  map[string]*poller
 	// current is the notice for the members, and told has the version that each has had.
 	current wire.NameNotice
 	told    map[wire.Addr]uint64
@@ -49,7 +51,7 @@ type report struct {
 func newCoordinator(s *Service) *coordinator {
 	return &coordinator{
 		Service: s, ctx: s.term, began: time.Now(), wake: make(chan struct{}, 1), posted: make(chan struct{}, 1),
-		reports: map[wire.Addr]report{}, sites: map[string]*poller{}, told: map[wire.Addr]uint64{},
+		reports: map[wire.Addr]report{}, sites: map[string]*poller{}, told: map[wire.Addr]uint64{}, missed: map[wire.Addr]time.Time{},
 		current: s.notice, // Its warnings stand until the keepers have reported.
 	}
 }
@@ -62,7 +64,7 @@ func (c *coordinator) run() {
 		if !c.inUse() {
 			c.post(nil, c.diskWarnings())
 		} else if c.countMembers(c.ctx) == nil {
-			c.repair(registry.NewCopyIndex(c.machines()))
+			c.repair(c.index())
 		}
 		pause(c.ctx, retryPause, nil) // Reports that come together share a round.
 	}
@@ -78,12 +80,18 @@ func (c *coordinator) countMembers(ctx context.Context) error {
 	allSpot := !c.replica.Status().Lasting // The membership forgets a lasting machine that has stopped.
 	for _, m := range machines {
 		if !m.Spot || allSpot {
-			m.Site, m.Spot = c.cfg.Site, false
+			m.Site, m.Spot, m.Makeshift = c.cfg.Site, false, m.Spot
 			lasting[m.Addr] = m
 		}
 	}
 	c.guard.Lock()
 	defer c.guard.Unlock()
+	maps.DeleteFunc(c.missed, func(_ wire.Addr, at time.Time) bool { return time.Since(at) > c.cfg.DeadAfter })
+	for addr := range c.lasting {
+		if _, present := lasting[addr]; !present {
+			c.missed[addr] = time.Now()
+		}
+	}
 	c.lasting, c.absent = lasting, absent
 	return nil
 }
@@ -125,7 +133,7 @@ func (c *coordinator) ownKeepers() (nodes []wire.Keeper) {
 	maps.DeleteFunc(c.reports, func(_ wire.Addr, r report) bool { return time.Since(r.at) > reportLife })
 	for addr, r := range c.reports {
 		if _, counts := c.lasting[addr]; counts { // All members are marked as spot.
-			r.Spot = false
+			r.Spot, r.Makeshift = false, r.Spot
 		}
 		nodes = append(nodes, r.Keeper)
 	}
@@ -143,12 +151,17 @@ func (c *coordinator) keepers() []wire.Keeper {
 	return nodes
 }
 
-// machines returns the keepers, and after them every lasting member.
-func (c *coordinator) machines() []wire.Keeper {
+// index has the keepers, and after them every lasting member. A site with lasting machines places no copy on another's spot machines.
+func (c *coordinator) index() *registry.CopyIndex {
 	nodes := c.keepers()
 	c.guard.Lock()
-	defer c.guard.Unlock()
-	return slices.AppendSeq(nodes, maps.Values(c.lasting))
+	nodes = slices.AppendSeq(nodes, maps.Values(c.lasting))
+	c.guard.Unlock()
+	index := registry.NewCopyIndex(nodes)
+	if c.replica.Status().Lasting {
+		index.PassOverMakeshifts()
+	}
+	return index
 }
 
 // keepersForOtherSites returns this site's keepers, and a few lasting members at random.
@@ -166,7 +179,7 @@ func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wi
 	if err := c.countMembers(ctx); err != nil {
 		return reply, err
 	}
-	index := registry.NewCopyIndex(c.machines())
+	index := c.index()
 	reply.Keepers = index.Having(query.Key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled, wire.CopyCached)
 	reply.Candidates = index.Candidates(query.Key, query.Beside)
 	reply.Apart = c.absentRack(reply.Candidates, query.Beside)
@@ -175,7 +188,7 @@ func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wi
 		asked[addr] = true
 	}
 	if i := slices.IndexFunc(reply.Candidates, func(node wire.Keeper) bool { return !asked[node.Addr] }); i >= 0 {
-		reply.Candidates = reply.Candidates[i : i+1]
+		reply.Candidates = shortlist(reply.Candidates, i, query.Beside, asked)
 	}
 	reply.Unanswered = c.silentSites()
 	c.guard.Lock()
@@ -186,16 +199,38 @@ func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wi
 	return reply, nil
 }
 
+// shortlist returns the best candidate that has not been asked. If that would leave both copies in one rack, it returns one from another
+// rack, even if that has failed lately, or else adds all those of other racks, so that the asker can tell why they will not do.
+func shortlist(candidates []wire.Keeper, best int, beside wire.Keeper, asked map[wire.Addr]bool) []wire.Keeper {
+	list := []wire.Keeper{candidates[best]}
+	for _, node := range candidates {
+		switch {
+		case !registry.SameRack(list[0], beside) || !inOtherRack(node, beside):
+		case !asked[node.Addr]:
+			return []wire.Keeper{node}
+		default:
+			list = append(list, node)
+		}
+	}
+	return list
+}
+
+func inOtherRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack != b.Rack }
+
 // absentRack returns a lasting machine that is not dead, from a rack that has neither a keeper nor any of the candidates.
 func (c *coordinator) absentRack(candidates []wire.Keeper, keeper wire.Keeper) wire.Addr {
 	c.mu.Lock()
 	site, outnumbered := c.site, c.outnumbered
 	c.mu.Unlock()
-	if !site.Majority && time.Since(outnumbered) > c.cfg.DeadAfter { // Only a majority declares members dead.
-		return wire.Addr{}
-	}
+	// Only a majority declares members dead. Voters that can go on without one wait as long as that would.
+	outwaited := !site.Majority && min(time.Since(outnumbered), time.Since(c.began)) > c.cfg.DeadAfter && c.replica.Status().Leader.IsValid()
 	racks := c.replica.Racks()
+	c.guard.Lock()
+	defer c.guard.Unlock()
 	for _, addr := range site.Members {
+		if _, lately := c.missed[addr]; outwaited && !lately {
+			continue
+		}
 		rack, registered := racks[addr]
 		standsIn := func(node wire.Keeper) bool { return node.Addr == addr || node.Site == c.cfg.Site && node.Rack == rack }
 		if registered && !standsIn(keeper) && !slices.ContainsFunc(candidates, standsIn) {

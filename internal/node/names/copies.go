@@ -519,7 +519,9 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 	}
 	var homes []string
 	s.read(func(t *registry.Table) { homes = t.Homes(order.Key) })
-	spare := order.Spot || registry.Spare(order.Key, s.asKeeper(), slices.Collect(maps.Values(confirmed)), homes)
+	self := s.asKeeper()
+	self.Makeshift = s.cfg.Spot
+	spare := order.Spot || registry.Spare(order.Key, self, slices.Collect(maps.Values(confirmed)), homes)
 	c.giveUp(order.Key, func(k *keptCopy) bool {
 		// A node that has asked about this copy meanwhile may be draining, and counting on it. A stalled copy may go
 		// whatever its rank, unless a moment ago it was whole and others may have counted on it.

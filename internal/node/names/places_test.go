@@ -3,7 +3,6 @@ package names
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAReleaseStaysInItsSiteAfterAnotherHasKeptItThroughACut(t *testing.T) {
@@ -205,16 +203,82 @@ func TestAPublishDoesNotSettleForOneRackBecauseTheOtherIsFull(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
-		site := f.addSite("here", 4)
+		site := f.addSite("here", 5)
 		apart := site[3]
-		apart.config.Rack = "apart"
-		apart.secure = func(context.Context, []source.Entry, func()) error { return errcode.New(errcode.NoSpace, "no room") }
+		apart.config.Rack, apart.secure, site[4].config.Spot = "apart", noRoom, true
 		f.boot(site...)
-		var bug error
-		if err := f.publish(site[1], "v1"); err == nil && !slices.Contains(keepersOf(site), apart) {
-			bug = fmt.Errorf("it succeeded with both copies in one rack, on %v", addrsOf(keepersOf(site)))
+		for _, publisher := range []*machine{site[1], site[1], site[4]} {
+			if err := f.publish(publisher, "v1"); !errcode.Is(err, errcode.NoSpace) || !strings.Contains(err.Error(), "another rack") {
+				t.Fatalf("it ended with %v, and the keepers are %v", err, addrsOf(keepersOf(site)))
+			}
 		}
-		knownissue.Expect(t, bug)
+		if _, err := apart.Drain(t.Context(), false, ignore); err != nil || len(apart.tagged("v1")) > 0 {
+			t.Fatalf("the tag has %v, and the drain ended with %v", apart.tagged("v1"), err)
+		}
+		f.mustPublish(site[1], "v1")
+	})
+}
+
+func TestAPublishThatHasWaitedForTheVotersUsesTheirRack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		for i, m := range site {
+			if m.config.DeadAfter = callTimeout; i < 3 {
+				m.config.Rack = "apart"
+			}
+		}
+		f.boot(site...)
+		few := site[3:]
+		f.move(1, few...)
+		f.observe(site, few, false)
+		few[0].Observe(Site{Coordinator: few[0].config.Self, Members: addrsOf(site)})
+		time.AfterFunc(stallTime, func() {
+			f.move(0, few...)
+			f.observe(site, site, false)
+		})
+		outcome, err := few[1].Publish(t.Context(), target, release.ID, files, ignore)
+		if err != nil || slices.Contains(outcome.Keepers, few[0].config.Self) {
+			t.Errorf("the keepers are %v: %v", outcome.Keepers, err)
+		}
+	})
+}
+
+func TestVotersWithoutMostOfTheirSiteStillWaitForARackThatRestarts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 4)
+		for _, m := range site {
+			m.config.DeadAfter = queueTime
+		}
+		site[3].config.Rack = "apart"
+		f.boot(site...)
+		site[0].Observe(Site{Coordinator: site[0].config.Self, Members: addrsOf(site)})
+		time.Sleep(2 * queueTime)
+		if f.kill(site[3]); f.publish(site[1], "v1") == nil {
+			t.Error("it settled for one rack")
+		}
+	})
+}
+
+func TestASiteOfSpotMachinesKeepsNoReleaseOfASiteWithLastingOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 2), f.addSite("there", 2)
+		here[1].secure, there[0].config.Spot, there[1].config.Spot = noRoom, true, true
+		f.start(there...)
+		f.boot(here...)
+		f.agree(there, there...)
+		if err := f.publish(here[0], "v1"); !errcode.Is(err, errcode.NoSpace) {
+			t.Errorf("it ended with %v, and is kept on %v", err, addrsOf(keepersOf(f.machines)))
+		}
+		f.mustPublish(there[0], "v2")
+		if time.Sleep(stallTime); len(here[0].warnings()) > 0 {
+			t.Errorf("their own release causes the warnings %q", here[0].warnings())
+		}
 	})
 }
 

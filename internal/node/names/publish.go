@@ -88,7 +88,7 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 		}
 	}
 	p := &publication{recruiter: s.newRecruiter(s.identify(ctx, proposal), files, waiting), draft: draft}
-	p.mayBeBound = plan.Of(ctx).Generation > 0
+	p.mayBeBound, p.twoRacks = plan.Of(ctx).Generation > 0, true
 	err := p.bind(ctx)
 	if err == nil {
 		return p.confirm(ctx)
@@ -179,6 +179,7 @@ func (p *publication) secure(ctx context.Context) error {
 	if p.lasting {
 		others--
 	}
+	p.reconsider(others)
 	return p.recruit(ctx, others, func() (bool, error) {
 		if err := p.check(); err != nil {
 			return false, err

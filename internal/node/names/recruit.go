@@ -50,6 +50,9 @@ type recruiter struct {
 	measured map[wire.Addr]time.Time
 	// crowded is when a node first lacked room while it held some for another publish.
 	crowded time.Time
+	// twoRacks is set if one rack will not do while the site has another. Settled is the node with which it had to, until reconsider.
+	twoRacks bool
+	settled  *wire.Keeper
 }
 
 // failure is why a node did not become a keeper.
@@ -123,7 +126,7 @@ func (r *recruiter) say(reason string) {
 	}
 }
 
-// recall renews the slow nodes' copies. One that has become whole takes the place of the node that was chosen last.
+// recall renews the slow nodes' copies. One that has become whole takes the place of the node in its rack, or of the one chosen last.
 func (r *recruiter) recall(ctx context.Context, count int) {
 	r.slow = slices.DeleteFunc(r.slow, func(node wire.Keeper) bool {
 		if hasNode(r.chosen, node) {
@@ -131,6 +134,9 @@ func (r *recruiter) recall(ctx context.Context, count int) {
 		}
 		whole, err := r.renew(ctx, node)
 		if whole {
+			if len(r.chosen) > 1 && registry.SameRack(node, r.chosen[0]) && !registry.SameRack(node, r.chosen[1]) {
+				r.chosen = r.chosen[1:]
+			}
 			r.chosen = slices.Insert(r.chosen, 0, node)
 			r.chosen = r.chosen[:min(count, len(r.chosen))]
 		}
@@ -192,10 +198,16 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		candidates := slices.DeleteFunc(placed.Candidates, func(node wire.Keeper) bool {
 			return node.Addr == r.cfg.Self || hasNode(r.chosen, node)
 		})
+		where := "other machine"
+		offersRack := func(node wire.Keeper) bool { return inOtherRack(node, query.Beside) && !r.failed[node.Addr].retires() }
+		if r.twoRacks && len(r.chosen) == count-1 && slices.ContainsFunc(candidates, offersRack) {
+			where = "machine in another rack"
+			candidates = slices.DeleteFunc(candidates, func(node wire.Keeper) bool { return registry.SameRack(node, query.Beside) })
+		}
 		slices.SortStableFunc(candidates, func(a, b wire.Keeper) int { return r.failed[a.Addr].at.Compare(r.failed[b.Addr].at) })
 		i := slices.IndexFunc(candidates, func(node wire.Keeper) bool { return r.failed[node.Addr].over() })
 		if i < 0 {
-			return r.explain(candidates, len(placed.Unanswered) == 0)
+			return r.explain(where, candidates, len(placed.Unanswered) == 0)
 		}
 		node, now := candidates[i], true
 		if len(r.chosen) == count-1 && registry.SameRack(node, query.Beside) {
@@ -226,7 +238,22 @@ func (r *recruiter) preferOtherRack(near wire.Keeper, absent wire.Addr) (_ wire.
 			return node, r.askedAgain[addr]
 		}
 	}
+	if r.settled != nil && registry.SameRack(near, *r.settled) && !hasNode(r.chosen, *r.settled) {
+		near, r.settled = *r.settled, nil
+	}
 	return near, true
+}
+
+// reconsider has the last of count nodes chosen again, if both copies are in one rack. Another may have come back meanwhile.
+func (r *recruiter) reconsider(count int) {
+	if !r.twoRacks || len(r.chosen) < count {
+		return
+	}
+	pair := append([]wire.Keeper{r.asKeeper()}, r.chosen...)[count-1:]
+	isOther := func(rack string) bool { return rack != pair[0].Rack }
+	if registry.SameRack(pair[0], pair[1]) && slices.ContainsFunc(slices.Collect(maps.Values(r.replica.Racks())), isOther) {
+		r.chosen, r.settled = r.chosen[:count-1], &pair[1]
+	}
 }
 
 // enlist adds a node to those that are being asked.
@@ -237,6 +264,11 @@ func (r *recruiter) enlist(node wire.Keeper, hasCopy bool) {
 	} else {
 		r.steps[node.Addr] = fmt.Sprintf("making a copy of %s on %s", r.binding, node.Addr)
 	}
+}
+
+// retires reports whether the node is drained or its disk is failing, so that it does not make its rack count.
+func (f failure) retires() bool {
+	return errcode.Is(f.err, errcode.Invalid) || errcode.Is(f.err, errcode.Disk)
 }
 
 // over reports whether the node should be asked again. One that has tried and failed is left alone for longest.
@@ -251,7 +283,7 @@ func (f failure) over() bool {
 }
 
 // explain says why none of the candidates will do, as an error if waiting cannot help.
-func (r *recruiter) explain(candidates []wire.Keeper, everyoneAnswers bool) error {
+func (r *recruiter) explain(where string, candidates []wire.Keeper, everyoneAnswers bool) error {
 	full := 0
 	reason := fmt.Sprintf("no other lasting machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
 	for _, node := range candidates {
@@ -261,7 +293,7 @@ func (r *recruiter) explain(candidates []wire.Keeper, everyoneAnswers bool) erro
 				continue // Any other reason says more.
 			}
 		}
-		reason = fmt.Sprintf("no other machine can keep a second copy of %s; on %s: %v", r.binding, node.Addr, err)
+		reason = fmt.Sprintf("no %s can keep a second copy of %s; on %s: %v", where, r.binding, node.Addr, err)
 	}
 	if full > 0 && full == len(candidates) {
 		if everyoneAnswers {

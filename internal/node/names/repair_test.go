@@ -454,8 +454,12 @@ func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
 		for _, m := range site[2:] {
 			m.config.Rack, m.secure = "apart", noRoom
 		}
-		f.boot(site...)
+		giveSeeds(site, site[:2])
+		f.boot(site[:2]...)
 		f.mustPublish(site[0], "v1")
+		f.start(site[2:]...)
+		f.agree(site, site...)
+		time.Sleep(time.Minute)
 		if keepers := keepersOf(site); !slices.Equal(keepers, site[:2]) {
 			t.Fatalf("at first the keepers are %v", addrsOf(keepers))
 		}
@@ -463,6 +467,22 @@ func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		if keepers := keepersOf(site); len(keepers) != 2 || keepers[1] != site[4] {
 			t.Errorf("the keepers are %v", addrsOf(keepers))
+		}
+	})
+}
+
+// Each lacks another file, and has no room to get it back.
+func TestAThirdMachineJoinsTheCopiesOfTwoFullKeepers(t *testing.T) {
+	t.Parallel()
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		keepers := keepersOf(site)
+		for _, m := range keepers {
+			set(m, &m.secure, noRoom)
+		}
+		f.restart(site...)
+		time.Sleep(queueTime)
+		if now := keepersOf(site); len(now) != 2 || slices.Contains(now, keepers[0]) || slices.Contains(now, keepers[1]) {
+			f.t.Errorf("the keepers were %v, and are %v", addrsOf(keepers), addrsOf(now))
 		}
 	})
 }
