@@ -16,10 +16,12 @@ A tester then restarted that machine during its copy. The publisher turned to it
 The first version also waited ten minutes after the loss of the larger rack, since the voters that were left had no majority to declare it dead. They now wait for `--dead-after`.
 `TestVotersWithoutMostOfTheirSiteWaitForItsRackOnlyAsLongAsAMajorityWould` shows that.
 
-**Not done.** A rack still does not count if each of its machines answers the coordinator and cannot take the copy: it is full, drained, stalled, or out of the publisher's reach. That can last for ever,
-and a publish is promised to fail for lack of room only if no two machines have any.
+A tester showed that this went too far. The wait ended for every rack at once, even one that had only just restarted, and also on a side with no voters, whose publish then ended in one rack after the cut had healed.
+Each machine now has its own `--dead-after`, which ends only where the voters have a leader. A publish that has settled for one rack chooses again after any wait for the voters, and before it exits.
+`TestAPublishThatHasWaitedForTheVotersUsesTheirRack` and `TestVotersWithoutMostOfTheirSiteStillWaitForARackThatRestarts` show those.
+
+**Elsewhere.** A publish also [passed over a rack that was full](a-publish-passed-over-a-full-rack.md).
 
 **The cost.** If a site's only other rack goes, publishing waits until that is dead: 10 s after a stop or a crash, a minute after a cut or if it was most of the site, and 10 minutes if all of it is paused.
 
 **The test.** `TestAPublishWaitsForTheOnlyOtherRackUntilThatIsDead`, `TestAPublishWaitsForARackThatRestartsDuringItsCopy`.
-`TestAPublishDoesNotSettleForOneRackBecauseTheOtherIsFull` is expected to fail.
