@@ -8,7 +8,7 @@ import (
 func TestAMachineVouchesOnlyByAHashThatBeganAfterItWasAsked(t *testing.T) {
 	t.Parallel()
 	onSite(t, 2, func(s *testSite) {
-		s.keep("org/model", 0, 0)
+		s.keep(branch, 1, 0)
 		asker, holder := s.machines[0].service, s.machines[1]
 		holder.wantKept("a")
 		for id := range holder.service.copies.where((*orderedCopy).protects) {
