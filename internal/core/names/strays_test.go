@@ -85,7 +85,7 @@ func TestAMachineThatMovesToAnotherSiteAndAddressLeavesTheRegister(t *testing.T)
 	m := s.machines[3]
 	s.remove(m)
 	s.hear(s.inAnotherSite(m.disk, address(99)))
-	knownissue.Expect(t, s.restartWithout(m.cfg.Self.String() + " (whose disk, or a copy, has joined another site)"))
+	knownissue.Expect(t, s.restartWithout(m.cfg.Self.String()+" (whose disk, or a copy, has joined another site)"))
 }
 
 // Sites exchange large tables in parts, so the news of a move may come before the tags that only that disk has.
@@ -154,7 +154,7 @@ func TestADiskThatABackupHasOverwrittenLeavesTheRegister(t *testing.T) {
 	s := running(t, 7, 1)
 	_, others := s.voters(s.machines[0])
 	s.restoreOver(others[0], others[1])
-	knownissue.Expect(t, s.restartWithout("an earlier disk of " + others[1].cfg.Self.String()))
+	knownissue.Expect(t, s.restartWithout("an earlier disk of "+others[1].cfg.Self.String()))
 }
 
 // The machines that answer see the same as when that disk was overwritten.
