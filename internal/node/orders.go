@@ -73,7 +73,7 @@ type keptForFleet struct {
 // Kept implements gc.Publications.
 func (k keptForFleet) Kept() ([]inventory.Release, error) {
 	published, err := k.Service.Kept()
-	return append(published, k.orders.Kept()...), err
+	return append(published, k.orders.Kept()...), cmp.Or(err, k.orders.Unread())
 }
 
 // Keeps implements gc.Publications.

@@ -39,10 +39,17 @@ type copies struct {
 	disk    disk
 	wake    chan struct{}
 	workers sync.WaitGroup
+	// caughtUp gets a value once the table is up to date. Then run sets current, and reads its goals again.
+	catchingUp sync.Once
+	caughtUp   chan struct{}
+	current    bool
 
 	guard sync.Mutex // guards what follows, and the copies' fields; never held during I/O
 	byID  map[uint64]*orderedCopy
 	aims  []goal // as of the last review
+	// unread has the error of each record that could not be loaded, and unlisted that of their folder. Only run changes them.
+	unread   map[uint64]error
+	unlisted error
 }
 
 // orderedCopy is one version that is kept, or being fetched, for one order.
@@ -51,6 +58,8 @@ type orderedCopy struct {
 	stored
 	// whole is set while the store has every file, where nobody can save over it, and saved while the disk has the record.
 	whole, saved bool
+	// unexplained is set if it is from before the start, and no goal has needed it since.
+	unexplained bool
 	// shared is set if the last fetch left every file in the store, but found no room to give them inodes of their own. They
 	// are kept, but the order is not met.
 	shared   bool
@@ -102,9 +111,8 @@ func (k *orderedCopy) rivals() []uint64 { return k.older[:min(k.pressed, len(k.o
 
 func openCopies(s *Service) *copies {
 	c := &copies{Service: s, disk: diskIn(s.cfg), wake: make(chan struct{}, 1), byID: map[uint64]*orderedCopy{}}
-	for id, record := range c.disk.load() {
-		c.byID[id] = &orderedCopy{stored: record, whole: true, saved: true}
-	}
+	c.caughtUp = make(chan struct{}, 1)
+	c.load()
 	return c
 }
 
@@ -115,16 +123,19 @@ func (c *copies) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		goals, changed := c.goals(func(o registry.Order) bool { return o.Selects(c.cfg.Site, c.cfg.Self) })
 		for again := true; again; {
+			c.load()
 			c.inspect(func(files []source.Entry) bool { return !c.host.Has(files) })
 			c.record(ctx, c.review(ctx, goals))
 			signal(c.news)
 			var check <-chan time.Time
-			if len(goals) > 0 {
+			if len(goals) > 0 || c.Unread() != nil {
 				check = time.After(checkPause)
 			}
 			select {
 			case <-c.wake:
 			case <-check:
+			case <-c.caughtUp:
+				c.current, again = true, false
 			case <-changed:
 				again = false
 			case <-ctx.Done():
@@ -190,9 +201,13 @@ func (c *copies) review(ctx context.Context, goals []goal) (ended []uint64) {
 			needed[id] = true
 		}
 	}
+	ended = c.settleUnread(ctx, needed)
 	for id, k := range c.byID {
 		if needed[id] {
+			k.unexplained = false
 			c.startAudit(ctx, k)
+			continue
+		} else if k.unexplained && !c.trustsTable(ctx) {
 			continue
 		}
 		if delete(c.byID, id); k.cancel != nil {
@@ -345,9 +360,9 @@ func (s *Service) Kept() (releases []inventory.Release) {
 	return releases
 }
 
-// Keeps reports whether one of those has a file. It does no I/O.
+// Keeps reports whether one of those has a file, or may have. It does no I/O.
 func (s *Service) Keeps(key source.Key) bool {
-	return len(s.copies.where(func(k *orderedCopy) bool { return k.protects() && k.has(key) })) > 0
+	return s.Unread() != nil || len(s.copies.where(func(k *orderedCopy) bool { return k.protects() && k.has(key) })) > 0
 }
 
 // Listings returns the public listings of the whole releases that are kept by identifier. It does no I/O.
@@ -381,6 +396,9 @@ func (s *Service) Status() (counts status.Orders, warnings []string) {
 			p.order.Target, p.Why = hidden, askOperator
 		}
 		warnings = append(warnings, fmt.Sprintf("this machine cannot keep %s as ordered: %s", p.order.Target, p.Why))
+	}
+	if err := s.Unread(); err != nil {
+		warnings = append(warnings, err.Error())
 	}
 	return counts, warnings
 }

@@ -2,7 +2,6 @@ package orders
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -17,7 +16,7 @@ import (
 )
 
 // stored is the record of a version that has been whole. With it, a node that restarts protects the files from its first
-// moment, and need not ask anybody what they are. One that is lost costs only that, since the table has the order.
+// moment, and need not ask anybody what they are. It is kept twice, since nobody else may know.
 type stored struct {
 	// Order is the key of the order.
 	Order   uint64          `json:"order"`
@@ -77,30 +76,18 @@ type disk struct {
 func diskIn(cfg Config) disk { return disk{filepath.Join(cfg.Data, "orders"), cfg.Log} }
 
 func (d disk) file(id uint64) record.File[stored] {
-	return record.At[stored](vfs.OS{}, filepath.Join(d.dir, fmt.Sprintf("%016x", id)))
+	return record.Twice[stored](vfs.OS{}, filepath.Join(d.dir, fmt.Sprintf("%016x", id)))
 }
 
-// load returns the records that can be read, by ID.
-func (d disk) load() map[uint64]stored {
-	records := map[uint64]stored{}
-	names, problem := record.Names(vfs.OS{}, d.dir)
+// list returns the IDs of the records.
+func (d disk) list() (ids []uint64, _ error) {
+	names, err := record.Names(vfs.OS{}, d.dir)
 	for _, name := range names {
-		id, err := strconv.ParseUint(name, 16, 64)
-		if err != nil {
-			continue
-		}
-		if records[id], err = d.file(id).Load(); err != nil {
-			delete(records, id)
-			problem = err
-		}
-		if errors.Is(err, record.ErrDamaged) {
-			d.remove(id)
+		if id, err := strconv.ParseUint(name, 16, 64); err == nil {
+			ids = append(ids, id)
 		}
 	}
-	if problem != nil {
-		d.log.Warn("cannot read what a standing order covers; its files are being listed again", "error", problem)
-	}
-	return records
+	return ids, err
 }
 
 func (d disk) save(id uint64, s stored) error {

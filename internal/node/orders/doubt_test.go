@@ -1,0 +1,96 @@
+package orders
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// restarted returns a machine that has started from a copy of this one's records, after a change to their files.
+func (m machine) restarted(change func(paths []string)) *machine {
+	cfg := m.service.cfg
+	cfg.Data = m.t.TempDir()
+	if err := os.CopyFS(cfg.Data, os.DirFS(m.service.cfg.Data)); err != nil {
+		m.t.Fatal(err)
+	}
+	paths, _ := filepath.Glob(filepath.Join(cfg.Data, "orders", "*"))
+	change(paths)
+	m.service = Open(cfg, &m, &m)
+	return &m
+}
+
+func (m *machine) run() {
+	var running sync.WaitGroup
+	m.t.Cleanup(running.Wait)
+	running.Go(func() { m.service.Run(m.t.Context()) })
+	m.do(func() {})
+}
+
+func TestOneDamagedRecordCostsAnOrderNoCopy(t *testing.T) {
+	onSite(t, 1, func(s *testSite) {
+		s.keep(branch, 1, 0)
+		s.machines[0].restarted(func(paths []string) { _ = os.Truncate(paths[0], 30) }).wantKept("a")
+	})
+}
+
+func TestEverythingIsKeptWhileAnOrderedCopyHasNoList(t *testing.T) {
+	for name, spoil := range map[string]func(string){
+		"damaged":    func(path string) { _ = os.Truncate(path, 30) },
+		"unreadable": func(path string) { _, _ = os.Remove(path), os.Symlink(path, path) },
+	} {
+		onSite(t, 1, func(s *testSite) {
+			s.keep(branch, 1, 0)
+			m := s.machines[0].restarted(func(paths []string) {
+				for _, path := range paths {
+					spoil(path)
+				}
+			})
+			other := source.Key{Size: 77}
+			if !m.service.Keeps(other) {
+				s.t.Errorf("with %s records, files may go at once", name)
+			}
+			m.run()
+			if m.wantKept("a"); m.service.Keeps(other) {
+				s.t.Errorf("with %s records, everything is still kept after the copy has been listed again", name)
+			}
+		})
+	}
+}
+
+// behind is a Fleet whose table lacks everything, and which cannot catch up until released.
+type behind struct {
+	Fleet
+	released chan struct{}
+}
+
+func (behind) Read(f func(*registry.Table)) <-chan struct{} {
+	f(&registry.Table{})
+	return nil
+}
+
+func (b behind) CatchUp(context.Context, func(string)) ([]string, string, error) {
+	select {
+	case <-b.released:
+		return nil, "", nil
+	default:
+		return []string{"here"}, "the voters do not answer", nil
+	}
+}
+
+func TestAnOldTableEndsNoCopyUntilItHasCaughtUp(t *testing.T) {
+	onSite(t, 1, func(s *testSite) {
+		s.keep(branch, 1, 0)
+		m := s.machines[0].restarted(func([]string) {})
+		old := behind{m, make(chan struct{})}
+		m.service.fleet = old
+		m.run()
+		m.wantKept("a")
+		s.do(func() { close(old.released) })
+		m.wantKept()
+	})
+}
