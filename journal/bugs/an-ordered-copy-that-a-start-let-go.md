@@ -1,6 +1,6 @@
 # A start let go of the last copy that an order kept
 
-Found by: an independent test of backups and damaged records.
+Found by: an independent test of backups and damaged records, and another of orders.
 
 2027-01-09
 

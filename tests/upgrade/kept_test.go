@@ -280,3 +280,21 @@ func TestAFolderOfFormat3ServesFromADiskThatTakesNoWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpgradeWithoutTheStoresDiskLosesNoAddition(t *testing.T) {
+	eachFormat(t, func(t *testing.T, commit string) {
+		c := cluster.New(t, 0)
+		n := c.Me().Running(commit).Serve()
+		n.Run(0, "sh", "-c", "mkdir own; head -c 2M /dev/urandom >own/w.bin")
+		kettle(n, 0, "add", "own")
+		n.Stop()
+		store := filepath.Join(n.Data, "store")
+		c.Must(os.Rename(store, store+".disk"))
+		const badDisk = 7
+		c.Me().Run(badDisk, "timeout", "20", c.Me().Command("kettle").Path, "serve", "--data", n.Data, "--hub", c.Hub.URL(cluster.Site),
+			"--site", cluster.Site, "--listen", n.Listen, "--join", n.Listen, "--key-file", filepath.Join(n.Home, "key"))
+		c.Must(os.Rename(store+".disk", store))
+		n.Upgrade()
+		wantKept(c, n, "2.0 MiB added")
+	})
+}

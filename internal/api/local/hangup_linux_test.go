@@ -17,7 +17,7 @@ func TestANodeSeesAHangUpThoughAChildSharesTheSocket(t *testing.T) {
 	}
 	data := t.TempDir()
 	var listener *net.UnixListener
-	must(withAddress(filepath.Join(data, socketName), func(address *net.UnixAddr) (err error) {
+	must(withAddress(filepath.Join(data, SocketName), func(address *net.UnixAddr) (err error) {
 		listener, err = net.ListenUnix("unix", address)
 		return err
 	}))

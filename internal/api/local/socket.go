@@ -19,7 +19,7 @@ import (
 
 // Names in the data folder.
 const (
-	socketName  = "control.sock"
+	SocketName  = "control.sock"
 	lockName    = "control.lock"
 	ballastName = "control.ballast"
 )
@@ -60,7 +60,7 @@ func listen(data string, embedded bool) (*Socket, error) {
 	if err := os.MkdirAll(data, folderMode); err != nil {
 		return nil, err
 	}
-	s := &Socket{path: filepath.Join(data, socketName), lock: flock.New(filepath.Join(data, lockName)), embedded: embedded}
+	s := &Socket{path: filepath.Join(data, SocketName), lock: flock.New(filepath.Join(data, lockName)), embedded: embedded}
 	s.accounts = newAccounts()
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, errcode.New(errcode.Disk, "cannot lock %s: %w; it must be writable, and on a filesystem with flock", s.lock.Path(), err)
@@ -125,7 +125,7 @@ func dial(ctx context.Context, data string) (*conn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(data, socketName)
+	path := filepath.Join(data, SocketName)
 	c := &conn{limit: maxReply}
 	// Connecting to a Unix socket never blocks.
 	err := withAddress(path, func(address *net.UnixAddr) (err error) {

@@ -13,7 +13,9 @@ import (
 func (s Settings) Keys() (current auth.Key, old []auth.Key, _ error) {
 	const advice = "make a key with `kettle keygen`, or copy the file from another node"
 	text, err := os.ReadFile(s.KeyFile)
-	if err != nil {
+	if os.IsPermission(err) {
+		return current, nil, errcode.New(errcode.Invalid, "cannot read the fleet key: %w; let this user read it", err)
+	} else if err != nil {
 		return current, nil, errcode.New(errcode.Invalid, "cannot read the fleet key: %w; %s", err, advice)
 	}
 	var keys []auth.Key

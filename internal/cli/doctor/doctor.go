@@ -82,7 +82,7 @@ func Examine(ctx context.Context, given config.Settings, version string) []Findi
 	if given.Listen == "" {
 		findings = append(findings, checkNextStart(ctx, given.BesideFlags(settings), e.KeyFile, current.Addr())...)
 	}
-	findings = append(findings, e.checkKey())
+	findings = append(append(findings, e.checkKey()), e.checkRights(ctx)...)
 	var hub Finding
 	var wait sync.WaitGroup
 	wait.Go(func() { hub = e.checkHubOrHelpers(ctx) })

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -274,5 +275,25 @@ func must[T any](v T, err error) T {
 func check(err error) {
 	if err != nil {
 		panic(err)
+	}
+}
+
+func TestRootsRightsDoNotPassForTheDaemons(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	const daemon = 54321
+	m := newMachine(t)
+	content := filepath.Join(m.Data, "store", "content")
+	check(errors.Join(os.MkdirAll(content, 0o755), os.Chmod(filepath.Dir(m.Data), 0o755)))
+	for _, roots := range []string{"", m.KeyFile, content} {
+		for _, path := range []string{m.Data, filepath.Dir(content), content, m.KeyFile} {
+			check(os.Chown(path, daemon, daemon))
+		}
+		_ = os.Chown(roots, 0, 0)
+		findings := slices.DeleteFunc(doctor.Examine(t.Context(), m.Settings, version), func(f doctor.Finding) bool { return f.Check != "rights" })
+		if roots == "" && len(findings) > 0 || roots != "" && (len(findings) != 1 || !strings.Contains(findings[0].Message, roots)) {
+			t.Errorf("with %q as root's, the findings are %v", roots, findings)
+		}
 	}
 }

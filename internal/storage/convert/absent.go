@@ -1,0 +1,37 @@
+package convert
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+)
+
+// CheckStore refuses a folder with additions that have yet to be converted, if its store is not there. It must be called before that is opened.
+// The store has the folder's format, so the rest would pass for converted, and the only record of each addition would be swept away.
+func CheckStore(data string) error {
+	absent := func(name string) bool {
+		_, err := os.Stat(filepath.Join(data, name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	later := !absent("kept") || !absent("birthmark") // Both came with format 3.
+	if later || !absent("store/content") || absent("catalog") {
+		return nil
+	}
+	listings, err := catalog.Open(filepath.Join(data, "catalog"))
+	if err != nil {
+		return err
+	}
+	first := absent("marks") // Format 1 did not say what was added.
+	for item := range listings.All() {
+		if item.Added() || first && item.Origin() == source.NoOrigin {
+			return errcode.New(errcode.Disk, "%[1]s lists additions of an earlier release, but %[1]s/store is empty; "+
+				"mount or restore that, or if it is lost for good, delete %[1]s/catalog", data)
+		}
+	}
+	return nil
+}
