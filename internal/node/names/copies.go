@@ -239,7 +239,7 @@ func (c *copies) fill(key uint64, k *keptCopy, unasked bool) {
 	ctx, cancel := context.WithCancel(c.service.ctx)
 	k.cancel = cancel
 	k.moved = time.Time{} // Its wait for a turn to be checked is no stall.
-	binding, files := k.binding, k.files
+	binding, files, relied := k.binding, k.files, k.relied
 	c.service.spawn(func() {
 		defer signal(c.wake)
 		defer cancel()
@@ -253,6 +253,11 @@ func (c *copies) fill(key uint64, k *keptCopy, unasked bool) {
 			c.mu.Unlock()
 		}
 		if err == nil {
+			intact, err = c.secure(ctx, k, files, unasked)
+		}
+		if errcode.Is(err, errcode.NoSpace) && files != nil && !relied { // The room may be that of a tag which has just been unpublished.
+			_ = c.service.agree(ctx) // Without the voters, this node's table has to do.
+			c.review(c.service.ctx)
 			intact, err = c.secure(ctx, k, files, unasked)
 		}
 		c.mu.Lock()

@@ -1,10 +1,13 @@
 package names
 
 import (
+	"context"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -56,4 +59,28 @@ func TestAKeeperSparesARetiredStepOnlyWhileItIsDownloaded(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its slow disk has yet to save the unpublish, so it still protects the files.
+func TestAKeeperRefusesNoCopyForTheRoomOfAnUnpublishedOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		keeper, disk := site[2], &moodyDisk{}
+		site[1].secure, keeper.disk = noRoom, disk
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		set(keeper, &keeper.secure, func(ctx context.Context, files []source.Entry, moved func()) error {
+			if keeper.copies.has(registry.Key(release)) {
+				return noRoom(ctx, files, moved)
+			}
+			return nil
+		})
+		disk.slow.Store(true)
+		if err := f.unpublish(site[0]); err != nil {
+			t.Fatal(err)
+		}
+		f.mustPublish(site[0], "v2")
+	})
 }
