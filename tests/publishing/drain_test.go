@@ -291,7 +291,6 @@ func TestAMachineThatMissedAnUndoDeniesNoLaterAddition(t *testing.T) {
 	id := strings.TrimSpace(f.kettle(0, n, "add", f.write(checkpoint("one"))).Stdout)
 	n.Stop()
 	off.Boot()
-	f.Await("it answers again", func() bool { return answersForNames(off) })
 	var bug error
 	if r := pull(id); r.Code == notFound {
 		bug = errors.New(r.Stderr)
