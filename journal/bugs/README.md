@@ -335,6 +335,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A third part that disagreed waited until its timeout](a-third-part-that-disagreed.md)
 - [Both copies were on another site's spot machines](copies-on-another-sites-spot-machines.md)
 - [Two full keepers were never repaired](two-full-keepers-were-never-repaired.md)
+- [A keeper had no room just after an unpublish](no-room-just-after-an-unpublish.md)
 
 ## storage and delivery
 
