@@ -390,6 +390,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.loop.Work(func() { n.collector.Scrub(n.loop.Context()) })
 	}
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
+	n.loop.Work(func() { n.listings.SettlePins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {

@@ -19,6 +19,9 @@ import (
 
 // Manage is [gc.Collector.Manage]. If that may have removed files, it returns once the site has recorded it.
 func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
+	if r.Action == inventory.Pin && caller.Operator {
+		n.settleDoubts(ctx, r.Names)
+	}
 	report, err := n.collector.Manage(ctx, r, caller)
 	if (r.Action == inventory.Remove || r.Action == inventory.Collect) && !r.DryRun && report.Done != (inventory.Count{}) {
 		n.awaitCheckpoint(ctx)
@@ -32,6 +35,18 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 		n.listings.AnnouncePins(ctx, report.Releases)
 	}
 	return report, err
+}
+
+// settleDoubts gives the hub a moment to show that some releases are public, since a pin keeps what they are when it is made.
+func (n *Node) settleDoubts(ctx context.Context, names []string) {
+	_ = n.listings.AwaitSaves() // The pin fails too.
+	ctx, cancel := context.WithTimeout(ctx, listings.PinSearchTime)
+	defer cancel()
+	for _, name := range names {
+		if address, err := source.ParseAddress(name); err == nil {
+			n.listings.SettleDoubts(ctx, address.OnHub(n.Hub()).Repo)
+		}
+	}
 }
 
 // meaning reads a name in a request as a pull would.

@@ -18,3 +18,22 @@ but takes back no refusal (`TestEachRepositoryIsCheckedForALogin`). And a change
 **The cost.** One more request each 30 s for each repository, on a node that looks up with a token. Such a hub's weights are now closed to other users, and need `--access-grace`.
 
 **The test.** `TestWhatAHubShowsOnlyAfterALoginIsPrivateThoughItIsCalledPublic`.
+
+## A login behind a 429
+
+Found by: the project's own list of known issues.
+
+**How it showed.** A hub that answered callers with no token only with 429 was believed, so an outage gave its repository to any user. Once it had refused such a caller one repository, a 429 made all others private instead, and their pins served no such caller in an outage.
+
+**The cause.** A 429 says nothing, and Kettle guessed from what another repository had got since the daemon began.
+
+**The fix.** The guess is gone. Without a yes to a caller with no token, a listing is private and unsure, as on mirrors that do not say. That closes nothing that is known as public.
+What had made this fail before was that nobody asked again. Now `kettle pin` does, and the node goes on asking for a private pin until the hub answers.
+
+**Considered.** Turning such a pin public afterwards. A pin does not record why it is private, so a private release that was public for a minute by mistake would be open for good. Only its listing turns public, as after any user's pull.
+
+**Other places checked.** Mirrors that do not say get the same second question. A registry's pin does not, and needs one more pull.
+
+**The cost.** Weights that are first pulled under such a 429 are closed to other users. A pin that is also made under it serves all in an outage once the hub has answered, but does not outlast a deletion. `pin` may take 2.5 s more.
+
+**The tests.** `TestAHubThatHidesItsLoginBehindA429IsNotBelieved`, `TestA429ToCallersWithNoTokenSpoilsNoPin`.

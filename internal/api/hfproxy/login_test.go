@@ -1,12 +1,16 @@
 package hfproxy
 
 import (
-	"errors"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 // isPrivate reports how a token's lookup ends, of a public repository for which callers with none get some status.
@@ -26,18 +30,66 @@ func (w *world) isPrivate(repo string, status int) bool {
 
 func TestEachRepositoryIsCheckedForALogin(t *testing.T) {
 	w := newWorld(t)
-	if w.isPrivate("gpt2", http.StatusTooManyRequests) || w.isPrivate("org/model", http.StatusOK) {
+	if w.isPrivate("org/model", http.StatusOK) {
 		t.Error("a public repository is taken for a private one")
 	}
 	if !w.isPrivate("datasets/org/data", http.StatusUnauthorized) || !w.isPrivate("kernels/org/kernel", http.StatusTooManyRequests) {
 		t.Error("a hub that wants a login is believed")
 	}
+	if w.isPrivate("gpt2", http.StatusOK) {
+		t.Error("one repository's login closes another")
+	}
 }
 
 func TestAHubThatHidesItsLoginBehindA429IsNotBelieved(t *testing.T) {
-	var bug error
 	if !newWorld(t).isPrivate("org/model", http.StatusTooManyRequests) {
-		bug = errors.New("a repository that no caller without a token has seen is public")
+		t.Error("a repository that no caller without a token has seen is public")
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestA429ToCallersWithNoTokenSpoilsNoPin(t *testing.T) {
+	for _, story := range []string{"open pull limit pull pin down", "limit pull open pin deleted", "limit pull pin open later down"} {
+		t.Run(story, func(t *testing.T) {
+			w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = files[2:3] })
+			w.isPrivate("datasets/org/data", http.StatusUnauthorized)
+			var toStrangers, toAll atomic.Int32
+			for _, path := range []string{"/api/models/org/model/", "/org/model/"} {
+				w.routes.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {
+					if status := toAll.Load(); status != 0 {
+						out.WriteHeader(int(status))
+					} else if status = toStrangers.Load(); status != 0 && r.Header.Get("Authorization") == "" {
+						out.WriteHeader(int(status))
+					} else {
+						w.behind.ServeHTTP(out, r)
+					}
+				})
+			}
+			content, _ := w.content(shard)
+			var pinned manifest.Hash
+			for step := range strings.FieldsSeq(story) {
+				switch step {
+				case "open":
+					toStrangers.Store(0)
+				case "limit":
+					toStrangers.Store(http.StatusTooManyRequests)
+				case "down":
+					toAll.Store(http.StatusBadGateway)
+				case "deleted":
+					toAll.Store(http.StatusUnauthorized)
+				case "pull":
+					w.expect(w.do("GET "+branchURL, goodToken), http.StatusOK, content)
+				case "pin":
+					report, err := w.mirror.node.Manage(w.Context(), inventory.Request{Action: inventory.Pin, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
+					w.must(err)
+					pinned = report.Releases[0].ID
+				case "later":
+					for began, public := time.Now(), false; !public && time.Since(began) < 2*time.Minute; time.Sleep(100 * time.Millisecond) {
+						_, public = w.mirror.node.Public(pinned)
+					}
+				}
+			}
+			w.restart() // The endpoint keeps its answers for a moment.
+			w.expect(w.do("GET "+branchURL), http.StatusOK, content)
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"github.com/jellydator/ttlcache/v3"
@@ -23,8 +22,6 @@ type Client struct {
 	links *linkCache
 	// open is when the hub last showed each repository to a caller with no token.
 	open *ttlcache.Cache[string, time.Time]
-	// wantsLogin is set once it has refused such a caller a repository that it calls public.
-	wantsLogin atomic.Bool
 }
 
 // New returns a client of the hub with the given base URL.

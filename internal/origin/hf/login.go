@@ -17,8 +17,7 @@ const (
 	maxOpen  = 1 << 10
 )
 
-// judgeLogin makes a listing private if its hub calls it public, but shows it only to those who have logged in. If the hub fails to
-// say, its word stands, unless that has been found false before.
+// judgeLogin makes a listing private although its hub calls it public, unless that shows it to a caller who has not logged in.
 func (c *Client) judgeLogin(ctx context.Context, listing *source.Listing, token string) {
 	began := time.Now()
 	if token != "" {
@@ -33,8 +32,7 @@ func (c *Client) judgeLogin(ctx context.Context, listing *source.Listing, token 
 			return err
 		})
 		if verdict != httpclient.Yes {
-			c.wantsLogin.CompareAndSwap(false, verdict == httpclient.No)
-			listing.Private, listing.Unsure = c.wantsLogin.Load(), verdict == httpclient.Unknown
+			listing.Private, listing.Unsure = true, verdict == httpclient.Unknown
 			return
 		}
 	}

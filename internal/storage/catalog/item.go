@@ -100,9 +100,14 @@ func (c *Catalog) Names(target source.Target) map[string]string {
 func (c *Catalog) Any() bool { return len(c.everything()) > 0 }
 
 // Public returns the public listings that can be recalled by a target's repository or URL. It reads no others.
-func (c *Catalog) Public(target source.Target) (items []Item) {
+func (c *Catalog) Public(target source.Target) []Item { return c.ofName(target, false) }
+
+// Private returns the private ones.
+func (c *Catalog) Private(target source.Target) []Item { return c.ofName(target, true) }
+
+func (c *Catalog) ofName(target source.Target, private bool) (items []Item) {
 	c.mu.Lock()
-	found := rank(c.group(groupOf(target.Repo, target.URL)), func(s summary) (time.Time, bool) { return s.taken, !s.private })
+	found := rank(c.group(groupOf(target.Repo, target.URL)), func(s summary) (time.Time, bool) { return s.taken, s.private == private })
 	c.mu.Unlock()
 	for _, m := range found {
 		if item, ok := c.item(m.at); ok {
