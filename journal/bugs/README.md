@@ -327,6 +327,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Three waivers of the trials' judge were too wide](three-waivers-that-were-too-wide.md)
 - [An order was left out just as a cut healed](an-order-left-out-as-a-cut-healed.md)
 - [`unpin ID --all` unpinned a fork](an-identifier-that-meant-a-fork.md)
+- [A file that passed through in two goes missed its digest](a-file-that-passed-through-in-two-goes.md)
 
 ## storage and delivery
 
