@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -65,7 +66,6 @@ func TestA429ToCallersWithNoTokenSpoilsNoPin(t *testing.T) {
 				})
 			}
 			content, _ := w.content(shard)
-			var pinned manifest.Hash
 			for step := range strings.FieldsSeq(story) {
 				switch step {
 				case "open":
@@ -79,12 +79,14 @@ func TestA429ToCallersWithNoTokenSpoilsNoPin(t *testing.T) {
 				case "pull":
 					w.expect(w.do("GET "+branchURL, goodToken), http.StatusOK, content)
 				case "pin":
-					report, err := w.mirror.node.Manage(w.Context(), inventory.Request{Action: inventory.Pin, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
+					_, err := w.mirror.node.Manage(w.Context(), inventory.Request{Action: inventory.Pin, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
 					w.must(err)
-					pinned = report.Releases[0].ID
 				case "later":
+					hasher := manifest.NewHasher()
+					_, _ = io.WriteString(hasher, content)
+					id := hasher.File().ID()
 					for began, public := time.Now(), false; !public && time.Since(began) < 2*time.Minute; time.Sleep(100 * time.Millisecond) {
-						_, public = w.mirror.node.Public(pinned)
+						_, public = w.mirror.node.Public(id)
 					}
 				}
 			}

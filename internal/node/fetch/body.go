@@ -118,27 +118,41 @@ func (b *body) awaitsHeaders(limit time.Duration) bool {
 	return limit >= maxPatience/2 || b.job.Key.Tiny()
 }
 
-// worthAwaiting reports whether to keep a silent response open. If the network is down, what the origin has sent will
+// worthAwaiting returns how much longer to keep a silent response open. If the network is down, what the origin has sent will
 // arrive once it is up again, unless we have hung up. That matters for a tiny file, which cannot be sent twice within
 // the origin bound. The network counts as down if the node's peers have been silent too, or if the hub had begun to
 // answer and now ignores a probe as well.
 //
 // A response to a presigned URL may have outlived its signature, and then nothing else can finish its piece. One from an
 // origin that ignores Range could only be begun again.
-func (b *body) worthAwaiting(answered bool) bool {
-	switch {
-	case answered && b.job.Location.Unranged:
-		return true
-	case answered && source.IsPresigned(b.job.Location.URL, b.job.Token) && !b.canReopen():
-		return true
-	case !b.job.Key.Tiny():
-		return false
-	case b.wasCutOff():
-		return true
-	case !answered || b.job.Location.URL != "":
-		return false
+//
+// An origin that answers a probe may have woken just then, and be sending the response too.
+func (b *body) worthAwaiting(answered bool) time.Duration {
+	var brief time.Duration
+	if answered && b.job.Location.Unranged {
+		return maxPatience
+	} else if answered && source.IsPresigned(b.job.Location.URL, b.job.Token) {
+		if brief = lastChance; !b.canReopen() {
+			return maxPatience
+		}
 	}
-	return !b.hubAnswers(minPatience)
+	switch {
+	case !b.job.Key.Tiny():
+		return brief
+	case b.wasCutOff():
+		return maxPatience
+	case !answered || b.job.Location.URL != "":
+		return brief
+	case b.hubAnswers(minPatience):
+		return lastChance
+	}
+	return maxPatience
+}
+
+// mayHaveLapsed reports whether the lease may have gone to another node while a piece was read. One for a response that cannot be
+// resumed is not taken away for being slow, but only from a node that is silent.
+func (b *body) mayHaveLapsed(began time.Time) bool {
+	return b.wasCutOff() || time.Since(began) > lapseAfter && (!b.job.Location.Unranged || b.fetcher.heldUpSince(began))
 }
 
 func (b *body) wasCutOff() bool { return b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts }
@@ -230,7 +244,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
 		r := &response{left: b.nextLength(), cancel: cancel, limit: b.limit()}
-		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
+		r.watchdog = watchdog{bark: cancel, excuse: func() time.Duration { return b.worthAwaiting(r.answered.Load()) }}
 		r.watchdog.bounded = func() bool { return r.confirming.Load() || r.asking.Load() && b.awaitsHeaders(r.limit) }
 		ctx = httpclient.WithRequests(ctx, func() { r.asking.Store(true) })
 		ctx = httpclient.WithProgress(ctx, func() { r.watchdog.start(r.limit) }) // It is called only during a Read or a confirm.

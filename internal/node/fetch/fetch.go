@@ -3,6 +3,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -51,6 +52,8 @@ type Fetcher struct {
 	patience patience
 	cutOff   atomic.Bool
 	cuts     atomic.Int64 // that have ended
+	// turned is when the node's loop last ran, and resumed when it last did so after a lapse.
+	turned, resumed atomic.Pointer[time.Time]
 	// heard is when the origin last sent this node a byte.
 	heard atomic.Pointer[time.Time]
 	// piecewise has the files whose servers have put off a question during a response.
@@ -64,12 +67,23 @@ func New(origin Origin) *Fetcher {
 }
 
 // SetCutOff says whether the node's peers have fallen silent. If they have, the
-// origin's silence is probably the network's, and its bytes may yet arrive.
+// origin's silence is probably the network's, and its bytes may yet arrive. The node's loop calls it at every tick.
 func (f *Fetcher) SetCutOff(cutOff bool) {
+	now := time.Now()
+	if f.heldUpSince(now) {
+		f.resumed.Store(&now)
+	}
+	f.turned.Store(&now)
 	if !cutOff && f.cutOff.Load() {
 		f.cuts.Add(1)
 	}
 	f.cutOff.Store(cutOff)
+}
+
+// heldUpSince reports whether the node's loop has stood still for lapseAfter, until some time or later.
+func (f *Fetcher) heldUpSince(t time.Time) bool {
+	turned, resumed := f.turned.Load(), f.resumed.Load()
+	return turned != nil && time.Since(*turned) > lapseAfter || resumed != nil && resumed.After(t)
 }
 
 // errSilent says that the origin stalled. It is reported even if the lease was
@@ -99,7 +113,8 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 const lapseAfter = time.Second
 
 // copyRun copies a lease's pieces. A file without a digest has its version checked before the last, which as a rule it cannot do
-// without. If that piece may come by another lease, any other could complete the file, so each is checked.
+// without. If that piece may come by another lease, any other could complete the file, so each is checked. If a server puts that
+// off during a response that cannot be resumed, the pieces wait on the disk for the check before the last.
 func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
 	layout := job.Key.Layout()
 	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
@@ -109,53 +124,86 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 		ret.Crawled = body.crawled()
 	}()
 	last, contested := job.First+job.Count-1, job.Spent > 0
+	var unchecked []*written
+	defer func() {
+		for _, w := range unchecked {
+			w.Abort()
+		}
+	}()
 	for piece := job.First; piece <= last; piece++ {
 		began := time.Now()
-		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece), func() error {
-			_, held := job.File.Claim(last)
-			if contested = contested || held || body.wasCutOff() || time.Since(began) > lapseAfter; contested {
-				return body.confirm()
-			}
-			return nil
-		})
-		if err != nil {
+		w := &written{Writer: job.File.Write(piece, nil), piece: piece}
+		unchecked = append(unchecked, w)
+		if err := w.fill(body, layout.Length(piece)); err != nil {
 			return err
 		}
-		if stored {
-			kept += layout.Length(piece)
-			job.Fetched(piece)
+		_, held := job.File.Claim(last)
+		contested = contested || held || body.mayHaveLapsed(began)
+		if len(unchecked) > 1 && piece < last {
+			continue
+		} else if contested && w.refused == nil {
+			if err := body.confirm(); err != nil && job.Location.Unranged && errcode.From(err).Passing() {
+				continue
+			} else if err != nil {
+				return err
+			}
 		}
+		for _, w := range unchecked {
+			if stored, err := w.keep(); err != nil {
+				return err
+			} else if stored {
+				kept += layout.Length(w.piece)
+				job.Fetched(w.piece)
+			}
+		}
+		unchecked = unchecked[:0]
 	}
 	return nil
 }
 
-// copyPiece reads one piece, and reports whether it was still needed. If so, it is kept once confirm has passed.
-func copyPiece(w *storage.Writer, body io.Reader, length int64, confirm func() error) (stored bool, err error) {
+// copyPiece reads and keeps one piece, and reports whether it was still needed.
+func copyPiece(to *storage.Writer, body io.Reader, length int64) (stored bool, _ error) {
+	w := &written{Writer: to}
 	defer w.Abort()
-	var refused error
-	err = readChunks(body, length, func(data chunk.Buffer) {
-		if refused == nil {
-			refused = w.WriteChunk(data)
-		}
-	})
-	if err == nil && refused == nil {
-		err = confirm()
-	}
-	if err != nil {
+	if err := w.fill(body, length); err != nil {
 		return false, err
 	}
-	if refused == nil {
-		_, refused = w.Commit()
+	return w.keep()
+}
+
+// written is a piece that is not held yet.
+type written struct {
+	*storage.Writer
+	piece   int
+	refused error
+}
+
+func (w *written) fill(body io.Reader, length int64) error {
+	err := readChunks(body, length, func(data chunk.Buffer) {
+		if w.refused == nil {
+			w.refused = w.WriteChunk(data)
+		}
+	})
+	return cmp.Or(err, w.fault())
+}
+
+// keep holds the piece, and reports whether it was still needed.
+func (w *written) keep() (stored bool, _ error) {
+	if w.refused == nil {
+		_, w.refused = w.Commit()
 	}
+	return w.refused == nil, w.fault()
+}
+
+// fault returns the store's refusal of the piece, unless it has only come another way.
+func (w *written) fault() error {
 	switch {
-	case refused == nil:
-		return true, nil
-	case errors.Is(refused, storage.ErrHeld), errors.Is(refused, storage.ErrSuperseded):
-		return false, nil
-	case errcode.Is(refused, errcode.NoSpace):
-		return false, refused
+	case w.refused == nil, errors.Is(w.refused, storage.ErrHeld), errors.Is(w.refused, storage.ErrSuperseded):
+		return nil
+	case errcode.Is(w.refused, errcode.NoSpace):
+		return w.refused
 	default:
-		return false, errcode.New(errcode.Disk, "%v", refused)
+		return errcode.New(errcode.Disk, "%v", w.refused)
 	}
 }
 

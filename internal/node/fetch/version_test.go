@@ -1,8 +1,11 @@
 package fetch_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,13 +108,67 @@ func TestAServerOfOneConnectionIsAskedForItsVersionBetweenResponses(t *testing.T
 }
 
 func TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile(t *testing.T) {
-	test(t, "a piece takes over a second", func(r *rig) {
-		r.unranged, r.mishaps = true, []mishap{pauseAfter(1, 1200*time.Millisecond)}
-		job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) {}}
-		job.Key, job.Location.Unranged = r.key, true
+	for name, c := range map[string]struct {
+		spent           int64
+		paused, awaited bool
+	}{
+		"a piece takes over a second": {},
+		"after a break":               {spent: piece, awaited: true},
+		"the node is paused":          {paused: true, awaited: true},
+	} {
+		test(t, name, func(r *rig) {
+			r.unranged, r.mishaps = true, []mishap{pauseAfter(1, 1200*time.Millisecond)}
+			origin, early := &narrow{rig: r}, false
+			job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) { early = early || origin.unread.N > 0 }}
+			job.Key, job.Spent, job.Location.Unranged = r.key, c.spent, true
+			fetcher := fetch.New(origin)
+			if c.paused {
+				fetcher.SetCutOff(false) // It is the loop's last turn.
+			}
+			if why := fetcher.Run(r.Context(), job).Problem; why != nil {
+				r.Fatal(why)
+			}
+			if r.wantSealed(); early == c.awaited {
+				r.Errorf("pieces were kept before the version was checked: %t", early)
+			}
+		})
+	}
+}
+
+func TestAResponseThatRevivesWhileItsOriginIsProbedIsKept(t *testing.T) {
+	const object = "https://store/model.bin"
+	test(t, "just after the probe's answer", func(r *rig) {
+		r.mishaps = []mishap{pauseAfter(piece/2, 1550*time.Millisecond)}
+		ret := r.fetcher.Run(r.Context(), fetch.Job{
+			Lease: wire.Lease{Key: r.key, Count: pieces}, File: r.file, Fetched: func(int) {},
+			Location: source.Location{URL: object}, Token: object + "?sig=1&sv=1",
+		})
+		if ret.Problem != nil || slices.Max(r.offsets) > 0 {
+			r.Errorf("it asked from %v, and returned %+v", r.offsets, ret)
+		}
+	})
+}
+
+func TestAServerOfOneConnectionThatIgnoresRangeShowsProgressAfterABreak(t *testing.T) {
+	test(t, "a response of two minutes", func(r *rig) {
+		r.unranged, r.mishaps = true, []mishap{func(ctx context.Context, body []byte) (io.Reader, error) {
+			var slow []io.Reader
+			for part := range slices.Chunk(body, len(body)/12) {
+				slow = append(slow, bytes.NewReader(part), pause{ctx, 10 * time.Second})
+			}
+			return io.MultiReader(slow...), nil
+		}}
 		var bug error
+		last := time.Now()
+		job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) {
+			if time.Since(last) > time.Minute {
+				bug = errors.New("no piece came for so long that the coordinator revokes the lease")
+			}
+			last = time.Now()
+		}}
+		job.Key, job.Spent, job.Location.Unranged = r.key, piece, true
 		if why := fetch.New(&narrow{rig: r}).Run(r.Context(), job).Problem; why != nil {
-			bug = why
+			r.Fatal(why)
 		}
 		knownissue.Expect(r.T, bug)
 	})

@@ -13,9 +13,9 @@ const lastChance = 200 * time.Millisecond
 // waiting for in its socket. Hanging up then would make the origin send them twice.
 type watchdog struct {
 	bark func()
-	// excuse says whether an expired wait may go on, once, for up to maxPatience. It may take a
+	// excuse says for how long an expired wait may go on, once. It may take a
 	// moment to find out, and a wait that ends meanwhile is held up until it has.
-	excuse func() bool
+	excuse func() time.Duration
 	// bounded says whether something else will end the wait in time. It then goes on.
 	bounded func() bool
 
@@ -60,11 +60,20 @@ func (w *watchdog) expire() {
 		w.set(lastChance)
 	case w.bounded():
 		w.set(minPatience)
-	case !w.excused && w.excuse():
-		w.excused = true
-		w.set(maxPatience)
-	default:
+	case !w.extend():
 		w.barked = true
 		w.bark()
 	}
+}
+
+// extend reports whether the wait has an excuse that it has not used.
+func (w *watchdog) extend() bool {
+	if w.excused {
+		return false
+	}
+	more := w.excuse()
+	if w.excused = more > 0; w.excused {
+		w.set(more)
+	}
+	return w.excused
 }
