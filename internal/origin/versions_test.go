@@ -235,6 +235,26 @@ func TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow(t *testing.T) {
 	knownissue.Expect(t, err)
 }
 
+// Its answers differ from those of the server above only in the bytes of the one download.
+func TestALinkForOneDownloadGivesNoFileThatIsBeingWritten(t *testing.T) {
+	t.Parallel()
+	var seconds atomic.Int64
+	var spent atomic.Bool
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.Header.Get("Range") == "" && spent.Swap(true) {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
+		written := int(seconds.Add(1))
+		now := time.Unix(1e9+int64(written), 0).UTC()
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		http.ServeContent(w, r, "", now, strings.NewReader(strings.Repeat("n", written)+strings.Repeat("o", 1000-written)))
+	})
+	if got, err := fetchURL(t, newClient(t, ""), server+"/a.bin"); err == nil {
+		t.Errorf("got %.20q", got)
+	}
+}
+
 func TestAHalfWrittenFileThatThenGoesIsNotDelivered(t *testing.T) {
 	t.Parallel()
 	var seconds, reads atomic.Int64

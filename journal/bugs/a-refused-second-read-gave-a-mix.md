@@ -12,6 +12,6 @@ Found by: an independent test of an earlier fix.
 
 **Cost.** A link for one download fails again if it has no ETag and is always dated now. It worked in 0.2.0.
 
-**Not tried.** Asking with `HEAD` after the refusal. Some spent links refuse that too, and an answer shows nothing of the bytes.
+**Also tried.** Asking with `HEAD` after the refusal [gives a mix too](a-second-read-spent-a-link.md).
 
 **Test.** `TestAHalfWrittenFileThatThenGoesIsNotDelivered`.

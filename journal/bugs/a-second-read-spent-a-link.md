@@ -14,4 +14,7 @@ Found by: an independent test of an earlier fix.
 
 **Undone.** That [delivered a mix of two versions](a-refused-second-read-gave-a-mix.md). This bug is open again.
 
-**Test.** `TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow` is an expected failure.
+**A second attempt.** After a lasting refusal, the file was delivered if a `HEAD` still found it. That passed both earlier tests, but such a link to a file that is being written then gave `nnoooo…`, a mix.
+The two servers differ only in the bytes of the one download, so no question tells them apart. It was dropped.
+
+**Tests.** `TestALinkForOneDownloadGivesItsFileThoughItIsDatedNow` is an expected failure. Its twin is `TestALinkForOneDownloadGivesNoFileThatIsBeingWritten`.

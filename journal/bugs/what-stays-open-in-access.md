@@ -15,6 +15,14 @@ Found by: the project's own list of known issues.
 | A refusal does not close another name, or a shorter prefix | The origin last said yes to that caller under that name. It ends within a minute while the origin answers, and with the grace otherwise. |
 | A pull outlasts its presigned URL | So does a download from the store itself. A new pull is refused. |
 
+## Attempts
+
+- **A copy of a history.** Each token of a private repository with no `_id` was given a realm of its own. The heir was then refused. But a second colleague cost a second copy
+  (2 MiB for 1, in `TestWithoutIdentifiersARepositoryIsKnownByItsHistory`), which breaks promise 3 in plain use, and a rightful reader lost an addition (`TestANewReaderGetsAnAdditionWithoutIdentifiers`). It was dropped.
+- **A short secret.** Each node salted the hash for itself. A grant then reached no other machine, and pulls failed in an outage (`TestAGrantAndItsListingMayBeOnDifferentMachines`, `TestARefusalEndsTheGrantOfThatVeryNameOnly`).
+  No hash does better: a member can always put a guess through whatever recognises its own caller's secret with the origin down.
+- **A proxy** was not changed. Being local gives nothing but the relay of writes: the endpoint treats no caller as the operator. To heed `X-Forwarded-For` would stop uploads that 0.2.0 documents, and miss every proxy that does not send it.
+
 ## Bytes
 
 - **A file that was listed without the API costs another token a copy.** Its twin is the heir of a name, who must not get it. The resolver's answers are the same in both.

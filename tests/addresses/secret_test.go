@@ -3,13 +3,18 @@
 package addresses
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAFileBehindASecretQueryIsOnlyForThoseWhoKnowIt(t *testing.T) {
@@ -30,7 +35,50 @@ func TestAFileBehindASecretQueryIsOnlyForThoseWhoKnowIt(t *testing.T) {
 			file := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?ticket=right").Stdout
 			id := strings.Fields(n.Run(0, "kettle", "hash", file).Stdout)[0]
 			n.Run(3, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id)
+			n.Run(3, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:12])
 			n.Run(4, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?ticket=wrong")
 		}
 	}
+}
+
+// servePublic returns the URL of a file with a strong ETag, and the count of the bytes that its server sends.
+func servePublic(t *testing.T, content string) (url string, sent *atomic.Int64) {
+	sent = new(atomic.Int64)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		answer.Header().Set("ETag", `"1"`)
+		http.ServeContent(answer, r, "a.bin", time.Time{}, strings.NewReader(content))
+		sent.Add(int64(answer.Body.Len()))
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		_, _ = answer.Body.WriteTo(w)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL + "/a.bin", sent
+}
+
+func TestTheStartOfItsIdentifierNamesAPublicFileFromAURLWithAQuery(t *testing.T) {
+	url, _ := servePublic(t, "weights")
+	n := cluster.New(t, 0).Serve(1)[0]
+	file := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?download=true").Stdout
+	id := strings.Fields(n.Run(0, "kettle", "hash", file).Stdout)[0]
+	n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:12])
+	var bug error
+	if r := n.Start("kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:7])(); r.Code != 0 {
+		bug = fmt.Errorf("seven digits exit %d", r.Code)
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAURLCostsOneCopyWithAndWithoutItsDigest(t *testing.T) {
+	content := strings.Repeat("weights", 300_000)
+	url, sent := servePublic(t, content)
+	for i, n := range cluster.New(t, 0).Serve(2) {
+		n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+[]string{"", fmt.Sprintf("#sha256=%x", sha256.Sum256([]byte(content)))}[i])
+	}
+	var bug error
+	if sent.Load() > int64(len(content))*13/10 {
+		bug = fmt.Errorf("the server sent %d bytes of a file of %d", sent.Load(), len(content))
+	}
+	knownissue.Expect(t, bug)
 }
