@@ -336,6 +336,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Both copies were on another site's spot machines](copies-on-another-sites-spot-machines.md)
 - [Two full keepers were never repaired](two-full-keepers-were-never-repaired.md)
 - [A keeper had no room just after an unpublish](no-room-just-after-an-unpublish.md)
+- [A query hid the start of an identifier](a-query-hid-the-start-of-an-identifier.md)
+- [A URL with and without its digest costs two copies](a-url-with-and-without-its-digest.md)
 
 ## storage and delivery
 
