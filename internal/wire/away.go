@@ -1,10 +1,16 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // MaxAway bounds the machines that an [Away] names as keepers, and those that it names as [Apart]. Of the latter, so many stand for
 // any more, since a cut that has healed for all of them has healed.
 const MaxAway = 2048
+
+// maxAwayLabels bounds the bytes of all the labels in an [Away], since every member is sent that.
+const maxAwayLabels = 64 << 10
 
 // Apart is the [Keeping.Digest] of a machine that may keep anything: it may be running in another side of a split, or others may have
 // removed what they shared with it.
@@ -19,9 +25,29 @@ type Keeping struct {
 	Displaced bool `cbor:"3,keyasint,omitzero"`
 	// Lasting is set on a machine that is away unless it was marked with --spot, or drained.
 	Lasting bool `cbor:"4,keyasint,omitzero"`
+	// Labels are those that a lasting machine had when it left.
+	Labels PackedLabels `cbor:"5,keyasint,omitzero"`
 }
 
-func (k Keeping) valid() bool { return validAddr(k.Addr) && k.Digest != 0 }
+func (k Keeping) valid() bool {
+	_, known := k.Labels.Unpack()
+	return validAddr(k.Addr) && k.Digest != 0 && (known || k.Labels == "")
+}
+
+// PackedLabels is labels in a form that can be compared, and has no spaces. It is empty only if they are not known.
+type PackedLabels string
+
+// Pack returns the labels as known ones.
+func (s Labels) Pack() PackedLabels { return PackedLabels("," + strings.Join(s, ",")) }
+
+// Unpack undoes [Labels.Pack].
+func (p PackedLabels) Unpack() (_ Labels, known bool) {
+	labels := Labels(strings.FieldsFunc(string(p), func(r rune) bool { return r == ',' }))
+	if p == "" || labels.Check() != nil {
+		return nil, false
+	}
+	return labels, true
+}
 
 // Away is the machines that have left a site and may keep files that nobody else has, and have neither come back nor been given
 // up by the operator. A copy is cheap, and is equal to its original until either changes.
@@ -53,11 +79,14 @@ func (a Away) Any() bool { return a.Unnamed || len(a.List()) > 0 }
 // Add notes a machine, in place of what was known of it.
 func (a *Away) Add(machine Keeping) {
 	a.Remove(func(other Keeping) bool { return other == machine || other.Addr == machine.Addr && !other.Displaced })
-	alike := 0
+	alike, labelBytes := 0, len(machine.Labels)
 	for _, other := range a.List() {
-		if (other.Digest == Apart) == (machine.Digest == Apart) {
+		if labelBytes += len(other.Labels); (other.Digest == Apart) == (machine.Digest == Apart) {
 			alike++
 		}
+	}
+	if labelBytes > maxAwayLabels {
+		machine.Labels = ""
 	}
 	if alike < MaxAway {
 		a.Named = new(append(slices.Clip(a.List()), machine))

@@ -46,7 +46,7 @@ type MachineList struct {
 // MachineInfo is what a coordinator knows of a machine without asking it.
 type MachineInfo struct {
 	Addr Addr `cbor:"1,keyasint"`
-	// Name is empty if the machine has not described itself, and its labels are then unknown.
+	// Name is empty if the machine has not described itself, and its labels are then unknown unless Labelled is set.
 	Name   string `cbor:"2,keyasint,omitzero"`
 	Labels Labels `cbor:"3,keyasint,omitempty"`
 	// Build is its release of Kettle.
@@ -56,6 +56,8 @@ type MachineInfo struct {
 	Gone   bool `cbor:"6,keyasint,omitzero"`
 	// Lasting is as in Keeping, for a machine that has gone and has not been given up.
 	Lasting bool `cbor:"7,keyasint,omitzero"`
+	// Labelled is set if only its labels are remembered.
+	Labelled bool `cbor:"8,keyasint,omitzero"`
 }
 
 // Command goes from a member, through the coordinators, to some machines of one site. Coordinators do not read its

@@ -15,3 +15,9 @@ The first attempt did not write the mark to the roster's file. Its test passed a
 **Elsewhere.** `nodes` lists them too. The saved list is bounded, and a roster of 0.2.0 has no such marks, so machines that left before the upgrade are at most named.
 
 **The test.** `TestAMachineThatIsOffIsMissedAfterItsSiteHasRestarted`.
+
+**Then.** The saved list had no labels, so after a restart, or a day, such a machine failed the command for every `--label`. The list now has those that it left with
+(`TestALabelSelectsNoAbsentMachineWithoutItAfterARestart`). That costs a field in two messages and in the roster's file, all of which 0.2.0 ignores, and at most 64 KiB for a site.
+
+A machine that was still a member when its whole site stopped stays unknown. Two cures were worked out, and not built. A saved directory can be older than a change of labels, and `rm` would then exit 0 without
+a machine that it should have covered. The register of disks is agreed, but has only 64 machines, and only in a fleet with a namespace.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -20,10 +21,40 @@ func TestAnUnfinishedRemovalByIdentifierNamesTheCommit(t *testing.T) {
 
 func TestALabelSelectsNoAbsentMachineWithoutItAfterARestart(t *testing.T) {
 	c, operator, away := afterAGoodbye(t, "--label", "pool=cpu")
-	rest := c.Nodes[:2]
-	for _, n := range rest {
+	for _, n := range c.Nodes[:2] {
 		n.Stop()
 	}
+	bootWithout(c, operator, away)
+	if err := selects(operator, away, "pool=gpu"); err != nil {
+		t.Error(err)
+	}
+	if selects(operator, away, "pool=cpu") == nil {
+		t.Error("its own label does not select it")
+	}
+}
+
+func TestALabelSelectsNoMachineWithoutItThatStoppedWithItsSite(t *testing.T) {
+	c := cluster.New(t, 0)
+	c.Me().Serve()
+	operator, away := c.Me().Serve(), c.Me().Serve("--label", "pool=cpu")
+	c.Settle()
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	bootWithout(c, operator, away)
+	knownissue.Expect(t, selects(operator, away, "pool=gpu"))
+}
+
+// selects returns an error that has the output of a command, if that names a machine.
+func selects(operator, machine *cluster.Node, label string) error {
+	if r := operator.Start("kettle", "pin", "--data", operator.Data, "--label", label, "org/model")(); strings.Contains(r.Stdout, machine.Listen) {
+		return errors.New(r.Stdout)
+	}
+	return nil
+}
+
+func bootWithout(c *cluster.Cluster, operator, away *cluster.Node) {
+	rest := c.Nodes[:2]
 	for _, n := range rest {
 		n.Boot()
 	}
@@ -31,9 +62,4 @@ func TestALabelSelectsNoAbsentMachineWithoutItAfterARestart(t *testing.T) {
 		list := operator.Start("kettle", "nodes", "--data", operator.Data, "--json")().Stdout
 		return strings.Contains(list, away.Listen) && strings.Count(list, `"up"`) == len(rest)
 	})
-	var bug error
-	if r := operator.Start("kettle", "pin", "--data", operator.Data, "--label", "pool=gpu", "org/model")(); strings.Contains(r.Stdout, away.Listen) {
-		bug = errors.New(r.Stdout)
-	}
-	knownissue.Expect(t, bug)
 }

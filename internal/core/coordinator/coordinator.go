@@ -127,6 +127,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.board = newBoard(c)
+	roster.LabelsOf = c.board.LabelsOf
 	return c
 }
 

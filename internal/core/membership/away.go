@@ -115,11 +115,15 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		} else if m.role == voter && !m.left {
 			r.edition.Vanished++
 		}
-		lasting := !m.Spot && !m.drained
+		machine := wire.Keeping{Addr: m.Addr, Digest: m.keeps, Lasting: !m.Spot && !m.drained}
+		if machine.Lasting && r.LabelsOf != nil {
+			machine.Labels = r.LabelsOf(m.Addr)
+		}
 		if !kept[m.keeps] && r.holdsAlone(m) {
-			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: m.keeps, Lasting: lasting})
+			r.edition.Away.Add(machine)
 		} else if !m.leftEmpty() && m.role != presumedVoter {
-			r.edition.Away.Add(wire.Keeping{Addr: m.Addr, Digest: wire.Apart, Lasting: lasting})
+			machine.Digest = wire.Apart
+			r.edition.Away.Add(machine)
 		}
 	}
 }
@@ -131,7 +135,7 @@ func (r *Roster) noteDisplaced(m *Entry, keeps uint64) {
 	}
 	for _, machine := range r.edition.Away.List() {
 		if machine.Addr == m.Addr && !machine.Displaced {
-			machine.Displaced = true
+			machine.Displaced, machine.Labels = true, ""
 			r.edition.Away.Add(machine)
 		}
 	}

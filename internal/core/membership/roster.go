@@ -18,6 +18,8 @@ type Roster struct {
 	SlowBelow int64
 	// HoldsAlone reports whether a member may have a file that no present member has. Unset, any member may.
 	HoldsAlone func(wire.Addr) bool
+	// LabelsOf, if set, returns what is known of a member's labels.
+	LabelsOf func(wire.Addr) wire.PackedLabels
 
 	cfg Config
 	memberSet

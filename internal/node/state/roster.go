@@ -38,6 +38,7 @@ const (
 	awayLine      = "away %s %d"
 	lasting       = " lasting"
 	displaced     = " displaced"
+	labelled      = " labels"
 	moreAway      = "more away"
 	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
 	dead          = "dead "
@@ -110,6 +111,9 @@ func readEntry(entry string, record *membership.Record) {
 	}
 	if machine, ok := readKeeping(entry, awayLine); ok {
 		machine.Lasting, machine.Displaced = strings.Contains(entry, lasting), strings.HasSuffix(entry, displaced)
+		_, rest, _ := strings.Cut(entry, labelled)
+		labels, _, _ := strings.Cut(rest, " ")
+		machine.Labels = wire.PackedLabels(labels)
 		record.Edition.Away.Add(machine)
 		return
 	}
@@ -223,6 +227,9 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 		entry := fmt.Sprintf(awayLine, machine.Addr, machine.Digest)
 		if machine.Lasting {
 			entry += lasting
+		}
+		if machine.Labels != "" {
+			entry += labelled + string(machine.Labels)
 		}
 		if machine.Displaced {
 			entry += displaced

@@ -85,7 +85,7 @@ func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Secession: wire.Secession{ID: 1 << 63, Awaited: 2}},
 	}
 	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 7, Displaced: true, Lasting: true})
-	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 8})
+	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 8, Labels: wire.Labels{"a=b", "c=d"}.Pack()})
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %+v, want %+v", got, record)

@@ -62,6 +62,14 @@ func (b *Board) name(addr wire.Addr) string {
 	return ""
 }
 
+// LabelsOf returns a machine's labels, if they are known.
+func (b *Board) LabelsOf(addr wire.Addr) wire.PackedLabels {
+	if e := b.directory[addr]; e != nil {
+		return e.Labels.Pack()
+	}
+	return ""
+}
+
 // reviewDirectory forgets the machines that have long been gone, and sends the successors a page of what they lack.
 func (b *Board) reviewDirectory(now time.Time) {
 	for addr, e := range b.directory {
@@ -105,7 +113,9 @@ func (b *Board) list(id uint64) *wire.MachineList {
 	lasting := map[wire.Addr]bool{}
 	for _, machine := range away.List() { // Unlike the directory, that outlasts a restart of the site.
 		if !machine.Displaced && (machine.Lasting || machine.Digest != wire.Apart) {
-			rest[machine.Addr], lasting[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr}}, machine.Lasting
+			info := wire.MachineInfo{Addr: machine.Addr}
+			info.Labels, info.Labelled = machine.Labels.Unpack()
+			rest[machine.Addr], lasting[machine.Addr] = &listed{MachineInfo: info}, machine.Lasting
 		}
 	}
 	maps.Copy(rest, b.directory)
