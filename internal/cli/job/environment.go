@@ -83,6 +83,7 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		addOuterCommits(cache)
 	}
 	addUsersRepos(cache)
+	_ = openPublic(cache, releases) // Few jobs need that.
 	variables = append(variables, "HF_HUB_CACHE="+cache, namesVariable+"="+namesPath)
 	variables = append(variables, endpointVariables(address, hubs)...)
 	for _, name := range legacyCaches {
