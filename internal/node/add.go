@@ -32,6 +32,9 @@ type Addition struct {
 	// Repo, if set, is the repository that a private addition is from, and Token may read it.
 	Repo  source.Target
 	Token string
+
+	// meant, if set, is given what URL means.
+	meant func(source.Target, source.Listing)
 }
 
 // use calls read with the addition, whose File is open meanwhile.
@@ -59,6 +62,13 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 		}
 		ctx = private.Importing(ctx)
 	}
+	var noteURL func() // Its pulls need that while its server is down.
+	if len(files) == 1 && private == nil {
+		files = slices.Clone(files)
+		files[0].meant = func(target source.Target, l source.Listing) {
+			noteURL = func() { n.listings.NoteRelease(ctx, target, l, l.Files, "") }
+		}
+	}
 	in, err := n.importFiles(ctx, files, folder, !by.Operator, func(int64) {})
 	defer in.Release()
 	if err == nil {
@@ -78,6 +88,10 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 	}
 	if err := n.collector.KeepAddition(ctx, in.listing, in.id, by, offer); err != nil {
 		return manifest.Hash{}, err
+	}
+	if noteURL != nil {
+		noteURL()
+		_ = n.listings.AwaitSaves() // The node is stopping.
 	}
 	return in.id, n.announceAddition(ctx)
 }
@@ -103,6 +117,12 @@ func (n *Node) keysAt(ctx context.Context, f Addition) (context.Context, []sourc
 	}
 	key, location := listing.Files[0].Key, listing.Locate(listing.Files[0])
 	keys := []source.Key{n.listings.OwnKey(address.URL, key)}
+	if f.meant != nil && address.Presigned == "" && !listing.Private {
+		own := listing
+		own.Files = slices.Clone(listing.Files)
+		own.Files[0].Key = keys[0]
+		f.meant(address.Stating(address.SHA256), own)
+	}
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return storage.WithPartSizes(ctx, func(ctx context.Context) ([]int64, error) {
 			return n.origin.PartSizes(ctx, location, address.Presigned)
