@@ -75,7 +75,7 @@ type watcher struct {
 
 func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error) {
 	w := &watcher{watchOptions: opts, cmd: cmd, printer: watch.NewPrinter(cmd.OutOrStdout(), opts.asJSON, opts.linger)}
-	switch w.address, err = opts.hub.parse(argument); {
+	switch w.address, err = opts.readTarget(cmd, argument); {
 	case err != nil:
 		return err
 	case !w.address.Origin().HasVersions() || w.address.Path != "" || w.address.NamesCommit():
@@ -107,15 +107,31 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	}
 }
 
-// firstNews waits for the daemon only for as long as somebody reads the command's output.
+// readTarget reads the command's argument as a pull would.
+func (o watchOptions) readTarget(cmd *cobra.Command, argument string) (source.Address, error) {
+	given, err := o.hub.parse(argument)
+	if err != nil || given.Origin() != source.HTTPOrigin {
+		return given, err
+	}
+	settings, _ := config.LoadForClient(cmd.Flags(), func(error) {}) // The call fails or warns.
+	return callWhileRead(cmd, func(ctx context.Context, node local.Client, waiting func(string)) (source.Address, error) {
+		return locate(ctx, node, settings, given, o.hub.token, waiting)
+	})
+}
+
 func firstNews(cmd *cobra.Command, target source.Target) (orders.News, error) {
+	return callWhileRead(cmd, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
+		return node.AwaitNews(ctx, orders.Watch{Target: target}, waiting)
+	})
+}
+
+// callWhileRead waits for the daemon only for as long as somebody reads the command's output.
+func callWhileRead[T any](cmd *cobra.Command, call func(context.Context, local.Client, func(string)) (T, error)) (T, error) {
 	ctx, cancel := watch.WhileRead(cmd.Context(), cmd.OutOrStdout())
 	defer cancel()
 	defer cmd.SetContext(cmd.Context())
 	cmd.SetContext(ctx)
-	return callDaemon(cmd, 0, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
-		return node.AwaitNews(ctx, orders.Watch{Target: target}, waiting)
-	})
+	return callDaemon(cmd, 0, call)
 }
 
 // await is awaitNews for the watcher's target.
