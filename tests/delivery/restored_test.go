@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -45,4 +46,19 @@ func TestADamagedAdditionIsMendedFromItsTwinAfterARestore(t *testing.T) {
 	})
 	me.Run(0, "kettle", "verify")
 	me.Run(0, "diff", "-r", "own", me.Run(0, "kettle", "pull", id, "--to", "got").Stdout)
+}
+
+func TestABackupOfARunningNodeKeepsItsGrants(t *testing.T) {
+	c := cluster.New(t, 0, private)
+	n := c.Me().Serve("--bootstrap-expect", "1")
+	me := n.With("KETTLE_DATA="+n.Data, "HF_TOKEN="+token)
+	me.Run(0, "kettle", "pull", private.Name, "--to", "first")
+	me.Run(0, "kettle", "ls") // That waits until the listing is saved.
+	n.Pause()
+	me.Run(0, "cp", "-a", "data", "backup")
+	n.Kill()
+	me.Run(0, "sh", "-c", "rm -r data; mv backup data")
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	n.Boot()
+	c.Holds(me.Run(0, "kettle", "pull", private.Name, "--to", "second").Stdout, private.Name)
 }

@@ -81,7 +81,7 @@ func StandIn(stored []source.Key) Entry {
 type Config struct {
 	FS   vfs.FS
 	Data string
-	// Unsaved are entries that have no records yet. Mend writes those.
+	// Unsaved are entries that have no records yet. Mend writes those, except a stand-in, which the next start may not need.
 	Unsaved []Entry
 	// Stored returns the keys of all stored files.
 	Stored func() []source.Key
@@ -198,7 +198,7 @@ func (t *Table) Mend() {
 	}
 	var trouble *errcode.Error
 	for name, e := range t.byName {
-		if _, err := file[struct{}](t, name).Load(); err == nil {
+		if _, err := file[struct{}](t, name).Load(); err == nil || e.Lost() && slices.ContainsFunc(t.cfg.Unsaved, Entry.Lost) {
 			continue
 		}
 		if err := errors.Join(record.MakeFolder(t.cfg.FS, t.dir), file[Entry](t, name).Save(e)); err != nil {
