@@ -58,10 +58,12 @@ type Collector struct {
 
 	// duty is a mutex in the form of a channel, so that waiting for it can be cancelled. It is held while files are
 	// chosen and removed, so that two pulls that need room do not count on evicting the same file.
-	duty    chan struct{}
-	kept    *kept.Table // It is changed only on duty.
-	asked   uint64      // guarded by duty; the last Surplus's ID
-	imports imports
+	duty  chan struct{}
+	kept  *kept.Table // It is changed only on duty.
+	asked uint64      // guarded by duty; the last Surplus's ID
+	// awaitingReaders is since when room has been waiting for neighbours. It is guarded by duty.
+	awaitingReaders time.Time
+	imports         imports
 
 	// keptChanged wakes guardKept, which sets atRisk while it cannot unshare some file.
 	keptChanged chan struct{}

@@ -120,6 +120,18 @@ func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 	})
 }
 
+func TestNobodyWaitsForANeighbourThatCanReadElsewhere(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.use("a", gc.Use{Traded: true})
+		m.spare, m.keeps = []string{"a"}, []string{"a"} // The other holders count on this one.
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "in use")
+		m.keeps = nil
+		check(m.pull("x"))
+		m.wantFiles()
+	})
+}
+
 func TestADeliveryWaitsForANeighbourThatGoesOnReading(t *testing.T) {
 	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
 		m.store("a")

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -173,7 +172,7 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 	files = sparing(files, need.Files)
 	var forced map[source.Key]bool
 	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
-		forced = g.freeUnpublished(files)
+		forced = g.freeFromReaders(ctx, files, short)
 	}
 	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
 		_, stillLacking := evict.Choose(forEviction(withoutPeers(files)), short)
@@ -190,26 +189,6 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 		return false, err
 	}
 	return false, g.evict(ctx, chosen, short, forced)
-}
-
-// freeUnpublished marks as unused, and returns, the files of unpublished releases that only neighbours use. A slow reader of an old step
-// must not keep its room from the next.
-func (g *Collector) freeUnpublished(files []inventory.File) map[source.Key]bool {
-	if g.cfg.Published == nil || !slices.ContainsFunc(files, func(f inventory.File) bool { return f.Traded && !f.Kept }) {
-		return nil
-	}
-	ended, freed := map[source.Key]bool{}, map[source.Key]bool{}
-	for item := range g.cfg.Catalog.All() {
-		if titles := g.cfg.Published.Titles(item.Sum()); len(titles) > 0 && len(titles[0].Revisions) == 0 {
-			maps.Copy(ended, setOf(source.Keys(item.Files)))
-		}
-	}
-	for i, f := range files {
-		if f.Traded && ended[f.Key] {
-			files[i].InUse, freed[f.Key] = false, true
-		}
-	}
-	return freed
 }
 
 // sparing returns a copy of files in which some count as wanted on this machine.
