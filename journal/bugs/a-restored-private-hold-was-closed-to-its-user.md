@@ -9,3 +9,6 @@ Found by: a reading of the code
 **Fix.** Every start sets it again.
 
 **Test.** `TestAPrivateHoldIsItsUsersAgainAfterARestoreWithoutACLs`.
+
+**Then.** An independent test of the operator's tools showed that the linked weights had lost their ACLs too, so the user could read only the small files. A start now names the user again on each
+held file that is closed and lacks that entry. It costs one `open` for each file of another user's private hold (`TestAPrivateHoldsWeightsAreItsUsersAgainAfterARestoreFromTar`).

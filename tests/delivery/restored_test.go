@@ -62,3 +62,14 @@ func TestABackupOfARunningNodeKeepsItsGrants(t *testing.T) {
 	n.Boot()
 	c.Holds(me.Run(0, "kettle", "pull", private.Name, "--to", "second").Stdout, private.Name)
 }
+
+func TestAPrivateHoldsWeightsAreItsUsersAgainAfterARestoreFromTar(t *testing.T) {
+	m := newMachine(t, daemonUID, private)
+	alice := m.user(aliceUID)
+	dir := alice.Run(0, "kettle", "path", "--token", token, private.Name).Stdout
+	m.node.Stop()
+	m.Me().Run(0, "sh", "-ec", `tar -C "$0" -cf backup data; rm -r "$0"/data; tar -C "$0" -xf backup`, m.node.Home)
+	if m.node.Boot(); !reads(alice, dir, shard) || reads(m.user(bobUID), dir, shard) {
+		t.Error("the weights are not open to just the hold's user")
+	}
+}

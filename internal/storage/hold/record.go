@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -66,9 +67,28 @@ func (s *Set) load(h *hold) error {
 		if err := vfs.AdmitUser(h.dir, r.UID); err != nil {
 			err = errors.Join(err, os.Chmod(h.dir, 0o700))
 			s.log.Warn("cannot open a private hold to its own user alone", "error", err)
+		} else if r.UID != 0 && r.UID != os.Geteuid() {
+			h.readmit()
 		}
 	}
 	return nil
+}
+
+// readmit lets the user read the linked files again that have lost their ACLs. Holding the release again mends any that this cannot.
+func (h *hold) readmit() {
+	entries, _ := os.ReadDir(h.dir)
+	for _, folder := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() }) {
+		for _, path := range slices.AppendSeq(slices.Collect(maps.Values(h.Release.Paths)), maps.Keys(h.Repeats)) {
+			file, err := os.OpenFile(filepath.Join(h.dir, folder.Name(), path), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+			if err != nil {
+				continue
+			}
+			if info, err := file.Stat(); err == nil && vfs.HasAccess(file, true) && !slices.Contains(vfs.NamedReaders(file, info), h.UID) {
+				_ = vfs.AddReader(file, h.UID)
+			}
+			_ = file.Close()
+		}
+	}
 }
 
 func (h *hold) hasLostRecord() bool {
