@@ -58,3 +58,15 @@ func TestAJobThatChangesItsUserCanOpenItsCache(t *testing.T) {
 		t.Errorf("the other user can read:\n%s", got)
 	}
 }
+
+func TestAWorkerThatOutlivesItsLauncherStillGetsTheHeldCommit(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	n, held := c.Me().Serve(), c.Hub.Versions(public.Name, hub.DefaultBranch)[0].Commit
+	_, err := c.Hub.Commit(public.Name, hub.DefaultBranch, other.Files)
+	c.Must(err)
+	me := n.With("KETTLE_DATA=" + n.Data)
+	me.Run(0, "kettle", "run", public.Name+"@"+held, "--", "sh", "-c",
+		`touch wait; (while [ -e wait ]; do sleep 0.1; done; $0 pull org/public --to got; touch done) >/dev/null 2>&1 &`, me.Command("kettle").Path)
+	me.Run(0, "sh", "-c", "rm wait; until [ -e done ]; do sleep 0.1; done")
+	c.Holds(filepath.Join(me.Home, "got"), public.Name)
+}

@@ -25,9 +25,12 @@ type Hubs struct {
 // endpointVariable has the address of the job's endpoint, whatever the job has made of HF_ENDPOINT.
 const endpointVariable = "KETTLE_JOB_ENDPOINT"
 
+// cacheVariable has the path of the job's cache, which lasts as long as its endpoint.
+const cacheVariable = "KETTLE_JOB_CACHE"
+
 // isNested reports whether this process's hub clients use a job that is still running.
 func isNested() bool {
-	_, err := os.Stat(os.Getenv(namesVariable))
+	_, err := os.Stat(os.Getenv(cacheVariable))
 	outer := os.Getenv(endpointVariable)
 	return err == nil && outer != "" && outer == os.Getenv("HF_ENDPOINT")
 }

@@ -43,7 +43,7 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		return variables, func() {}, nil
 	} else if len(repos) == 0 {
 		namesPath, err := names.save()
-		return append(variables, namesVariable+"="+namesPath), func() { _ = os.Remove(namesPath) }, err
+		return append(variables, namesVariables(namesPath)...), func() {}, err
 	}
 	cache, err := os.MkdirTemp("", "kettle-run-")
 	if err != nil {
@@ -64,7 +64,6 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 	}
 	var address, namesPath string
 	var stop func()
-	remove := func() { _, _ = os.RemoveAll(cache), os.Remove(namesPath) }
 	if err == nil {
 		namesPath, err = names.save()
 	}
@@ -72,19 +71,20 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		address, stop, err = serve(releases, hubs)
 	}
 	if err != nil {
-		remove()
+		_, _ = os.RemoveAll(cache), os.Remove(namesPath)
 		return nil, nil, err
 	}
 	cleanUp = func() {
 		stop()
-		remove()
+		_ = os.RemoveAll(cache)
 	}
 	if isNested() {
 		addOuterCommits(cache)
 	}
 	addUsersRepos(cache)
 	_ = openPublic(cache, releases) // Few jobs need that.
-	variables = append(variables, "HF_HUB_CACHE="+cache, namesVariable+"="+namesPath)
+	variables = append(variables, "HF_HUB_CACHE="+cache, cacheVariable+"="+cache)
+	variables = append(variables, namesVariables(namesPath)...)
 	variables = append(variables, endpointVariables(address, hubs)...)
 	for _, name := range legacyCaches {
 		if os.Getenv(name) != "" {

@@ -50,6 +50,8 @@ func Guard(args []string) error {
 		}
 		files = append(files, os.NewFile(uintptr(fd), number))
 	}
+	defer removeNames(os.Environ())
+	_ = os.Unsetenv(ownNamesVariable)
 	line, locks := files[0], files[1:]
 	unix.CloseOnExec(int(line.Fd()))
 	report := func(o outcome) { _ = json.NewEncoder(line).Encode(o) } // Run may have been killed.

@@ -18,6 +18,22 @@ import (
 // namesVariable has the path of a file with the job's Names. That ends with the job, while the variable may be inherited.
 const namesVariable = "KETTLE_JOB_NAMES"
 
+// ownNamesVariable has the same path, for the guard alone. That removes the file, since a worker may outlive `kettle run`.
+const ownNamesVariable = "KETTLE_GUARD_NAMES"
+
+func namesVariables(path string) []string {
+	return []string{namesVariable + "=" + path, ownNamesVariable + "=" + path}
+}
+
+// removeNames removes the file of a job that has no process left, given the variables of its guard.
+func removeNames(variables []string) {
+	for _, variable := range variables {
+		if path, ok := strings.CutPrefix(variable, ownNamesVariable+"="); ok {
+			_ = os.Remove(path) // Both the guard and Run try.
+		}
+	}
+}
+
 // Names has the commit that each held branch or tag means.
 type Names map[string]string
 

@@ -26,6 +26,8 @@ const stragglerPatience = time.Second
 // Run runs a command under a guard that keeps the locks, passes signals on to it, and returns its status as a shell would.
 // It fails only if the command was not started, as it is not once ctx has ended.
 func Run(ctx context.Context, command *exec.Cmd, locks []*os.File) (status int, err error) {
+	variables := command.Env
+	defer func() { removeNames(variables) }()
 	signals := catchRelayed()
 	defer signal.Stop(signals)
 	if err := errors.Join(ctx.Err(), command.Err); err != nil {
@@ -63,6 +65,7 @@ func Run(ctx context.Context, command *exec.Cmd, locks []*os.File) (status int, 
 			select {
 			case <-gone:
 			case <-time.After(stragglerPatience):
+				variables = nil // The job goes on.
 			}
 			if result.NotStarted != 0 {
 				return 0, &fs.PathError{Op: "run", Path: path, Err: result.NotStarted}
