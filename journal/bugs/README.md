@@ -335,6 +335,15 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A third part that disagreed waited until its timeout](a-third-part-that-disagreed.md)
 - [Both copies were on another site's spot machines](copies-on-another-sites-spot-machines.md)
 - [Two full keepers were never repaired](two-full-keepers-were-never-repaired.md)
+- [A keeper had no room just after an unpublish](no-room-just-after-an-unpublish.md)
+- [A query hid the start of an identifier](a-query-hid-the-start-of-an-identifier.md)
+- [A URL with and without its digest costs two copies](a-url-with-and-without-its-digest.md)
+- [A job that changed its user could not open its cache](a-job-that-changed-its-user.md)
+- [One slow reader kept the room of the next step](a-slow-reader-kept-the-next-steps-room.md)
+- [A worker that outlived its launcher got another commit](a-worker-that-lost-its-jobs-names.md)
+- [A file that was added with its URL did not serve that URL in an outage](an-added-url-in-an-outage.md)
+- [`lost-pins` outlasted the conversion that had needed it](lost-pins-that-outlasted-a-conversion.md)
+- [`watch` refused a repository's URL](watch-refused-a-hub-url.md)
 
 ## storage and delivery
 
