@@ -344,6 +344,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A file that was added with its URL did not serve that URL in an outage](an-added-url-in-an-outage.md)
 - [`lost-pins` outlasted the conversion that had needed it](lost-pins-that-outlasted-a-conversion.md)
 - [`watch` refused a repository's URL](watch-refused-a-hub-url.md)
+- [`doctor` took root's rights for the daemon's](a-doctor-with-roots-rights.md)
+- [A start let go of the last copy that an order kept](an-ordered-copy-that-a-start-let-go.md)
+- [An upgrade without the store's disk turned additions into cache](an-upgrade-without-the-stores-disk.md)
 
 ## storage and delivery
 
