@@ -206,11 +206,8 @@ func Open(cfg Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
-	if err := convert.CheckStore(cfg.Data); err != nil {
-		return nil, err
-	}
 	disk := cmp.Or[vfs.FS](cfg.Disk, vfs.OS{})
-	files, err := storage.Open(disk, filepath.Join(cfg.Data, "store"))
+	files, err := convert.OpenStore(disk, cfg.Data)
 	if err != nil {
 		return nil, err
 	}

@@ -8,12 +8,22 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// CheckStore refuses a folder with additions that have yet to be converted, if its store is not there. It must be called before that is opened.
+// OpenStore opens the store of a data folder of any format.
+func OpenStore(disk vfs.FS, data string) (*storage.Store, error) {
+	if err := checkStore(data); err != nil {
+		return nil, err
+	}
+	return storage.Open(disk, filepath.Join(data, "store"))
+}
+
+// checkStore refuses a folder with additions that have yet to be converted, if its store is not there.
 // The store has the folder's format, so the rest would pass for converted, and the only record of each addition would be swept away.
-func CheckStore(data string) error {
+func checkStore(data string) error {
 	absent := func(name string) bool {
 		_, err := os.Stat(filepath.Join(data, name))
 		return errors.Is(err, fs.ErrNotExist)
