@@ -347,6 +347,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`doctor` took root's rights for the daemon's](a-doctor-with-roots-rights.md)
 - [A start let go of the last copy that an order kept](an-ordered-copy-that-a-start-let-go.md)
 - [An upgrade without the store's disk turned additions into cache](an-upgrade-without-the-stores-disk.md)
+- [A machine in another site stayed on its old site's register](a-machine-in-another-site-stayed-on-the-register.md)
+- [An overwritten disk stayed on the register](an-overwritten-disk-stayed-on-the-register.md)
 
 ## storage and delivery
 
