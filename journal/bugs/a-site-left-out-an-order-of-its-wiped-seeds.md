@@ -8,16 +8,16 @@ Found by: the recorded check.
 
 **The cause.** The two see what a new site sees, and orders need no founding. The five doubted their list only after losing a third of the site.
 
-**The fix.** A new site takes orders only with two machines and most of its seeds. So a site that lacks that many, and has neither drained them nor given them up, says that its list may be incomplete, and names them. So does every other site.
+**The fix.** A new site takes orders only with most of its seeds. So a site that lacks those, and has neither drained them nor given them up, says that its list may be incomplete, and names them. So does every other site.
 The two conditions cover each other, whatever the size of either side.
 
 **Elsewhere.** `unkeep` said "no such order" with exit 3 while another site was silent, and on wiped seeds of a fleet with a namespace. It now exits 5 whenever the list would.
 
-**The cost.** While two machines and most seeds are down, `kettle keep` prints its list and exits 5, and it and `watch` start 2 s later. Orders are still given, ended and followed.
+**The cost.** While most seeds are down, or the only one, `kettle keep` prints its list and exits 5, and it and `watch` start 2 s later. Orders are still given, ended and followed.
 
-**A first version** doubted whenever most seeds were absent. That also covered a sole seed that is wiped and joined by a machine which the site has never seen. But the loss of any one machine must need no operator, and looks the same.
-A tester then found that other sites were not told, and that a machine which had been marked `--spot` counted as the second absent one. It still does where the register is empty or full.
+**A narrower rule** also needed two absent machines, so that the loss of a sole seed called for no operator. But that seed may be wiped, and joined by a machine which the site has never seen, and the two look the same.
+The rule was dropped, since a doubt is better than a wrong list. A tester also found that other sites were not told at first.
 
-**What is left** is that case, wiped machines with another `--join`, and the answers of the wiped side in a fleet with no namespace. [No rule can mend that](../wrong-answers-that-no-rule-can-mend.md) without a founding.
+**What is left** is wiped machines with another `--join`, for which a site would have to doubt whenever any machine is absent, and the answers of the wiped side in a fleet with no namespace. [No rule can mend that](../wrong-answers-that-no-rule-can-mend.md) without a founding.
 
-**The test.** `TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut`, `TestNoOrderIsDeniedWhileAnotherSiteIsSilent`, `TestNoSiteVouchesForOrdersWhileAnotherLacksItsSeeds`.
+**The test.** `TestASoleSeedAndANewcomerConfirmNoOrderThatTheirSiteLeavesOut`, `TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut`, `TestNoOrderIsDeniedWhileAnotherSiteIsSilent`, `TestNoSiteVouchesForOrdersWhileAnotherLacksItsSeeds`.

@@ -208,7 +208,8 @@ func (r *Replica) awaitsTable(addr wire.Addr) bool {
 }
 
 // lostSeeds returns the absent seeds, if they are enough for doubtUnfounded. With empty disks they would take orders as a new site, and
-// only this side can know better. A new site takes two machines. Those that were drained or given up, or were never members, do not count.
+// only this side can know better. Its second machine may be one that this side has never met.
+// Those that were drained or given up, or were never members, do not count.
 func (r *Replica) lostSeeds() []wire.Addr {
 	if len(r.absentSeeds) < majority(len(r.site.Seeds)) {
 		return nil
@@ -222,7 +223,7 @@ func (r *Replica) lostSeeds() []wire.Addr {
 	if len(r.register.disks) == 0 || len(r.register.disks) >= maxRegistered { // It does not have every machine.
 		absent = max(absent, r.site.Departed+r.awaitedTables)
 	}
-	if !seeded || absent < 2 {
+	if !seeded || absent == 0 {
 		return nil
 	}
 	return r.absentSeeds[:min(len(r.absentSeeds), maxVoters)]

@@ -296,24 +296,31 @@ func (f *fleet) endNoSuchOrder(m *machine) error {
 	return err
 }
 
-func TestASiteThatHasLostOnlyItsSeedVouchesForItsOrders(t *testing.T) {
+// It cannot tell that from the next test's history.
+func TestASiteThatHasLostOnlyItsSeedVouchesForItsOrdersOnceThatIsGivenUp(t *testing.T) {
 	t.Parallel()
 	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
 		f.kill(site[0])
 		site[1].peak++ // A further machine has been marked as spot.
 		f.agree(site, site[1:]...)
-		if err := f.endNoSuchOrder(site[3]); !errcode.Is(err, errcode.FileNotFound) {
+		err := f.endNoSuchOrder(site[3])
+		if !errcode.Is(err, errcode.Unavailable) || !strings.Contains(err.Error(), site[0].config.Self.String()+", or run `kettle give-up`") {
 			f.t.Errorf("an unkeep ends with %v", err)
+		}
+		site[3].giveUp()
+		if err := f.endNoSuchOrder(site[3]); !errcode.Is(err, errcode.FileNotFound) {
+			f.t.Errorf("after give-up, an unkeep ends with %v", err)
 		}
 	})
 }
 
-// The rest see the loss of one machine, which must need no operator.
 func TestASoleSeedAndANewcomerConfirmNoOrderThatTheirSiteLeavesOut(t *testing.T) {
 	t.Parallel()
-	var bug error
-	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) { bug = f.hideOrder(site, f.addSite("here", 1)...) })
-	knownissue.Expect(t, bug)
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
+		if err := f.hideOrder(site, f.addSite("here", 1)...); err != nil {
+			f.t.Error(err)
+		}
+	})
 }
 
 func TestNoSiteVouchesForOrdersWhileAnotherLacksItsSeeds(t *testing.T) {
