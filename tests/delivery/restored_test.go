@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -45,4 +46,30 @@ func TestADamagedAdditionIsMendedFromItsTwinAfterARestore(t *testing.T) {
 	})
 	me.Run(0, "kettle", "verify")
 	me.Run(0, "diff", "-r", "own", me.Run(0, "kettle", "pull", id, "--to", "got").Stdout)
+}
+
+func TestABackupOfARunningNodeKeepsItsGrants(t *testing.T) {
+	c := cluster.New(t, 0, private)
+	n := c.Me().Serve("--bootstrap-expect", "1")
+	me := n.With("KETTLE_DATA="+n.Data, "HF_TOKEN="+token)
+	me.Run(0, "kettle", "pull", private.Name, "--to", "first")
+	me.Run(0, "kettle", "ls") // That waits until the listing is saved.
+	n.Pause()
+	me.Run(0, "cp", "-a", "data", "backup")
+	n.Kill()
+	me.Run(0, "sh", "-c", "rm -r data; mv backup data")
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	n.Boot()
+	c.Holds(me.Run(0, "kettle", "pull", private.Name, "--to", "second").Stdout, private.Name)
+}
+
+func TestAPrivateHoldsWeightsAreItsUsersAgainAfterARestoreFromTar(t *testing.T) {
+	m := newMachine(t, daemonUID, private)
+	alice := m.user(aliceUID)
+	dir := alice.Run(0, "kettle", "path", "--token", token, private.Name).Stdout
+	m.node.Stop()
+	m.Me().Run(0, "sh", "-ec", `tar -C "$0" -cf backup data; rm -r "$0"/data; tar -C "$0" -xf backup`, m.node.Home)
+	if m.node.Boot(); !reads(alice, dir, shard) || reads(m.user(bobUID), dir, shard) {
+		t.Error("the weights are not open to just the hold's user")
+	}
 }
