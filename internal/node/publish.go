@@ -80,7 +80,7 @@ func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publisher
 // bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
 func (n *Node) Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
-) (_ names.Outcome, err error) {
+) (outcome names.Outcome, err error) {
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
 	}
@@ -101,6 +101,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	defer func() {
 		if err == nil {
 			n.listings.OpenImported(source.Keys(in.listing.Files))
+			n.listPublished(in, outcome)
 		}
 	}()
 	n.offerLarge(in.listing.Files)
@@ -117,6 +118,16 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return names.Outcome{}, err
 	}
 	return n.names.PublishPart(ctx, target, part, in.listing.Files, waiting)
+}
+
+// listPublished saves the list of some files that are a whole release. A publisher that is no keeper could not else take over from those.
+func (n *Node) listPublished(in imported, outcome names.Outcome) {
+	if !slices.ContainsFunc(outcome.Bindings, func(b wire.Binding) bool { return b.ID == in.id }) {
+		return
+	}
+	if err := n.catalog.Save(source.Target{}, in.listing, in.ids); err != nil {
+		n.cfg.Log.Warn("cannot save the list of a published release's files; its keepers have it", "error", err)
+	}
 }
 
 // offerLarge opens the first large files of a release for peers, which check each piece themselves. If this machine's own check

@@ -23,7 +23,7 @@ type Keeping struct {
 	Digest uint64 `cbor:"2,keyasint"`
 	// Displaced is set on a machine that is away if another disk has had its address since.
 	Displaced bool `cbor:"3,keyasint,omitzero"`
-	// Lasting is set on a machine that is away unless it was marked with --spot, or drained.
+	// Lasting is set on a machine that is away unless it was marked with --spot, or drained of all that it kept.
 	Lasting bool `cbor:"4,keyasint,omitzero"`
 	// Labels are those that a lasting machine had when it left.
 	Labels PackedLabels `cbor:"5,keyasint,omitzero"`

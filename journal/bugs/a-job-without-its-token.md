@@ -13,3 +13,6 @@ Found by: an independent test of the clients.
 **What stays open.** A job that sends another token still waits. Going by the user at the other end of the connection would open the release to any proxy of that user, such as root's.
 
 **Test.** `TestAJobIsGivenTheTokenOfItsHold`.
+
+**Looked at again.** Going by whether the caller is a process of the job has the same flaw: the endpoint of a job within that job passes on any user's request. Remembering that the hub has served a token
+proves nothing for a gated repository, whose card anybody may read. Neither was built.

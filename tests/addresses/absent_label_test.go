@@ -63,3 +63,18 @@ func bootWithout(c *cluster.Cluster, operator, away *cluster.Node) {
 		return strings.Contains(list, away.Listen) && strings.Count(list, `"up"`) == len(rest)
 	})
 }
+
+func TestAMachineWhoseDrainWasRefusedIsMissed(t *testing.T) {
+	c := cluster.New(t, 0)
+	for range 3 {
+		c.Me().Serve("--restart-grace", "1s")
+	}
+	c.Settle()
+	operator, away := c.Nodes[0].With("KETTLE_DATA="+c.Nodes[0].Data), c.Nodes[2]
+	away.Run(0, "sh", "-c", "echo weights >w")
+	id := away.Run(0, "kettle", "add", "--data", away.Data, "w").Stdout
+	away.Run(2, "kettle", "drain", "--data", away.Data)
+	away.Stop()
+	c.Await("it has left the roster", func() bool { return strings.Contains(operator.Start("kettle", "nodes", "--json")().Stdout, `"gone"`) })
+	operator.Run(5, "kettle", "rm", id, "--all")
+}

@@ -43,3 +43,32 @@ func TestRemovingAFileThatWasPublishedLeavesTheAdditionOfItsFolderElsewhere(t *t
 	})
 	f.kettle(0, publisher, "pull", folder, "--to", f.Me().Home)
 }
+
+func TestAPublisherThatIsNoKeeperKnowsWhatItHas(t *testing.T) {
+	f := &fleet{Cluster: cluster.New(t, 0)}
+	for range 2 {
+		f.here = append(f.here, f.Me().Serve("--namespace", "team"))
+	}
+	trainer, dir := f.Me().Serve("--namespace", "team", "--spot"), f.Me().Home
+	f.Settle()
+	trainer.Run(0, "sh", "-c", `echo weights >"$0"/a; echo more >"$0"/b`, dir)
+	id := f.kettle(0, trainer, "publish", dir, "team/m@v1").Stdout
+	f.kettle(0, trainer, "ls", "team/m@v1")
+	for _, n := range f.here {
+		n.Kill()
+	}
+	f.kettle(0, trainer, "pull", id, "--to", f.Me().Home)
+}
+
+func TestUnkeepEndsAnOrderForTheLatestTagHoweverItIsSpelt(t *testing.T) {
+	f := &fleet{Cluster: cluster.New(t, 0)}
+	n := f.Me().Serve("--namespace", "team")
+	f.Me().Serve("--namespace", "team")
+	f.Settle()
+	f.kettle(0, n, "keep", "team/m@latest", "--all")
+	f.kettle(0, n, "keep", "team/m", "--site", cluster.Site)
+	f.kettle(0, n, "unkeep", "team/m")
+	if left := f.kettle(0, n, "keep").Stdout; strings.Contains(left, "team/m") {
+		t.Error(left)
+	}
+}

@@ -115,7 +115,7 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		} else if m.role == voter && !m.left {
 			r.edition.Vanished++
 		}
-		machine := wire.Keeping{Addr: m.Addr, Digest: m.keeps, Lasting: !m.Spot && !m.drained}
+		machine := wire.Keeping{Addr: m.Addr, Digest: m.keeps, Lasting: !m.Spot && !m.leftEmpty()}
 		if machine.Lasting && r.LabelsOf != nil {
 			machine.Labels = r.LabelsOf(m.Addr)
 		}

@@ -28,6 +28,9 @@ type Request struct {
 	Since time.Duration `json:"since,omitempty"`
 	// Token is used on this machine alone, to check that the target exists.
 	Token string `json:"token,omitempty"`
+
+	// published is set if the target is known to be in one of the fleet's own namespaces.
+	published bool
 }
 
 // Report lists some orders.
@@ -51,7 +54,7 @@ func (s *Service) Change(ctx context.Context, r Request, waiting func(reason str
 		return report, err
 	}
 	choose, changed := r.ended, plan.Of(ctx).Orders
-	if !r.End && changed == nil {
+	if changed == nil {
 		if choose, err = s.prepare(ctx, r, waiting); err != nil {
 			return report, err
 		}
@@ -71,9 +74,9 @@ func (s *Service) Change(ctx context.Context, r Request, waiting func(reason str
 
 // ended returns the records that end the orders which a request means.
 func (r Request) ended(t *registry.Table) (ends []registry.Order, _ error) {
-	meant := registry.Order{StandingOrder: r.Order}
+	meant := r.respell(registry.Order{StandingOrder: r.Order})
 	for _, o := range t.Orders() {
-		if o.Key() == meant.Key() || r.Everywhere && o.SameTarget(meant) {
+		if plain := r.respell(o); plain.Key() == meant.Key() || r.Everywhere && plain.SameTarget(meant) {
 			ends = append(ends, o.End(time.Now()))
 		}
 	}
@@ -83,7 +86,15 @@ func (r Request) ended(t *registry.Table) (ends []registry.Order, _ error) {
 	return ends, nil
 }
 
-// prepare asks the origin about a new order's target, so that a mistake shows now. It returns what makes the order's record.
+// respell gives all orders for a published name's latest tag one spelling, for comparing them. At a hub, "latest" may be a branch.
+func (r Request) respell(o registry.Order) registry.Order {
+	if target := o.Single(); r.published && target.Repo != "" && source.MeansLatest(target.Revision) {
+		o.Target = target.Repo
+	}
+	return o
+}
+
+// prepare asks the origin about a new order's target, so that a mistake shows now. It returns what makes a request's records.
 func (s *Service) prepare(ctx context.Context, r Request, waiting func(reason string),
 ) (choose func(*registry.Table) ([]registry.Order, error), err error) {
 	order := registry.Order{StandingOrder: r.Order}
@@ -91,6 +102,9 @@ func (s *Service) prepare(ctx context.Context, r Request, waiting func(reason st
 	var present []hf.Repository
 	published, err := s.isPublished(ctx, order, waiting)
 	switch {
+	case r.End:
+		r.published = published
+		return r.ended, err
 	case err != nil, published: // A name may be kept before its first tag.
 	case many:
 		present, err = s.host.Repositories(ctx, org, r.Token)
