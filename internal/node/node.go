@@ -206,6 +206,9 @@ func Open(cfg Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
+	if err := convert.CheckStore(cfg.Data); err != nil {
+		return nil, err
+	}
 	disk := cmp.Or[vfs.FS](cfg.Disk, vfs.OS{})
 	files, err := storage.Open(disk, filepath.Join(cfg.Data, "store"))
 	if err != nil {
@@ -390,6 +393,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.loop.Work(func() { n.collector.Scrub(n.loop.Context()) })
 	}
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
+	n.loop.Work(func() { n.listings.SettlePins(n.loop.Context()) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
