@@ -349,6 +349,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An upgrade without the store's disk turned additions into cache](an-upgrade-without-the-stores-disk.md)
 - [A machine in another site stayed on its old site's register](a-machine-in-another-site-stayed-on-the-register.md)
 - [An overwritten disk stayed on the register](an-overwritten-disk-stayed-on-the-register.md)
+- [A publisher had every file, and could not take over](a-publisher-without-its-listing.md)
+- [`rm --all` passed over a machine whose drain had been refused](a-refused-drain-excused-a-machine.md)
+- [`unkeep NAME` left the order for `NAME@latest`](unkeep-missed-the-latest-tag.md)
 
 ## storage and delivery
 
