@@ -82,3 +82,21 @@ func TestASquashedRepositoryStillLendsItsFiles(t *testing.T) {
 		t.Errorf("the hub has sent %d bytes of %d", sent, mib)
 	}
 }
+
+func TestPicturesThatTheHubGuardsTakeARefusalBack(t *testing.T) {
+	t.Parallel()
+	for _, access := range []hub.Access{hub.Private, hub.Gated} {
+		pictures := hub.Repo{Name: model, Access: access, Files: []hub.File{{Path: "a.jpg", Size: 900}}}
+		s := startSite(t, hub.Config{Repos: []hub.Repo{pictures}, Identifiers: true}, 1)
+		n, target := s.nodes[0], must(source.ParseTarget(model))
+		if _, err := n.tryPull(t.Context(), model, "guest"); err == nil {
+			t.Fatal("the hub let a stranger in")
+		}
+		eventually(t, "the refusal is recorded", func() bool { return n.Refuses(target, "guest") })
+		s.hub.SetAccess(model, access, "guest")
+		eventually(t, "memory would serve the new reader", func() bool {
+			_, err := n.tryPull(t.Context(), model, "guest")
+			return err == nil && n.Recalls(target, "guest")
+		})
+	}
+}

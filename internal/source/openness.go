@@ -37,7 +37,10 @@ func (l Listing) openness() int {
 // Showcase reports whether a hub's commit has only cards and pictures. A gated repository may serve those to callers whom it has not let in.
 func (l Listing) Showcase() bool { return l.Origin() == HubOrigin && l.openness() > 1 }
 
+// MayBeOpen reports whether the hub may give a private listing, and its files, to callers whom it has not let in.
+func (l Listing) MayBeOpen() bool { return l.Private && !l.Guarded && l.Showcase() }
+
 // SpeaksFor reports whether a caller whom the origin lets read this commit may read another of the same repository.
 func (l Listing) SpeaksFor(other Listing) bool {
-	return !l.Private || !l.Showcase() || l.openness() <= other.openness()
+	return !l.MayBeOpen() || l.openness() <= other.openness()
 }

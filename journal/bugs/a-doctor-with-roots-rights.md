@@ -10,6 +10,9 @@ Found by: an independent test of the operator's tools.
 
 **The fix.** Root's `doctor` also runs `test` as the owner of the daemon's socket, or of the store, so that the kernel judges groups and ACLs. The start now names the permission.
 
-**Cost.** Up to six short processes.
+**What that broke.** An independent test of the fix found that a daemon whose launcher adds a group was said to fail. That case is now a warning.
+With the daemon down and the whole store root's, nothing shows that it is meant to run as another user.
+
+**Cost.** A few short processes.
 
 **The test.** `TestRootsRightsDoNotPassForTheDaemons`.

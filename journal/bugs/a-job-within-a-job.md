@@ -13,6 +13,9 @@ Going by the inherited names alone was rejected: a job may have pointed `HF_ENDP
 
 **Elsewhere.** If both jobs held one repository, the outer's revisions went to the daemon too, and were missing from the inner cache. Both are mended.
 
+**What that broke.** An independent test of the fix found that an inner job which outlived its launcher got 502 for those names. It now asks the daemon once the outer endpoint has gone,
+by the commit that the outer job holds. `TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames` shows that.
+
 **Cost.** One more variable, and one more hop on loopback for such names.
 
 **The test.** `TestAJobWithinAJobGetsTheTagsThatBothHold`.

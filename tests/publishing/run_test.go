@@ -149,6 +149,23 @@ func TestAJobWithinAJobGetsTheTagsThatBothHold(t *testing.T) {
 	second.gets("GET /team/policy/resolve/1/config.json", "", "", 200, "one")
 }
 
+func TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	f.publish(n, "one", "team/policy@1")
+	f.publish(n, "two", "team/policy@2")
+	launcher := `exec 9<&0; echo $HF_HUB_CACHE >outer; "$@" <&9 & until [ -e started ]; do sleep 0.1; done`
+	j := f.run(n.User, n, "team/policy@1", "--", "sh", "-c", launcher, "sh",
+		n.Command("kettle").Path, "run", "--quiet", "--data", n.Data, "org/model", "--include", "w.bin")
+	outer := strings.TrimSpace(n.Run(0, "sh", "-c", "touch started; cat outer").Stdout)
+	f.Await("the outer job has ended", func() bool {
+		_, err := os.Stat(outer)
+		return err != nil
+	})
+	j.gets("GET /team/policy/resolve/2/config.json", "", "", 200, "two")
+	j.gets("GET /team/policy/resolve/main/config.json", "", "", 200, "one")
+}
+
 func TestAJobTakesNoNamespaceToItsUsersMirror(t *testing.T) {
 	f := start(t, 2, 0)
 	n := f.here[0]

@@ -45,8 +45,16 @@ type Job struct {
 	// must pass check.
 	daemon *Mirror
 	check  func(ctx context.Context, query string) error
-	// Nested is set if the user's endpoint is that of a job around this one. That job answers for every name that this one does not hold.
-	Nested bool
+	// Outer is set if the user's endpoint is that of a job around this one.
+	Outer *Outer
+}
+
+// Outer is a job that answers for every name that an inner one does not hold.
+type Outer struct {
+	// Serves reports whether it still has its endpoint.
+	Serves func() bool
+	// Commit returns what it holds under a name, if anything.
+	Commit func(source.Target) string
 }
 
 // NewJob returns the endpoint of a job that holds some releases of a hub. If daemon is set, it connects to an endpoint
@@ -137,9 +145,13 @@ func (j *Job) route(x *exchange, p place) error {
 			}
 		}
 	}
-	outers := j.Nested && pinned == nil
+	outers := j.Outer != nil && pinned == nil && j.Outer.Serves()
 	if outers {
 		x.Mirror = j.other
+	} else if j.Outer != nil {
+		if x.Mirror = j.own; pinned == nil && (pinnable || history) {
+			pinned = j.Outer.release(p)
+		}
 	}
 	if refs && ofRepo != nil {
 		return x.serveHeldRefs(p, ofRepo)
@@ -173,6 +185,15 @@ func (j *Job) route(x *exchange, p place) error {
 		hooks = append(hooks, func(resp *http.Response) error { return x.renameHub(p, resp) })
 	}
 	return x.relay(p, hooks...)
+}
+
+// release returns the commit that a request means, with no files, or nil. It may be private.
+func (o Outer) release(p place) *Release {
+	revision, _ := p.revision()
+	if commit := o.Commit(source.Target{Repo: p.repo, Revision: revision}); commit != "" {
+		return &Release{Listing: source.Listing{Repo: p.repo, Commit: commit, Private: true}}
+	}
+	return nil
 }
 
 // hideCommit keeps a private release's commit out of a refusal. The hub may repeat what it was asked for, and any user

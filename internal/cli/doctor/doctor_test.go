@@ -296,4 +296,10 @@ func TestRootsRightsDoNotPassForTheDaemons(t *testing.T) {
 			t.Errorf("with %q as root's, the findings are %v", roots, findings)
 		}
 	}
+	check(errors.Join(os.Chown(content, daemon, daemon), os.Chown(m.KeyFile, 0, daemon+1), os.Chmod(m.KeyFile, 0o640)))
+	for _, f := range doctor.Examine(t.Context(), m.Settings, version) {
+		if f.Check == "rights" && f.Grade == doctor.Failed {
+			t.Errorf("a key that a launcher's group may open gives %v", f)
+		}
+	}
 }

@@ -20,22 +20,36 @@ func (e *exam) checkRights(ctx context.Context) (findings []Finding) {
 	if os.Geteuid() != 0 || who == nil || who.Uid == 0 {
 		return nil
 	}
-	mayNot := func(right, path string) bool {
-		test := exec.CommandContext(ctx, "test", right, path)
-		test.SysProcAttr = &syscall.SysProcAttr{Credential: who}
-		_, absent := os.Stat(path)
-		exit, refused := errors.AsType[*exec.ExitError](test.Run())
-		return absent == nil && refused && exit.ExitCode() == 1
-	}
-	if mayNot("-r", e.KeyFile) {
-		findings = append(findings, find("rights", Failed, "the daemon runs as user %d, who cannot read %s; give that user the file", who.Uid, e.KeyFile))
-	}
+	findings = tryAs(ctx, *who, "-r", "read", e.KeyFile)
 	for _, dir := range []string{e.Data, store, filepath.Join(store, "content"), filepath.Join(e.Data, "catalog"), filepath.Join(e.Data, "names")} {
-		if mayNot("-w", dir) {
-			return append(findings, find("rights", Failed, "the daemon runs as user %d, who cannot write to %s; give that user the folder and its files", who.Uid, dir))
+		if found := tryAs(ctx, *who, "-w", "write to", dir); found != nil {
+			return append(findings, found...)
 		}
 	}
 	return findings
+}
+
+// tryAs returns a finding if a user lacks a right. It only warns if a group of the path would give that, since a launcher can add groups.
+func tryAs(ctx context.Context, who syscall.Credential, right, verb, path string) []Finding {
+	refused := func() bool {
+		test := exec.CommandContext(ctx, "test", right, path)
+		test.SysProcAttr = &syscall.SysProcAttr{Credential: &who}
+		exit, failed := errors.AsType[*exec.ExitError](test.Run())
+		return failed && exit.ExitCode() == 1
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil || !refused() {
+		return nil
+	}
+	for ; resolved != filepath.Dir(resolved); resolved = filepath.Dir(resolved) {
+		if info, err := os.Stat(resolved); err == nil && info.Sys().(*syscall.Stat_t).Gid != 0 {
+			who.Groups = append(who.Groups, info.Sys().(*syscall.Stat_t).Gid)
+		}
+	}
+	if !refused() {
+		return []Finding{find("rights", Warning, "the daemon runs as user %d, who can %s %s only if its launcher adds a group", who.Uid, verb, path)}
+	}
+	return []Finding{find("rights", Failed, "the daemon runs as user %d, who cannot %s %s; give it to that user", who.Uid, verb, path)}
 }
 
 // daemonsUser returns the owner of the running daemon's socket, or else of the store.

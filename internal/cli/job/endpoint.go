@@ -28,20 +28,26 @@ const endpointVariable = "KETTLE_JOB_ENDPOINT"
 // cacheVariable has the path of the job's cache, which lasts as long as its endpoint.
 const cacheVariable = "KETTLE_JOB_CACHE"
 
-// isNested reports whether this process's hub clients use a job that is still running.
+// isNested reports whether this process's hub clients use another job's endpoint.
 func isNested() bool {
-	_, err := os.Stat(os.Getenv(cacheVariable))
 	outer := os.Getenv(endpointVariable)
-	return err == nil && outer != "" && outer == os.Getenv("HF_ENDPOINT")
+	return outer != "" && outer == os.Getenv("HF_ENDPOINT")
+}
+
+func outerServes() bool {
+	_, err := os.Stat(os.Getenv(cacheVariable))
+	return err == nil
 }
 
 // serve starts the job's endpoint. It is in this process, so it outlasts a restart of the daemon, as the holds do.
-func serve(releases []hfproxy.Release, hubs Hubs) (address string, stop func(), err error) {
+func serve(releases []hfproxy.Release, names Names, hubs Hubs) (address string, stop func(), err error) {
 	handler, err := hfproxy.NewJob(releases, hubs.Own, hubs.Daemon, os.Getenv("HF_ENDPOINT"), hubs.Check)
 	if err != nil {
 		return "", nil, err
 	}
-	handler.Nested = isNested()
+	if isNested() {
+		handler.Outer = &hfproxy.Outer{Serves: outerServes, Commit: names.Commit}
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		handler.Close()

@@ -68,7 +68,7 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		namesPath, err = names.save()
 	}
 	if err == nil {
-		address, stop, err = serve(releases, hubs)
+		address, stop, err = serve(releases, names, hubs)
 	}
 	if err != nil {
 		_, _ = os.RemoveAll(cache), os.Remove(namesPath)

@@ -98,7 +98,7 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 		if g.warn(g.ledger.Refuse(caller, l.Allowed, false)); !l.Unsure {
 			g.closeToAll(l.Target(), l.Allowed)
 		}
-	case l.Private && l.Showcase() && g.ledger.Standing(caller).Refused: // That takes back no refusal.
+	case l.MayBeOpen() && g.ledger.Standing(caller).Refused: // That takes back no refusal.
 		if !remembered && !l.Unsure {
 			g.closeToAll(l.Target(), l.Allowed)
 		}

@@ -127,7 +127,7 @@ func (s *Service) resolveInstead(ctx context.Context, gone source.Target, token 
 	const mostBranches = 4
 	branch := s.gate.branchOf(gone)
 	current, remembered, err := s.resolveRepo(ctx, branch, token, waiting)
-	if err != nil || !current.Private || !current.Showcase() {
+	if err != nil || !current.MayBeOpen() {
 		return current, remembered, err
 	}
 	names := slices.DeleteFunc(slices.Concat(s.gate.namesOf(gone), slices.Sorted(maps.Keys(s.gate.catalog.Names(gone)))), func(name string) bool {
@@ -135,7 +135,7 @@ func (s *Service) resolveInstead(ctx context.Context, gone source.Target, token 
 	})
 	for _, name := range names[:min(len(names), mostBranches)] {
 		other, fromMemory, err := s.resolveRepo(ctx, source.Target{Repo: gone.Repo, Revision: name}, token, waiting)
-		if !errcode.Is(err, errcode.RevisionNotFound) && (err != nil || !other.Showcase()) {
+		if !errcode.Is(err, errcode.RevisionNotFound) && (err != nil || !other.MayBeOpen()) {
 			return other, fromMemory, err
 		}
 	}

@@ -28,6 +28,7 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 		if listing.Private = *rev.Private; !listing.Private {
 			c.judgeLogin(ctx, listing, token)
 		}
+		listing.Guarded = *rev.Private && listing.Showcase()
 		return nil
 	case token != "": // It is a mirror that does not say.
 		var proven bool
@@ -44,7 +45,15 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 	if err == nil && !proven {
 		listing.Private, listing.Realm = true, source.UnprovenRealm(token)
 	}
+	listing.Guarded = proven && token != "" && listing.Private && listing.Showcase() && c.guardsPictures(ctx, *listing)
 	return err
+}
+
+// guardsPictures reports whether the hub refuses a listing's pictures to a caller with no token. A card may need only a login.
+func (c *Client) guardsPictures(ctx context.Context, listing source.Listing) bool {
+	listing.Files = slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return e.Openness() > 2 || e.Path == ".gitattributes" })
+	_, err := c.proveAccess(ctx, listing, "")
+	return httpclient.VerdictOf(err) == httpclient.No
 }
 
 // proveAccess has the hub agree to serve the largest file. A gated repository leaves its card open to all, and that may be the
