@@ -161,6 +161,9 @@ func (n *Node) Fetched(key source.Key, piece int) {
 	n.endOverrun(key, piece)
 }
 
+// TakeLayer returns the piece hashes that another site has given for the audit that is starting, or nil.
+func (n *Node) TakeLayer(key source.Key) []manifest.Hash { return n.swarm.TakeLayer(key) }
+
 // Audited says that an audit has compared all the pieces before the given one with the origin, and found them equal.
 func (n *Node) Audited(key source.Key, before int) {
 	if h := n.holdings[key]; h != nil {

@@ -32,6 +32,9 @@ func (h *holding) takes(l wire.Lease) bool {
 	if l.Source != nil {
 		return h.helping != wire.NotHelping && l.Source.Usable() && (!l.Audit || h.state == wire.Doubted)
 	}
+	if l.HashesOnly {
+		return h.state == wire.Doubted && (h.want.Any() || h.helping != wire.NotHelping)
+	}
 	return h.want.Any() && !h.storing && (l.Site != "" || h.want.Origin)
 }
 

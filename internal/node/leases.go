@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -34,6 +35,10 @@ func (l *leases) Fetch(lease wire.Lease) {
 	if lease.Audit && lease.Source == nil {
 		x, suspects = l.wants.secondOpinion(lease.Key)
 	}
+	var layer []manifest.Hash
+	if lease.Audit {
+		layer = l.loop.core.TakeLayer(lease.Key)
+	}
 	if lease.Source != nil {
 		// A helper sends no token, not even its own callers'.
 		x = &want{location: helperLocation(lease.Source), source: lease.Source.From, route: &route{}}
@@ -50,7 +55,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret.Problem = errcode.From(err)
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
-				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects,
+				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects, Layer: layer,
 				Fetched: func(piece int) { l.fetchedInto(sl, piece, x) },
 				Audited: func(before int) {
 					sl.file.SetAudited(before)

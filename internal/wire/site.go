@@ -355,6 +355,8 @@ type Lease struct {
 	// Spent is how much of the file's slack is used up, this lease included. The member keeps it on disk, and reports
 	// it to any later coordinator, which may have lost the budget.
 	Spent int64 `cbor:"8,keyasint,omitzero"`
+	// HashesOnly limits an audit with another site to its piece hashes, which then guide the member's next audit at the origin.
+	HashesOnly bool `cbor:"9,keyasint,omitzero"`
 	// Source is set in a helper's lease, since a helper has no pull that would tell it where the file is.
 	Source *Source `cbor:"40,keyasint,omitzero"`
 	// Lent is set if the pieces are fetched for another site.

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
 // These follow the audit of package fetch, which explains them.
 const (
 	minRetryPause, maxRetryPause = 100 * time.Millisecond, 2 * time.Second
 	auditPatience                = 10 * time.Second
+	maxPasses                    = 3
 	rangeTries                   = 3
 	rangePatience                = 30 * time.Second
 )
@@ -24,7 +26,34 @@ type audit struct {
 func (f *fetch) audit() {
 	f.world.triggerRepair(f.site)
 	a := &audit{fetch: f, begun: f.First > 0}
+	if layer := f.core.TakeLayer(f.Key); layer != nil {
+		a.follow(layer, 1)
+		return
+	}
 	a.compare(f.First)
+}
+
+// follow reads again the pieces that differ from a sealed copy's.
+func (a *audit) follow(layer []manifest.Hash, reading int) {
+	for piece, hash := range a.file.layer() {
+		if hash == layer[piece] {
+			continue
+		}
+		a.file.drop(func(other int, _ content) bool { return other == piece })
+		a.read(piece, func(c content) {
+			switch {
+			case a.replace(piece, c):
+			case c.hash() == layer[piece]:
+				a.follow(layer, 1)
+			case c.hash() != hash && reading < maxPasses:
+				a.follow(layer, reading+1)
+			default:
+				a.finish(errcode.New(errcode.Unavailable, "the origin does not supply the pieces that differ"))
+			}
+		})
+		return
+	}
+	a.finish(nil)
 }
 
 // compare audits the file by ranges from a piece on, and stops as soon as it is right.

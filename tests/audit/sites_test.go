@@ -5,6 +5,7 @@ package audit
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -28,6 +29,24 @@ func (s *site) imported() (bytes int) {
 func TestNothingCrossesWhileTheOriginWorks(t *testing.T) {
 	oslo, lima := pair(t)
 	oslo.boot().finish(oslo.pull(oslo.nodes[0]))
+	lima.boot().finish(lima.pull(lima.nodes...))
+	if n := lima.imported(); n > 0 {
+		t.Errorf("%d bytes crossed", n)
+	}
+}
+
+// The two wrong pieces are far apart, so a search without the other site's hashes would pass the bound.
+func TestNothingCrossesForARepairWhileTheOriginWorks(t *testing.T) {
+	oslo, lima := pair(t)
+	oslo.boot().finish(oslo.pull(oslo.nodes[0]))
+	flips := map[int]*sync.Once{1: {}, len(lima.files["big.bin"]) - 1: {}}
+	lima.spoil(func(r *response) {
+		for at, once := range flips {
+			if r.file == "big.bin" && r.from <= at && at < r.to {
+				once.Do(func() { r.flip = at })
+			}
+		}
+	})
 	lima.boot().finish(lima.pull(lima.nodes...))
 	if n := lima.imported(); n > 0 {
 		t.Errorf("%d bytes crossed", n)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -85,6 +86,16 @@ func (s *Swarm) importCost(n *neighbour) (cost float64) {
 		}
 	}
 	return cost
+}
+
+// auditWith returns the lease to compare a file with a node of another site, or nil.
+func (s *Swarm) auditWith(n *neighbour, key source.Key) *importJob {
+	for _, job := range s.imports {
+		if job.Audit && job.Key == key && job.From == n.link.Peer() {
+			return job
+		}
+	}
+	return nil
 }
 
 // Revoke ends a lease from another site.

@@ -39,6 +39,9 @@ const (
 // this machine's disk, which an ordinary download will replace.
 var errFinished = errors.New("the audit is finished")
 
+// errUnmended does not fail the file, since the site that has sealed it can still supply it.
+var errUnmended = errcode.New(errcode.Unavailable, "the origin does not supply the pieces that differ from another site's copy")
+
 // audit is a job that looks for the wrong pieces in a file that does not match its digest.
 type audit struct {
 	*Fetcher
@@ -71,6 +74,12 @@ func (a *audit) run(ctx context.Context) error {
 func (a *audit) search(ctx context.Context) error {
 	a.begun = a.job.First > 0
 	ranged := !a.job.Location.Unranged
+	if ranged && a.job.Layer != nil {
+		if err := a.followLayer(ctx); !errcode.Is(err, errcode.Unranged) {
+			return err
+		}
+		ranged = false
+	}
 	if ranged && len(a.job.Suspects) > 0 {
 		return a.replaceSuspects(ctx)
 	}
@@ -99,6 +108,26 @@ func (a *audit) search(ctx context.Context) error {
 	return errcode.New(errcode.Corrupt,
 		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+
 			"tell whoever runs it, or the proxy in front of it%s", a.job.Location.Path, advice)
+}
+
+// followLayer reads again the pieces that differ from a sealed copy's. It leaves sealing to the caller.
+func (a *audit) followLayer(ctx context.Context) error {
+	for piece, hash := range a.job.Layer {
+		for reading := 1; !a.holds(piece, hash); reading++ {
+			differs, err := a.replace(ctx, piece)
+			if err != nil {
+				return err
+			}
+			if !a.holds(piece, hash) && (!differs || reading == maxPasses) {
+				return errUnmended
+			}
+			a.differed = true
+		}
+	}
+	if !a.differed {
+		return errUnmended
+	}
+	return nil
 }
 
 // replaceSuspects reads the suspects again. It leaves sealing to the caller: if that fails, another audit follows.

@@ -34,6 +34,8 @@ type Job struct {
 	File     *storage.File
 	// Suspects, if there are any, are the only pieces that an audit reads again.
 	Suspects []int
+	// Layer, if set, has the piece hashes of a sealed copy. An audit then reads only the pieces that differ.
+	Layer []manifest.Hash
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
 	// Audited is called when an audit has found that all the pieces before the given one match the origin's.

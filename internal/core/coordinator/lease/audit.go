@@ -40,6 +40,10 @@ type audit struct {
 	advanced  time.Time
 	handovers int
 	problem   *errcode.Error // why the origin last ended an audit, if it did
+	// troubled is set if the last audit at the origin failed, for whatever reason. Pieces may then come from another site.
+	troubled bool
+	// guided is the member that has another site's piece hashes, and so would read only the wrong pieces from the origin.
+	guided *availability.Member
 }
 
 // arrangeAudit grants a lease to audit a doubted file when one is needed, and revokes it when it no longer is.
@@ -68,21 +72,33 @@ func (p *plan) arrangeAudit(n *need) {
 	}
 	p.followAudit(n)
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
-	w.From, w.Site = p.sealedRemotely(n)
+	crosses := p.mayImport(n) || a.troubled
+	guided := slices.ContainsFunc(n.tally.Doubted, func(h *availability.Holding) bool {
+		if n.source != nil {
+			return h.Member == a.guided && slices.Contains(n.fetchers, h)
+		}
+		return h.Member == a.guided && h.Wants() && p.mayAudit(n, h)
+	})
+	if crosses || !guided {
+		w.From, w.Site = p.sealedRemotely(n)
+	}
 	remote := w.Site != ""
+	w.HashesOnly = remote && !crosses
+	atOrigin := !remote || w.HashesOnly // by this lease, or by the member's next
 	// Another site is asked even while the origin is, which may never answer.
 	running := p.leasesOf[n.Key].running(func(l *lease) bool { return l.Audit && (!remote || l.imports()) })
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
-	if !remote && (p.mayBeRight(n) || p.maySeal(n)) {
+	cheap := remote || (guided && n.budget.Affords(n.Layout.PieceLength))
+	if !cheap && (p.mayBeRight(n) || p.maySeal(n)) {
 		return
 	}
-	if !remote && n.source != nil {
+	if atOrigin && n.source != nil {
 		p.auditByHelper(n, w)
 		return
 	}
-	able := func(h *availability.Holding) bool { return h.Wants() && !h.Opening && (remote || p.mayAudit(n, h)) }
+	able := func(h *availability.Holding) bool { return h.Wants() && !h.Opening && (!atOrigin || p.mayAudit(n, h)) }
 	turn := p.now // Members take turns, so that one whose source is right gets its own.
 	for _, h := range n.tally.Doubted {
 		if at := a.failed[h.Member.Addr]; able(h) && at.Before(turn) {
@@ -90,13 +106,22 @@ func (p *plan) arrangeAudit(n *need) {
 		}
 	}
 	inTurn := func(h *availability.Holding) bool { return able(h) && !a.failed[h.Member.Addr].After(turn) }
-	if to := p.choose(n, n.tally.Doubted, inTurn); to != nil {
-		p.grant(n, w, to)
+	to := a.guided
+	if remote || !guided {
+		to = p.choose(n, n.tally.Doubted, inTurn)
+	}
+	if to != nil {
+		p.grantAudit(n, w, to)
 		// An audit's timeouts are long, so probe now whether its member reaches the hub.
 		if !remote && n.ofHub {
 			p.cfg.Hub.Doubt(p.now, to.Addr)
 		}
 	}
+}
+
+func (p *plan) grantAudit(n *need, w wire.Lease, to *availability.Member) {
+	p.grant(n, w, to)
+	n.watch.audit.guided = nil // A member uses the hashes once.
 }
 
 // auditByHelper gives a helper the audit of a file whose askers cannot reach the hub. An audit ends when the file
@@ -106,8 +131,10 @@ func (p *plan) auditByHelper(n *need, w wire.Lease) {
 	if i < 0 {
 		p.storeOnHelper(n)
 	} else if !p.now.Before(p.helpers.pausedUntil) {
-		w.Source = n.source
-		p.grant(n, w, n.fetchers[i].Member)
+		if w.Site == "" {
+			w.Source = n.source
+		}
+		p.grantAudit(n, w, n.fetchers[i].Member)
 	}
 }
 
@@ -194,6 +221,15 @@ func (p *plan) sealedRemotely(n *need) (wire.Addr, string) {
 func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	w := t.watch(l.Key)
 	a := &w.audit
+	if l.HashesOnly && ret.Bytes > 0 {
+		a.guided = l.to
+		for _, search := range t.leasesOf[l.Key] {
+			if search.Audit && !search.imports() && !search.draft() {
+				t.revoke(now, search)
+			}
+		}
+		return
+	}
 	a.retryAt = now.Add(auditWait) // The auditor's next report may say that it has sealed the file.
 	if l.imports() {
 		if a.asked != nil {
@@ -203,7 +239,7 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	}
 	t.noteContact(now, l, ret)
 	w.auditedAt = now
-	a.problem = nil
+	a.problem, a.troubled = nil, ret.Problem != nil
 	switch why := ret.Problem; {
 	case why == nil:
 	case why.Kind == errcode.Corrupt || why.Kind == errcode.Changed:
