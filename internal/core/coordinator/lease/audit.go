@@ -86,7 +86,7 @@ func (p *plan) arrangeAudit(n *need) {
 	w.HashesOnly = remote && !crosses
 	atOrigin := !remote || w.HashesOnly // by this lease, or by the member's next
 	// Another site is asked even while the origin is, which may never answer.
-	running := p.leasesOf[n.Key].running(func(l *lease) bool { return l.Audit && (!remote || l.imports()) })
+	running := p.leasesOf[n.Key].running(func(l *lease) bool { return l.Audit && (!remote || l.imports() || (l.guided && !crosses)) })
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
@@ -120,7 +120,7 @@ func (p *plan) arrangeAudit(n *need) {
 }
 
 func (p *plan) grantAudit(n *need, w wire.Lease, to *availability.Member) {
-	p.grant(n, w, to)
+	p.grant(n, w, to).guided = to == n.watch.audit.guided
 	n.watch.audit.guided = nil // A member uses the hashes once.
 }
 
@@ -224,7 +224,7 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	if l.HashesOnly && ret.Bytes > 0 {
 		a.guided = l.to
 		for _, search := range t.leasesOf[l.Key] {
-			if search.Audit && !search.imports() && !search.draft() {
+			if search.Audit && !search.imports() && !search.guided && !search.draft() {
 				t.revoke(now, search)
 			}
 		}

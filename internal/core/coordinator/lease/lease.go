@@ -32,6 +32,8 @@ type lease struct {
 	redated bool
 	// races is set for an import of pieces that the origin is bringing too.
 	races bool
+	// guided is set for an audit whose member has another site's piece hashes.
+	guided bool
 	// lapsed is set once its fetcher has gone silent, and may or may not have the pieces.
 	lapsed bool
 	// milestone is updated each time the fetcher has downloaded as much as a usual lease covers; see plan.lateness.
