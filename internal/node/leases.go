@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -21,11 +23,22 @@ type leases struct {
 	wants     *wants
 	counters  *counters
 	log       *slog.Logger
-	running   map[wire.LeaseID]context.CancelFunc
+	running   map[wire.LeaseID]runningLease
 }
 
+type runningLease struct {
+	wire.Lease
+	slot   *slot
+	by     *want // nil if nobody wants the file any more
+	cancel context.CancelFunc
+}
+
+// proofPatience is how long a lease may go on after its file has come in another way, and is private elsewhere. The lease
+// shows what its source serves, and spares a comparison those pieces.
+const proofPatience = 10 * time.Second
+
 func newLeases(l *coreLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *counters, log *slog.Logger) *leases {
-	return &leases{loop: l, fetcher: f, openFiles: s, wants: w, counters: t, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
+	return &leases{loop: l, fetcher: f, openFiles: s, wants: w, counters: t, log: log, running: map[wire.LeaseID]runningLease{}}
 }
 
 // Fetch implements core.Host.
@@ -44,7 +57,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 		x = &want{location: helperLocation(lease.Source), source: lease.Source.From, route: &route{}}
 	}
 	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key, false)))
-	l.running[lease.ID] = cancel
+	l.running[lease.ID] = runningLease{lease, sl, x, cancel}
 	hasOrigin := x != nil && x.hasOrigin()
 	if hasOrigin {
 		x.route.fetching++
@@ -56,7 +69,8 @@ func (l *leases) Fetch(lease wire.Lease) {
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects, Layer: layer,
-				Fetched: func(piece int) { l.fetchedInto(sl, piece, x) },
+				Fetched:   func(piece int) { l.fetchedInto(sl, piece, x) },
+				Overtaken: func(piece int, hash manifest.Hash) { sl.provenance.note(piece, x.source, hash) },
 				Audited: func(before int) {
 					sl.file.SetAudited(before)
 					l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) })
@@ -104,6 +118,19 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	l.loop.core.Returned(ret)
 }
 
+// awaitLeases waits for the leases that are under way on a want's route; see proofPatience. It must not be called on the loop.
+func (n *Node) awaitLeases(ctx context.Context, x *want) {
+	const pause = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	for {
+		var running bool
+		if n.loop.Call(func() { running = x.route.fetching > 0 }) != nil || !running || loop.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
 func diskFailed(ret wire.Return) bool {
 	return ret.Problem != nil && (ret.Problem.Kind == errcode.Disk || ret.Problem.Kind == errcode.NoSpace)
 }
@@ -114,13 +141,30 @@ func throttled(ret wire.Return) bool {
 
 // Abort implements core.Host.
 func (l *leases) Abort(id wire.LeaseID) {
-	if cancel := l.running[id]; cancel != nil {
-		cancel()
+	switch r, running := l.running[id]; {
+	case !running:
+	case l.proves(r):
+		time.AfterFunc(proofPatience, r.cancel)
+	default:
+		r.cancel()
 	}
 }
 
+// proves reports whether a lease is worth finishing although all its pieces are here; see proofPatience.
+func (l *leases) proves(r runningLease) bool {
+	if r.Audit || r.by == nil || r.Bytes() > wire.InFlight || !l.openFiles.private.PrivateElsewhere(r.Key, r.by.source) {
+		return false
+	}
+	for piece := r.First; piece < r.First+r.Count; piece++ {
+		if _, held := r.slot.file.Claim(piece); !held {
+			return false
+		}
+	}
+	return true
+}
+
 func (l *leases) abortAll() {
-	for _, cancel := range l.running {
-		cancel()
+	for _, r := range l.running {
+		r.cancel()
 	}
 }

@@ -492,7 +492,7 @@ func leaseBesideAHolder(t *testing.T, uploadRate int64) error {
 	holder.start()
 	s.awaitMembers(2)
 	pulls.Go(func() { pullAll(s.nodes[1:], tuned, "") })
-	eventually(t, "a comparison is due", func() bool { return requests.Load() > 1 || uploadRate > 0 && holder.Compares() })
+	eventually(t, "a comparison is due", func() bool { return requests.Load() > 1 || holder.Compares() })
 	time.Sleep(200 * time.Millisecond) // A comparison that did not wait would have begun by then.
 	hurry.Store(true)
 	if pulls.Wait(); requests.Load() > 1 {
@@ -510,7 +510,9 @@ func TestAComparisonWaitsForALeaseOfItsFile(t *testing.T) {
 
 func TestALeaseThatAPeerOvertakesCostsASecondRepositoryNoCopy(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, leaseBesideAHolder(t, 0))
+	if err := leaseBesideAHolder(t, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASlowAdditionThatOvertakesADownloadCostsNoCopy(t *testing.T) {
@@ -529,11 +531,9 @@ func TestASlowAdditionThatOvertakesADownloadCostsNoCopy(t *testing.T) {
 		return nil
 	}}
 	must(s.nodes[0].Node.Add(t.Context(), []node.Addition{s.addition("model.bin", false)}, false, slow))
-	var bug error
 	if requests.Load() > 1 {
-		bug = fmt.Errorf("the hub was asked for the file %d times", requests.Load())
+		t.Errorf("the hub was asked for the file %d times", requests.Load())
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestTwoCommitsOfARepositoryThatHasTurnedPublicCostOneCopy(t *testing.T) {

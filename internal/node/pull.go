@@ -436,6 +436,7 @@ func (p *pull) mayFindRoom(ctx context.Context, g grant) bool {
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	x := g.want
 	file := listings.File{Location: x.location, Record: g.record, Pieces: func() ([]manifest.Hash, []source.Owner, error) {
+		p.node.awaitLeases(ctx, x)
 		sl, layer, err := p.node.sealedLayer(g.record)
 		if err != nil {
 			return nil, nil, err

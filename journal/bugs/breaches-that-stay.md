@@ -17,8 +17,3 @@ since an abridged roster does not name the holder, and so nobody waits for it. A
 
 **A rolling restart** was once seen to cost 1.45 copies of files of 8 MiB on a slow origin. It did not repeat. Six runs of 3 to 12 real daemons at 128 to 512 KiB/s took 1.07 to 1.12 copies.
 96 simulated ones, of up to 30 machines that each stayed down for up to 8 s, took 1.26 at most. Each fetcher that stops loses the pieces that it had begun, so enough stops within one small file would still pass 1.3.
-
-**A download and an addition of the same file** cost 1.31 copies of seven pieces, in two runs of the recorded check on slow disks. In the one that I read, the addition was whole while pieces 2 and 3 were on their way. The same machine then read pieces 2 to 6 again, one at a time.
-My reading is that the addition, not yet opened, made the file private elsewhere. The comparison that follows skips the pieces that the origin is known to have served, but a piece that comes too late to be stored is not hashed, and so not known.
-`TestASlowAdditionThatOvertakesADownloadCostsNoCopy` bears that out, and is expected to fail. It holds an addition between storing and opening, and a file of one piece is then asked for twice.
-Without the hold it was asked for once. No fix was tried.

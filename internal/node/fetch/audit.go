@@ -239,7 +239,7 @@ func (a *audit) compareInOneResponse(ctx context.Context) error {
 		if err := a.drop(piece); err != nil {
 			return err
 		}
-		if _, err := copyPiece(a.job.File.Write(piece, nil), content, layout.Length(piece), func() error { return nil }); err != nil {
+		if _, err := a.job.copyPiece(piece, content, func() error { return nil }); err != nil {
 			return err
 		}
 		if err := a.trySeal(ctx); err != nil {

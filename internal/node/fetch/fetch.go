@@ -3,6 +3,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,6 +39,8 @@ type Job struct {
 	Layer []manifest.Hash
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
+	// Overtaken, if set, is given the hash of a piece that was read in vain, because it had come in another way meanwhile.
+	Overtaken func(piece int, hash manifest.Hash)
 	// Audited is called when an audit has found that all the pieces before the given one match the origin's.
 	Audited func(before int)
 }
@@ -113,7 +116,7 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 	last, contested := job.First+job.Count-1, job.Spent > 0
 	for piece := job.First; piece <= last; piece++ {
 		began := time.Now()
-		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece), func() error {
+		stored, err := job.copyPiece(piece, body, func() error {
 			_, held := job.File.Claim(last)
 			if contested = contested || held || body.wasCutOff() || time.Since(began) > lapseAfter; contested {
 				return body.confirm()
@@ -132,27 +135,40 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 }
 
 // copyPiece reads one piece, and reports whether it was still needed. If so, it is kept once confirm has passed.
-func copyPiece(w *storage.Writer, body io.Reader, length int64, confirm func() error) (stored bool, err error) {
+//
+// Chunks are not retained, so a piece that is overtaken after its first has no hash. Only large files have pieces of several chunks.
+func (job Job) copyPiece(piece int, body io.Reader, confirm func() error) (stored bool, err error) {
+	layout, w := job.Key.Layout(), job.File.Write(piece, nil)
 	defer w.Abort()
-	var refused error
-	err = readChunks(body, length, func(data chunk.Buffer) {
-		if refused == nil {
+	var refused, unconfirmed error
+	var unstored *manifest.PieceHasher
+	var read int64
+	err = readChunks(body, layout.Length(piece), func(data chunk.Buffer) {
+		first := read == 0
+		if read += int64(len(data.Bytes)); refused == nil {
 			refused = w.WriteChunk(data)
 		}
+		if refused == nil && read == layout.Length(piece) {
+			if unconfirmed = confirm(); unconfirmed == nil {
+				_, refused = w.Commit()
+			}
+		}
+		if refused != nil && first && job.Overtaken != nil {
+			unstored = manifest.NewPieceHasher(layout)
+		}
+		if unstored != nil {
+			_, _ = unstored.Write(data.Bytes)
+		}
 	})
-	if err == nil && refused == nil {
-		err = confirm()
-	}
-	if err != nil {
+	switch err = cmp.Or(err, unconfirmed); {
+	case err != nil:
 		return false, err
-	}
-	if refused == nil {
-		_, refused = w.Commit()
-	}
-	switch {
 	case refused == nil:
 		return true, nil
 	case errors.Is(refused, storage.ErrHeld), errors.Is(refused, storage.ErrSuperseded):
+		if unstored != nil {
+			job.Overtaken(piece, unstored.Sum())
+		}
 		return false, nil
 	case errcode.Is(refused, errcode.NoSpace):
 		return false, refused
