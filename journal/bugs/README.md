@@ -328,6 +328,13 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An order was left out just as a cut healed](an-order-left-out-as-a-cut-healed.md)
 - [`unpin ID --all` unpinned a fork](an-identifier-that-meant-a-fork.md)
 - [A file that passed through in two goes missed its digest](a-file-that-passed-through-in-two-goes.md)
+- [A commit with only a card opened a gated repository](a-card-that-opened-a-gate.md)
+- [A squashed repository lent no files](a-squashed-lender.md)
+- [A drain trusted an old hash](a-drain-trusted-an-old-hash.md)
+- [A publish passed over a full rack](a-publish-passed-over-a-full-rack.md)
+- [A third part that disagreed waited until its timeout](a-third-part-that-disagreed.md)
+- [Both copies were on another site's spot machines](copies-on-another-sites-spot-machines.md)
+- [Two full keepers were never repaired](two-full-keepers-were-never-repaired.md)
 
 ## storage and delivery
 
