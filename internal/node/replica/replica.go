@@ -69,6 +69,7 @@ type Service struct {
 	replica          *names.Replica
 	answers          map[uint64]chan []byte
 	leaving, drained bool
+	leavingSince     time.Time
 	// busyAt is when the replica was last called, unless it was idle then. Otherwise ticks follow.
 	busyAt time.Time
 	// changed, unless it is nil, is closed after the next tick or write.
@@ -368,13 +369,21 @@ func (s *Service) Save(ctx context.Context) error {
 	return err
 }
 
-// Leave has another machine take this one's vote. If none does in time, it stops as one that has crashed. Call it before Run ends.
-func (s *Service) Leave() {
+// BeginLeaving starts to look for another machine to take this one's vote. It returns when it first did.
+func (s *Service) BeginLeaving() (since time.Time) {
 	s.do(func(r *names.Replica) {
-		s.leaving = true
+		if !s.leaving {
+			s.leaving, s.leavingSince = true, time.Now()
+		}
+		since = s.leavingSince
 		r.SetRetiring(true)
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), leaveTime)
+	return since
+}
+
+// Leave has another machine take this one's vote. If none does in time, it stops as one that has crashed. Call it before Run ends.
+func (s *Service) Leave() {
+	ctx, cancel := context.WithDeadline(context.Background(), s.BeginLeaving().Add(leaveTime))
 	defer cancel()
 	_, _ = s.await(ctx, nil, func(r *names.Replica) (bool, error) { return !r.Needed(), nil })
 }
