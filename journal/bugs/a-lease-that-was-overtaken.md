@@ -14,9 +14,9 @@ But a piece that came too late to be stored was not hashed, the pull did not wai
 
 **Tried first.** Leaving every lease of that size to finish. A request that the origin has yet to answer then costs bytes for nothing, which `TestTheOriginIsNotAskedForWhatPeersHaveSuppliedMeanwhile` forbids.
 
-**Elsewhere.** A piece of several chunks that is overtaken halfway is still read again. Only files of hundreds of pieces have those. An overtaken piece is noted only on its fetcher, so another machine
+**Elsewhere.** In a file of over 16 MiB such pieces are still read again, as they are a small part of it. An overtaken piece is noted only on its fetcher, so another machine
 that compares first reads it again, unless the fetcher has been served the whole file.
 
-**The cost.** Up to ten seconds, for a pull of a file that is private elsewhere, if its lease hangs just as the file comes in another way.
+**The cost.** The fetcher of a file of up to 16 MiB hashes its pieces twice. And up to ten seconds, for a pull of a file that is private elsewhere, if its lease hangs just as the file comes in another way.
 
 **The tests.** `TestASlowAdditionThatOvertakesADownloadCostsNoCopy` and `TestALeaseThatAPeerOvertakesCostsASecondRepositoryNoCopy`.
