@@ -97,9 +97,9 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 	case len(r.register.disks) == 0:
 		return r.doubtRoster(n, !t.mostLost && len(n.heard) >= r.cfg.BootstrapExpect)
 	case len(absent) > 0 && t.mostLost:
-		return gone + list(absent) + " may know more; bring it back" + orGiveUp
+		return gone + firstFew(absent) + " may know more; bring it back" + orGiveUp
 	case len(absent) > 0:
-		return "the voters on published names have restarted, perhaps with old disks, and " + list(absent) + " may know more; bring it back" + orGiveUp
+		return "the voters on published names have restarted, perhaps with old disks, and " + firstFew(absent) + " may know more; bring it back" + orGiveUp
 	case t.mostWiped && tally(n.heard, wasLed) == 0 && !r.sites.answered && (witnesses == 0 || len(n.latest.Voters) < seats(len(r.register.disks))):
 		return "the last machines to vote on published names (" + list(addrs(n.latest.Voters)) + ") have lost their disks, and no other " +
 			"may have their last changes; restore them, or run `kettle give-up` to go on with what the others know"
@@ -107,24 +107,11 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 	return ""
 }
 
-// callRegister returns where the disks on the register were that have not been heard. It counts as witnesses the others that
+// callRegister names the disks on the register that have not been heard. It counts as witnesses the others that
 // were following the voters to their last moment. One that said goodbye knows nothing of the time since.
-func (r *Replica) callRegister(n census) (absent []wire.Addr, witnesses int) {
-	heard := map[place]bool{}
-	for _, s := range n.heard {
-		if !r.register.has(s.Self) {
-			continue
-		}
-		if heard[placeOf(s.Self)] = true; s.Stayed && !isCopy(s) {
-			witnesses++
-		}
-	}
-	for _, e := range r.register.disks {
-		if !heard[e.place] {
-			absent = append(absent, e.Addr)
-		}
-	}
-	return distinct(absent), witnesses
+func (r *Replica) callRegister(n census) (absent []string, witnesses int) {
+	absent, _ = r.register.absent(n.heard)
+	return absent, tally(n.heard, func(s wire.Standing) bool { return r.register.has(s.Self) && s.Stayed && !isCopy(s) })
 }
 
 // doubtRoster is for a table from a release that kept no register, so that only the membership knows who may have more of it. Two
@@ -208,7 +195,8 @@ func (r *Replica) awaitsTable(addr wire.Addr) bool {
 }
 
 // lostSeeds returns the absent seeds, if they are enough for doubtUnfounded. With empty disks they would take orders as a new site, and
-// only this side can know better. A new site takes two machines. Those that were drained or given up, or were never members, do not count.
+// only this side can know better. Its second machine may be one that this side has never met.
+// Those that were drained or given up, or were never members, do not count.
 func (r *Replica) lostSeeds() []wire.Addr {
 	if len(r.absentSeeds) < majority(len(r.site.Seeds)) {
 		return nil
@@ -222,7 +210,7 @@ func (r *Replica) lostSeeds() []wire.Addr {
 	if len(r.register.disks) == 0 || len(r.register.disks) >= maxRegistered { // It does not have every machine.
 		absent = max(absent, r.site.Departed+r.awaitedTables)
 	}
-	if !seeded || absent < 2 {
+	if !seeded || absent == 0 {
 		return nil
 	}
 	return r.absentSeeds[:min(len(r.absentSeeds), maxVoters)]
