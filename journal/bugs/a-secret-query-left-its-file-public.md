@@ -28,6 +28,7 @@ each left a case open, since such a secret looks just like `?id=7`.
 The list of names and the questions about single parameters are gone.
 
 **Cost.** A public file behind `?id=7`, or behind any query on a server with no ETag or date, has no pull by identifier, and outlasts an outage by only `--access-grace`. Whoever has the URL pulls it as before, at one copy for the site.
+As with any private file, a plain `add` of it fails on a machine that has pulled it. In a site that is half upgraded, a machine of 0.2.0 can wait out an outage for it, since it asks with no grace.
 A listing that was saved as public stays so until its URL is looked up again.
 
 **Tests.** `TestASecretWithAPlainNameBehindA404MakesItsFilePrivate`, `TestAURLWithAQueryIsPublicOnlyIfTheSameFileComesWithout`.

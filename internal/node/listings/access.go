@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -367,7 +368,9 @@ func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger 
 	}
 	for _, commit := range commits {
 		current, fromMemory, err := s.resolveRepo(ctx, commit, token, waiting)
-		if err != nil {
+		if errcode.Is(err, errcode.RevisionNotFound) && !listing.Private && len(listing.Requires) == 0 {
+			return s.onBranch(ctx, listing, token, err, waiting)
+		} else if err != nil {
 			return source.Listing{}, false, err
 		}
 		if (listing.Private || current.Unproven()) && otherRealms(listing, current) {
@@ -384,4 +387,21 @@ func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger 
 		}
 	}
 	return listing, remembered, nil
+}
+
+// onBranch returns the files of a public commit that is gone as those of its repository's branch, if that still has them all, as after
+// a squash. Otherwise it returns the refusal of the commit.
+func (s *Service) onBranch(ctx context.Context, gone source.Listing, token string, refusal error, waiting func(reason string),
+) (_ source.Listing, remembered bool, _ error) {
+	current, remembered, err := s.resolveRepo(ctx, s.gate.branchOf(gone.Target()), token, waiting)
+	keys := make(map[string]source.Key, len(current.Files))
+	for _, e := range current.Files {
+		keys[e.Path] = e.Key
+	}
+	if err != nil || remembered || current.Private || slices.ContainsFunc(gone.Files, func(e source.Entry) bool { return keys[e.Path] != e.Key }) {
+		return source.Listing{}, false, cmp.Or(ctx.Err(), refusal)
+	}
+	s.saves.files(ctx, s.question(current.Target(), token), current, nil)
+	current.Files, current.Unfit, current.Info = gone.Files, gone.Unfit, nil
+	return current, false, nil
 }
