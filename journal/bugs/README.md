@@ -356,6 +356,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A repair took pieces from another site while the origin worked](a-repair-that-crossed-between-sites.md)
 - [A voter took eleven seconds to stop](a-stop-of-eleven-seconds.md)
 - [Spot machines that vanished held up small files for a minute](spot-machines-took-small-files-with-them.md)
+- [A squash hid a public identifier](a-squash-hid-a-public-identifier.md)
 
 ## storage and delivery
 
