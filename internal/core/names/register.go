@@ -237,7 +237,7 @@ func (r *Replica) WhyUnrelieved() string {
 		}
 	}
 	if len(others) == 0 {
-		return votes + "start another lasting machine of the site"
+		return votes + "start another lasting machine of the site, or to retire the whole site, stop all its other machines"
 	}
 	return votes + "bring back " + list(distinct(others)) + orGiveUp
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -397,4 +398,19 @@ func TestADrainedMachineThatNeverResignsLeavesTheRegister(t *testing.T) {
 	s.run(time.Minute)
 	each(rest, (*machine).start)
 	s.mustResolve(rest[0], "v1")
+}
+
+// Drained machines that still run ask the last voter for names.
+func TestTheLastMachineToDrainSaysToStopTheOthers(t *testing.T) {
+	s := running(t, 3, 1)
+	others, last := s.machines[:2], s.machines[2]
+	for _, m := range s.machines {
+		m.do(func() { m.SetRetiring(true); m.Resign() })
+		s.run(10 * time.Second)
+	}
+	if why := last.WhyUnrelieved(); last.Alone() || !strings.Contains(why, "stop all its other machines") {
+		t.Fatalf("it says %q, %v", why, s)
+	}
+	each(others, s.remove)
+	s.await("it may go", last.Alone)
 }
