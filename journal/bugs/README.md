@@ -357,6 +357,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A voter took eleven seconds to stop](a-stop-of-eleven-seconds.md)
 - [Spot machines that vanished held up small files for a minute](spot-machines-took-small-files-with-them.md)
 - [A squash hid a public identifier](a-squash-hid-a-public-identifier.md)
+- [The last drain of a site gave no way out](the-last-drain-of-a-site-gave-no-way-out.md)
 
 ## storage and delivery
 
