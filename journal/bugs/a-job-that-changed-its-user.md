@@ -8,11 +8,8 @@ Found by: a review of the known bugs.
 
 **Cause.** The cache was closed whole, since the job may download private files into it.
 
-**Fix.** Other users may pass through root's to the public releases that are held. A default ACL closes the folders that are made later, whatever the job's umask, and private releases stay closed.
-A first attempt closed new files too, and so every copy that a job made of one. An open cache under a secret name was rejected, since programs put such paths in their command lines.
+**A fix that was undone.** Root's cache got mode 711, with a default ACL that closed the folders made later. An independent test showed two leaks, in every job of root's.
+`.locks` listed the names of private repositories. And if a held repository turned private, any user could read the weights that the job then downloaded into its folder.
+Under a umask of 027 it did not even work. Closing new files as well would close every copy that a job makes of one. An open cache under a secret name was rejected, since programs put such paths in their command lines.
 
-**Other places checked.** The held folder of a public release was open already. The file of the job's names stays closed.
-
-**Cost.** Folders that root's job makes there have mode 744, which `cp -r` passes on. Another user who guesses a repository's name can tell whether the cache has it. The new user still cannot download into it. Without ACLs nothing changes.
-
-**Test.** `TestAJobThatChangesItsUserCanOpenItsCache`.
+**Test.** `TestAJobThatChangesItsUserCanOpenItsCache`, which is expected to fail.

@@ -56,13 +56,8 @@ func NewSnapshot(root, repo, commit string) (Snapshot, error) {
 
 // Repository returns a snapshot with no commit, which can only be asked what the repository's cache has.
 func Repository(root, repo string) Snapshot {
-	return Snapshot{root: root, repo: FolderName(repo)}
-}
-
-// FolderName returns that of a repository's folder in a cache.
-func FolderName(repo string) string {
 	kind, name := source.SplitRepo(repo)
-	return kind + "--" + strings.ReplaceAll(name, "/", "--")
+	return Snapshot{root: root, repo: kind + "--" + strings.ReplaceAll(name, "/", "--")}
 }
 
 // Dir returns the folder that holds the snapshot's files under their own paths.

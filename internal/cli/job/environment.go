@@ -82,7 +82,6 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		addOuterCommits(cache)
 	}
 	addUsersRepos(cache)
-	_ = openPublic(cache, releases) // Few jobs need that.
 	variables = append(variables, "HF_HUB_CACHE="+cache, cacheVariable+"="+cache)
 	variables = append(variables, namesVariables(namesPath)...)
 	variables = append(variables, endpointVariables(address, hubs)...)

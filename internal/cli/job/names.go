@@ -41,7 +41,7 @@ type Names map[string]string
 func InheritedNames() (Names, error) {
 	names := Names{}
 	file, err := os.Open(os.Getenv(namesVariable))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // Another user cannot write to its cache either.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // Another user cannot use its cache either.
 		return names, nil
 	} else if err != nil {
 		return nil, vfs.Problem(err)

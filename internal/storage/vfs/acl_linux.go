@@ -15,7 +15,6 @@ import (
 // See linux/posix_acl_xattr.h.
 const (
 	aclAttribute = "system.posix_acl_access"
-	aclDefault   = "system.posix_acl_default"
 	aclVersion   = 2
 	aclMaxSize   = 64 << 10
 
@@ -56,7 +55,7 @@ func writeACL(f *os.File, ownerWrites bool, readers []int) error {
 	}
 	entries = append(entries,
 		aclEntry{aclGroup, 0, aclNoID}, aclEntry{aclMask, aclRead, aclNoID}, aclEntry{aclOthers, 0, aclNoID})
-	return setACL(f, aclAttribute, entries)
+	return setACL(f, entries)
 }
 
 // setFolderACL lets only a folder's owner change it, and only the owner and one user enter it.
@@ -66,7 +65,7 @@ func setFolderACL(dir string, uid int) error {
 		return err
 	}
 	defer func() { _ = f.Close() }()
-	return setACL(f, aclAttribute, []aclEntry{
+	return setACL(f, []aclEntry{
 		{aclOwner, aclRead | aclWrite | aclSearch, aclNoID},
 		{aclNamedUser, aclSearch, uint32(uid)},
 		{aclGroup, 0, aclNoID},
@@ -75,20 +74,10 @@ func setFolderACL(dir string, uid int) error {
 	})
 }
 
-// CloseNewFolders lets only their owners enter the folders that are made in one from now on, whatever the umask. Files get the usual mode.
-func CloseNewFolders(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = f.Close() }()
-	return setACL(f, aclDefault, []aclEntry{{aclOwner, aclRead | aclWrite | aclSearch, aclNoID}, {aclGroup, aclRead, aclNoID}, {aclOthers, aclRead, aclNoID}})
-}
-
-func setACL(f *os.File, attribute string, entries []aclEntry) error {
+func setACL(f *os.File, entries []aclEntry) error {
 	value, err := binary.Append(binary.LittleEndian.AppendUint32(nil, aclVersion), binary.LittleEndian, entries)
 	if err == nil {
-		err = unix.Fsetxattr(int(f.Fd()), attribute, value, 0)
+		err = unix.Fsetxattr(int(f.Fd()), aclAttribute, value, 0)
 	}
 	if err != nil {
 		return fmt.Errorf("private files need a POSIX ACL, which the node's filesystem refused (%w)", err)

@@ -60,9 +60,6 @@ func aclReaders(*os.File) []int { return nil }
 
 func writeACL(*os.File, bool, []int) error { return errors.ErrUnsupported }
 
-// CloseNewFolders needs POSIX ACLs.
-func CloseNewFolders(string) error { return errors.ErrUnsupported }
-
 func setFolderACL(string, int) error { return errors.ErrUnsupported }
 
 // Reserve does nothing here.

@@ -29,7 +29,7 @@ func TestWhereAnotherUserIsTakenToWrite(t *testing.T) {
 			entries[1], entries[2] = entries[2], entries[1]
 		}
 		var stat unix.Stat_t
-		if err := errors.Join(setACL(dir, aclAttribute, entries), unix.Fstat(int(dir.Fd()), &stat)); errors.Is(err, errors.ErrUnsupported) {
+		if err := errors.Join(setACL(dir, entries), unix.Fstat(int(dir.Fd()), &stat)); errors.Is(err, errors.ErrUnsupported) {
 			t.Skip("this disk has no ACLs")
 		} else if err != nil {
 			t.Fatal(err)
