@@ -14,6 +14,9 @@ A published file's commit is the start of its folder's identifier.
 **Fix.** It sends `NAME@COMMIT`, or a hash of that if the name is private. A part's identifier gets no second name. If a machine cannot tell, because only a peer gave it the listing,
 the hash covers the list of files too. A first attempt had only that last rule, and failed: a pull by identifier also saves the hub's list of the whole commit.
 
+An independent test then showed that a part which was pulled before a rename passed for a fork's. So a hash of the hub's `_id` and the commit is sent too (`TestAnIdentifierMeansAPartUnderAFormerName`).
+On a mirror with no `_id`, the two names stay two repositories.
+
 **Other places checked.** `pin` sends no second name. A whole fork has the very same identifier, so that means both, with or without `--all`, and the output names both.
 
 **Cost.** A machine of 0.2.0 does not understand the hash, and keeps its part of a private release, as it does among its own kind.

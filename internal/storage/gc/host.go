@@ -69,6 +69,9 @@ func (g *Collector) published() ([]inventory.Release, error) {
 func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
 	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
 	r.Parts, r.Asked, r.Entire = item.Parts(), source.Keys(item.Copy().Chosen()), item.Entire()
+	if item.Origin() == source.HubOrigin {
+		r.Realm = item.Realm
+	}
 	if !r.ID.IsZero() {
 		r.Identified = len(r.Paths)
 	}

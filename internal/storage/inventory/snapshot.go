@@ -57,6 +57,8 @@ type Release struct {
 	ByIdentifier bool `json:"-"`
 	// OrderedAs is that identifier. For a lone file it is not ID.
 	OrderedAs manifest.Hash `json:"-"`
+	// Realm is the hub's identifier of the repository, if that is known. It outlasts a rename, and no fork has it.
+	Realm string `json:"-"`
 	// Entire is set if Paths is known to have every file of the version.
 	Entire bool `json:"-"`
 	// Identified counts the files that ID covers, if that is known. A part that was pulled by its identifier goes by that.
@@ -170,7 +172,7 @@ func (s *Snapshot) Add(r Release) {
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
 	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
 	known.Ordered, known.Entire = known.Ordered || r.Ordered, known.Entire || r.Entire
-	known.Identified = max(known.Identified, r.Identified)
+	known.Identified, known.Realm = max(known.Identified, r.Identified), cmp.Or(known.Realm, r.Realm)
 	known.Parts, known.Asked = append(known.Parts, r.Parts...), append(known.Asked, r.Asked...)
 	known.Additions, known.Repeats = append(known.Additions, r.Additions...), known.Repeats || r.Repeats
 	if r.ID != known.ID && !r.ID.IsZero() { // A part that was pulled by its identifier has a listing of its own.

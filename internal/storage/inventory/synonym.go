@@ -21,12 +21,16 @@ func (s *Snapshot) Synonyms(releases []Release, names []string) (synonyms []stri
 		identifies := func(name string) bool { return parse(name).startsAny(s.identifiers(r)) }
 		switch {
 		case r.anonymous() || !source.IsCommit(r.Version) || r.goesByPart() || !slices.ContainsFunc(names, identifies):
+			continue
 		case !r.Entire: // The identifier may be that of a part.
 			synonyms = append(synonyms, r.alias(r.Paths))
 		case r.Private:
 			synonyms = append(synonyms, r.alias(nil))
 		default:
 			synonyms = append(synonyms, r.Name+"@"+r.Version)
+		}
+		if r.Entire && r.Realm != "" {
+			synonyms = append(synonyms, r.aliasOfRealm())
 		}
 	}
 	return synonyms
@@ -40,8 +44,14 @@ func (r Release) alias(files map[source.Key]string) string {
 	return manifest.Hash(sha256.Sum256(fmt.Appendln(nil, "alias", strings.ToLower(r.Name), r.Version, keys))).String()
 }
 
+// aliasOfRealm stands for a release under every name that its repository has had.
+func (r Release) aliasOfRealm() string {
+	r.Name = "realm " + r.Realm
+	return r.alias(nil)
+}
+
 func (r Release) hasAlias(text string) bool {
-	return len(text) == 2*sha256.Size && (text == r.alias(nil) || text == r.alias(r.Paths))
+	return len(text) == 2*sha256.Size && (text == r.alias(nil) || text == r.alias(r.Paths) || r.Realm != "" && text == r.aliasOfRealm())
 }
 
 // MayBeIdentifier reports whether a name has the form of an identifier, or of the start of one.
