@@ -83,7 +83,7 @@ crosses each site's link to the hub about once.`,
 	for _, cmd := range root.Commands() {
 		refuseEmpty(cmd.Flags(), "data", "revision", "repo-type", "to", "local-dir", "cache-dir", "output")
 	}
-	root.AddCommand(newVersionCommand(), newGuardCommand(), newEmbeddedCommand())
+	root.AddCommand(newVersionCommand(), newGuardCommand(), newProbeCommand(), newEmbeddedCommand())
 	return root
 }
 

@@ -79,6 +79,12 @@ func newGuardCommand() *cobra.Command {
 	}
 }
 
+func newProbeCommand() *cobra.Command {
+	return &cobra.Command{Use: hold.ProbeCommand, Hidden: true, Run: func(*cobra.Command, []string) {
+		_ = hold.CallKeyctl() // The question is whether it returns.
+	}}
+}
+
 func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) error {
 	// Report a mistyped command now, and not after the downloads.
 	if _, err := exec.LookPath(command[0]); err != nil {

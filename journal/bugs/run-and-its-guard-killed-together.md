@@ -30,7 +30,11 @@ the record as it starts and ends, and two of its user's keys. Keys that it adds 
 **Removed, and brought back.** 0.2.0 had [a fixed hour](../an-hour-after-the-guard.md) instead, which broke a promise either way: a worker lost its files after it, and a dead job kept its room for it.
 No lock or descriptor can do better, since launchers close them, and the keyring is the only mark found that an ordinary user can make and a sandboxed daemon can read. It is back, with two changes.
 A fate that is unknown gets the hour, and not the week. And `unhold` ends a job without a guard even while its keyring lives, because an unreaped process or a mount can keep that.
-One case is worse than under 0.2.0: a worker with a login of its own that is under a second old, or in another PID namespace than the daemon, gets no hour if all the rest of its job is killed.
+One case is worse than under 0.2.0: a worker with a login of its own that is under a second old gets no hour if all the rest of its job is killed.
+
+An independent test of that found two faults. A seccomp filter that kills for `keyctl` killed the guard, so a job under any filter now gets no keyring, and a daemon under one lets a child try first
+(`TestAFilterThatKillsForKeyringsKillsNeitherJobNorDaemon`).
+And a worker with a login, in another PID namespace, passed for dead. Such a job now gets the hour (`TestAJobInAnotherPIDNamespaceMayHaveASurvivor`).
 
 **Tests.** `TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether`, `TestAJobKeepsItsFilesThoughItsLockIsDeleted`, and those in
 `internal/storage/hold/orphan_linux_test.go`.

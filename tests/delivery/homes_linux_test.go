@@ -15,11 +15,15 @@ import (
 
 // refuse makes a system call fail in the processes that the test's goroutine starts, as it does on some filesystems.
 func refuse(c *cluster.Cluster, call uint32, with unix.Errno) {
+	filterCall(c, call, unix.SECCOMP_RET_ERRNO|uint32(with))
+}
+
+func filterCall(c *cluster.Cluster, call, action uint32) {
 	runtime.LockOSThread() // The thread ends with the test, and the filter with it.
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: call, Jf: 1},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(with)},
+		{Code: unix.BPF_RET, K: action},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
 	c.Must(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
@@ -60,4 +64,15 @@ func TestAHomeWithoutSocketsIsNamedAsTheCause(t *testing.T) {
 	if r := c.Me().With("HF_ENDPOINT="+c.Hub.URL(cluster.Site)).Run(7, "kettle", "pull", other.Name); !strings.Contains(r.Stderr, "needs sockets") {
 		t.Error(r.Stderr)
 	}
+}
+
+func TestAFilterThatKillsForKeyringsKillsNeitherJobNorDaemon(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	alice := m.user(aliceUID)
+	dir, _ := m.orphan(alice)
+	filterCall(m.Cluster, unix.SYS_KEYCTL, unix.SECCOMP_RET_KILL_PROCESS)
+	m.restart()
+	alice.Run(6, "kettle", "path", other.Name)
+	alice.Run(0, "kettle", "run", public.Name, "--", "true")
+	m.Holds(dir, public.Name)
 }

@@ -9,8 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -126,8 +125,8 @@ func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T)
 
 func TestTheNextJobHasTheRoomOfOneThatWasKilledWhole(t *testing.T) {
 	m := newSmallMachine(t, public, other)
-	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, false); err != nil {
-		t.Skip("this test needs the kernel's keyrings:", err)
+	if !hold.HasKeyrings() {
+		t.Skip("this test needs the kernel's keyrings, and no seccomp filter")
 	}
 	alice := m.user(aliceUID)
 	dir, worker := m.orphan(alice)

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,9 +14,32 @@ import (
 // A session keyring is inherited through fork, exec, setsid and a change of user, and the kernel destroys it with the last
 // process that has it. Its number is the same in every namespace, and anybody can learn whether it exists.
 
+// isFiltered reports whether seccomp may kill this process for a system call.
+func isFiltered() bool {
+	status, _ := os.ReadFile("/proc/thread-self/status")
+	return !strings.Contains(string(status), "\nSeccomp:\t0\n")
+}
+
+// HasKeyrings reports whether a job that starts here can have one.
+func HasKeyrings() bool { return !isFiltered() && CallKeyctl() == nil }
+
+// CallKeyctl makes a harmless call.
+func CallKeyctl() error {
+	_, err := unix.KeyctlInt(unix.KEYCTL_DESCRIBE, unix.KEY_SPEC_SESSION_KEYRING, 0, 0, 0)
+	return err
+}
+
+// survivesKeyctl lets a child try first under a filter, which a daemon usually has.
+var survivesKeyctl = sync.OnceValue(func() bool {
+	return !isFiltered() || (&exec.Cmd{Path: "/proc/self/exe", Args: []string{os.Args[0], ProbeCommand}}).Run() == nil
+})
+
 // joinNewKeyring gives this thread a session keyring of its own, through which it still finds the keys that it had.
 // It returns 0 if that is refused, as in most containers.
 func joinNewKeyring() int {
+	if !HasKeyrings() {
+		return 0
+	}
 	if usage, _ := os.ReadFile("/proc/key-users"); isShortOfKeys(string(usage), os.Geteuid()) {
 		return 0
 	}
@@ -49,6 +74,9 @@ func isShortOfKeys(usage string, uid int) bool {
 }
 
 func keyringState(id int) jobState {
+	if !survivesKeyctl() {
+		return jobUnknown
+	}
 	switch _, err := unix.KeyctlInt(unix.KEYCTL_DESCRIBE, id, 0, 0, 0); {
 	case errors.Is(err, unix.ENOKEY):
 		return jobEnded

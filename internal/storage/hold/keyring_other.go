@@ -5,3 +5,6 @@ package hold
 func joinNewKeyring() int { return 0 }
 
 func keyringState(int) jobState { return jobUnknown }
+
+// CallKeyctl does nothing.
+func CallKeyctl() error { return nil }

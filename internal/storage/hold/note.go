@@ -16,6 +16,9 @@ import (
 // It names a keyring that every process of the job inherits. Asking the kernel about that needs no sight of those processes, which
 // the node's sandbox hides. A process leaves the keyring when it begins a login, as under `su -`, so the note also has the IDs of those last seen.
 
+// ProbeCommand is the argument with which a node starts the program again, to have it call [CallKeyctl].
+const ProbeCommand = "probe-keyring"
+
 // maxNote bounds what is read from a lock file, since the job can write to it.
 const maxNote = 1 << 16
 
@@ -36,9 +39,9 @@ func pidSpace() string {
 	return name
 }
 
-// mayHaveSurvivor reports whether one of the noted IDs is in use. A signal of 0 tells that even of a hidden process.
+// mayHaveSurvivor reports whether one of the noted IDs may be in use. A signal of 0 tells that even of a hidden process.
 func (n note) mayHaveSurvivor() bool {
-	return n.Space == pidSpace() && slices.ContainsFunc(n.Processes, func(pid int) bool {
+	return n.Space != pidSpace() || slices.ContainsFunc(n.Processes, func(pid int) bool {
 		return pid > 0 && !errors.Is(unix.Kill(pid, 0), unix.ESRCH)
 	})
 }

@@ -11,14 +11,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // onOwnThread runs f on a thread that ends with it, and so takes its keyrings along.
 func onOwnThread(t *testing.T, f func() error) {
 	t.Helper()
-	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, false); err != nil {
-		t.Skip("this test needs the kernel's keyrings:", err)
+	if !HasKeyrings() {
+		t.Skip("this test needs the kernel's keyrings, and no seccomp filter")
 	}
 	done := make(chan error)
 	go func() {
@@ -84,6 +85,12 @@ func TestAJobThatIsKilledWholeFreesItsRoom(t *testing.T) {
 func TestAWorkerThatHasLeftItsJobsKeyringKeepsItsFiles(t *testing.T) {
 	if _, file, _ := orphaned(t, true); !exists(file) {
 		t.Error("the folder has been removed")
+	}
+}
+
+func TestAJobInAnotherPIDNamespaceMayHaveASurvivor(t *testing.T) {
+	if judgeNote(vfs.EncodeLine(note{Keyring: 1, Space: "another"})) != jobUnknown {
+		t.Error("its fate counts as known")
 	}
 }
 
