@@ -15,8 +15,6 @@ type Surplus struct {
 type Keep struct {
 	ID   uint64       `cbor:"1,keyasint"`
 	Keys []source.Key `cbor:"2,keyasint,omitempty"`
-	// Spare says of each file in the question whether its readers have other sources: the keeper, or else two more sealed copies.
-	Spare []bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Checkpoint asks the coordinator to send it back once its replicas know of all that the member has reported.

@@ -8,11 +8,13 @@ Found by: an independent test of the core.
 
 **Cause.** Cache that a neighbour was reading could go only once its tag had ended.
 
-**Fix.** After two seconds the node asks its coordinator whether the readers have another source. The file then goes, unless the other holders count on this copy. They do not for a published file with two more copies.
-Evicting every published file was rejected: with its keepers lost, the reader may be their replacement.
+**Fix.** After two seconds the node asks its coordinator, and the file goes unless this is the site's last copy.
+
+**An attempt that lost data.** At first the last copy of a published file went too, if two more were sealed. An independent test lost both keepers, and then had three workers pull the next model together.
+Each counted on the others, and all three evicted within a millisecond, under the new keepers. That part was undone.
 
 **Other places checked.** Pulls, holds and additions make room by the same code.
 
-**Cost.** A new field in the coordinator's answer; under one of 0.2.0 the node waits as before. The one machine that has the site's last copy of a hub's file still waits for its readers.
+**What stays open.** One holder of each file has its last copy, and still waits. That is the trainer for about a third of its files. A cure must know that two keepers are whole now.
 
 **Test.** `TestNobodyWaitsForANeighbourThatCanReadElsewhere`.

@@ -13,26 +13,11 @@ func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
 	m := c.tracker.Member(addr)
 	keep := &wire.Keep{ID: surplus.ID}
 	for _, key := range surplus.Keys {
-		keeps := c.keeps(m, key)
-		if keeps {
+		if c.keeps(m, key) {
 			keep.Keys = append(keep.Keys, key)
 		}
-		keep.Spare = append(keep.Spare, !keeps || c.hasTwoMore(m, key))
 	}
 	c.send(addr, keep)
-}
-
-// hasTwoMore reports whether two usable members besides one have sealed a file.
-func (c *Coordinator) hasTwoMore(m *availability.Member, key source.Key) bool {
-	count := 0
-	for other := range c.tracker.Copies(key) {
-		if other.Member != m && other.Sealed && other.Usable {
-			if count++; count == 2 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // keeps reports whether a member is the keeper of a file: no usable member comes before it. Sealed copies come before

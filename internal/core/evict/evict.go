@@ -54,8 +54,6 @@ type File struct {
 	Kept, InUse bool
 	// LastCopy is set if the coordinator has asked this node to remove the file last.
 	LastCopy bool
-	// Spare is set if it has said that neighbours can read the file elsewhere.
-	Spare bool
 }
 
 // Order returns the files that would help to meet need, the first to go first.

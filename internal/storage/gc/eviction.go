@@ -50,7 +50,6 @@ func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) erro
 				}
 				for i, f := range files {
 					files[i].LastCopy = slices.Contains(keep.Keys, f.Key)
-					files[i].Spare = i < len(keep.Spare) && keep.Spare[i]
 				}
 				return nil
 			}

@@ -37,7 +37,6 @@ type machine struct {
 	later   []source.Key // what the pull will ask for after those
 
 	keeps     []string // the files that this machine is the keeper of
-	spare     []string // those that neighbours can read elsewhere
 	unheard   int      // how many more questions the coordinator misses
 	damaged   []string
 	lastWord  func(name string) // runs just before a removal
@@ -189,11 +188,7 @@ func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
 func (m *machine) Ask(surplus *wire.Surplus) {
 	if m.unheard--; m.unheard < 0 {
 		kept := slices.DeleteFunc(slices.Clone(surplus.Keys), func(key source.Key) bool { return !slices.Contains(m.keeps, m.names[key]) })
-		var spare []bool
-		for _, key := range surplus.Keys {
-			spare = append(spare, slices.Contains(m.spare, m.names[key]))
-		}
-		m.Answered(&wire.Keep{ID: surplus.ID, Keys: kept, Spare: spare})
+		m.Answered(&wire.Keep{ID: surplus.ID, Keys: kept})
 	}
 }
 

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,13 +17,14 @@ import (
 // readersGrace is how long neighbours get to finish before the coordinator is asked, and asked again.
 const readersGrace = 2 * time.Second
 
-// freeFromReaders marks as unused, and returns, those of the files that only neighbours use which have been unpublished, or which they can
-// read elsewhere. The caller is on duty.
+// freeFromReaders marks as unused, and returns, those of the files that only neighbours use which have been unpublished, or are not
+// the site's last copy. No count of other copies would do instead, since those may be going at this moment. The caller is on duty.
 func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File, short evict.Room) map[source.Key]bool {
 	if _, lacking := evict.Choose(forEviction(withoutPeers(files)), short); lacking.Any() {
 		return nil
 	}
 	read := forEviction(slices.DeleteFunc(slices.Clone(files), func(f inventory.File) bool { return !f.Traded || f.Kept || !f.Sealed }))
+	spare, freed := g.unpublishedFiles(), map[source.Key]bool{}
 	switch waited := time.Since(g.awaitingReaders); {
 	case waited > roomPatience: // That was another wait.
 		g.awaitingReaders = time.Now()
@@ -31,38 +33,30 @@ func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File,
 			if g.markLastCopies(ctx, batch) != nil {
 				break
 			}
+			for _, f := range batch {
+				spare[f.Key] = spare[f.Key] || !f.LastCopy
+			}
 		}
 		g.awaitingReaders = time.Now()
 	}
-	live, ended := g.publishedFiles()
-	spare, freed := map[source.Key]bool{}, map[source.Key]bool{}
-	for _, f := range read {
-		spare[f.Key] = f.Spare && (!f.LastCopy || live[f.Key]) // Other copies may be going at this moment, unless they are kept.
-	}
 	for i, f := range files {
-		if f.Traded && (ended[f.Key] || spare[f.Key]) {
+		if f.Traded && spare[f.Key] {
 			files[i].InUse, freed[f.Key] = false, true
 		}
 	}
 	return freed
 }
 
-// publishedFiles returns the files of the listings that are published, and of those that were.
-func (g *Collector) publishedFiles() (live, ended map[source.Key]bool) {
+// unpublishedFiles returns the files of the listings whose tags have all ended.
+func (g *Collector) unpublishedFiles() map[source.Key]bool {
+	ended := map[source.Key]bool{}
 	if g.cfg.Published == nil {
-		return nil, nil
+		return ended
 	}
-	live, ended = map[source.Key]bool{}, map[source.Key]bool{}
 	for item := range g.cfg.Catalog.All() {
-		titles, into := g.cfg.Published.Titles(item.Sum()), live
-		if len(titles) == 0 {
-			continue
-		} else if len(titles[0].Revisions) == 0 {
-			into = ended
-		}
-		for _, e := range item.Files {
-			into[e.Key] = true
+		if titles := g.cfg.Published.Titles(item.Sum()); len(titles) > 0 && len(titles[0].Revisions) == 0 {
+			maps.Copy(ended, setOf(source.Keys(item.Files)))
 		}
 	}
-	return live, ended
+	return ended
 }
