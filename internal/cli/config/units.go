@@ -117,6 +117,9 @@ var thousands = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+([^\d,][^,]*)?$`)
 
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error {
+	if number, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && number != math.Trunc(number) {
+		return errors.New("a fraction needs a unit, as in 1.5TB")
+	}
 	if strings.Contains(text, ",") && !thousands.MatchString(text) {
 		return errors.New("want a point in a fraction, such as 1.5TB")
 	}
