@@ -352,6 +352,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A publisher had every file, and could not take over](a-publisher-without-its-listing.md)
 - [`rm --all` passed over a machine whose drain had been refused](a-refused-drain-excused-a-machine.md)
 - [`unkeep NAME` left the order for `NAME@latest`](unkeep-missed-the-latest-tag.md)
+- [A lease that was overtaken cost a second copy](a-lease-that-was-overtaken.md)
+- [A repair took pieces from another site while the origin worked](a-repair-that-crossed-between-sites.md)
+- [A voter took eleven seconds to stop](a-stop-of-eleven-seconds.md)
+- [Spot machines that vanished held up small files for a minute](spot-machines-took-small-files-with-them.md)
 
 ## storage and delivery
 
