@@ -16,6 +16,9 @@ A copy from before the start that no goal has needed ends only after the table h
 
 **Elsewhere.** Pins, additions, holds and published copies had this already. A machine that starts without the label that an order selects lets go once it has caught up, since that is how an operator takes it out of an order.
 
-**Cost.** A second small file for each version, which the first start makes. A machine whose label has changed keeps its old versions while any site is out of reach.
+**Cost.** A second small file for each version, which the first start makes. A machine whose label has changed keeps its old versions while its own site is out of reach.
+
+**What that broke.** At first it waited for every site. An independent test of the fix found that a lost site then kept an ended order's files for good.
+Other sites are now awaited only for an order that this one has never heard of: `TestALostSiteKeepsOnlyTheCopiesOfAnUnknownOrder`.
 
 **The tests.** `TestOneDamagedRecordCostsAnOrderNoCopy`, `TestEverythingIsKeptWhileAnOrderedCopyHasNoList` and `TestAnOldTableEndsNoCopyUntilItHasCaughtUp`.

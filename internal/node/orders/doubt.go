@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 )
@@ -77,7 +78,19 @@ func (c *copies) catchUp(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	unanswered, caveat, err := c.fleet.CatchUp(ctx, func(string) {})
-	return err == nil && caveat == "" && len(unanswered) == 0
+	return err == nil && caveat == "" && !slices.Contains(unanswered, c.cfg.Site) && (len(unanswered) == 0 || c.knowsOrders())
+}
+
+// knowsOrders reports whether the table has the order of every copy, ended or not. Otherwise only another site may still have that.
+func (c *copies) knowsOrders() bool {
+	all, records := c.Unread() == nil, c.where(func(k *orderedCopy) bool { return k.unexplained })
+	c.fleet.Read(func(t *registry.Table) {
+		for _, record := range records {
+			_, known := t.Order(record.Order)
+			all = all && known
+		}
+	})
+	return all
 }
 
 // Unread returns an error while the list of some copy's files is missing. Any file may then be kept. It does no I/O.

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // restarted returns a machine that has started from a copy of this one's records, after a change to their files.
@@ -92,5 +94,28 @@ func TestAnOldTableEndsNoCopyUntilItHasCaughtUp(t *testing.T) {
 		m.wantKept("a")
 		s.do(func() { close(old.released) })
 		m.wantKept()
+	})
+}
+
+// besideALostSite is a Fleet of which another site does not answer.
+type besideALostSite struct{ Fleet }
+
+func (besideALostSite) CatchUp(context.Context, func(string)) ([]string, string, error) {
+	return []string{"there"}, "", nil
+}
+
+func TestALostSiteKeepsOnlyTheCopiesOfAnUnknownOrder(t *testing.T) {
+	onSite(t, 1, func(s *testSite) {
+		s.keep(branch, 1, 0)
+		informed, wiped := s.machines[0].restarted(func([]string) {}), s.machines[0].restarted(func([]string) {})
+		end := Request{Order: wire.StandingOrder{Target: branch, Newest: 1, Interval: time.Minute}, End: true}
+		if _, err := s.machines[0].service.Change(s.t.Context(), end, func(string) {}); err != nil {
+			s.t.Fatal(err)
+		}
+		informed.service.fleet, wiped.service.fleet = besideALostSite{informed}, besideALostSite{behind{Fleet: wiped}}
+		informed.run()
+		informed.wantKept()
+		wiped.run()
+		wiped.wantKept("a")
 	})
 }
