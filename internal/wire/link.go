@@ -135,3 +135,6 @@ type Hello struct {
 	// Build is the sender's version of Kettle. It is for people, and decides nothing.
 	Build string `cbor:"5,keyasint,omitzero"`
 }
+
+// StrangerAdvice is for a wait on a [Stranger]. It is probably going on as the site, so it should not be given up while it runs.
+const StrangerAdvice = "if it has left this fleet, stop it and see `kettle status`"

@@ -70,6 +70,13 @@ type rejection struct {
 	cause wire.Cause
 }
 
+func (r rejection) advice() string {
+	if r.cause == wire.Stranger {
+		return wire.StrangerAdvice
+	}
+	return giveUpAdvice
+}
+
 // noteHandshakes counts a probe's completed handshake as a sign of life. On a congested link the answer to the probe
 // may take seconds more, and if a cut began in that time, the member would be declared dead that much too early. Only
 // the first handshake of a silence counts, so that a process that accepts links but never answers is given up.

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +119,9 @@ func TestOnlyAMajorityGivesUpMembersThatHaveAnotherKey(t *testing.T) {
 			majority := len(side) == 2
 			o.wantAlive("long after the split wait", 2, !majority)
 			o.wantLeasing("long after the split wait", majority || cause == wire.OtherSite) // Those have been moved.
+			if why := o.Blocked(o.now); !majority && cause == wire.Stranger && (!strings.Contains(why, "--key-file") || strings.Contains(why, "give-up")) {
+				t.Errorf("it says %q", why)
+			}
 		}
 	}
 }

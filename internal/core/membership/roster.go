@@ -206,7 +206,7 @@ func (r *Roster) whyBlocked(now time.Time) string {
 	switch {
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
-			r.tally.presentVoters, voters, r.rejection.by, r.rejection.cause, giveUpAdvice)
+			r.tally.presentVoters, voters, r.rejection.by, r.rejection.cause, r.rejection.advice())
 	case !r.quorumPresent():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; %s",
 			r.tally.presentVoters, voters, r.minorityAdvice(now))

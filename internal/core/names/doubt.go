@@ -85,6 +85,11 @@ func (r *Replica) doubtNextEpoch(n census, t turnout) (trouble string) {
 	if t.mostGone {
 		t.missing = append(t.missing, t.cloned...)
 	}
+	for _, addr := range addrs(t.missing) {
+		if r.peer(addr).cause == wire.Stranger {
+			return fmt.Sprintf("published names wait for their voters; %s answers, but %s; %s", addr, wire.Stranger, wire.StrangerAdvice)
+		}
+	}
 	if len(t.missing) > 0 {
 		return "published names wait for their voters; bring back " + list(addrs(t.missing)) + orGiveUp
 	}
@@ -160,7 +165,7 @@ func (r *Replica) doubtUnfounded(n census) (trouble string) {
 	// Most seeds must answer, and so must any that is silent, unless the site's size is known. One that refuses connections
 	// counts as not started yet.
 	missing := r.missingSeeds()
-	silent := slices.ContainsFunc(missing, func(seed wire.Addr) bool { return !r.peer(seed).refused })
+	silent := slices.ContainsFunc(missing, func(seed wire.Addr) bool { return r.peer(seed).cause != wire.Refused })
 	if len(missing) > 0 && 2*len(missing) >= len(r.site.Seeds) || silent && r.cfg.BootstrapExpect < len(r.site.Seeds) {
 		return fmt.Sprintf(doubt, "its seed "+missing[0].String())
 	}

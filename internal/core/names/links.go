@@ -24,9 +24,9 @@ type peer struct {
 	established bool
 	// overdue is when an answer must have come, or zero if none is expected.
 	overdue ticks
-	// endedAt is when its last link ended, and refused says that nothing listened then.
+	// endedAt is when its last link ended, and cause why, unless it has been heard since.
 	endedAt ticks
-	refused bool
+	cause   wire.Cause
 
 	// standing is zero unless it has spoken since then. It last did at heardAt.
 	standing wire.Standing
@@ -72,7 +72,7 @@ func (r *Replica) use(link wire.Link) {
 func (r *Replica) heardOn(link wire.Link) *peer {
 	r.use(link)
 	p := r.peer(link.Peer())
-	p.link, p.established, p.overdue, p.refused = link, true, 0, false
+	p.link, p.established, p.overdue, p.cause = link, true, 0, wire.Broken
 	return p
 }
 
@@ -92,7 +92,7 @@ func (r *Replica) Closed(link wire.Link, cause wire.Cause) {
 	}
 	r.dropFollower(p)
 	urgent := p.established && r.leads() && slices.Contains(addrs(r.group.applied.Voters), addr)
-	*p = peer{addr: addr, heardAt: p.heardAt, endedAt: r.now, refused: cause == wire.Refused}
+	*p = peer{addr: addr, heardAt: p.heardAt, endedAt: r.now, cause: cause}
 	if urgent { // A voter that has crashed should be replaced before the next one does.
 		p.endedAt -= redialTime
 		r.pingPeer(p, wire.TablePing{Ask: true})

@@ -414,3 +414,17 @@ func TestTheLastMachineToDrainSaysToStopTheOthers(t *testing.T) {
 	each(others, s.remove)
 	s.await("it may go", last.Alone)
 }
+
+func TestAMachineWithTheWrongKeyDoesNotAdviseGivingUpItsVoters(t *testing.T) {
+	s := running(t, 3, 1)
+	m := s.machines[2]
+	s.stop(m)
+	m.stranger, m.shunned = true, s.machines[0] // It coordinates itself.
+	m.start()
+	s.mustPublish(s.machines[0], "v2")
+	if s.mustWait(m, "another fleet key"); strings.Contains(m.Status().Trouble, "give-up") {
+		t.Errorf("it says %q", m.Status().Trouble)
+	}
+	m.stranger, m.shunned = false, nil
+	s.mustResolve(m, "v2")
+}

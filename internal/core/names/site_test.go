@@ -50,6 +50,8 @@ type machine struct {
 	off bool
 	// unroutable makes what cannot reach it fail at once.
 	unroutable bool
+	// stranger gives it a fleet key of its own.
+	stranger bool
 	// Machines with different sides cannot reach each other.
 	side int
 	// Nothing passes between it and shunned. If it is mute, it cannot dial.
@@ -410,6 +412,8 @@ func (e *end) deliver() {
 		return
 	case e.other == nil && e.remote.daemon == nil:
 		e.fail(wire.Refused)
+	case local.stranger || e.remote.stranger:
+		e.fail(wire.Stranger)
 	case e.other != nil && e.other.owner != e.remote.daemon:
 		e.fail(wire.Broken)
 	default:

@@ -161,7 +161,7 @@ func (r *Replica) weigh(counts func(wire.Addr) bool) (c choice) {
 			if answering++; s.Retiring {
 				going++
 			}
-		case ok && (s.Self != v || s.Promised.Compare(g.applied.Epoch) > 0), p.refused:
+		case ok && (s.Self != v || s.Promised.Compare(g.applied.Epoch) > 0), p.cause == wire.Refused:
 			going++
 		case r.now-max(g.lead.since, p.heardAt) < lostTime:
 			undecided++
