@@ -359,6 +359,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A squash hid a public identifier](a-squash-hid-a-public-identifier.md)
 - [The last drain of a site gave no way out](the-last-drain-of-a-site-gave-no-way-out.md)
 - [`quota = 1.5` was taken for one byte](a-quota-of-a-byte-and-a-half.md)
+- [A machine with the wrong key advised giving up its site](a-wrong-key-advised-give-up.md)
 
 ## storage and delivery
 
