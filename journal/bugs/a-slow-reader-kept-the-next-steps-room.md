@@ -8,10 +8,11 @@ Found by: an independent test of the core.
 
 **Cause.** Cache that a neighbour was reading could go only once its tag had ended.
 
-**Fix.** After two seconds the node asks its coordinator, and the file goes unless this is the site's last copy.
+**Fix.** After two seconds the node asks its coordinator, and a published file goes unless this is the site's last copy.
 
 **An attempt that lost data.** At first the last copy of a published file went too, if two more were sealed. An independent test lost both keepers, and then had three workers pull the next model together.
 Each counted on the others, and all three evicted within a millisecond, under the new keepers. That part was undone.
+So was letting a hub's file go under its readers, which cost 1.85 copies from the origin with no fault.
 
 **Other places checked.** Pulls, holds and additions make room by the same code.
 

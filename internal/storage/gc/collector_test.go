@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -111,7 +112,6 @@ func TestAFileUnderTwoKeysGoesWholeAndCountsOnce(t *testing.T) {
 func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
 		m.store("a")
-		m.keeps = []string{"a"}
 		m.use("a", gc.Use{Traded: true})
 		wantProblem(t, m.pull("x"), errcode.NoSpace, "in use")
 		m.wantFiles("a")
@@ -122,9 +122,17 @@ func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 	})
 }
 
+// allLive has every listing published, and kept elsewhere.
+type allLive struct{ versions }
+
+func (allLive) Titles(manifest.Hash) []inventory.Title {
+	return []inventory.Title{{Name: "team/policy", Revisions: []string{"v1"}}}
+}
+
 func TestNobodyWaitsForANeighbourThatCanReadElsewhere(t *testing.T) {
-	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+	onMachine(t, gc.Config{Quota: unit, Published: allLive{}}, func(t *testing.T, m *machine) {
 		m.store("a")
+		m.list("team/policy", "a")
 		m.use("a", gc.Use{Traded: true})
 		m.keeps = []string{"a"} // The other holders count on this one.
 		wantProblem(t, m.pull("x"), errcode.NoSpace, "in use")
@@ -135,8 +143,9 @@ func TestNobodyWaitsForANeighbourThatCanReadElsewhere(t *testing.T) {
 }
 
 func TestTheLastCopyWaitsForNoReaderThatHasOtherSources(t *testing.T) {
-	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+	onMachine(t, gc.Config{Quota: unit, Published: allLive{}}, func(t *testing.T, m *machine) {
 		m.store("a")
+		m.list("team/policy", "a")
 		m.use("a", gc.Use{Traded: true})
 		m.keeps = []string{"a"} // One holder is told that, whatever copies the others keep.
 		knownissue.Expect(t, m.pull("x"))
@@ -146,7 +155,6 @@ func TestTheLastCopyWaitsForNoReaderThatHasOtherSources(t *testing.T) {
 func TestADeliveryWaitsForANeighbourThatGoesOnReading(t *testing.T) {
 	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
 		m.store("a")
-		m.keeps = []string{"a"}
 		m.use("a", gc.Use{Traded: true})
 		time.AfterFunc(40*time.Second, func() { m.use("a", gc.Use{}) })
 		files := []source.Entry{{Path: "x", Key: m.key("x")}}

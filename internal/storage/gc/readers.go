@@ -17,14 +17,15 @@ import (
 // readersGrace is how long neighbours get to finish before the coordinator is asked, and asked again.
 const readersGrace = 2 * time.Second
 
-// freeFromReaders marks as unused, and returns, those of the files that only neighbours use which have been unpublished, or are not
-// the site's last copy. No count of other copies would do instead, since those may be going at this moment. The caller is on duty.
+// freeFromReaders marks as unused, and returns, those of the files that only neighbours use which have been unpublished, or are published and not
+// the site's last copy. A file from an origin stays: its last copy may go next, and the readers would then fetch it again. The caller is on duty.
 func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File, short evict.Room) map[source.Key]bool {
 	if _, lacking := evict.Choose(forEviction(withoutPeers(files)), short); lacking.Any() {
 		return nil
 	}
-	read := forEviction(slices.DeleteFunc(slices.Clone(files), func(f inventory.File) bool { return !f.Traded || f.Kept || !f.Sealed }))
-	spare, freed := g.unpublishedFiles(), map[source.Key]bool{}
+	live, spare := g.publishedFiles()
+	read := forEviction(slices.DeleteFunc(slices.Clone(files), func(f inventory.File) bool { return !f.Traded || f.Kept || !f.Sealed || !live[f.Key] }))
+	freed := map[source.Key]bool{}
 	switch waited := time.Since(g.awaitingReaders); {
 	case waited > roomPatience: // That was another wait.
 		g.awaitingReaders = time.Now()
@@ -47,16 +48,20 @@ func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File,
 	return freed
 }
 
-// unpublishedFiles returns the files of the listings whose tags have all ended.
-func (g *Collector) unpublishedFiles() map[source.Key]bool {
-	ended := map[source.Key]bool{}
+// publishedFiles returns the files of the listings that are published, and of those that were.
+func (g *Collector) publishedFiles() (live, ended map[source.Key]bool) {
+	live, ended = map[source.Key]bool{}, map[source.Key]bool{}
 	if g.cfg.Published == nil {
-		return ended
+		return live, ended
 	}
 	for item := range g.cfg.Catalog.All() {
-		if titles := g.cfg.Published.Titles(item.Sum()); len(titles) > 0 && len(titles[0].Revisions) == 0 {
+		switch titles := g.cfg.Published.Titles(item.Sum()); {
+		case len(titles) == 0:
+		case len(titles[0].Revisions) == 0:
 			maps.Copy(ended, setOf(source.Keys(item.Files)))
+		default:
+			maps.Copy(live, setOf(source.Keys(item.Files)))
 		}
 	}
-	return ended
+	return live, ended
 }
