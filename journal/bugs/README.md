@@ -356,6 +356,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A repair took pieces from another site while the origin worked](a-repair-that-crossed-between-sites.md)
 - [A voter took eleven seconds to stop](a-stop-of-eleven-seconds.md)
 - [Spot machines that vanished held up small files for a minute](spot-machines-took-small-files-with-them.md)
+- [A squash hid a public identifier](a-squash-hid-a-public-identifier.md)
+- [The last drain of a site gave no way out](the-last-drain-of-a-site-gave-no-way-out.md)
+- [`quota = 1.5` was taken for one byte](a-quota-of-a-byte-and-a-half.md)
 
 ## storage and delivery
 
