@@ -97,7 +97,7 @@ func (o prefetchOptions) check(target source.Target) error {
 	switch {
 	case target.Origin() == source.HTTPOrigin:
 		mistake = "a URL cannot be pinned to one version; give a repository as [datasets/]ORG/NAME[@REV], " +
-			"or pull this on one machine and prefetch the identifier that is printed"
+			"or pull this on one machine and prefetch the identifier that is printed; if the file is private, `kettle publish` it first"
 	case o.selection.Any() == o.all:
 		mistake = "choose the machines with --site, --label and --host, or else with --all"
 	case o.follow && target.Origin() == source.NoOrigin:

@@ -364,6 +364,7 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 		p.permit.SaveRelease(ctx, p.delivered)
 	}
 	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.want.before)
+	g.progress.Received.Origin += p.permit.TakeCompared()
 	p.tell(g.progress)
 	p.note.Sealed(entry.Path)
 	p.forget(g.want)

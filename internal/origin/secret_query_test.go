@@ -24,8 +24,13 @@ func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
 		{"api_key=" + secret, http.StatusInternalServerError, true},
 		{"token=unused", http.StatusOK, false},
 		{"download=true", http.StatusOK, false},
-		{"id=7", http.StatusNotFound, true},
-		{"id=7", http.StatusInternalServerError, true},
+		{"id=7", http.StatusNotFound, false},
+		{"id=7", http.StatusInternalServerError, false},
+		{"raw=true&v=2", http.StatusNotFound, false},
+		{"id=7291", http.StatusNotFound, true},
+		{"id=729&v=184", http.StatusNotFound, true},
+		{"pin=7", http.StatusNotFound, true},
+		{"raw=true&" + secret, http.StatusNotFound, true},
 	} {
 		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.RawQuery == "" && c.without != http.StatusOK {

@@ -69,7 +69,7 @@ func SpellOrderTarget(text string) (string, error) {
 	target, err := source.ParseTarget(text)
 	if err == nil && target.Origin() == source.HTTPOrigin {
 		err = errcode.New(errcode.Invalid, "a URL has no versions; give a repository as [datasets/]ORG/NAME[@REV], "+
-			"or pull this on one machine and keep the identifier that is printed")
+			"or pull this on one machine and keep the identifier that is printed; if the file is private, `kettle publish` it first")
 	}
 	return target.String(), err
 }

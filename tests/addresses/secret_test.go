@@ -42,9 +42,14 @@ func TestAFileBehindASecretQueryIsOnlyForThoseWhoKnowIt(t *testing.T) {
 }
 
 // servePublic returns the URL of a file with a strong ETag, and the count of the bytes that its server sends.
+// Under any other path, it needs a query.
 func servePublic(t *testing.T, content string) (url string, sent *atomic.Int64) {
 	sent = new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/a.bin" && r.URL.RawQuery == "" {
+			http.NotFound(w, r)
+			return
+		}
 		answer := httptest.NewRecorder()
 		answer.Header().Set("ETag", `"1"`)
 		http.ServeContent(answer, r, "a.bin", time.Time{}, strings.NewReader(content))
@@ -60,7 +65,7 @@ func servePublic(t *testing.T, content string) (url string, sent *atomic.Int64) 
 func TestTheStartOfItsIdentifierNamesAPublicFileFromAURLWithAQuery(t *testing.T) {
 	url, _ := servePublic(t, "weights")
 	n := cluster.New(t, 0).Serve(1)[0]
-	file := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?download=true").Stdout
+	file := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?from=docs").Stdout
 	id := strings.Fields(n.Run(0, "kettle", "hash", file).Stdout)[0]
 	n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:12])
 	var bug error
@@ -75,6 +80,23 @@ func TestAURLCostsOneCopyWithAndWithoutItsDigest(t *testing.T) {
 	url, sent := servePublic(t, content)
 	for i, n := range cluster.New(t, 0).Serve(2) {
 		n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+[]string{"", fmt.Sprintf("#sha256=%x", sha256.Sum256([]byte(content)))}[i])
+	}
+	var bug error
+	if sent.Load() > int64(len(content))*13/10 {
+		bug = fmt.Errorf("the server sent %d bytes of a file of %d", sent.Load(), len(content))
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAFileCostsOneCopyUnderTwoQueriesThatMayBeSecrets(t *testing.T) {
+	content := strings.Repeat("weights", 300_000)
+	url, sent := servePublic(t, content)
+	for i, n := range cluster.New(t, 0).Serve(2) {
+		before := sent.Load()
+		said := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), fmt.Sprintf("%s2?x=%d#sha256=%x", url, i, sha256.Sum256([]byte(content)))).Stderr
+		if sent.Load()-before >= int64(len(content)) && strings.Contains(said, " 0% from the origin)") || !strings.Contains(said, "kettle publish") {
+			t.Errorf("the pull hides its cost, or that its identifier is of no use: %s", said)
+		}
 	}
 	var bug error
 	if sent.Load() > int64(len(content))*13/10 {

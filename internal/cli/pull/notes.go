@@ -34,6 +34,9 @@ func doubtIn(resolved local.Resolved, plan Plan) string {
 	return ""
 }
 
+const secretQueryNote = "The URL's query may be a secret, so the file is private, and cannot be pulled by its identifier. " +
+	"An operator can open it to the fleet with `kettle publish`."
+
 // NoDigestNote tells the user which files an object store has no SHA-256 for. It is empty if there are none.
 func NoDigestNote(target source.Target, files []source.Entry) string {
 	bare := withoutDigest(files)

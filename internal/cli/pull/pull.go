@@ -418,6 +418,9 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if note := PublishedNote(p.request.Target, resolved.Listing.Published); note != "" && p.request.Commit == "" {
 		p.observer.Note(note)
 	}
+	if resolved.Listing.Private && resolved.Listing.HasQuery() {
+		p.observer.Note(secretQueryNote)
+	}
 	if note := NoDigestNote(p.request.Target, files); note != "" {
 		p.observer.Note(note)
 	}

@@ -96,7 +96,7 @@ func (s *Service) OfferAddition(listing source.Listing, ids map[string]manifest.
 	if len(secrets) > 0 {
 		if ways = waysToRead(secrets); len(ways) == 0 {
 			return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
-				"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
+				"could pull; use `kettle add --private` to offer them to the pulls that their origin allows, or `kettle publish` to open them to all")
 		}
 		if err := g.restrict(listing.Files, secrets); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -57,6 +58,8 @@ type comparison struct {
 	// layer has the hashes that the pieces should have, and served those that the origin is known to have served so.
 	layer  []manifest.Hash
 	served *bitset.BitSet
+	// bytes, if set, counts what this node reads for it.
+	bytes *atomic.Int64
 	// public is set if a helper can ask for the file.
 	public bool
 	// spared, if set, is asked now and then whether the comparison can be done without. Owned is the part of that which asks only the fleet.
@@ -300,6 +303,9 @@ func (r *reader) readPieces(ctx context.Context, first, end int) error {
 		hasher.Reset()
 		length, err := io.Copy(hasher, io.LimitReader(paced, layout.Length(piece)))
 		s.loop.Post(func() { s.host.Compared(length) })
+		if r.bytes != nil {
+			r.bytes.Add(length)
+		}
 		if err == nil && length < layout.Length(piece) {
 			err = io.ErrUnexpectedEOF
 		}

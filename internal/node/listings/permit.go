@@ -3,6 +3,7 @@ package listings
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -27,8 +28,12 @@ type Permit struct {
 	owned   map[source.Key]bool
 	lenders map[access.Owner]lender
 	// excused is when a public file was last delivered although its permission was overdue.
-	excused time.Time
+	excused  time.Time
+	compared atomic.Int64
 }
+
+// TakeCompared returns the bytes that the permit's checks have read from the origin since the last call.
+func (p *Permit) TakeCompared() int64 { return p.compared.Swap(0) }
 
 // File is a sealed file that a caller is about to be given.
 type File struct {

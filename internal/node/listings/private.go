@@ -106,7 +106,7 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		return found, errcode.New(errcode.Denied, "the file is private elsewhere; pull it by the name of a repository that has it")
 	}
 	err = p.service.compare(ctx, comparison{
-		loc: f.Location, token: p.token, source: p.source, layer: layer, served: served, spared: spared,
+		loc: f.Location, token: p.token, source: p.source, layer: layer, served: served, spared: spared, bytes: &p.compared,
 		owned: func() bool {
 			found, _ = p.askFleet(ctx, f.Location.Key)
 			return found == owned

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
+	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -27,10 +29,18 @@ func likenessOf(r httpclient.Request, resp *http.Response) likeness {
 	return likeness(fmt.Sprintln(size, version))
 }
 
+// plainQuery matches the queries that have no room for a secret: a few usual names, each with a flag or a small number.
+var plainQuery = sync.OnceValue(func() *regexp.Regexp {
+	const flag = `(raw|dl|download|inline)(=(true|false|yes|0|1))?`
+	return regexp.MustCompile(`^(` + flag + `&)*((id|v|version|rev)=\d{1,3}|` + flag + `)(&` + flag + `)*$`)
+})
+
 // withoutQuery returns whether a URL's file is public although the URL has a query. Nothing tells a parameter that names a
-// file from one that is a secret, so it is only if the server offers that very file without any.
+// file from one that is a secret, so it is only if the server offers that very file without any, or if anyone could guess the query.
 func (c *Client) withoutQuery(ctx context.Context, r httpclient.Request, file likeness) httpclient.Verdict {
-	if file == "" {
+	if plainQuery().MatchString(r.URL.RawQuery) {
+		return httpclient.Yes
+	} else if file == "" {
 		return httpclient.No
 	}
 	for range 2 {
