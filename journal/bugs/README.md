@@ -352,6 +352,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A publisher had every file, and could not take over](a-publisher-without-its-listing.md)
 - [`rm --all` passed over a machine whose drain had been refused](a-refused-drain-excused-a-machine.md)
 - [`unkeep NAME` left the order for `NAME@latest`](unkeep-missed-the-latest-tag.md)
+- [A lease that was overtaken cost a second copy](a-lease-that-was-overtaken.md)
+- [A repair took pieces from another site while the origin worked](a-repair-that-crossed-between-sites.md)
+- [A voter took eleven seconds to stop](a-stop-of-eleven-seconds.md)
+- [Spot machines that vanished held up small files for a minute](spot-machines-took-small-files-with-them.md)
+- [A squash hid a public identifier](a-squash-hid-a-public-identifier.md)
+- [The last drain of a site gave no way out](the-last-drain-of-a-site-gave-no-way-out.md)
+- [`quota = 1.5` was taken for one byte](a-quota-of-a-byte-and-a-half.md)
+- [A machine with the wrong key advised giving up its site](a-wrong-key-advised-give-up.md)
 
 ## storage and delivery
 

@@ -68,7 +68,7 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		namesPath, err = names.save()
 	}
 	if err == nil {
-		address, stop, err = serve(releases, hubs)
+		address, stop, err = serve(releases, names, hubs)
 	}
 	if err != nil {
 		_, _ = os.RemoveAll(cache), os.Remove(namesPath)
@@ -82,7 +82,6 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		addOuterCommits(cache)
 	}
 	addUsersRepos(cache)
-	_ = openPublic(cache, releases) // Few jobs need that.
 	variables = append(variables, "HF_HUB_CACHE="+cache, cacheVariable+"="+cache)
 	variables = append(variables, namesVariables(namesPath)...)
 	variables = append(variables, endpointVariables(address, hubs)...)

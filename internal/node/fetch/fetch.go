@@ -35,8 +35,12 @@ type Job struct {
 	File     *storage.File
 	// Suspects, if there are any, are the only pieces that an audit reads again.
 	Suspects []int
+	// Layer, if set, has the piece hashes of a sealed copy. An audit then reads only the pieces that differ.
+	Layer []manifest.Hash
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
+	// Overtaken, if set, is given the hash of a piece of a small file that was read in vain, because it had come in another way.
+	Overtaken func(piece int, hash manifest.Hash)
 	// Audited is called when an audit has found that all the pieces before the given one match the origin's.
 	Audited func(before int)
 }
@@ -109,6 +113,9 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	return ret
 }
 
+// maxHashedTwice is the largest file for which Job.Overtaken is called. Any larger one can afford to have those pieces read again.
+const maxHashedTwice = 16 << 20
+
 // lapseAfter is how long a node may be held up before its leases go to others.
 const lapseAfter = time.Second
 
@@ -133,6 +140,9 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 	for piece := job.First; piece <= last; piece++ {
 		began := time.Now()
 		w := &written{Writer: job.File.Write(piece, nil), piece: piece}
+		if job.Overtaken != nil && layout.Size <= maxHashedTwice {
+			w.hasher = manifest.NewPieceHasher(layout)
+		}
 		unchecked = append(unchecked, w)
 		if err := w.fill(body, layout.Length(piece)); err != nil {
 			return err
@@ -154,6 +164,8 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 			} else if stored {
 				kept += layout.Length(w.piece)
 				job.Fetched(w.piece)
+			} else if w.hasher != nil {
+				job.Overtaken(w.piece, w.hasher.Sum())
 			}
 		}
 		unchecked = unchecked[:0]
@@ -176,12 +188,16 @@ type written struct {
 	*storage.Writer
 	piece   int
 	refused error
+	hasher  *manifest.PieceHasher // nil unless the hash is needed even if the store refuses the piece
 }
 
 func (w *written) fill(body io.Reader, length int64) error {
 	err := readChunks(body, length, func(data chunk.Buffer) {
 		if w.refused == nil {
 			w.refused = w.WriteChunk(data)
+		}
+		if w.hasher != nil {
+			_, _ = w.hasher.Write(data.Bytes)
 		}
 	})
 	return cmp.Or(err, w.fault())
