@@ -21,7 +21,7 @@ Found by: a review of the promises.
 **Also tried.**
 
 - A handicap of 127 leases instead of 16, for a small file that lasting machines want too. No count changed. In the last row's late run no spot machine had a lease. The coordinator changed twice
-  within two seconds of the loss, and the third counted pieces as paid that had never been leased. They were probably drafts in its copy of the budget.
+  within two seconds of the loss, and the third counted pieces as paid that had never been leased. That is [a bug of its own](leases-that-were-never-sent.md).
 - Saying in each want whether the file is public. Every report grew, and two simulated tests of speed changed their verdicts. The coordinator now asks one member.
 
 **What is left.** A file that only spot machines have. One that has vanished looks like one that is cut off for 50 s, and promise 3 forbids a second copy for that. Both promises can hold only if lasting machines

@@ -23,3 +23,6 @@ Since 2027-01-09 the silent holder is sent a receipt too, since the second spend
 
 A tester found a cheaper case on real daemons, which cost 1.38 copies. The coordinator keeps no receipts of its own budget. So in a site of three whose holder is paused, the fetcher has the only one once the coordinator has restarted.
 To have the coordinator keep them too has not been tried. It must then also drop them when a file is gone, or a later download has no slack. `TestTheSlackIsSpentOnceThoughItsFetcherLosesItsDisk` is expected to fail.
+
+**Tried: a receipt for every member.** The cut-off half of the test then passes, since two of its eight machines keep their disks. It was not kept. Whenever slack is spent, even on one late lease, every machine
+of the site would write to its disk. And nothing tells a member without the file when to drop the receipt, so a later download could begin with no slack.
