@@ -16,3 +16,17 @@ To check every piece always would add a request for each, and to hold pieces unt
 **Cost.** A `HEAD` for each piece of such a lease.
 
 **Test.** `TestNoPieceThatMayCompleteAFileIsKeptBeforeItsVersionIsChecked`.
+
+## A version that came back
+
+Found by: an independent test of a later fix.
+
+**How it showed.** A file was rewritten in place during a response, and later put back with its old ETag. The next pull exited 0 with 0.9 MB of one version and 2.2 MB of the other.
+
+**Cause.** The pieces of a response that had failed its check stayed held under the old key.
+
+**Fix.** The lease drops those that it has held since its last check.
+
+**What is left.** Peers keep any that they took meanwhile, and a lease that ends before its check drops none. A full cure holds no piece unchecked, at a request for each. That has not been tried.
+
+**Tests.** `TestAResponseThatFailsItsVersionCheckLeavesNoPiece`. `TestNoPieceIsOfferedBeforeItsVersionIsChecked` is an expected failure.

@@ -19,11 +19,10 @@ To keep pieces back until the response ends was rejected: the coordinator would 
 
 **How it showed.** A response that cannot be resumed is not closed, so its lease failed at every try. Two nodes that pulled 3 MiB at 160 KB/s exited 5 after 50 s and 2.6 copies.
 
-**Cause.** A slow piece was taken as a sign that the lease might have gone to another node. A lease of this kind is never taken away for being slow.
+**Fix.** If the server puts the check off, the pieces stay on the disk, not held, until the check at the end.
 
-**Fix.** For such a lease, a slow piece counts only if the node itself stood still. If a check is needed all the same and the server puts it off, the pieces stay on the disk, not held, until the check at the end.
-The same pulls take 19 s and 1.00 copies, or 24 s and 1.23 with a break.
+**A part that was undone.** Such a lease is never taken away for being slow, so its slow pieces were held unchecked, like quick ones. An independent test then got [a mix of two versions](a-piece-before-its-version-check.md).
 
-**What is left.** Pieces that wait show the coordinator no progress, so it revokes such a lease after a minute or so. That takes a break, a cut or a pause too. To hold them unchecked could deliver a mix, and a report of progress needs a new message.
+**What is left.** Pieces that wait show the coordinator no progress, so it can revoke such a lease after a minute or so. A report of progress needs a new message.
 
-**Tests.** `TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile`. `TestAServerOfOneConnectionThatIgnoresRangeShowsProgressAfterABreak` is an expected failure.
+**Tests.** `TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile`. `TestAServerOfOneConnectionThatIgnoresRangeShowsProgress` is an expected failure.

@@ -149,12 +149,6 @@ func (b *body) worthAwaiting(answered bool) time.Duration {
 	return maxPatience
 }
 
-// mayHaveLapsed reports whether the lease may have gone to another node while a piece was read. One for a response that cannot be
-// resumed is not taken away for being slow, but only from a node that is silent.
-func (b *body) mayHaveLapsed(began time.Time) bool {
-	return b.wasCutOff() || time.Since(began) > lapseAfter && (!b.job.Location.Unranged || b.fetcher.heldUpSince(began))
-}
-
 func (b *body) wasCutOff() bool { return b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts }
 
 // confirm is [httpclient.ConfirmSoFar]. It must follow a read that succeeded. The HTTP client bounds its time.

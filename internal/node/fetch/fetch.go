@@ -56,8 +56,6 @@ type Fetcher struct {
 	patience patience
 	cutOff   atomic.Bool
 	cuts     atomic.Int64 // that have ended
-	// turned is when the node's loop last ran, and resumed when it last did so after a lapse.
-	turned, resumed atomic.Pointer[time.Time]
 	// heard is when the origin last sent this node a byte.
 	heard atomic.Pointer[time.Time]
 	// piecewise has the files whose servers have put off a question during a response.
@@ -71,23 +69,12 @@ func New(origin Origin) *Fetcher {
 }
 
 // SetCutOff says whether the node's peers have fallen silent. If they have, the
-// origin's silence is probably the network's, and its bytes may yet arrive. The node's loop calls it at every tick.
+// origin's silence is probably the network's, and its bytes may yet arrive.
 func (f *Fetcher) SetCutOff(cutOff bool) {
-	now := time.Now()
-	if f.heldUpSince(now) {
-		f.resumed.Store(&now)
-	}
-	f.turned.Store(&now)
 	if !cutOff && f.cutOff.Load() {
 		f.cuts.Add(1)
 	}
 	f.cutOff.Store(cutOff)
-}
-
-// heldUpSince reports whether the node's loop has stood still for lapseAfter, until some time or later.
-func (f *Fetcher) heldUpSince(t time.Time) bool {
-	turned, resumed := f.turned.Load(), f.resumed.Load()
-	return turned != nil && time.Since(*turned) > lapseAfter || resumed != nil && resumed.After(t)
 }
 
 // errSilent says that the origin stalled. It is reported even if the lease was
@@ -122,7 +109,7 @@ const lapseAfter = time.Second
 // copyRun copies a lease's pieces. A file without a digest has its version checked before the last, which as a rule it cannot do
 // without. If that piece may come by another lease, any other could complete the file, so each is checked. If a server puts that
 // off during a response that cannot be resumed, the pieces wait on the disk for the check before the last.
-func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
+func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) (failure error) {
 	layout := job.Key.Layout()
 	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
 	var kept int64
@@ -132,7 +119,13 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 	}()
 	last, contested := job.First+job.Count-1, job.Spent > 0
 	var unchecked []*written
+	var trusted []int // those that have been held since the last check
 	defer func() {
+		if errcode.Is(failure, errcode.Changed) && job.Key.ByAddress() { // They may be of the new version, and the old one may come back.
+			for _, piece := range trusted {
+				_, _ = job.File.DropUnlessSealed(piece) // The lease has failed as it is.
+			}
+		}
 		for _, w := range unchecked {
 			w.Abort()
 		}
@@ -148,7 +141,7 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 			return err
 		}
 		_, held := job.File.Claim(last)
-		contested = contested || held || body.mayHaveLapsed(began)
+		contested = contested || held || body.wasCutOff() || time.Since(began) > lapseAfter
 		if len(unchecked) > 1 && piece < last {
 			continue
 		} else if contested && w.refused == nil {
@@ -157,13 +150,16 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 			} else if err != nil {
 				return err
 			}
+			trusted = nil
 		}
 		for _, w := range unchecked {
 			if stored, err := w.keep(); err != nil {
 				return err
 			} else if stored {
 				kept += layout.Length(w.piece)
-				job.Fetched(w.piece)
+				if job.Fetched(w.piece); !contested {
+					trusted = append(trusted, w.piece)
+				}
 			} else if w.hasher != nil {
 				job.Overtaken(w.piece, w.hasher.Sum())
 			}

@@ -108,31 +108,46 @@ func TestAServerOfOneConnectionIsAskedForItsVersionBetweenResponses(t *testing.T
 }
 
 func TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile(t *testing.T) {
-	for name, c := range map[string]struct {
-		spent           int64
-		paused, awaited bool
-	}{
-		"a piece takes over a second": {},
-		"after a break":               {spent: piece, awaited: true},
-		"the node is paused":          {paused: true, awaited: true},
-	} {
-		test(t, name, func(r *rig) {
-			r.unranged, r.mishaps = true, []mishap{pauseAfter(1, 1200*time.Millisecond)}
-			origin, early := &narrow{rig: r}, false
-			job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) { early = early || origin.unread.N > 0 }}
-			job.Key, job.Spent, job.Location.Unranged = r.key, c.spent, true
-			fetcher := fetch.New(origin)
-			if c.paused {
-				fetcher.SetCutOff(false) // It is the loop's last turn.
-			}
-			if why := fetcher.Run(r.Context(), job).Problem; why != nil {
-				r.Fatal(why)
-			}
-			if r.wantSealed(); early == c.awaited {
-				r.Errorf("pieces were kept before the version was checked: %t", early)
-			}
-		})
+	test(t, "a piece takes over a second", func(r *rig) {
+		r.unranged, r.mishaps = true, []mishap{pauseAfter(1, 1200*time.Millisecond)}
+		origin, early := &narrow{rig: r}, false
+		job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) { early = early || origin.unread.N > 0 }}
+		job.Key, job.Location.Unranged = r.key, true
+		if why := fetch.New(origin).Run(r.Context(), job).Problem; why != nil {
+			r.Fatal(why)
+		}
+		if r.wantSealed(); early {
+			r.Error("pieces were kept before the version was checked")
+		}
+	})
+}
+
+// overwritten runs a quick lease whose last check fails, and returns how many pieces it had offered by then.
+func overwritten(r *rig) (offered int) {
+	job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) { offered++ }}
+	job.Key = source.Key{Kind: source.URL, Size: r.key.Size}
+	if ret := fetch.New(confirming{r, errcode.New(errcode.Changed, "overwritten")}).Run(r.Context(), job); kind(ret) != errcode.Changed {
+		r.Fatalf("returned %+v", ret)
 	}
+	return offered
+}
+
+func TestAResponseThatFailsItsVersionCheckLeavesNoPiece(t *testing.T) {
+	test(t, "a quick lease", func(r *rig) {
+		if overwritten(r); r.file.Held().Any() {
+			r.Errorf("it holds %v", r.file.Held())
+		}
+	})
+}
+
+func TestNoPieceIsOfferedBeforeItsVersionIsChecked(t *testing.T) {
+	test(t, "a quick lease", func(r *rig) {
+		var bug error
+		if overwritten(r) > 0 {
+			bug = errors.New("a peer could take pieces of another version")
+		}
+		knownissue.Expect(r.T, bug)
+	})
 }
 
 func TestAResponseThatRevivesWhileItsOriginIsProbedIsKept(t *testing.T) {
@@ -149,7 +164,7 @@ func TestAResponseThatRevivesWhileItsOriginIsProbedIsKept(t *testing.T) {
 	})
 }
 
-func TestAServerOfOneConnectionThatIgnoresRangeShowsProgressAfterABreak(t *testing.T) {
+func TestAServerOfOneConnectionThatIgnoresRangeShowsProgress(t *testing.T) {
 	test(t, "a response of two minutes", func(r *rig) {
 		r.unranged, r.mishaps = true, []mishap{func(ctx context.Context, body []byte) (io.Reader, error) {
 			var slow []io.Reader
@@ -166,7 +181,7 @@ func TestAServerOfOneConnectionThatIgnoresRangeShowsProgressAfterABreak(t *testi
 			}
 			last = time.Now()
 		}}
-		job.Key, job.Spent, job.Location.Unranged = r.key, piece, true
+		job.Key, job.Location.Unranged = r.key, true
 		if why := fetch.New(&narrow{rig: r}).Run(r.Context(), job).Problem; why != nil {
 			r.Fatal(why)
 		}
