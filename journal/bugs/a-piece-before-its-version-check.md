@@ -27,6 +27,6 @@ Found by: an independent test of a later fix.
 
 **Fix.** The lease drops those that it has held since its last check.
 
-**What is left.** Peers keep any that they took meanwhile, and a lease that ends before its check drops none. A full cure holds no piece unchecked, at a request for each. That has not been tried.
+**What is left.** Peers keep any that they took meanwhile, and a lease that ends before its check drops none. If a holder of the old version completes the file first, the pull exits 8. A full cure holds no piece unchecked, at a request for each. That has not been tried.
 
 **Tests.** `TestAResponseThatFailsItsVersionCheckLeavesNoPiece`. `TestNoPieceIsOfferedBeforeItsVersionIsChecked` is an expected failure.
