@@ -28,7 +28,7 @@ type Host interface {
 	// DropCached removes pieces from the cache, with effect at once.
 	DropCached(key source.Key, pieces *bitset.BitSet)
 	// Locate finds out where a helper could get a wanted file. Send follows, with the Source.
-	Locate(key source.Key, publicOnly bool)
+	Locate(key source.Key)
 
 	// Fetch downloads a lease's pieces from the origin. Fetched follows for each piece, then Returned.
 	Fetch(lease wire.Lease)

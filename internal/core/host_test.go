@@ -90,7 +90,7 @@ func (h *strictHost) DropCached(key source.Key, pieces *bitset.BitSet) {
 	h.files[key].held.InPlaceDifference(pieces)
 }
 
-func (h *strictHost) Locate(key source.Key, _ bool) {
+func (h *strictHost) Locate(key source.Key) {
 	h.pending = append(h.pending, func() { h.node.Send(&wire.Source{Key: key, Repo: "org/model"}) })
 }
 

@@ -339,7 +339,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.Help:
 		n.help(msg)
 	case *wire.Locate:
-		n.host.Locate(msg.Key, msg.PublicOnly)
+		n.host.Locate(msg.Key)
 	case *wire.InventoryRequest:
 		n.requestInventory(msg)
 	case *wire.Notice:

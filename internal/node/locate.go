@@ -22,13 +22,9 @@ type locator struct {
 
 // Locate implements core.Host. For a public file it sends the repository, commit and path, and the helper asks its own
 // hub. For a private file this node gets the hub's signed link with its caller's token, and sends only the link.
-func (l *locator) Locate(key source.Key, publicOnly bool) {
+func (l *locator) Locate(key source.Key) {
 	x := l.openFiles.wants.best(key)
 	if x == nil || l.locating[key] {
-		return
-	}
-	if x.private && publicOnly {
-		l.loop.Post(func() { l.loop.core.Send(&wire.Source{Key: key}) })
 		return
 	}
 	loc := x.location

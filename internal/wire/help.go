@@ -37,8 +37,6 @@ type Help struct {
 // Locate asks a member that wants a file where a helper could get it. A Source is the reply.
 type Locate struct {
 	Key source.Key `cbor:"1,keyasint"`
-	// PublicOnly says that a link to a private file is not wanted.
-	PublicOnly bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Source is where a helper gets a file. It never holds a token. If it has neither a repository nor a link, the file

@@ -8,7 +8,7 @@ Found by: a review of the promises.
 
 **The cause.** [Lasting machines fetch](../lasting-machines-fetch.md) only if they ask. Eight leases cover more of a small file than its slack, so what the lost machines were fetching could not be fetched again.
 
-**The fix.** If several spot machines want a public file of under 16 MiB, and no lasting one does, up to two lasting helpers fetch it.
+**The attempt, which was undone.** If several spot machines want a public file of under 16 MiB, and no lasting one does, up to two lasting helpers fetch it.
 
 | Simulated runs of 20 that waited a minute | Lost | Before | After |
 |---|---|---|---|
@@ -22,12 +22,22 @@ Found by: a review of the promises.
 
 - A handicap of 127 leases instead of 16, for a small file that lasting machines want too. No count changed. In the last row's late run no spot machine had a lease. The coordinator changed twice
   within two seconds of the loss, and the third counted pieces as paid that had never been leased. That is [a bug of its own](leases-that-were-never-sent.md).
-- Saying in each want whether the file is public. Every report grew, and two simulated tests of speed changed their verdicts. The coordinator now asks one member.
+- Saying in each want whether the file is public. Every report grew, and two simulated tests of speed changed their verdicts. The coordinator asked one member instead.
 
-**What is left.** A file that only spot machines have. One that has vanished looks like one that is cut off for 50 s, and promise 3 forbids a second copy for that. Both promises can hold only if lasting machines
+**What it left.** A file that only spot machines have. One that has vanished looks like one that is cut off for 50 s, and promise 3 forbids a second copy for that. Both promises can hold only if lasting machines
 store all that spot machines pull, for which they may have no room. A private file is left to its askers, since a helper takes a signed link only under `--allow-origin`. Helpers use no other origin than the hub.
 
-**The cost.** Two round trips before such a file begins, and up to a second if no helper answers. On a busy machine with an unlimited hub, two spot daemons took 7.6 s instead of 3.4 s for 3,000 files of 21 KB, and
-their one helper fetched 59% of them. Those requests carry no token; after a 429 the askers go on by themselves. `Locate` has one more field.
+**Why it was undone.** A tester found on real daemons that healthy askers now depended on idle machines. I had tried only healthy helpers and a killed one.
 
-**The tests.** `TestSpotMachinesThatVanishHoldUpNoSmallFile` and `TestALastingMachineFetchesSmallFilesForSpotMachines`. `TestASpotMachineThatVanishesWithTheOnlyCopyHoldsUpNoPull` is expected to fail.
+| The idle lasting machines | Before | With the change |
+|---|---|---|
+| Have `--upload-rate 256KiB`; 100 files of 300 KB | 1.0 s | Not done in 60 s |
+| Have `--download-rate 256KiB` | 0.9 s | 59 s |
+| Cannot reach the hub | 0.4 s | 10 to 20 s |
+| One cannot reach the spot machines | 0.4 s | 65 s |
+| Two cannot | 0.5 s | 601 s, and up to 1.38 copies |
+
+Such a file's slack cannot replace what a helper has either, so the risk had only moved. Helpers cached all the small files before anybody knew that they were slow.
+Another attempt must first see that a helper delivers, and bound what it holds over all files. Even a healthy one made 3,000 tiny files take 7.6 s instead of 3.4 s.
+
+**The tests.** `TestSpotMachinesThatVanishHoldUpNoSmallFile` and `TestASpotMachineThatVanishesWithTheOnlyCopyHoldsUpNoPull` are expected to fail.

@@ -83,7 +83,7 @@ func (p *process) storeCached(key source.Key) {
 }
 
 // Locate implements core.Host. Every simulated release is public.
-func (p *process) Locate(key source.Key, _ bool) {
+func (p *process) Locate(key source.Key) {
 	listing := p.world.releases[key.Digest[1]].listing
 	p.later(0, func() {
 		p.core.Send(&wire.Source{Key: key, Repo: listing.Repo, Commit: listing.Commit, Path: fileName(key)})

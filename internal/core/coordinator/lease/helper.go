@@ -20,7 +20,7 @@ import (
 // budget, and the tracker counts its cached pieces like anybody's, so the origin bound needs no rule for it.
 //
 // This file finds the helpers, and where they can get the file. cache.go decides what they keep, weak.go uses them in
-// place of askers with slow uplinks, spot.go for spot machines, and lend.go and borrow.go for other sites. An asker is a member that
+// place of askers with slow uplinks, and lend.go and borrow.go use them for other sites. An asker is a member that
 // wants the file itself. None of this state is replicated, since helpers say what they are doing in their reports.
 
 const (
@@ -77,8 +77,6 @@ type team struct {
 	// locateAt is when to ask for the source again, and turn picks whom.
 	locateAt time.Time
 	turn     int
-	// publicOnly is as in the last Locate.
-	publicOnly bool
 	// storeAt is when a helper may next be told to keep the whole file.
 	storeAt time.Time
 }
@@ -153,32 +151,22 @@ func (tm *team) usableSource(now time.Time) *wire.Source {
 // locate returns where helpers can get a wanted file, or nil. It has the askers take turns to say, until one can.
 func (p *plan) locate(n *need, team *team) *wire.Source {
 	s := team.usableSource(p.now)
-	if s == nil && team.publicOnly {
-		team.source, team.locateAt = nil, p.now
+	if (s != nil && s.Link == "") || p.now.Before(team.locateAt) {
+		return s
 	}
-	if s == nil || s.Link != "" {
-		p.askForSource(n, team, false)
-	}
-	return s
-}
-
-func (p *plan) askForSource(n *need, team *team, publicOnly bool) {
-	if p.now.Before(team.locateAt) {
-		return
-	}
-	team.publicOnly = publicOnly
 	askers := slices.DeleteFunc(slices.Clone(n.tally.Wanters), func(h *availability.Holding) bool {
 		return !h.Want.Origin
 	})
 	if len(askers) > 0 {
-		p.cfg.Send(askers[team.turn%len(askers)].Member.Addr, &wire.Locate{Key: n.Key, PublicOnly: publicOnly})
+		p.cfg.Send(askers[team.turn%len(askers)].Member.Addr, &wire.Locate{Key: n.Key})
 		team.turn++
 		team.locateAt = p.now.Add(replyWait)
 	}
+	return s
 }
 
 // chooseFetchers decides who may take a wanted file from the origin. That is those who asked for it, unless none of
-// them can reach the hub, none can pass pieces on, or all may vanish.
+// them can reach the hub, or none can pass pieces on.
 func (p *plan) chooseFetchers(n *need) {
 	n.fetchers = n.tally.Wanters
 	if !n.ofHub {
@@ -195,7 +183,6 @@ func (p *plan) chooseFetchers(n *need) {
 		n.fetchers = able
 	}
 	p.relieveWeakAskers(n)
-	p.fetchForSpotAskers(n)
 }
 
 // useGateways makes helpers the fetchers of a file whose askers are all cut off from the hub.
