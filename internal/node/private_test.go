@@ -492,7 +492,10 @@ func leaseBesideAHolder(t *testing.T, uploadRate int64) error {
 	holder.start()
 	s.awaitMembers(2)
 	pulls.Go(func() { pullAll(s.nodes[1:], tuned, "") })
-	eventually(t, "a comparison is due", func() bool { return requests.Load() > 1 || holder.Compares() })
+	eventually(t, "a comparison is due", func() bool {
+		overtaken := uploadRate == 0 && fetcher.status().Received.Site >= size
+		return requests.Load() > 1 || overtaken || uploadRate > 0 && holder.Compares()
+	})
 	time.Sleep(200 * time.Millisecond) // A comparison that did not wait would have begun by then.
 	hurry.Store(true)
 	if pulls.Wait(); requests.Load() > 1 {

@@ -20,3 +20,4 @@ that compares first reads it again, unless the fetcher has been served the whole
 **The cost.** The fetcher of a file of up to 16 MiB hashes its pieces twice. And up to ten seconds, for a pull of a file that is private elsewhere, if its lease hangs just as the file comes in another way.
 
 **The tests.** `TestASlowAdditionThatOvertakesADownloadCostsNoCopy` and `TestALeaseThatAPeerOvertakesCostsASecondRepositoryNoCopy`.
+For a while the second hurried the origin before the peer had overtaken it, and passed without the fix. A tester found that. It now waits for the peer's piece, and fails 4 of 4 if the lease is broken off.
