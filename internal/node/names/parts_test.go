@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shard returns a file whose content a letter stands for.
@@ -184,4 +186,20 @@ func TestEveryPartThatHasDisagreedIsRefused(t *testing.T) {
 			r.wantError(errcode.Invalid, `about "a"`)
 		}
 	})
+}
+
+func TestADrainedMachinePublishesNoPart(t *testing.T) {
+	t.Parallel()
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		if _, err := site[2].Drain(f.t.Context(), false, ignore); err != nil {
+			f.t.Fatal(err)
+		}
+		f.startPart(site[0], 1, 2, shard("a", 'a'))
+		second := f.startPart(site[2], 2, 2, shard("b", 'b'))
+		if <-second.done; second.err == nil {
+			bug = errors.New("its part is published")
+		}
+	})
+	knownissue.Expect(t, bug)
 }

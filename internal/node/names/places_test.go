@@ -302,3 +302,40 @@ func TestVotersWithoutMostOfTheirSiteWaitForItsRackOnlyAsLongAsAMajorityWould(t 
 		}
 	})
 }
+
+func TestAHungDiskMakesNoRack(t *testing.T) {
+	t.Parallel()
+	for _, hung := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 4)
+			hang := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+			apart := site[3]
+			apart.secure = func(ctx context.Context, _ []source.Entry, _ func()) error { return hang(ctx) }
+			if apart.config.Rack = "apart"; hung {
+				apart.config.ProbeDisk = hang
+			}
+			f.boot(site...)
+			if err := f.publish(site[1], "v1"); (err == nil) != hung {
+				t.Errorf("if it is %t that the copy stalls on the disk, the publish ends with %v", hung, err)
+			}
+		})
+	}
+}
+
+func TestAFullRackFailsAPublishThoughAMachineIsDrainedAndASiteIsDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		f.addSite("there", 1)
+		site[3].config.Rack, site[4].config.Rack, site[3].secure = "apart", "apart", noRoom
+		f.boot(site...)
+		if _, err := site[4].Drain(t.Context(), false, ignore); err != nil {
+			t.Fatal(err)
+		}
+		if err := f.publish(site[1], "v1"); !errcode.Is(err, errcode.NoSpace) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}

@@ -20,6 +20,7 @@ const maxSlow = registry.Copies
 
 var (
 	errStalled = errcode.New(errcode.Unavailable, "its copy is making no progress")
+	errHung    = fmt.Errorf("%w, and its disk does not answer", errStalled)
 	errCrowded = errcode.New(errcode.Unavailable, "its room is reserved for another publish, until that ends")
 )
 
@@ -167,6 +168,8 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 		r.percents[node.Addr], r.measured[node.Addr] = reply.Percent, time.Now()
 	}
 	switch {
+	case err == nil && reply.Hung:
+		err = errHung
 	case err == nil && reply.Copy == wire.CopyStalled:
 		err = errStalled
 	case reply.Crowded && errcode.Is(err, errcode.NoSpace):
@@ -202,7 +205,15 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		offersRack := func(node wire.Keeper) bool { return inOtherRack(node, query.Beside) && !r.failed[node.Addr].retires() }
 		if r.twoRacks && len(r.chosen) == count-1 && slices.ContainsFunc(candidates, offersRack) {
 			where = "machine in another rack"
-			candidates = slices.DeleteFunc(candidates, func(node wire.Keeper) bool { return registry.SameRack(node, query.Beside) })
+			unasked := func(node wire.Keeper) bool {
+				return registry.SameRack(node, query.Beside) && r.failed[node.Addr].err == nil
+			}
+			if slices.ContainsFunc(candidates, unasked) { // Other sites come only after that one, so their silence does not matter.
+				placed.Unanswered = slices.DeleteFunc(placed.Unanswered, func(site string) bool { return site != query.Beside.Site })
+			}
+			candidates = slices.DeleteFunc(candidates, func(node wire.Keeper) bool {
+				return registry.SameRack(node, query.Beside) || r.failed[node.Addr].retires() && !r.failed[node.Addr].over()
+			})
 		}
 		slices.SortStableFunc(candidates, func(a, b wire.Keeper) int { return r.failed[a.Addr].at.Compare(r.failed[b.Addr].at) })
 		i := slices.IndexFunc(candidates, func(node wire.Keeper) bool { return r.failed[node.Addr].over() })
@@ -268,7 +279,7 @@ func (r *recruiter) enlist(node wire.Keeper, hasCopy bool) {
 
 // retires reports whether the node is drained or its disk is failing, so that it does not make its rack count.
 func (f failure) retires() bool {
-	return errcode.Is(f.err, errcode.Invalid) || errcode.Is(f.err, errcode.Disk)
+	return errcode.Is(f.err, errcode.Invalid) || errcode.Is(f.err, errcode.Disk) || errors.Is(f.err, errHung)
 }
 
 // over reports whether the node should be asked again. One that has tried and failed is left alone for longest.
