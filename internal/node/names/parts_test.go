@@ -195,9 +195,9 @@ func TestADrainedMachinePublishesNoPart(t *testing.T) {
 		if _, err := site[2].Drain(f.t.Context(), false, ignore); err != nil {
 			f.t.Fatal(err)
 		}
-		f.startPart(site[0], 1, 2, shard("a", 'a'))
-		second := f.startPart(site[2], 2, 2, shard("b", 'b'))
-		if <-second.done; second.err == nil {
+		first := f.startPart(site[0], 1, 2, shard("a", 'a'))
+		f.startPart(site[2], 2, 2, shard("b", 'b'))
+		if <-first.done; first.err == nil {
 			bug = errors.New("its part is published")
 		}
 	})
