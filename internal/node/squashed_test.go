@@ -1,16 +1,43 @@
 package node_test
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles(t *testing.T) {
 	t.Parallel()
+	n, old, now := pullAndSquash(t)
+	if got, err := n.tryPull(t.Context(), old.ids["kept.json"].String(), ""); err != nil || got.listing.Commit != now || got.sums["kept.json"] != old.sums["kept.json"] {
+		t.Errorf("the file that is still there gave %+v, %v", got, err)
+	}
+	if _, err := n.tryPull(t.Context(), old.ids["dropped.json"].String(), ""); !errcode.Is(err, errcode.RevisionNotFound) && !errcode.Is(err, errcode.FileNotFound) {
+		t.Errorf("the file that has gone gave %v", err)
+	}
+}
+
+func TestASquashedIdentifierCanBeResolvedTwiceAtOnce(t *testing.T) {
+	t.Parallel()
+	n, old, _ := pullAndSquash(t)
+	resolve := func() error {
+		_, _, err := n.Resolve(t.Context(), source.Target{ID: old.ids["kept.json"]}, "", func(string) {})
+		return err
+	}
+	if err := resolve(); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, cmp.Or(resolve(), resolve()))
+}
+
+// pullAndSquash returns a node, its pull, and the commit that has replaced that pull's on the hub.
+func pullAndSquash(t *testing.T) (*testNode, pulled, string) {
 	var d detour
 	kept, dropped := hub.File{Path: "kept.json", Size: 100}, hub.File{Path: "dropped.json", Size: 200}
 	s := startSite(t, repo(kept, dropped), 1, d.option(t))
@@ -25,10 +52,5 @@ func TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles(t *testing.
 		}
 		return gone
 	})
-	if got, err := n.tryPull(t.Context(), old.ids[kept.Path].String(), ""); err != nil || got.listing.Commit != now || got.sums[kept.Path] != old.sums[kept.Path] {
-		t.Errorf("the file that is still there gave %+v, %v", got, err)
-	}
-	if _, err := n.tryPull(t.Context(), old.ids[dropped.Path].String(), ""); !errcode.Is(err, errcode.RevisionNotFound) && !errcode.Is(err, errcode.FileNotFound) {
-		t.Errorf("the file that has gone gave %v", err)
-	}
+	return n, old, now
 }

@@ -27,6 +27,9 @@ Found by: an independent test of that fix.
 **Fix.** Every passing failure is tried again. Throttling is never a refusal. Nor is any passing failure for a bucket that has answered the question within the hour: it fails the lookup, which the pull repeats.
 More tries alone would only make it rarer.
 
+**A first try** failed the lookup before the list. That passed for an outage, and an independent test got an older listing from memory. Now the list decides whether there is one.
+It also waited for ever for a list of uploads with a key that is no XML, which again counts as far as it can be read.
+
 **Cost.** A few more tries behind a gateway that always fails the question. A node's first lookup still takes a store for one if every try of both questions fails, without throttling, while the list between them works.
 
 **Test.** `TestAStoreThatFailsToTellOfUploadsIsNotTakenToHaveNone`.

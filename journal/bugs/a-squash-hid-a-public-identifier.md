@@ -12,6 +12,6 @@ Found by: an independent test of the clients.
 
 **Other places checked.** Renewals, holds and additions already ask about the branch. A private release, and a single file from a folder, still need the pull by name.
 
-**The cost.** One more lookup before such a refusal. Nodes pass over a refused commit for 10 s, so a second pull that begins in that time, before the first has ended, can still exit 3.
+**The cost.** One more lookup before such a refusal. Nodes pass over a refused commit for 10 s, so a second pull that begins in that time, before the first has ended, can still exit 3. `prefetch` meets that every time, since it looks up twice.
 
-**The test.** `TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles`.
+**The test.** `TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles`. `TestASquashedIdentifierCanBeResolvedTwiceAtOnce` is an expected failure.

@@ -72,13 +72,13 @@ type object struct {
 
 // folder describes the objects under a prefix.
 func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []source.Unfit, error) {
-	coming, sure, err := b.uploadsUnder(ctx, prefix) // After the list, it would miss those that end in between.
+	coming, sure, err := b.uploadsUnder(ctx, prefix, false) // After the list, it would miss those that end in between.
 	if err != nil {
 		return nil, nil, err
 	}
 	objects, err := b.objectsUnder(ctx, prefix)
 	if err == nil && !sure { // A store that answers now was only away.
-		if coming, sure, err = b.uploadsUnder(ctx, prefix); err == nil && sure {
+		if coming, sure, err = b.uploadsUnder(ctx, prefix, true); err == nil && sure {
 			objects, err = b.objectsUnder(ctx, prefix)
 		}
 	}

@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -29,8 +30,9 @@ const refusedWithin = 5 * time.Second
 type uploads map[string]time.Time
 
 // uploadsUnder returns the recent ones on the first page of a prefix's uploads. There are none if the store will not tell
-// this caller. Sure is unset after a failure that may be an outage, or else a gateway's way to refuse the question.
-func (b bucket) uploadsUnder(ctx context.Context, prefix string) (_ uploads, sure bool, _ error) {
+// this caller. Sure is unset after a failure that may be an outage, or else a gateway's way to refuse the question. Listed is set if
+// the store has just answered a list, so that it is no outage.
+func (b bucket) uploadsUnder(ctx context.Context, prefix string, listed bool) (_ uploads, sure bool, _ error) {
 	began := time.Now()
 	found, err := retry(ctx, func() (uploads, error) { return b.askUploads(ctx, prefix) })
 	switch why := errcode.From(err); {
@@ -39,7 +41,11 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string) (_ uploads, sur
 		return found, true, nil
 	case !why.Passing():
 		return nil, true, ctx.Err()
-	case why.Kind == errcode.Throttled, b.client.telling.Has(b.address), !why.Answered && time.Since(began) > refusedWithin:
+	case listed && (why.Kind == errcode.Throttled || b.client.telling.Has(b.address)):
+		wait := errcode.New(errcode.Unavailable, "the store does not say now whether uploads are under way: %s", why.Message)
+		wait.RetryAfter = why.RetryAfter
+		return nil, false, httpclient.Unsettled(wait)
+	case why.Kind == errcode.Unavailable && !why.Answered && time.Since(began) > refusedWithin:
 		return nil, false, err
 	}
 	return nil, false, ctx.Err()
@@ -60,7 +66,9 @@ func (b bucket) askUploads(ctx context.Context, prefix string) (uploads, error) 
 			Initiated time.Time
 		}
 	}
-	if xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page) != nil {
+	// One that was cut short may come whole. One that is malformed will not, and what has been read of it is still true.
+	err = xml.NewDecoder(io.LimitReader(body, maxPageSize)).Decode(&page)
+	if bad, malformed := errors.AsType[*xml.SyntaxError](err); err != nil && (!malformed || strings.Contains(bad.Msg, "EOF")) {
 		return nil, r.Garbled("something other than a list of uploads")
 	}
 	now := httpclient.ServerTime(resp.Header)

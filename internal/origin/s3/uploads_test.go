@@ -105,6 +105,7 @@ func TestAStoreThatFailsToTellOfUploadsIsNotTakenToHaveNone(t *testing.T) {
 		"throttled":             {503, "SlowDown", false, true},
 		"failing now":           {500, "InternalError", true, true},
 		"a gateway that cannot": {500, "InternalError", false, false},
+		"a key that is no XML":  {200, "&#x1;", true, false},
 		"no such call":          {501, "NotImplemented", false, false},
 		"no longer allowed":     {403, "AccessDenied", true, false},
 	} {
@@ -128,7 +129,7 @@ func TestAStoreThatFailsToTellOfUploadsIsNotTakenToHaveNone(t *testing.T) {
 			t.Fatalf("%s: the first lookup failed", name)
 		}
 		failing.Store(true)
-		if why := lookUp(); (why != nil) != c.waits || c.waits && !why.Passing() {
+		if why := lookUp(); (why != nil) != c.waits || c.waits && (!why.Passing() || !why.Exhausted) { // Memory must not stand in.
 			t.Errorf("%s: got %v", name, why)
 		}
 	}
