@@ -11,3 +11,8 @@ Found by: an independent test of stalls and the origin bound.
 **Other places checked.** An offer that the slack cannot pay for already fell back on those pieces.
 
 **The tests.** `TestPausedFetchersLeaveNoPieceUnrequested`. Its first version passed without the fix, since its origin sent all fresh pieces within the two seconds for which they go first anyway.
+
+**What is left.** In 5 of 96 sites of real daemons, one to three pieces were still not requested. They were under leases that a paused fetcher had been sent, and had not begun: woken while all
+other daemons were paused, the fetchers asked for exactly those pieces each time. The coordinator counts such a piece as paid, since the origin may have sent it, and the slack does not cover them all.
+
+No fix was tried. A fetcher would have to say that it begins, and be heard, before each request, and could still be paused just after that. `TestLeasesThatPausedFetchersHadNotBegunHoldUpNoPull` is expected to fail.

@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // cancel ends a member's pull of a file.
@@ -228,4 +230,21 @@ func TestOfALongLeaseOnlyWhatASocketHoldsIsWaitedFor(t *testing.T) {
 	if s.pass(2 * time.Minute); !asker.held[file].All() {
 		t.Errorf("the asker has %d pieces, and is told %q", asker.held[file].Count(), asker.notice.Waiting)
 	}
+}
+
+// The fetchers are paused with their leases in their sockets, so the origin has sent none of those pieces.
+func TestLeasesThatPausedFetchersHadNotBegunHoldUpNoPull(t *testing.T) {
+	const pieces = 16
+	s, file := newSite(5), wiretest.Key(1, pieces)
+	s.want(file, s.members[:2]...)
+	s.plan()
+	s.silence(s.members[0])
+	s.silence(s.members[1])
+	s.want(file, s.members[2:]...)
+	s.pass(30 * time.Second)
+	var bug error
+	if held := s.members[2].held[file]; !held.All() {
+		bug = fmt.Errorf("after 30 s the others have %d pieces of %d", held.Count(), pieces)
+	}
+	knownissue.Expect(t, bug)
 }
