@@ -360,6 +360,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [The last drain of a site gave no way out](the-last-drain-of-a-site-gave-no-way-out.md)
 - [`quota = 1.5` was taken for one byte](a-quota-of-a-byte-and-a-half.md)
 - [A machine with the wrong key advised giving up its site](a-wrong-key-advised-give-up.md)
+- [Pulls waited for a silent machine that had nothing](leases-that-were-never-sent.md)
+- [Two waits that keep the origin bound](waits-that-keep-the-bound.md)
 
 ## storage and delivery
 
