@@ -362,6 +362,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A machine with the wrong key advised giving up its site](a-wrong-key-advised-give-up.md)
 - [Pulls waited for a silent machine that had nothing](leases-that-were-never-sent.md)
 - [Two waits that keep the origin bound](waits-that-keep-the-bound.md)
+- [Four alarms in 216 trials](alarms-of-216-trials.md)
 
 ## storage and delivery
 

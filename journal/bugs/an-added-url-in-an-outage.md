@@ -12,6 +12,8 @@ Found by: a review of the known bugs.
 
 **Other places checked.** A private addition and a signed URL are not remembered, since that would let others in.
 
+**What is left.** An independent test of the fix found that it does not cover a URL with a secret query or no ETag. That is a known issue, and no fix has been tried.
+
 **Cost.** `ls` shows the URL too, and after `rm` of the addition its bytes stay as that URL's cache.
 
 **Test.** `TestAFileThatWasAddedWithItsURLIsServedInAnOutage`.
