@@ -13,3 +13,5 @@ Found by: an independent test of the clients.
 **What is left.** Seven to eleven are not. A listing does not say whether 0.2.0 saved it, with no check of its query, and a user could try all starts of seven digits.
 
 **The test.** `TestTheStartOfItsIdentifierNamesAPublicFileFromAURLWithAQuery`. Its pull by seven digits is expected to fail.
+
+**Cost.** None is known.

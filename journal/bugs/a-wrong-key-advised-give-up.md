@@ -13,3 +13,5 @@ Found by: an independent test.
 **The limit.** `give-up` still takes the operator's word, and the machine then answers as a site of its own. Refusing it would strand a site whose lost addresses another fleet has taken.
 
 **The tests.** `TestAMachineWithTheWrongKeyDoesNotAdviseGivingUpItsVoters` and `TestOnlyAMajorityGivesUpMembersThatHaveAnotherKey`.
+
+**Cost.** None: only messages have changed.

@@ -11,3 +11,5 @@ Found by: an independent test.
 **The fix.** The wait is right and stays. It now says to stop the other machines.
 
 **The test.** `TestTheLastMachineToDrainSaysToStopTheOthers`.
+
+**Cost.** None: only messages have changed.
