@@ -16,6 +16,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 	"github.com/kettle-swarm/kettle/tests/web"
 )
 
@@ -149,7 +150,9 @@ func TestAJobWithinAJobGetsTheTagsThatBothHold(t *testing.T) {
 	second.gets("GET /team/policy/resolve/1/config.json", "", "", 200, "one")
 }
 
-func TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames(t *testing.T) {
+// outlivingJob returns a job that was started by one that held team/policy@1, and has ended.
+func outlivingJob(t *testing.T) job {
+	t.Helper()
 	f := start(t, 2, 0)
 	n := f.here[0]
 	f.publish(n, "one", "team/policy@1")
@@ -162,6 +165,15 @@ func TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames(t *testing.T) {
 		_, err := os.Stat(outer)
 		return err != nil
 	})
+	return j
+}
+
+func TestAJobThatOutlivesTheOneAroundItCanCacheWhatThatHeld(t *testing.T) {
+	knownissue.Expect(t, os.MkdirAll(filepath.Join(outlivingJob(t).cache, "models--team--policy", "refs"), 0o700))
+}
+
+func TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames(t *testing.T) {
+	j := outlivingJob(t)
 	j.gets("GET /team/policy/resolve/2/config.json", "", "", 200, "two")
 	j.gets("GET /team/policy/resolve/main/config.json", "", "", 200, "one")
 }
