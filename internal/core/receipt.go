@@ -29,10 +29,19 @@ func (r *receipts) raise(key source.Key, spent int64) {
 	}
 }
 
-// hearReceipt takes what has been spent to work around this node's silence.
+// hearReceipt takes the coordinator's word on what has been spent. Nothing means that the site no longer has the file.
 func (n *Node) hearReceipt(r *wire.Receipt) {
-	if n.holdings[r.Key] != nil {
-		n.receipts.raise(r.Key, r.Spent)
+	if r.Spent == 0 {
+		n.dropReceipt(r.Key)
+		return
+	}
+	n.keepReceipt(r.Key, r.Spent)
+}
+
+// keepReceipt raises a receipt, unless the node has too many for files that it lacks.
+func (n *Node) keepReceipt(key source.Key, spent int64) {
+	if r := &n.receipts; r.spent[key] > 0 || n.holdings[key] != nil || len(r.spent) < len(n.holdings)+wire.MaxReceipts {
+		r.raise(key, spent)
 	}
 }
 
@@ -59,11 +68,8 @@ func (n *Node) replicate(update *wire.ReplicateBudget) {
 // keepReceipts follows an update of the budget that this node has sent or received.
 func (n *Node) keepReceipts(update *wire.ReplicateBudget) {
 	n.keepLoans(update.Lent)
-	r := &n.receipts
 	for _, a := range update.Accounts {
-		if r.spent[a.Key] > 0 || len(r.spent) < len(n.holdings)+wire.MaxReceipts {
-			r.raise(a.Key, a.Spent)
-		}
+		n.keepReceipt(a.Key, a.Spent)
 		if update.Term != 0 { // Without a term, the coordinator may have yet to add up the receipts.
 			n.dropReceipt(a.Key)
 		}

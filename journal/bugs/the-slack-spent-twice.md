@@ -26,3 +26,11 @@ To have the coordinator keep them too has not been tried. It must then also drop
 
 **Tried: a receipt for every member.** The cut-off half of the test then passes, since two of its eight machines keep their disks. It was not kept. Whenever slack is spent, even on one late lease, every machine
 of the site would write to its disk. And nothing tells a member without the file when to drop the receipt, so a later download could begin with no slack.
+
+**Put back.** That cure worked, and a cost is no reason to drop one. Every steward now gets a receipt: all members in a site of up to 64, and the seeds and 24 others in a larger one, so that no turn of the loop grows with the site.
+The second objection needed an answer. The coordinator sends a receipt of nothing when it closes the account, and answers a member that was away then, and still lists one, in the same way.
+
+The cost is a small message to each steward and one write there whenever slack is spent. A download without faults spends none. A steward that misses both of those ends keeps its receipt until it next joins, and if the budget is
+lost meanwhile and the file fetched anew, that download has less slack. In a site of over 64, the loss of every steward's disk still renews the slack; the known issue about stewards says so.
+
+`TestTheSlackIsSpentOnceThoughEveryRecordOfItIsLost` is an ordinary test, and failed with 1.50 copies before. `TestReceiptsEndWithTheirFile` fails if either end is left out.

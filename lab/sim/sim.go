@@ -37,6 +37,8 @@ type Result struct {
 	MostCached int64
 	// Sides counts the sides of a Shatter or a Destroy that used the origin.
 	Sides int
+	// Receipts counts those that the machines' disks have at the end.
+	Receipts int
 	// Events counts the simulation's steps.
 	Events int64
 	// Turmoil is measured only in a run with a Deadline.
@@ -83,6 +85,9 @@ func (w *world) run() (result Result) {
 		w.result.Events++
 	}
 	w.checkBound()
+	for _, m := range w.machines {
+		w.result.Receipts += len(m.disk.receipts)
+	}
 	return w.result
 }
 

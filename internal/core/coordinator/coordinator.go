@@ -330,7 +330,7 @@ func (c *Coordinator) plan(now time.Time) {
 		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.tracker.StoredChanges(), Round: c.awaitedRound(),
 		Lent: c.table.Book().NewLoans(), Shunned: c.table.Shunned(now),
 	}
-	c.sendReceipts(update.Accounts)
+	c.sendReceipts(update)
 	c.replicas.update(now, successors, update)
 	if c.cfg.Replicated != nil {
 		c.cfg.Replicated(update)

@@ -123,15 +123,37 @@ func (rs *replicas) skipUnresponsive(now time.Time, waiting bool) {
 	}
 }
 
-// sendReceipts tells a file's silent holders of slack that has just been spent. It can be spent on them again only if their
-// disks last, whichever others are lost.
-func (c *Coordinator) sendReceipts(accounts []wire.Account) {
-	for _, a := range accounts {
-		if f := c.tracker.File(a.Key); f != nil && a.Spent > c.Spent(a.Key) {
+// sendReceipts tells the stewards, and a file's silent holders, of slack that has just been spent. It can then be spent again only
+// if all their disks are lost. Most stewards do not have the file, so they are also told when the site no longer has it.
+func (c *Coordinator) sendReceipts(update *wire.ReplicateBudget) {
+	for _, a := range update.Accounts {
+		before := c.Spent(a.Key)
+		closed := before > 0 && a.Spent == 0 && update.Term != 0
+		if a.Spent <= before && !closed {
+			continue
+		}
+		receipt := &wire.Receipt{Key: a.Key, Spent: a.Spent}
+		for _, m := range c.roster.Stewards() {
+			m.Link.Send(receipt)
+		}
+		if f := c.tracker.File(a.Key); f != nil {
 			silent := f.SilentHolders()
 			for _, h := range silent[:min(len(silent), replicaCount)] {
-				c.send(h.Member.Addr, &wire.Receipt{Key: a.Key, Spent: a.Spent})
+				c.send(h.Member.Addr, receipt)
 			}
+		}
+	}
+}
+
+// reviewReceipts takes the receipts of a member's first report. If the budget is known, the member may have missed the end of some.
+func (c *Coordinator) reviewReceipts(link wire.Link, receipts []wire.Receipt) {
+	if !c.coverage.Current() {
+		c.table.Book().NoteReceipts(receipts)
+		return
+	}
+	for _, r := range receipts {
+		if c.Spent(r.Key) == 0 {
+			link.Send(&wire.Receipt{Key: r.Key})
 		}
 	}
 }

@@ -48,9 +48,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	if first {
 		c.table.Adopt(c.now, m, r.Leases)
 	}
-	if !c.coverage.Current() {
-		c.table.Book().NoteReceipts(r.Receipts)
-	}
+	c.reviewReceipts(from.Link, r.Receipts)
 	for _, lent := range r.Lent {
 		c.table.Book().NoteLent(c.now, lent.Key, lent.Pieces.Unpack(lent.Key.Layout().Pieces()))
 	}
