@@ -11,7 +11,7 @@ import (
 // The Makefile has the linker set these.
 var (
 	// release is the newest version in the changelog.
-	release = "0.2.0"
+	release = "0.3.0"
 	commit  string
 )
 
