@@ -29,7 +29,9 @@ func TestALargeSiteShrinksToAMachineThatIsSlow(t *testing.T) {
 }
 
 func TestASiteShrinksToAMachineThatIsPausedWhileTheRestStop(t *testing.T) {
-	knownissue.Expect(t, shrinkToOne(t, 11))
+	for _, pause := range []float64{7.5, 11} {
+		knownissue.Expect(t, shrinkToOne(t, pause))
+	}
 }
 
 // shrinkToOne stops 59 machines at once, and pauses the last for so many seconds.

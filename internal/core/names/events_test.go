@@ -338,6 +338,12 @@ func TestTheOnlyVoterOfThreeThatCanSaveSaysWhomItWaitsFor(t *testing.T) {
 		if confirmed || named < 0 || isNamed(m[2]) || !strings.Contains(trouble, "mend those disks, or run `kettle give-up`") {
 			t.Fatalf("seed %d: that it is confirmed is %t, %v", seed, confirmed, s)
 		}
+		if !slices.ContainsFunc(m, func(other *machine) bool {
+			failing := other.Status().Failing
+			return len(failing) == 2 && !slices.Contains(failing, m[2].cfg.Self)
+		}) {
+			t.Fatalf("seed %d: no status names both disks, %v", seed, s)
+		}
 		switch seed % 3 {
 		case 0:
 			heal(m[named])

@@ -108,18 +108,20 @@ func TestAServerOfOneConnectionIsAskedForItsVersionBetweenResponses(t *testing.T
 }
 
 func TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile(t *testing.T) {
-	test(t, "a piece takes over a second", func(r *rig) {
-		r.unranged, r.mishaps = true, []mishap{pauseAfter(1, 1200*time.Millisecond)}
-		origin, early := &narrow{rig: r}, false
-		job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) { early = early || origin.unread.N > 0 }}
-		job.Key, job.Location.Unranged = r.key, true
-		if why := fetch.New(origin).Run(r.Context(), job).Problem; why != nil {
-			r.Fatal(why)
-		}
-		if r.wantSealed(); early {
-			r.Error("pieces were kept before the version was checked")
-		}
-	})
+	for name, spent := range map[string]int64{"a piece takes over a second": 0, "after a break": piece} {
+		test(t, name, func(r *rig) {
+			r.unranged, r.mishaps = true, []mishap{pauseAfter(1, 1200*time.Millisecond)}
+			origin, early := &narrow{rig: r}, false
+			job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) { early = early || origin.unread.N > 0 }}
+			job.Key, job.Spent, job.Location.Unranged = r.key, spent, true
+			if why := fetch.New(origin).Run(r.Context(), job).Problem; why != nil {
+				r.Fatal(why)
+			}
+			if r.wantSealed(); early {
+				r.Error("pieces were kept before the version was checked")
+			}
+		})
+	}
 }
 
 // overwritten runs a quick lease whose last check fails, and returns how many pieces it had offered by then.
