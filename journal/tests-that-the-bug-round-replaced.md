@@ -48,3 +48,14 @@ Weaker, with no successor as strict. Each follows a reverted fix, and is in docs
 `TestNoRandomHistoryWithDrainsMakesTwoQuorums` and `TestAMachineWhoseDrainIsUndoneVotesAgain` went with one such fix, and are back: a drain still lowers the size that a site remembers.
 
 `TestDrainedMachinesAreNoMajorityForTheirOwnUndo` no longer applies, since drained machines vote again. `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` was removed although its bug remained, and is back as an expected failure.
+
+A second reader, who also wrote none of them, compared the lab, the simulation and CI with 0.2.0's, and ran what was in doubt.
+
+| Test | Finding | Now |
+|---|---|---|
+| `TestACoordinatorOnAWeakUplinkStepsDown` | It passed in 0.2.0, and is an expected failure, since the simulation now charges messages their real size. Of 72 seeds, 0.2.0 was late in 1 with the old sizes and 18 with the real ones; this code is late in 7. | Unchanged: seed 3 still takes 1.42 times the floor |
+| `TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile` | The case after a break had been dropped for no reason | Back, and passes |
+| `TestASiteShrinksToAMachineThatIsPausedWhileTheRestStop` | A pause of 7.5 s had been dropped when the wait for goodbyes was cut | Back, as an expected failure |
+| `TestTheOnlyVoterOfThreeThatCanSaveSaysWhomItWaitsFor` | It demanded only one of two full disks. To mend either is enough. | Some machine's status must name both |
+| The trials' judge | It skipped a pull's record in held folders too, where there must be none | Only in pulled folders |
+| The trials' judge | It lets a hold remain if a disk is put back that was copied during that job | Unchanged: such a disk cannot show that the job has ended |

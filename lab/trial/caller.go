@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -305,19 +306,19 @@ func (c *caller) prefetch() {
 	c.follow(out)
 }
 
-// hash reads a folder as the user.
+// hash reads a folder as the user. A held one may have nothing but the release's files.
 func (c *caller) hash(path string) map[string]string {
 	_, out, _ := c.exec(false, "sh", "-c", `[ -e "$0" ] && `+digests, path)
-	return parseDigests(out)
+	got := parseDigests(out)
+	maps.DeleteFunc(got, func(file, _ string) bool { return c.Do != "path" && strings.HasPrefix(file, folderRecord) })
+	return got
 }
 
 func parseDigests(text string) map[string]string {
 	got := map[string]string{}
 	for line := range strings.Lines(text) {
 		digest, path, _ := strings.Cut(strings.TrimSpace(line), "  ./")
-		if !strings.HasPrefix(path, folderRecord) {
-			got[path] = digest
-		}
+		got[path] = digest
 	}
 	return got
 }
