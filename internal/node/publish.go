@@ -40,7 +40,7 @@ func openNames(n *Node) (*names.Service, error) {
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		BootstrapExpect: cfg.BootstrapExpect, DeadAfter: cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter), ProbeDisk: n.checkDisk,
+		BootstrapExpect: cfg.BootstrapExpect, DeadAfter: cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 	}, namesHost{n}, table, n.table)
 }
 

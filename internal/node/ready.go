@@ -36,11 +36,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if n.table.Rejoining() {
 		return errors.New("this node has just started, and has yet to catch up with the voters on published names")
 	}
-	return n.checkDisk(ctx)
-}
-
-// checkDisk makes a write. One to a frozen disk cannot be interrupted, so all callers share it, and only one goroutine is ever stuck.
-func (n *Node) checkDisk(ctx context.Context) error {
+	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.
 	probe := n.diskProbe.DoChan("", func() (any, error) { return nil, probeDisk(n.cfg.Data) })
 	select {
 	case result := <-probe:

@@ -209,8 +209,6 @@ type NameReply struct {
 	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
 	// Divided are those that have lost so many machines that those may be going on with another table.
 	Divided []string `cbor:"23,keyasint,omitempty"`
-	// Hung is set with CopyStalled if the node's disk does not answer.
-	Hung bool `cbor:"34,keyasint,omitzero"`
 	// LostSeeds are some seeds of the site Seedless, if so many are absent that they may be keeping orders as a new site.
 	LostSeeds []Addr `cbor:"31,keyasint,omitempty"`
 	Seedless  string `cbor:"33,keyasint,omitzero"`

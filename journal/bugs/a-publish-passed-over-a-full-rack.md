@@ -12,8 +12,8 @@ Found by: a comparison of the promises with the guide to publishing.
 
 **Elsewhere.** A drain and a repair still settle for one rack, since the alternative is one copy. The other rack gets one when it has room.
 
-**A regression.** A tester hung the syncs of the other rack's only machine, and every publish waited for ever, since that looked like a stalled link. A keeper whose copy has stalled now tries a small write, and says
-in a new field if that takes over a second. Its disk then counts as failing, so each publish goes on after 30 s (`TestAHungDiskMakesNoRack`). A drained machine in the full rack, or a silent site, also turned exit 6 into a wait
+**A regression.** A tester hung the syncs of the other rack's only machine, and every publish waited for ever, since that looked like a stalled link. The cure for that [was worse, and is gone](a-slow-disk-cost-a-publish-its-second-rack.md).
+A drained machine in the full rack, or a silent site, also turned exit 6 into a wait
 (`TestAFullRackFailsAPublishThoughAMachineIsDrainedAndASiteIsDown`).
 
 **The cost.** A full or unreachable second rack stops publishing, even if it is one small machine. Drain that, mark it `--spot`, or give it the same `--rack`. A coordinator of 0.2.0 still lets a publish settle.

@@ -247,7 +247,6 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest, link wire.Link)
 			files := s.copies.files(r.Keep.Binding.Sum)
 			reply.Percent = 100 * s.host.Held(files) / max(sizeOf(files), 1)
 		}
-		reply.Hung = state == wire.CopyStalled && s.diskHangs(ctx)
 		_, reply.Crowded = errors.AsType[crowdedError](err)
 		return reply, err
 	case r.Trim != nil:

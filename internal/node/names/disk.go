@@ -80,10 +80,3 @@ func (c *copies) beginProbe() (key uint64, found bool) {
 	}
 	return c.disk.key, c.disk.failure != nil
 }
-
-// diskHangs tells a copy that has stalled on this node's disk from one that waits for the network.
-func (s *Service) diskHangs(ctx context.Context) bool {
-	brief, cancel := context.WithTimeout(ctx, memberTimeout/2)
-	defer cancel()
-	return s.cfg.ProbeDisk != nil && s.cfg.ProbeDisk(brief) != nil && brief.Err() != nil && ctx.Err() == nil
-}

@@ -70,8 +70,6 @@ type Config struct {
 	Log       *slog.Logger
 	// Disk is what a keeper probes. It is the real filesystem unless it is set.
 	Disk vfs.FS
-	// ProbeDisk, if set, makes a small write, and returns when that or ctx ends.
-	ProbeDisk func(ctx context.Context) error
 }
 
 // Site is what the membership knows of a node's site.

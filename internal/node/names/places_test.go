@@ -303,21 +303,41 @@ func TestVotersWithoutMostOfTheirSiteWaitForItsRackOnlyAsLongAsAMajorityWould(t 
 	})
 }
 
-func TestAHungDiskMakesNoRack(t *testing.T) {
+// No wait tells a hung disk from a slow one, or from a stalled link.
+func TestAPublishWaitsForTheOtherRackWhileItsCopyStalls(t *testing.T) {
 	t.Parallel()
-	for _, hung := range []bool{false, true} {
+	for _, mended := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)
 			site := f.addSite("here", 4)
-			hang := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
-			apart := site[3]
-			apart.secure = func(ctx context.Context, _ []source.Entry, _ func()) error { return hang(ctx) }
-			if apart.config.Rack = "apart"; hung {
-				apart.config.ProbeDisk = hang
+			apart, thawed := site[3], make(chan struct{})
+			apart.config.Rack = "apart"
+			apart.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+				pause(ctx, time.Hour, thawed)
+				return ctx.Err()
 			}
 			f.boot(site...)
-			if err := f.publish(site[1], "v1"); (err == nil) != hung {
-				t.Errorf("if it is %t that the copy stalls on the disk, the publish ends with %v", hung, err)
+			var advised, acted atomic.Bool
+			defer time.AfterFunc(3*stallTime, func() {
+				if acted.Store(true); mended {
+					close(thawed)
+				} else {
+					f.stop(apart)
+					f.observe(site[:3], site[:3], true)
+				}
+			}).Stop()
+			ctx, cancel := context.WithTimeout(t.Context(), 5*stallTime)
+			defer cancel()
+			outcome, err := site[1].Publish(ctx, target, release.ID, files, func(reason string) {
+				if strings.Contains(reason, apart.config.Self.String()) && strings.Contains(reason, "stop its daemon") {
+					advised.Store(true)
+				}
+			})
+			if err != nil || !acted.Load() || slices.Contains(outcome.Keepers, apart.config.Self) != mended {
+				t.Errorf("the keepers are %v, and it is %t that it waited: %v", outcome.Keepers, acted.Load(), err)
+			}
+			if !advised.Load() {
+				t.Error("it did not say what to do")
 			}
 		})
 	}

@@ -19,8 +19,7 @@ import (
 const maxSlow = registry.Copies
 
 var (
-	errStalled = errcode.New(errcode.Unavailable, "its copy is making no progress")
-	errHung    = fmt.Errorf("%w, and its disk does not answer", errStalled)
+	errStalled = errcode.New(errcode.Unavailable, "its copy is making no progress; mend its disk or its links, or stop its daemon")
 	errCrowded = errcode.New(errcode.Unavailable, "its room is reserved for another publish, until that ends")
 )
 
@@ -168,8 +167,6 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 		r.percents[node.Addr], r.measured[node.Addr] = reply.Percent, time.Now()
 	}
 	switch {
-	case err == nil && reply.Hung:
-		err = errHung
 	case err == nil && reply.Copy == wire.CopyStalled:
 		err = errStalled
 	case reply.Crowded && errcode.Is(err, errcode.NoSpace):
@@ -279,7 +276,7 @@ func (r *recruiter) enlist(node wire.Keeper, hasCopy bool) {
 
 // retires reports whether the node is drained or its disk is failing, so that it does not make its rack count.
 func (f failure) retires() bool {
-	return errcode.Is(f.err, errcode.Invalid) || errcode.Is(f.err, errcode.Disk) || errors.Is(f.err, errHung)
+	return errcode.Is(f.err, errcode.Invalid) || errcode.Is(f.err, errcode.Disk)
 }
 
 // over reports whether the node should be asked again. One that has tried and failed is left alone for longest.
