@@ -37,6 +37,10 @@ func (s *Service) PublishPart(ctx context.Context, target source.Target, part so
 		Service: s, target: target, files: files, waiting: waiting, began: time.Now(),
 		call: wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Sum: source.Listing{Files: files}.Sum()},
 	}
+	// The first part is refused as it publishes the whole, which ends the others too. One that has met them may be published already.
+	if err := s.copies.checkUndrained(); err != nil && part.Index > 1 && !plan.Of(ctx).Met {
+		return Outcome{}, err
+	}
 	if _, err := s.withMajority(ctx, waiting); err != nil {
 		return Outcome{}, err
 	}

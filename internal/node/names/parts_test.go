@@ -2,7 +2,6 @@ package names
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shard returns a file whose content a letter stands for.
@@ -190,16 +188,17 @@ func TestEveryPartThatHasDisagreedIsRefused(t *testing.T) {
 
 func TestADrainedMachinePublishesNoPart(t *testing.T) {
 	t.Parallel()
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		if _, err := site[2].Drain(f.t.Context(), false, ignore); err != nil {
 			f.t.Fatal(err)
 		}
-		first := f.startPart(site[0], 1, 2, shard("a", 'a'))
-		f.startPart(site[2], 2, 2, shard("b", 'b'))
-		if <-first.done; first.err == nil {
-			bug = errors.New("its part is published")
+		a, b := shard("a", 'a'), shard("b", 'b')
+		first := f.startPart(site[0], 1, 2, a)
+		f.startPart(site[2], 2, 2, b).wantError(errcode.Invalid, "is drained")
+		if bound := site[0].tagged("v2"); len(bound) > 0 {
+			f.t.Fatalf("its part is in %v", bound)
 		}
+		f.startPart(site[1], 2, 2, b).wantWhole(a, b)
+		first.wantWhole(a, b)
 	})
-	knownissue.Expect(t, bug)
 }
