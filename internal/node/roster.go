@@ -23,9 +23,9 @@ type rosterFile struct {
 	remembered func(serial uint64)
 	failing    bool
 
-	// listed are the members that the roster names, the voters first.
-	listed  []wire.Addr
-	edition wire.Edition
+	// listed are the members that the roster names, the voters first, and dead those that it has dropped last.
+	listed, dead []wire.Addr
+	edition      wire.Edition
 	// told is set once the service for names has been given the fields from here on as they are now.
 	coordinator              wire.Addr
 	isolated, majority, told bool
@@ -38,7 +38,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
-	r.listed, r.edition = slices.Concat(record.Members, record.Voteless), record.Edition
+	r.listed, r.dead, r.edition = slices.Concat(record.Members, record.Voteless), record.Dead, record.Edition
 	return record, err
 }
 
@@ -72,7 +72,7 @@ func (r *rosterFile) missing(present []wire.Addr) []wire.Addr {
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) (done bool) {
-	r.listed, r.edition = slices.Concat(record.Members, record.Voteless), record.Edition
+	r.listed, r.dead, r.edition = slices.Concat(record.Members, record.Voteless), record.Dead, record.Edition
 	r.told = false
 	if r.cfg.embedded() || record.Guess {
 		return true

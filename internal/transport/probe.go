@@ -39,6 +39,14 @@ func Probe(ctx context.Context, cfg Config, peer wire.Addr, site string) (wire.H
 	return hello, sendPadding(ctx, s)
 }
 
+// IsStranger reports whether a machine of this site answers with another fleet key before ctx ends.
+func (t *Transport) IsStranger(ctx context.Context, peer wire.Addr) bool {
+	cfg := t.cfg
+	cfg.TLS = t.credentials.current()
+	_, err := Probe(ctx, cfg, peer, cfg.Site)
+	return errors.Is(err, ErrStranger)
+}
+
 // sendPadding waits until the peer's kernel has acknowledged a frame that its node will skip. A port with too small an MTU
 // drops such packets without a word, and lets every message of a site's idle life through.
 func sendPadding(ctx context.Context, s *stream) error {

@@ -10,7 +10,7 @@ Found by: an independent test.
 
 **The fix.** Both name the key, and advise `give-up` only once those machines no longer answer.
 
-**The limit.** `give-up` still takes the operator's word, and the machine then answers as a site of its own. Refusing it would strand a site whose lost addresses another fleet has taken.
+**The command** itself [is refused too](a-wrong-key-gave-up-its-site.md).
 
 **The tests.** `TestAMachineWithTheWrongKeyDoesNotAdviseGivingUpItsVoters` and `TestOnlyAMajorityGivesUpMembersThatHaveAnotherKey`.
 

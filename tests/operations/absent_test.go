@@ -76,6 +76,29 @@ func TestDoctorNamesAMachineThatHasMissedAChangeOfKeys(t *testing.T) {
 	s.contains(s.nodes[0].run(0, "doctor"), stranger.listen+": it has another fleet key")
 }
 
+func TestAMachineWithTheWrongKeyCannotGiveUpItsSite(t *testing.T) {
+	s := newSite(t, 3, nil)
+	s.awaitRosters(s.nodes...)
+	stranger := s.nodes[2]
+	stranger.stop()
+	stranger.setKeys(auth.NewKey())
+	stranger.start()
+	s.contains(stranger.run(2, "give-up", "--timeout", "1m"), "another fleet key")
+	s.nodes[1].stop()
+	s.nodes[0].stop()
+	stranger.run(0, "give-up", "--timeout", "1m")
+}
+
+func TestAMajorityMayGiveUpAMachineWithTheWrongKey(t *testing.T) {
+	s := newSite(t, 3, soonDead)
+	s.awaitRosters(s.nodes...)
+	s.lose(func(n *node) {
+		n.setKeys(auth.NewKey())
+		n.reload("reloaded the settings")
+	})
+	s.nodes[0].run(0, "give-up", "--timeout", "1m")
+}
+
 func TestDoctorChecksTheFileOfADaemonWhoseAddressIsAFlag(t *testing.T) {
 	s := newSite(t, 0, nil)
 	n := s.addNode()
