@@ -363,6 +363,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Pulls waited for a silent machine that had nothing](leases-that-were-never-sent.md)
 - [Two waits that keep the origin bound](waits-that-keep-the-bound.md)
 - [Four alarms in 216 trials](alarms-of-216-trials.md)
+- [A drained machine published a part](a-drained-machine-published-a-part.md)
+- [A slow disk cost a publish its second rack](a-slow-disk-cost-a-publish-its-second-rack.md)
+- [A machine with the wrong key gave up its site](a-wrong-key-gave-up-its-site.md)
 
 ## storage and delivery
 
