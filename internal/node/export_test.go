@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/listings"
@@ -50,12 +51,16 @@ func (n *Node) Refuses(target source.Target, token string) bool {
 
 // Recalls reports whether the node would offer a token a remembered listing if the hub were failing.
 func (n *Node) Recalls(target source.Target, token string) bool {
-	l := n.listings.Memory(question(target, token)).Listing
-	if l == nil || !l.Private {
+	memory := n.listings.Memory(question(target, token))
+	if l := memory.Listing; l == nil || !l.Private {
 		return l != nil
 	}
-	granted, _ := n.listings.Standing(target, token).Granted(l.Scope())
-	return !granted.IsZero()
+	return slices.ContainsFunc(memory.Access.Grants, func(g wire.Grant) bool { return g.Scope == memory.Listing.Scope() })
+}
+
+// LastWord returns what the node would report of the origin's last word on a token.
+func (n *Node) LastWord(target source.Target, token string) *wire.Word {
+	return n.listings.Memory(question(target, token)).Access.Caller
 }
 
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned.

@@ -24,7 +24,7 @@ type Listing struct {
 	// Unsure is set if the origin has failed to say whether it serves callers without a token. With Private, the files are
 	// guarded as private ones are, but nothing that is known as public is closed.
 	Unsure bool `cbor:"unsure,omitempty" json:"-"`
-	// Guarded is set if the hub is known to keep even the files of a [Listing.Showcase] from callers whom it has not let in.
+	// Guarded is set on a [Listing.Showcase] if the hub has just shown in another way that it lets the caller into the repository.
 	Guarded bool `json:"guarded,omitempty"`
 	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,
 	// and for private files that were added by hand.

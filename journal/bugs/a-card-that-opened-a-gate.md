@@ -23,3 +23,5 @@ or the hub refuses its pictures to a caller with no token. Such a yes takes a re
 **Cost.** In an outage, a repository of nothing but pictures gives a caller only the commits that it has had. A grant that was made before the upgrade lasts out its `--access-grace`.
 
 **The test.** `TestACommitWithOnlyACardLetsNobodyThroughAGate`.
+
+That mark [had a leak of its own](pictures-that-need-only-a-login.md).

@@ -43,15 +43,7 @@ func (x *exchange) lookUp(name, revision string) (*repo, *commit, bool) {
 // lookUpFile finds a file that the caller may read, or answers why not.
 func (x *exchange) lookUpFile(name, revision string) (*commit, entry, bool) {
 	r, c, ok := x.lookUp(name, revision)
-	if !ok {
-		return nil, entry{}, false
-	}
-	if !x.mayRead(r) {
-		status := http.StatusForbidden
-		if x.token() == "" {
-			status = http.StatusUnauthorized
-		}
-		x.fail(status, "GatedRepo", "Access to model "+name+" is restricted. You must have access to it and be authenticated to access it.")
+	if !ok || !x.passesGate(r) {
 		return nil, entry{}, false
 	}
 	x.set("X-Repo-Commit", c.sha)
@@ -61,6 +53,19 @@ func (x *exchange) lookUpFile(name, revision string) (*commit, entry, bool) {
 		return nil, entry{}, false
 	}
 	return c, e, true
+}
+
+// passesGate reports whether the caller may read a repository that it can see, or answers why not.
+func (x *exchange) passesGate(r *repo) bool {
+	if x.mayRead(r) {
+		return true
+	}
+	status := http.StatusForbidden
+	if x.token() == "" {
+		status = http.StatusUnauthorized
+	}
+	x.fail(status, "GatedRepo", "Access to model "+r.name+" is restricted. You must have access to it and be authenticated to access it.")
+	return false
 }
 
 func (x *exchange) mayRead(r *repo) bool {

@@ -36,6 +36,12 @@ func (x *exchange) serveAPI(parts []string) {
 	if len(rest) == 0 {
 		rest = []string{"revision", DefaultBranch}
 	}
+	if len(rest) == 1 && rest[0] == "auth-check" {
+		if r, _, ok := x.lookUp(name, DefaultBranch); ok && x.passesGate(r) {
+			x.replyJSON(http.StatusOK, "OK")
+		}
+		return
+	}
 	if len(rest) < 2 || !slices.Contains([]string{"revision", "tree", "paths-info"}, rest[0]) {
 		x.fail(http.StatusNotFound, "", "Sorry, we can't find the page you are looking for.")
 		return

@@ -95,7 +95,7 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 	switch {
 	case l.Partial:
 	case l.Unproven():
-		if g.warn(g.ledger.Refuse(caller, l.Allowed, false)); !l.Unsure {
+		if g.refuse(caller, l.Allowed); !l.Unsure {
 			g.closeToAll(l.Target(), l.Allowed)
 		}
 	case l.MayBeOpen() && g.ledger.Standing(caller).Refused: // That takes back no refusal.
@@ -103,10 +103,10 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 			g.closeToAll(l.Target(), l.Allowed)
 		}
 	case remembered && l.Private: // The grant outlives the machine that had it, and is no younger for that.
-		g.warn(g.ledger.Grant(caller, access.Grant{Scope: l.Scope(), At: l.Granted}))
+		g.grant(caller, l, l.Granted)
 	case remembered:
 	case l.Private:
-		g.warn(g.ledger.Grant(caller, access.Grant{Scope: l.Scope(), At: l.Allowed}))
+		g.grant(caller, l, l.Allowed)
 		if l.Origin().HasRevisions() && !l.Unsure { // A signed URL does not imply that the file is closed to others.
 			g.closeToAll(l.Target(), l.Allowed)
 		}
@@ -145,7 +145,7 @@ func (g *gate) refused(q wire.Question) {
 		g.warn(g.ledger.Refuse(access.Caller{Credential: q.Credential}, now, false))
 	}
 	if q.Credential != (Credential{}) {
-		g.warn(g.ledger.Refuse(callerOf(q.Target, q.Credential), now, false))
+		g.refuse(callerOf(q.Target, q.Credential), now)
 	}
 	if q.Refusal == wire.RepoRefused || q.Credential == (Credential{}) {
 		g.closeToAll(q.Target, now)
@@ -181,7 +181,7 @@ func (g *gate) access(q wire.Question) wire.Access {
 	}
 	caller := callerOf(q.Target, q.Credential)
 	known := wire.Access{Anyone: word(anyoneAt(q.Target)), Caller: word(caller), Revision: word(revisionOf(q))}
-	standing := g.ledger.Standing(caller)
+	standing := g.standing(caller)
 	if q.Credential != (Credential{}) && !standing.At.IsZero() && !standing.Elsewhere {
 		known.Named = known.Caller
 	}
@@ -190,6 +190,7 @@ func (g *gate) access(q wire.Question) wire.Access {
 			known.Grants = append(known.Grants, wire.Grant{Scope: grant.Scope, Age: age})
 		}
 	}
+	known.Grants = known.Grants[max(len(known.Grants)-wire.MaxGrants, 0):]
 	return known
 }
 
@@ -219,7 +220,7 @@ func (g *gate) hasHad(l source.Listing, credential Credential) bool {
 	if !l.Private {
 		return true
 	}
-	standing := func(target source.Target) access.Standing { return g.ledger.Standing(callerOf(target, credential)) }
+	standing := func(target source.Target) access.Standing { return g.standing(callerOf(target, credential)) }
 	if l.Restricted() {
 		return !slices.ContainsFunc(l.Requires, func(commit source.Target) bool {
 			_, ever := standing(commit).Granted(source.Listing{Repo: commit.Repo, Commit: commit.Revision, Private: true}.Scope())

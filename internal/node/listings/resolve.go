@@ -67,6 +67,7 @@ func (s *Service) listingIn(answer *wire.Answer) (listing source.Listing, _ erro
 	}
 	listing = s.confine(answer.Question.Target, *answer.Listing)
 	listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
+	listing.Guarded = listing.Guarded && !answer.Remembered // The hub may have said that of another caller.
 	listing.Granted = answer.Asked.Add(-answer.GrantAge)
 	return listing, checkListing(answer.Question.Target, *answer.Listing)
 }

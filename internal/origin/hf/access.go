@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -28,7 +29,7 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 		if listing.Private = *rev.Private; !listing.Private {
 			c.judgeLogin(ctx, listing, token)
 		}
-		listing.Guarded = *rev.Private && listing.Showcase()
+		listing.Guarded = listing.Private && listing.Showcase() // There is no gate, so the listing itself is the proof.
 		return nil
 	case token != "": // It is a mirror that does not say.
 		var proven bool
@@ -45,15 +46,31 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 	if err == nil && !proven {
 		listing.Private, listing.Realm = true, source.UnprovenRealm(token)
 	}
-	listing.Guarded = proven && token != "" && listing.Private && listing.Showcase() && c.guardsPictures(ctx, *listing)
+	listing.Guarded = proven && token != "" && listing.Private && listing.Showcase() && c.letsIn(ctx, listing.Repo, token)
 	return err
 }
 
-// guardsPictures reports whether the hub refuses a listing's pictures to a caller with no token. A card may need only a login.
-func (c *Client) guardsPictures(ctx context.Context, listing source.Listing) bool {
-	listing.Files = slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return e.Openness() > 2 || e.Path == ".gitattributes" })
-	_, err := c.proveAccess(ctx, listing, "")
-	return httpclient.VerdictOf(err) == httpclient.No
+// letsIn reports whether the hub's own check of access passes a token, and refuses a caller with none. That it refuses such a caller
+// the files would show only that they need a login. A mirror need not have the check.
+func (c *Client) letsIn(ctx context.Context, repo, token string) bool {
+	kind, name := source.SplitRepo(repo)
+	address, err := c.hubURL([]string{"api", kind}, strings.Split(name, "/"), []string{"auth-check"})
+	check := func(token string) httpclient.Verdict {
+		r := httpclient.Request{URL: address, Token: token, Subject: repo, Missing: errcode.RepoNotFound}
+		resp, err := c.http.Send(ctx, r)
+		if err != nil {
+			return httpclient.Unknown
+		}
+		httpclient.Discard(resp)
+		switch {
+		case resp.StatusCode != http.StatusOK:
+			return httpclient.VerdictOf(r.Refused(resp))
+		case httpclient.IsHTML(resp.Header) || path.Base(resp.Request.URL.Path) != "auth-check": // It is some other page, such as a login.
+			return httpclient.No
+		}
+		return httpclient.Yes
+	}
+	return err == nil && check(token) == httpclient.Yes && check("") == httpclient.No
 }
 
 // proveAccess has the hub agree to serve the largest file. A gated repository leaves its card open to all, and that may be the
