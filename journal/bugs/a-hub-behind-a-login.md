@@ -37,3 +37,18 @@ What had made this fail before was that nobody asked again. Now `kettle pin` doe
 **The cost.** Weights that are first pulled under such a 429 are closed to other users. A pin that is also made under it serves all in an outage once the hub has answered, but does not outlast a deletion. `pin` may take 2.5 s more.
 
 **The tests.** `TestAHubThatHidesItsLoginBehindA429IsNotBelieved`, `TestA429ToCallersWithNoTokenSpoilsNoPin`.
+
+## The default hub
+
+Found by: a review of the documents against the promises.
+
+**How it showed.** Only by reading, since no test may reach that hub. It was never asked without a token. But its [documentation](https://huggingface.co/docs/hub/enterprise-network-security) lets an organisation demand a login of its own addresses.
+There, a colleague's pull would take back the refusal of a caller with no token, who would get the weights in the next outage. They are public elsewhere, but no outage may let a refused caller back in.
+
+**The fix.** It is asked as any other is, and a refusal makes the listing private. If it gives no verdict, the listing is public and unsure, which takes back no refusal.
+
+**Rejected.** Making it private then, as on a mirror. That hub limits callers with no token by their address, which a fleet shares, so public weights would often be closed to other users.
+
+**The cost.** One more request each 30 s for each repository, on a node that looks up with a token, and one for each lookup while those fail.
+
+**The test.** `TestThePublicHubIsCheckedForALoginToo`.

@@ -20,13 +20,18 @@ type Client struct {
 	hub   *url.URL
 	http  *httpclient.Client
 	links *linkCache
+	// public is set for [PublicHub].
+	public bool
 	// open is when the hub last showed each repository to a caller with no token.
 	open *ttlcache.Cache[string, time.Time]
 }
 
 // New returns a client of the hub with the given base URL.
 func New(client *httpclient.Client, hub *url.URL) *Client {
-	return &Client{hub: hub, http: client, links: newLinkCache(), open: ttlcache.New(ttlcache.WithCapacity[string, time.Time](maxOpen))}
+	return &Client{
+		hub: hub, http: client, links: newLinkCache(), public: hub.String() == PublicHub,
+		open: ttlcache.New(ttlcache.WithCapacity[string, time.Time](maxOpen)),
+	}
 }
 
 // Address returns the hub's URL, with the proxy that leads to it, if any. Nodes with the same address are taken to ask
