@@ -366,6 +366,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A drained machine published a part](a-drained-machine-published-a-part.md)
 - [A slow disk cost a publish its second rack](a-slow-disk-cost-a-publish-its-second-rack.md)
 - [A machine with the wrong key gave up its site](a-wrong-key-gave-up-its-site.md)
+- [Pictures that need only a login opened a gate](pictures-that-need-only-a-login.md)
 
 ## storage and delivery
 
