@@ -54,7 +54,7 @@ A second reader, who also wrote none of them, compared the lab, the simulation a
 
 | Test | Finding | Now |
 |---|---|---|
-| `TestACoordinatorOnAWeakUplinkStepsDown` | It passed in 0.2.0, and is an expected failure, since the simulation now charges messages their real size. Of 72 seeds, 0.2.0 was late in 1 with the old sizes and 18 with the real ones; this code is late in 7. | Unchanged: seed 3 still takes 1.42 times the floor |
+| `TestACoordinatorOnAWeakUplinkStepsDown` | It passed in 0.2.0, and is an expected failure, since the simulation now charges messages their real size. Of 72 seeds, 0.2.0 was late in 1 with the old sizes and 18 with the real ones; this code is late in 7. | Ordinary again, as in 0.2.0. That is luck and no cure: receipts for the stewards moved its four schedules. `TestASiteAroundAWeakSeedIsSeldomLate` now expects a late one among 72 |
 | `TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile` | The case after a break had been dropped for no reason | Back, and passes |
 | `TestASiteShrinksToAMachineThatIsPausedWhileTheRestStop` | A pause of 7.5 s had been dropped when the wait for goodbyes was cut | Back, as an expected failure |
 | `TestTheOnlyVoterOfThreeThatCanSaveSaysWhomItWaitsFor` | It demanded only one of two full disks. To mend either is enough. | Some machine's status must name both |

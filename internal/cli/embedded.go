@@ -20,7 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 )
 
-// On a machine with no daemon, a command runs an embedded node, which has no peers. Other commands with the same hub call it
+// On a machine with no daemon, a command runs an embedded node, which has no peers. Other commands with the same hub and proxies call it
 // meanwhile, and when it stops, one of them starts another. It is a process of its own, so that Ctrl-Z holds up only the command
 // that it was meant for. It reads its settings from its input, and stops when that ends.
 

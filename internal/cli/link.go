@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -67,7 +68,7 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 
 // originSettings is local.Client.Origins.
 func originSettings(settings config.Settings) string {
-	return fmt.Sprint(strings.TrimRight(settings.Hub, "/"), slices.Sorted(slices.Values(settings.Namespaces)))
+	return fmt.Sprint(strings.TrimRight(settings.Hub, "/"), slices.Sorted(slices.Values(settings.Namespaces)), httpclient.Environment())
 }
 
 func dataFolderProblem(err error) error {

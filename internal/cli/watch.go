@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,7 +76,25 @@ type watcher struct {
 	complaint string
 }
 
+// ownedVariable is set by a library that runs the command for a program. A scheduler may signal every process of that program,
+// which then goes on using its folder. So the command ends at the first byte of its input, or at its end.
+const ownedVariable = "KETTLE_WATCH_OWNED"
+
+func endWithInput(cmd *cobra.Command) (release func()) {
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
+	ctx, cancel := context.WithCancel(cmd.Context())
+	cmd.SetContext(ctx)
+	go func() {
+		_, _ = cmd.InOrStdin().Read(make([]byte, 1))
+		cancel()
+	}()
+	return cancel
+}
+
 func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error) {
+	if os.Getenv(ownedVariable) != "" {
+		defer endWithInput(cmd)()
+	}
 	w := &watcher{watchOptions: opts, cmd: cmd, printer: watch.NewPrinter(cmd.OutOrStdout(), opts.asJSON, opts.linger)}
 	switch w.address, err = opts.readTarget(cmd, argument); {
 	case err != nil:

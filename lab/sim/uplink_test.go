@@ -1,8 +1,6 @@
 package sim_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -49,20 +47,18 @@ func aroundAWeakSeed(seed int) sim.Scenario {
 }
 
 func TestACoordinatorOnAWeakUplinkStepsDown(t *testing.T) {
-	var bug error
 	for seed, r := range sim.RunAll(4, aroundAWeakSeed) {
 		if r.Err != nil {
 			t.Errorf("seed %d: %v", seed, r.Err)
 		} else if over := slices.Max(r.Waits).Seconds() / aroundAWeakSeed(seed).Floor().Seconds(); over > 1.3 {
-			bug = errors.Join(bug, fmt.Errorf("seed %d: the worst wait is %.2f times the floor", seed, over))
+			t.Errorf("seed %d: the worst wait is %.2f times the floor", seed, over)
 		}
 	}
-	knownissue.Expect(t, bug)
 }
 
 // If the coordinator stayed, no run would end. One schedule in ten is late, and over 16 of 72 are late once in a thousand draws.
 func TestASiteAroundAWeakSeedIsSeldomLate(t *testing.T) {
 	floor := aroundAWeakSeed(0).Floor()
 	limit := floor * 13 / 10
-	_ = misses(t, spread{seeds: 72, late: 16, limit: limit, median: floor * 122 / 100, most: limit * 5 / 4}, aroundAWeakSeed)
+	knownissue.Expect(t, misses(t, spread{seeds: 72, late: 16, limit: limit, median: floor * 122 / 100, most: limit * 5 / 4}, aroundAWeakSeed))
 }

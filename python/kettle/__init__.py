@@ -5,6 +5,7 @@ as usual, such as by KETTLE_DATA. What the command reports goes to `sys.stderr`.
 """
 
 import json
+import signal
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -97,10 +98,15 @@ def hold(
     timeout: float | None = None,
 ) -> Iterator[Path]:
     """Give a read-only folder with a release, which stays until the block ends."""
-    job = ["sh", "-c", 'printf "%s\\n" "$KETTLE_PATH"; read -r _']
+    # A scheduler may signal every process, and the program may go on.
+    spared = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP, signal.SIGCHLD}
+    trap = "trap '' " + " ".join(str(int(number)) for number in spared)
+    job = ["sh", "-c", f'{trap}; printf "%s\\n" "$KETTLE_PATH"; read -r _']
     options = flags(include, exclude, timeout)
     with running("run", *options, target, "--", *job, holds=True) as run:
         folder = run.stdout.readline().removesuffix("\n")
         if not folder:
             run.check(answered=False)
         yield Path(folder)
+        if run.has_ended():
+            run.check(answered=False)

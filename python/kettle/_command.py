@@ -1,5 +1,6 @@
 """Running the `kettle` command."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -41,6 +42,9 @@ class Command:
                 if line.startswith("kettle: "):
                     self._error = line.removeprefix("kettle: ").strip()
 
+    def has_ended(self) -> bool:
+        return self._process.poll() is not None
+
     def check(self, *, answered: bool) -> None:
         """Wait for the command to end, and raise KettleError unless it has succeeded.
 
@@ -57,8 +61,8 @@ class Command:
 def running(*arguments: str, holds: bool = False) -> Iterator[Command]:
     """Run the command for no longer than the block.
 
-    One that holds a folder gets no signal that is sent to the program's whole group,
-    which the program may outlive. It ends with the program, when its pipes close.
+    One that holds a folder must outlast the signals that the program handles. It ends
+    when it reads a line, or with the program, when its pipes close.
     """
     process = subprocess.Popen(
         ["kettle", *arguments],
@@ -68,12 +72,16 @@ def running(*arguments: str, holds: bool = False) -> Iterator[Command]:
         encoding="utf-8",
         errors="surrogateescape",
         start_new_session=holds,
+        env={**os.environ, "KETTLE_WATCH_OWNED": "1"} if holds else None,
     )
     assert process.stdin and process.stdout
     with process.stdin, process.stdout:
         try:
             yield Command(process)
         finally:
+            if holds and process.poll() is None:
+                with suppress(BrokenPipeError):  # A forked worker may have the pipe.
+                    os.write(process.stdin.fileno(), b"\n")
             process.terminate()
             process.wait()
 

@@ -12,6 +12,25 @@ from pathlib import Path
 import kettle
 
 
+def children(pid: int) -> list[int]:
+    found = []
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with contextlib.suppress(OSError):
+            if f"\nPPid:\t{pid}\n" in status.read_text(errors="replace"):
+                found.append(int(status.parent.name))
+    return found
+
+
+def signal_descendants(number: int) -> None:
+    """Signal all that this program has started, as a scheduler does."""
+    family = children(os.getpid())
+    for pid in family:
+        family.extend(children(pid))
+    for pid in family:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 class Calls(unittest.TestCase):
     def test_a_release_is_published_pulled_held_and_watched(self) -> None:
         source = Path("-a folder")  # No path may be taken for a flag.
@@ -78,6 +97,28 @@ class Calls(unittest.TestCase):
             subprocess.run(["kettle", "ls"], check=True)  # It removes ended holds.
             self.assertEqual((folder / "step").read_text(), "one")
         versions.close()
+
+    def test_a_folder_outlasts_a_signal_to_every_process(self) -> None:
+        Path("step").write_text("one")
+        kettle.publish("step", "team/everyone@v1")
+        versions = kettle.watch("team/everyone")
+        watched = next(versions).path
+        with kettle.hold("team/everyone") as folder:
+            for number in signal.SIGUSR1, signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
+                signal_descendants(number)
+            Path("step").write_text("two")
+            kettle.publish("step", "team/everyone@v2")
+            subprocess.run(["kettle", "ls"], check=True)  # It removes ended holds.
+            self.assertEqual((folder / "step").read_text(), "one")
+            self.assertEqual((watched / "step").read_text(), "one")
+            self.assertEqual(next(versions).tag, "v2")
+        versions.close()
+
+    def test_a_hold_that_has_ended_early_raises(self) -> None:
+        with self.assertRaises(kettle.KettleError), kettle.hold("org/model"):
+            for child in children(os.getpid()):
+                os.kill(child, signal.SIGKILL)
+                os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
 
     def test_a_log_that_cannot_be_written_changes_no_outcome(self) -> None:
         log = io.StringIO()

@@ -19,7 +19,7 @@ import (
 // ErrUnreachable if the node is absent or goes away.
 type Client struct {
 	Data string
-	// Origins describes the caller's settings that say what a name means. An embedded node that has others fails the calls
+	// Origins describes the caller's settings that say what a name means, and how to reach it. An embedded node that has others fails the calls
 	// that depend on them with ErrUnreachable. A daemon's settings are the machine's, and always apply.
 	Origins string
 	// Plan must be set by a command that repeats a call after ErrUnreachable, and stay the same for all its calls. They fill it in,
@@ -235,7 +235,7 @@ func (c *call) next() (r reply, file *os.File, err error) {
 	case err != nil && !classified:
 		err = fmt.Errorf("%w: it went away", ErrUnreachable)
 	case r.OtherOrigins:
-		err = fmt.Errorf("%w: the node there has another hub", ErrUnreachable)
+		err = fmt.Errorf("%w: the node there has another hub, proxy or certificate authority", ErrUnreachable)
 	case r.Problem != nil:
 		err = r.Problem
 	case r.Sealed != nil:

@@ -6,9 +6,11 @@ import (
 	"io"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -16,21 +18,35 @@ import (
 // .cache, it does not stop that client from uploading the folder.
 const hubNotes = ".cache/huggingface"
 
-// dropHubNote removes what the hub's client has noted about a path, if that is of other content. The client believes its
-// note unless the file is newer, and a hard link is as old as the node's download.
-func (f *folder) dropHubNote(e source.Entry) error {
+// hubNoteKinds are the folders in hubNotes that have a note for each file, with the line of a note that names the content.
+var hubNoteKinds = map[string]int{"download": 1, "upload": 3}
+
+// dropHubNotes removes what the hub's client has noted about a path, if that is of other content. The client believes its
+// notes unless the file is newer, and a hard link is as old as the node's download.
+func (f *folder) dropHubNotes(e source.Entry) error {
 	if !f.hasHubNotes {
 		return nil
 	}
-	dir, err := openExisting(f.path, path.Join(hubNotes, "download", path.Dir(e.Path)))
+	for kind, line := range hubNoteKinds {
+		if err := f.dropHubNote(e, kind, line); err != nil && !isReadOnly(filepath.Join(f.path, path.Dir(e.Path))) {
+			return errcode.New(errcode.Disk, "cannot remove the hub client's note on %q, which would mislead it: %w; remove %s, or choose another folder",
+				e.Path, err, filepath.Join(f.path, hubNotes, kind))
+		}
+	}
+	return nil
+}
+
+func (f *folder) dropHubNote(e source.Entry, kind string, line int) error {
+	dir, err := openExisting(f.path, path.Join(hubNotes, kind, path.Dir(e.Path)))
 	if err != nil {
 		return ignoreAbsent(err)
 	}
 	defer dir.close()
 	name := path.Base(e.Path) + ".metadata"
 	if note, _, err := dir.openRegular(name); err == nil {
-		text, _ := io.ReadAll(io.LimitReader(note, 1<<10)) // Its lines are a commit, an ETag and a time.
-		if _ = note.Close(); strings.Contains(string(text), "\n"+hfcache.BlobName(e)+"\n") {
+		text, _ := io.ReadAll(io.LimitReader(note, 1<<10))
+		_ = note.Close()
+		if lines := strings.Split(string(text), "\n"); line < len(lines) && lines[line] == hfcache.BlobName(e) {
 			return nil
 		}
 	}

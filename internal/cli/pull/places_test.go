@@ -1,6 +1,8 @@
 package pull_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,6 +45,20 @@ func TestTheHubClientsNoteGoesWithTheFileThatItDescribed(t *testing.T) {
 	}
 	pullNotes(t, pull.Request{Target: repo, To: to}, commit, files)
 	wantFiles(t, notes, map[string]string{"other.metadata": ""})
+}
+
+// An upload's note has a time, a size, a flag, the file's SHA-256, a mode, and what the hub had at that path before.
+func TestTheHubClientsNoteOfAnUploadGoesWithItsFile(t *testing.T) {
+	to := t.TempDir()
+	notes := filepath.Join(to, ".cache", "huggingface", "upload")
+	must(t, os.MkdirAll(notes, 0o755))
+	note := func(content, before string) string {
+		return fmt.Sprintf("1.5\n3\n0\n%x\nlfs\n%x\n1\n1\n", sha256.Sum256([]byte(content)), sha256.Sum256([]byte(before)))
+	}
+	must(t, os.WriteFile(notes+"/changed.metadata", []byte(note("old", "new")), 0o644))
+	must(t, os.WriteFile(notes+"/same.metadata", []byte(note("same", "old")), 0o644))
+	pullNotes(t, pull.Request{Target: repo, To: to}, commit, map[string]string{"changed": "new", "same": "same"})
+	wantFiles(t, notes, map[string]string{"same.metadata": note("same", "old")})
 }
 
 func TestPruningTheCacheKeepsWhatTheCommitStillHas(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -40,7 +39,7 @@ type folder struct {
 	packedFiles []recordedFile
 	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
 	inherited bool
-	// hasHubNotes is set if the hub's client has downloaded to the folder.
+	// hasHubNotes is set if the hub's client may have downloaded to the folder, or uploaded it.
 	hasHubNotes bool
 	// prepare makes the folder and records the pull in it, once.
 	prepare func() error
@@ -72,7 +71,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	if !f.single && r.Target.Origin().HasPrefixes() {
 		f.own.Store = listing.Realm
 	}
-	_, err := os.Lstat(filepath.Join(dir, hubNotes, "download"))
+	_, err := os.Lstat(filepath.Join(dir, hubNotes))
 	f.hasHubNotes = err == nil
 	f.own.name = shortHash(f.encodeOwn())
 	for _, e := range listing.Files {
@@ -246,9 +245,8 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 		}
 	}
 	isNew := !f.has(e.Path) // A file that is right already may be replaced too, by a link.
-	if err := f.dropHubNote(e); err != nil && !isReadOnly(filepath.Join(f.path, path.Dir(e.Path))) {
-		return "", errcode.New(errcode.Disk, "cannot remove the hub client's note on %q, which would mislead it: %w; remove %s, or choose another folder",
-			e.Path, err, filepath.Join(f.path, hubNotes, "download"))
+	if err := f.dropHubNotes(e); err != nil {
+		return "", err
 	}
 	method, err := put()
 	if err == nil && isNew && method != Present {

@@ -2,6 +2,7 @@ package httpclient
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -18,13 +19,11 @@ import (
 
 var errProxySetting = errors.New("the proxy's variable, such as HTTPS_PROXY, is not a valid URL; in a password, write % as %25, # as %23 and / as %2F")
 
+var bundleVariables = []string{"SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE", "AWS_CA_BUNDLE"}
+
 // Proxies returns the Proxy of an http.Transport.
 func Proxies() func(*http.Request) (*url.URL, error) {
-	all := proxyVariable("all_proxy")
-	config := httpproxy.Config{
-		HTTPProxy: readable(cmp.Or(proxyVariable("http_proxy"), all)), HTTPSProxy: readable(cmp.Or(proxyVariable("https_proxy"), all)),
-		NoProxy: strings.NewReplacer("http://", "", "https://", "").Replace(proxyVariable("no_proxy")),
-	}
+	config := proxyConfig()
 	proxyFor := config.ProxyFunc()
 	return func(r *http.Request) (*url.URL, error) {
 		proxy, err := proxyFor(r.URL)
@@ -33,6 +32,30 @@ func Proxies() func(*http.Request) (*url.URL, error) {
 		}
 		return proxy, err
 	}
+}
+
+func proxyConfig() httpproxy.Config {
+	all := proxyVariable("all_proxy")
+	return httpproxy.Config{
+		HTTPProxy: readable(cmp.Or(proxyVariable("http_proxy"), all)), HTTPSProxy: readable(cmp.Or(proxyVariable("https_proxy"), all)),
+		NoProxy: strings.NewReplacer("http://", "", "https://", "").Replace(proxyVariable("no_proxy")),
+	}
+}
+
+// Environment is equal for processes that use the same proxies and trust the same authorities. It is a digest, since a proxy may have a password.
+func Environment() string {
+	config := proxyConfig()
+	settings := []string{config.HTTPProxy, config.HTTPSProxy, os.Getenv("SSL_CERT_DIR")}
+	for _, name := range bundleVariables {
+		settings = append(settings, os.Getenv(name))
+	}
+	for host := range strings.SplitSeq(config.NoProxy, ",") {
+		// Loopback is never proxied, and `kettle run` adds it for its job.
+		if host != "" && host != "127.0.0.1" && config.HTTPProxy+config.HTTPSProxy != "" {
+			settings = append(settings, host)
+		}
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", settings)))
 }
 
 // readable replaces a proxy that the library would silently do without by one that fails as malformed.
@@ -72,7 +95,7 @@ func TLS() *tls.Config {
 
 // trustAdvice says what to do about a certificate from an unknown authority.
 func trustAdvice() string {
-	for _, name := range []string{"SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE", "AWS_CA_BUNDLE"} {
+	for _, name := range bundleVariables {
 		switch bundle, err := os.ReadFile(os.Getenv(name)); {
 		case os.Getenv(name) == "":
 		case err != nil:

@@ -33,3 +33,27 @@ func TestAProxysRefusalIsNotAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// A cache may guess for how long a file stays the same, unless the request forbids that.
+func TestACachingProxyAnswersNothingFromItsMemory(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Cache-Control") == "no-cache" {
+			w.Header().Set("ETag", "new")
+		}
+	}))
+	defer server.Close()
+	origin := &url.URL{Scheme: "http", Host: "origin.invalid"}
+	c := New(Config{Hub: origin})
+	c.transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: server.Listener.Addr().String()})
+	wantFresh := func(resp *http.Response, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = resp.Body.Close(); resp.Header.Get("ETag") != "new" {
+			t.Error("the proxy was allowed to answer by itself")
+		}
+	}
+	wantFresh(c.Send(t.Context(), Request{URL: origin}))
+	wantFresh(c.Standard(Request{}).Do((&http.Request{URL: origin, Header: http.Header{}}).WithContext(t.Context())))
+}

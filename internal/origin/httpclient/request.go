@@ -103,8 +103,13 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 	return nil, r.Garbled("endless redirects")
 }
 
+// commonHeaders go with every request. A caching proxy must ask the origin, since a file or the access to it may have changed.
+func commonHeaders() http.Header {
+	return http.Header{"User-Agent": {"kettle"}, "Accept-Encoding": {"identity"}, "Cache-Control": {"no-cache"}}
+}
+
 func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Request {
-	header := http.Header{"User-Agent": {"kettle"}, "Accept-Encoding": {"identity"}}
+	header := commonHeaders()
 	maps.Copy(header, r.Header)
 	if token != "" {
 		header.Set("Authorization", "Bearer "+token)

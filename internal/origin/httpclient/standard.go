@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"maps"
 	"net/http"
 	"strings"
 )
@@ -21,8 +22,7 @@ func (s standard) RoundTrip(hop *http.Request) (*http.Response, error) {
 		}
 	}
 	hop = hop.Clone(hop.Context())
-	hop.Header.Set("User-Agent", "kettle")
-	hop.Header.Set("Accept-Encoding", "identity")
+	maps.Copy(hop.Header, commonHeaders())
 	hop.Header.Del("Referer") // It may be a signed link.
 	resp, err := s.client.roundTrip(hop)
 	if err != nil {
