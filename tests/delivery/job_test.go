@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/keyrings"
 )
 
 // startWorker starts a process as a launcher such as torchrun does: in a session of its own, and with no other descriptors
@@ -125,9 +125,7 @@ func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T)
 
 func TestTheNextJobHasTheRoomOfOneThatWasKilledWhole(t *testing.T) {
 	m := newSmallMachine(t, public, other)
-	if !hold.HasKeyrings() {
-		t.Skip("this test needs the kernel's keyrings, and no seccomp filter")
-	}
+	keyrings.Need(t)
 	alice := m.user(aliceUID)
 	dir, worker := m.orphan(alice)
 	m.Must(worker.Kill())

@@ -20,9 +20,6 @@ func isFiltered() bool {
 	return !strings.Contains(string(status), "\nSeccomp:\t0\n")
 }
 
-// HasKeyrings reports whether a job that starts here can have one.
-func HasKeyrings() bool { return !isFiltered() && CallKeyctl() == nil }
-
 // CallKeyctl makes a harmless call.
 func CallKeyctl() error {
 	_, err := unix.KeyctlInt(unix.KEYCTL_DESCRIBE, unix.KEY_SPEC_SESSION_KEYRING, 0, 0, 0)
@@ -37,7 +34,7 @@ var survivesKeyctl = sync.OnceValue(func() bool {
 // joinNewKeyring gives this thread a session keyring of its own, through which it still finds the keys that it had.
 // It returns 0 if that is refused, as in most containers.
 func joinNewKeyring() int {
-	if !HasKeyrings() {
+	if isFiltered() || CallKeyctl() != nil {
 		return 0
 	}
 	if usage, _ := os.ReadFile("/proc/key-users"); isShortOfKeys(string(usage), os.Geteuid()) {

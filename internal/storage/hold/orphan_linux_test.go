@@ -12,21 +12,29 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/tests/keyrings"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // onOwnThread runs f on a thread that ends with it, and so takes its keyrings along.
 func onOwnThread(t *testing.T, f func() error) {
 	t.Helper()
-	if !HasKeyrings() {
-		t.Skip("this test needs the kernel's keyrings, and no seccomp filter")
-	}
+	keyrings.Need(t)
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread()
 		done <- f()
 	}()
 	check(t, <-done)
+}
+
+// TestMain answers the probe, which would otherwise run all the tests again, and those the probe.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == ProbeCommand {
+		_ = CallKeyctl()
+		return
+	}
+	m.Run()
 }
 
 // The first thread cannot end, so no other goroutine may have it.
