@@ -16,7 +16,7 @@ Going by the inherited names alone was rejected: a job may have pointed `HF_ENDP
 **What that broke.** An independent test of the fix found that an inner job which outlived its launcher got 502 for those names. It now asks the daemon once the outer endpoint has gone,
 by the commit that the outer job holds. `TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames` shows that.
 
-**What is left.** Another independent test found that a hub client in such a job still fails for the outer job's repositories, since the links to that cache dangle. It is a known issue, and no fix has been tried.
+**What was left.** Another independent test found that a hub client in such a job still fails for the outer job's repositories, since the links to that cache dangle. That has [its own entry](a-job-that-outlived-its-launcher.md).
 
 **Cost.** One more variable, and one more hop on loopback for such names.
 

@@ -16,7 +16,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 	"github.com/kettle-swarm/kettle/tests/web"
 )
 
@@ -134,7 +133,11 @@ func TestAJobWithinAJobGetsTheTagsThatBothHold(t *testing.T) {
 		return f.run(n.User, n, slices.Concat([]string{"team/policy@1", "--", "env"}, variables,
 			[]string{n.Command("kettle").Path, "run", "--quiet", "--data", n.Data, target})...)
 	}
-	within("org/model").gets("GET /team/policy/resolve/main/config.json", "", "", 200, "one")
+	other := within("org/model")
+	other.gets("GET /team/policy/resolve/main/config.json", "", "", 200, "one")
+	if got := wordIn(other.cached("team/policy")); got != "one" {
+		t.Errorf("offline, the inner job finds %q", got)
+	}
 
 	second := within("team/policy@2")
 	second.gets("GET /team/policy/resolve/main/config.json", "", "", 200, "two")
@@ -157,6 +160,7 @@ func outlivingJob(t *testing.T) job {
 	n := f.here[0]
 	f.publish(n, "one", "team/policy@1")
 	f.publish(n, "two", "team/policy@2")
+	f.kettle(0, n, "pull", "org/in-git")
 	launcher := `exec 9<&0; echo $HF_HUB_CACHE >outer; "$@" <&9 & until [ -e started ]; do sleep 0.1; done`
 	j := f.run(n.User, n, "team/policy@1", "--", "sh", "-c", launcher, "sh",
 		n.Command("kettle").Path, "run", "--quiet", "--data", n.Data, "org/model", "--include", "w.bin")
@@ -169,7 +173,19 @@ func outlivingJob(t *testing.T) job {
 }
 
 func TestAJobThatOutlivesTheOneAroundItCanCacheWhatThatHeld(t *testing.T) {
-	knownissue.Expect(t, os.MkdirAll(filepath.Join(outlivingJob(t).cache, "models--team--policy", "refs"), 0o700))
+	j := outlivingJob(t)
+	for _, dir := range []string{"models--team--policy/refs", "models--team--policy/blobs", ".locks/models--team--policy"} {
+		j.Must(os.MkdirAll(filepath.Join(j.cache, dir), 0o700))
+	}
+}
+
+func TestAJobThatOutlivesTheOneAroundItKeepsTheRepositoriesOfItsUser(t *testing.T) {
+	j := outlivingJob(t)
+	for _, dir := range []string{"models--org--in-git/snapshots", ".locks/models--org--in-git"} {
+		if _, err := os.Stat(filepath.Join(j.cache, dir)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestAJobThatOutlivesTheOneAroundItStillGetsOtherNames(t *testing.T) {

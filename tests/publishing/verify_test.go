@@ -167,3 +167,18 @@ func TestTheStoreKnowsEveryNameByWhichItHasPulled(t *testing.T) {
 		t.Error("the unpublished release is still pinned")
 	}
 }
+
+func TestAPinByIdentifierOutlastsItsTagAndEndsByIdentifier(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	id := f.publish(f.here[2], "one", "team/policy@v1")
+	n := without(f.here, f.awaitTwo(id, f.here)...)[0]
+	f.kettle(0, n, "pull", id, "--to", f.Me().Home)
+	f.kettle(0, n, "pin", id)
+	f.kettle(0, n, "unpublish", "team/policy@v1")
+	n.Restart()
+	f.kettle(0, n, "gc", "--unused-for", "1ms")
+	f.kettle(0, n, "verify", id)
+	f.refused(invalid, n, "rm "+id, "is pinned")
+	f.kettle(0, n, "unpin", id)
+	f.kettle(0, n, "rm", id)
+}

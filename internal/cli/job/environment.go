@@ -145,23 +145,29 @@ func addOuterCommits(cache string) {
 	outer, _ := hfcache.Root()
 	held, _ := os.ReadDir(cache)
 	for _, repo := range held {
-		_ = fs.WalkDir(os.DirFS(outer), repo.Name(), func(name string, e fs.DirEntry, err error) error {
-			from, to := filepath.Join(outer, name), filepath.Join(cache, name)
-			switch part := strings.Split(name, "/"); {
-			case err != nil:
-			case e.IsDir():
-				_ = os.Mkdir(to, 0o777)
-			case len(part) > 2 && part[1] == "refs": // Clients write these in place.
-				commit, err := os.ReadFile(from)
-				if _, own := os.Lstat(to); err == nil && own != nil {
-					_ = os.WriteFile(to, commit, 0o666)
-				}
-			case len(part) > 2 && part[1] != "blobs":
-				_ = os.Symlink(from, to)
-			}
-			return nil
-		})
+		linkFiles(cache, outer, repo.Name())
 	}
+}
+
+// linkFiles gives a cache folders and refs of its own for what it lacks of a repository in another cache, and links to the files.
+// If the other cache goes, clients take those for files that are not cached.
+func linkFiles(cache, other, repo string) {
+	_ = fs.WalkDir(os.DirFS(other), repo, func(name string, e fs.DirEntry, err error) error {
+		from, to := filepath.Join(other, name), filepath.Join(cache, name)
+		switch part := strings.Split(name, "/"); {
+		case err != nil:
+		case e.IsDir():
+			_ = os.Mkdir(to, 0o777)
+		case len(part) > 2 && part[1] == "refs": // Clients write these in place.
+			commit, err := os.ReadFile(from)
+			if _, own := os.Lstat(to); err == nil && own != nil {
+				_ = os.WriteFile(to, commit, 0o666)
+			}
+		case len(part) > 2 && part[1] != "blobs":
+			_ = os.Symlink(from, to)
+		}
+		return nil
+	})
 }
 
 // addUsersRepos links to the repositories that the command would have found in the user's own caches.
@@ -169,6 +175,7 @@ func addUsersRepos(cache string) {
 	root, _ := hfcache.Root() // A user with no home has no cache.
 	roots := []string{root}
 	held, _ := os.ReadDir(cache)
+	outer, _ := vfs.Abs(cmp.Or(os.Getenv(cacheVariable), cache))
 	for _, name := range legacyCaches {
 		roots = append(roots, hf.ExpandPath(os.Getenv(name)))
 	}
@@ -179,14 +186,38 @@ func addUsersRepos(cache string) {
 			if err != nil || !strings.Contains(e.Name(), "--") {
 				continue
 			}
-			link := filepath.Join(cache, e.Name())
 			// The hub ignores the case of a name, so another spelling of a held one must mean the same.
 			if i := slices.IndexFunc(held, func(h os.DirEntry) bool { return strings.EqualFold(h.Name(), e.Name()) }); i >= 0 {
-				_ = os.Symlink(held[i].Name(), link) // A held repository keeps its name.
-			} else if os.Symlink(filepath.Join(root, e.Name()), link) == nil {
-				shareLocks(cache, root, e.Name())
+				_ = os.Symlink(held[i].Name(), filepath.Join(cache, e.Name())) // A held repository keeps its name.
+			} else if root == outer {
+				addOuterRepo(cache, root, e.Name())
+			} else {
+				linkRepo(cache, root, e.Name())
 			}
 		}
+	}
+}
+
+// addOuterRepo adds a repository of the job around this one, so that it can still be loaded once that job's cache has gone.
+func addOuterRepo(cache, outer, repo string) {
+	if _, err := os.Lstat(filepath.Join(cache, repo)); err == nil { // It may be a link into the user's cache.
+		return
+	}
+	switch target, err := os.Readlink(filepath.Join(outer, repo)); {
+	case err != nil:
+		linkFiles(cache, outer, repo)
+	case filepath.IsAbs(target) && filepath.Base(target) == repo:
+		linkRepo(cache, filepath.Dir(target), repo)
+	case target == filepath.Base(target): // another spelling
+		_ = os.Symlink(target, filepath.Join(cache, repo))
+	default:
+		linkRepo(cache, outer, repo)
+	}
+}
+
+func linkRepo(cache, root, repo string) {
+	if os.Symlink(filepath.Join(root, repo), filepath.Join(cache, repo)) == nil {
+		shareLocks(cache, root, repo)
 	}
 }
 

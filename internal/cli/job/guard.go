@@ -26,6 +26,9 @@ import (
 // GuardCommand is the first argument with which Run starts the program again, to have it call [Guard].
 const GuardCommand = "guard-job"
 
+// ignoreInterruptsArgument may follow [GuardCommand]. The command then starts with SIGINT ignored.
+const ignoreInterruptsArgument = "ignore-interrupts"
+
 // outcome is the guard's one message. The messages to it are signals' numbers, a byte each.
 type outcome struct {
 	Status     int
@@ -38,6 +41,10 @@ func Guard(args []string) error {
 	if len(args) == 1 && args[0] == witnessArgument {
 		bearWitness(os.Stdin)
 		return nil
+	}
+	if len(args) > 0 && args[0] == ignoreInterruptsArgument {
+		signal.Ignore(syscall.SIGINT)
+		args = args[1:]
 	}
 	if len(args) < 3 {
 		return errors.New("this is started by `kettle run`")

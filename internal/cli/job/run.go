@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -91,7 +92,11 @@ func startGuard(command *exec.Cmd, locks []*os.File) (line *os.File, err error) 
 		_, inherit := unix.FcntlInt(lock.Fd(), unix.F_SETFD, 0)
 		err = errors.Join(err, inherit)
 	}
-	command.Args = append([]string{os.Args[0], GuardCommand, strings.Join(inherited, ","), command.Path}, command.Args...)
+	guard := []string{os.Args[0], GuardCommand}
+	if interruptsWereIgnored {
+		guard = append(guard, ignoreInterruptsArgument)
+	}
+	command.Args = slices.Concat(guard, []string{strings.Join(inherited, ","), command.Path}, command.Args)
 	if err == nil {
 		command.Path, err = ownProgram()
 	}
@@ -113,6 +118,10 @@ func Companion(args ...string) *exec.Cmd {
 	attributes.Setsid = true
 	return &exec.Cmd{Path: path, Args: append([]string{os.Args[0]}, args...), SysProcAttr: attributes, Err: err}
 }
+
+// interruptsWereIgnored is set if this program's caller ignores SIGINT, as a script does for what it starts with &. It must be
+// read before the program catches that. Of the other signals, Go's runtime leaves only SIGHUP as it finds it.
+var interruptsWereIgnored = signal.Ignored(syscall.SIGINT)
 
 func catchRelayed() chan os.Signal {
 	signals := make(chan os.Signal, len(relayed))
