@@ -10,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestTheLongestListThatIsAcceptedCanBeSent(t *testing.T) {
@@ -26,4 +27,12 @@ func TestTheLongestListThatIsAcceptedCanBeSent(t *testing.T) {
 			t.Errorf("%d paths of %d bytes take %d: %v", files, length, frame.Len(), err)
 		}
 	}
+}
+
+func TestAListOfTheMostFilesWithTheLongestPathsCanBeSent(t *testing.T) {
+	var verdict error
+	if problem := wire.CheckListing(100_000, 100_000*1024); problem != nil {
+		verdict = problem
+	}
+	knownissue.Expect(t, verdict)
 }
