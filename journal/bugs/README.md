@@ -367,6 +367,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A slow disk cost a publish its second rack](a-slow-disk-cost-a-publish-its-second-rack.md)
 - [A machine with the wrong key gave up its site](a-wrong-key-gave-up-its-site.md)
 - [Pictures that need only a login opened a gate](pictures-that-need-only-a-login.md)
+- [A job died of an interrupt that its caller ignored](a-background-job-died-of-an-interrupt.md)
+- [A job that outlived its launcher could not load what that one held](a-job-that-outlived-its-launcher.md)
 
 ## storage and delivery
 
