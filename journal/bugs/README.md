@@ -369,6 +369,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Pictures that need only a login opened a gate](pictures-that-need-only-a-login.md)
 - [A job died of an interrupt that its caller ignored](a-background-job-died-of-an-interrupt.md)
 - [A job that outlived its launcher could not load what that one held](a-job-that-outlived-its-launcher.md)
+- [A caching proxy gave a file that had been replaced](a-caching-proxy-gave-a-replaced-file.md)
+- [A pull used another command's proxy](a-pull-used-another-commands-proxy.md)
+- [A signal to every process ended Python's hold](a-signal-to-every-process-ended-a-hold.md)
+- [The hub's client uploaded a folder without its new weights](an-upload-kept-the-old-weights.md)
 
 ## storage and delivery
 
