@@ -142,7 +142,7 @@ type Snapshot struct {
 	// Meanings has what else some names may mean, as a pull would read them.
 	Meanings map[string]Meaning
 
-	// ofComplete has the files that some complete release lists.
+	// ofComplete has the files that some complete release lists, under any digest.
 	ofComplete map[source.Key]bool
 }
 
@@ -217,6 +217,15 @@ func (s *Snapshot) FindRemnants() {
 		}
 	}
 	s.ofComplete = Keys(complete)
+	ids := map[manifest.Hash]bool{}
+	for key := range s.ofComplete {
+		ids[s.Files[key].ID] = true
+	}
+	for key, f := range s.Files {
+		if !f.ID.IsZero() && ids[f.ID] {
+			s.ofComplete[key] = true
+		}
+	}
 	for i, r := range s.Releases {
 		s.Releases[i].remnant = !r.complete && !r.Kept() && len(s.HeldOf([]Release{r})) == 0 && s.isMostlyGone(r)
 	}
