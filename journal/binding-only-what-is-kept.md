@@ -37,8 +37,7 @@ The leader confirms a name's earlier records with each later one, so tags appear
 - A new tag takes two entries of the voters' log, and each keeper one more synced file.
 - The table has one more record of about 60 bytes for each binding.
 - An abandoned publish keeps its room while the voters, or a site that comes earlier by name, do not answer.
-- A tentative record that has lost its tag is ended by its publisher, since a recorded run found such files kept. If that has died, they stay until the tag is unpublished: nobody else knows that
-  the publish never succeeded.
+- A tentative record that has lost its tag is ended by its publisher, since a recorded run found such files kept. If that has died, [its keepers let go by themselves](bugs/a-publish-that-lost-its-tag-was-kept.md).
 - While a site still has a leader or a keeper of 0.2.0, that one does not know of lapses. In a half-upgraded site, new keepers at first kept every retired step of an old publisher, waiting for a lapse. Such proposals now end as before, once the voters say that they are not bound.
 
 ## What was left as it is

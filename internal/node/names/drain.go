@@ -34,6 +34,9 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	}
 	outcome.Unanswered = d.unanswered
 	for _, b := range s.startingWith("") {
+		if d.heardAll() && s.hasLost(registry.Key(b)) {
+			continue
+		}
 		needed, err := s.mayNeed(ctx, b, waiting)
 		if needed {
 			err = s.handOver(ctx, b, waiting)

@@ -21,7 +21,7 @@
 //	resolve.go      what a name means
 //	commit.go       having the voters of this site, or of all, save a change
 //	publish.go      publishing
-//	pending.go      confirming the tag of a publisher that has died
+//	pending.go      confirming the tag of a publisher that has died, or freeing its copies
 //	unpublish.go    ending tags
 //	parts.go        publishing one part of a release
 //	meeting.go      where the parts wait for each other

@@ -126,11 +126,12 @@ func (c *copies) saveProposals(key uint64) {
 	}
 }
 
-// endAbandoned ends the proposals whose publishers have fallen silent.
+// endAbandoned ends the proposals whose publishers have fallen silent, and the copies that those have left behind.
 func (c *copies) endAbandoned() {
 	if err := c.lapse(c.service.ctx, false, func(string) {}); err != nil {
 		c.service.cfg.Log.Debug("keeping the files of an abandoned publish for now", "reason", err)
 	}
+	c.endLosers()
 }
 
 // lapse ends the proposals that have not been renewed in time, once no site can bind them any more. One that was bound

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -252,6 +253,44 @@ func TestAPublishThatLosesItsTagBetweenItsTwoDecisionsLeavesNoCopy(t *testing.T)
 		err := f.publish(site[1], "v2")
 		if time.Sleep(callTimeout); !errcode.Is(err, errcode.Invalid) || len(keepersOfV2(site)) > 0 {
 			f.t.Errorf("it ended with %v, and %v keep its files", err, addrsOf(keepersOfV2(site)))
+		}
+	})
+}
+
+// loseTag has a publish of v2 die between its two decisions, and another content take the tag across a split.
+func (f *fleet) loseTag(site []*machine) {
+	records, _ := site[0].table.Decide(f.interruptPublish(site[1], false))
+	rival := registry.Records(wire.Binding{Name: target.Repo, Tag: "v2", ID: release.Sum, Sequence: 1})
+	site[0].replica.Learn(append(rival, records...)...)
+	time.Sleep(2 * proposalLife)
+}
+
+func TestAnAbandonedPublishThatHasLostItsTagLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		if f.loseTag(site); len(keepersOfV2(site)) > 0 {
+			f.t.Errorf("%v keep its files", addrsOf(keepersOfV2(site)))
+		}
+		if titles := site[1].Titles(release.Sum); slices.ContainsFunc(titles, func(t inventory.Title) bool { return slices.Contains(t.Revisions, "v2") }) {
+			f.t.Errorf("its files go by %v", titles)
+		}
+		outcome, err := site[1].Drain(f.t.Context(), false, ignore)
+		if err != nil || slices.ContainsFunc(outcome.Bindings, func(b wire.Binding) bool { return b.Tentative }) {
+			f.t.Errorf("a drain hands over %v: %v", outcome.Bindings, err)
+		}
+	})
+}
+
+func TestAPublishThatSeemsToHaveLostItsTagIsKeptWhileASiteIsSilent(t *testing.T) {
+	t.Parallel()
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		f.move(1, there...)
+		if f.loseTag(here); len(keepersOfV2(here)) != registry.Copies {
+			f.t.Errorf("%v keep its files, although the other site may have confirmed it", addrsOf(keepersOfV2(here)))
+		}
+		f.move(0, there...)
+		if time.Sleep(2 * proposalLife); len(keepersOfV2(here)) > 0 {
+			f.t.Errorf("%v still keep its files", addrsOf(keepersOfV2(here)))
 		}
 	})
 }

@@ -177,6 +177,9 @@ type doubt struct {
 	lostSeeds []wire.Addr
 }
 
+// heardAll reports whether every site has answered, and none may be going on in two parts.
+func (d doubt) heardAll() bool { return len(d.unanswered) == 0 && len(d.divided) == 0 }
+
 // patience returns how long a lookup tries to be rid of the doubt. Voters that lack nobody are only slow.
 func (d doubt) patience() time.Duration {
 	if d.slow {
@@ -227,6 +230,11 @@ func (s *Service) Meant(target source.Target) (bindings []wire.Binding) {
 func (s *Service) Titles(sum manifest.Hash) (titles []inventory.Title) {
 	var bindings []wire.Binding
 	s.read(func(t *registry.Table) { bindings = t.Listing(sum) })
+	for i, b := range bindings {
+		if b.Tentative && s.hasLost(registry.Key(b)) {
+			bindings[i] = registry.Unpublished(b)
+		}
+	}
 	anyLive := slices.ContainsFunc(bindings, wire.Binding.Live)
 	for _, b := range bindings {
 		if anyLive && !b.Live() {
