@@ -1,9 +1,12 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // Its machines gather at a coordinator of their own, which is then sent the other side's roster, and may yet yield.
@@ -38,4 +41,27 @@ func TestASecessionEndsThoughTheLargerSideRestartsAsTheCutHeals(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASecessionEndsThoughTheLargerSideRestartsTwice(t *testing.T) {
+	t.Parallel()
+	var bug error
+	// Its machines have saved the other side's roster by the first of these times, and have unconfirmed votes by the second.
+	for _, between := range []time.Duration{8 * tick, 13 * tick} {
+		net, larger := fleet{size: 7, seeds: upTo(0, 3)}.settled(), upTo(0, 4)
+		net.split(larger...)
+		net.pass(giveUpAfter + settle)
+		net.kill(larger...)
+		net.split()
+		net.pass(2 * tick)
+		net.start(larger...)
+		net.pass(between)
+		net.kill(larger...)
+		net.start(larger...)
+		net.pass(2 * settle)
+		if net.wantSite(t, "after the cut", upTo(0, 7)...); net.leaders()[0].MayKnowMore(net.now) {
+			bug = errors.Join(bug, fmt.Errorf("with %v between the restarts, the whole site still waits for machines", between))
+		}
+	}
+	knownissue.Expect(t, bug)
 }
