@@ -373,6 +373,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A pull used another command's proxy](a-pull-used-another-commands-proxy.md)
 - [A signal to every process ended Python's hold](a-signal-to-every-process-ended-a-hold.md)
 - [The hub's client uploaded a folder without its new weights](an-upload-kept-the-old-weights.md)
+- [A publish that had lost its tag was kept for ever](a-publish-that-lost-its-tag-was-kept.md)
 
 ## storage and delivery
 
