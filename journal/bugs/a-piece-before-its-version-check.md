@@ -25,8 +25,19 @@ Found by: an independent test of a later fix.
 
 **Cause.** The pieces of a response that had failed its check stayed held under the old key.
 
-**Fix.** The lease drops those that it has held since its last check.
+**A first fix** had the lease drop those that it had held since its last check. But peers kept any that they had taken, and a lease that was killed dropped none.
 
-**What is left.** Peers keep any that they took meanwhile, and a lease that ends before its check drops none. If a holder of the old version completes the file first, the pull exits 8. A full cure holds no piece unchecked, at a request for each. That has not been tried.
+**Fix.** No piece is held before a check. Those of a lease share one until they are a quarter of it, a 32nd of the file, or a second old. That replaces both earlier rules.
 
-**Tests.** `TestAResponseThatFailsItsVersionCheckLeavesNoPiece`. `TestNoPieceIsOfferedBeforeItsVersionIsChecked` is an expected failure.
+**Cost.** One process pulled 128 MiB from a server with 40 ms of latency. It was killed once in the last two rows, at seven places and at one.
+
+| | Before | Now | A check for each 64th of the file, whatever the lease |
+|---|---|---|---|
+| `HEAD` requests | 183 to 197 | 360 to 380 | 203 |
+| Seconds, in three pairs of runs | 1.3, 1.6, 2.0 | 1.5, 1.8, 2.4 | 1.2 |
+| Copies from the origin, with a kill | 1.02 to 1.11 | 1.11 to 1.25 | 1.17 to 1.31 |
+| Rewritten before the kill, and put back after it | A mix, with exit 0 | Right | Not run |
+
+The last column was rejected for its copies. A server that ignores `Range` and takes one request at a time now meets its known issue even if it is fast.
+
+**Tests.** `TestNoPieceIsOfferedBeforeItsVersionIsChecked`, `TestAResponseThatFailsItsVersionCheckLeavesNoPiece`.

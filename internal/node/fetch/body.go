@@ -151,6 +151,9 @@ func (b *body) worthAwaiting(answered bool) time.Duration {
 
 func (b *body) wasCutOff() bool { return b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts }
 
+// unconfirmed is [httpclient.Unconfirmed]. It must follow a read that succeeded.
+func (b *body) unconfirmed() bool { return httpclient.Unconfirmed(b.response.ReadCloser) }
+
 // confirm is [httpclient.ConfirmSoFar]. It must follow a read that succeeded. The HTTP client bounds its time.
 func (b *body) confirm() error {
 	b.response.confirming.Store(true)

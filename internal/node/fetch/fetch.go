@@ -103,13 +103,21 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 // maxHashedTwice is the largest file for which Job.Overtaken is called. Any larger one can afford to have those pieces read again.
 const maxHashedTwice = 16 << 20
 
-// lapseAfter is how long a node may be held up before its leases go to others.
-const lapseAfter = time.Second
+// maxUnchecked is how long pieces gather for one check of their version. A node that is held up for longer loses its leases.
+const maxUnchecked = time.Second
 
-// copyRun copies a lease's pieces. A file without a digest has its version checked before the last, which as a rule it cannot do
-// without. If that piece may come by another lease, any other could complete the file, so each is checked. If a server puts that
-// off during a response that cannot be resumed, the pieces wait on the disk for the check before the last.
-func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) (failure error) {
+// batchOf returns how many pieces of a lease share a check of their version. That costs a request, and a lease that fails loses those
+// that are waiting for it.
+func batchOf(job Job) int {
+	if job.Location.Unranged { // What a break leaves saves the origin nothing.
+		return job.Count
+	}
+	return min(job.Key.Layout().Pieces()/32, job.Count/4)
+}
+
+// copyRun copies a lease's pieces. If only a check of the file's version shows that they are right, they wait on the disk for one,
+// since peers would keep what they had taken. If a server puts that off during a response that cannot be resumed, they wait for its end.
+func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
 	layout := job.Key.Layout()
 	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
 	var kept int64
@@ -117,21 +125,14 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) (failu
 		ret.Bytes, ret.Latency, ret.Wasted = body.received, body.latency, body.received-kept+body.close()
 		ret.Crawled = body.crawled()
 	}()
-	last, contested := job.First+job.Count-1, job.Spent > 0
 	var unchecked []*written
-	var trusted []int // those that have been held since the last check
+	var putOff bool
 	defer func() {
-		if errcode.Is(failure, errcode.Changed) && job.Key.ByAddress() { // They may be of the new version, and the old one may come back.
-			for _, piece := range trusted {
-				_, _ = job.File.DropUnlessSealed(piece) // The lease has failed as it is.
-			}
-		}
 		for _, w := range unchecked {
 			w.Abort()
 		}
 	}()
-	for piece := job.First; piece <= last; piece++ {
-		began := time.Now()
+	for piece, since := job.First, time.Now(); piece < job.First+job.Count; piece++ {
 		w := &written{Writer: job.File.Write(piece, nil), piece: piece}
 		if job.Overtaken != nil && layout.Size <= maxHashedTwice {
 			w.hasher = manifest.NewPieceHasher(layout)
@@ -140,31 +141,28 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) (failu
 		if err := w.fill(body, layout.Length(piece)); err != nil {
 			return err
 		}
-		_, held := job.File.Claim(last)
-		contested = contested || held || body.wasCutOff() || time.Since(began) > lapseAfter
-		if len(unchecked) > 1 && piece < last {
-			continue
-		} else if contested && w.refused == nil {
-			if err := body.confirm(); err != nil && job.Location.Unranged && errcode.From(err).Passing() {
+		if body.unconfirmed() {
+			if putOff || len(unchecked) < batchOf(job) && time.Since(since) < maxUnchecked {
+				continue
+			}
+			err := body.confirm()
+			if putOff = err != nil && job.Location.Unranged && errcode.From(err).Passing(); putOff {
 				continue
 			} else if err != nil {
 				return err
 			}
-			trusted = nil
 		}
 		for _, w := range unchecked {
 			if stored, err := w.keep(); err != nil {
 				return err
 			} else if stored {
 				kept += layout.Length(w.piece)
-				if job.Fetched(w.piece); !contested {
-					trusted = append(trusted, w.piece)
-				}
+				job.Fetched(w.piece)
 			} else if w.hasher != nil {
 				job.Overtaken(w.piece, w.hasher.Sum())
 			}
 		}
-		unchecked = unchecked[:0]
+		unchecked, since = unchecked[:0], time.Now()
 	}
 	return nil
 }

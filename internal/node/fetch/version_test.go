@@ -142,11 +142,9 @@ func TestAResponseThatFailsItsVersionCheckLeavesNoPiece(t *testing.T) {
 
 func TestNoPieceIsOfferedBeforeItsVersionIsChecked(t *testing.T) {
 	test(t, "a quick lease", func(r *rig) {
-		var bug error
-		if overwritten(r) > 0 {
-			bug = errors.New("a peer could take pieces of another version")
+		if offered := overwritten(r); offered > 0 {
+			r.Errorf("a peer could take %d pieces of another version", offered)
 		}
-		knownissue.Expect(r.T, bug)
 	})
 }
 

@@ -41,12 +41,18 @@ type confirmed struct {
 	refusal error
 }
 
-// ConfirmSoFar checks the version of what has been read of a body, if that is from [Confirmed].
+// Unconfirmed reports whether a body is from [Confirmed], and has yet to come to the check at its end.
+func Unconfirmed(body io.Reader) bool {
+	b, ok := body.(*confirmed)
+	return ok && b.left > 0
+}
+
+// ConfirmSoFar checks the version of what has been read of a body, if that is [Unconfirmed].
 func ConfirmSoFar(body io.Reader, makeWay func()) error {
-	if b, ok := body.(*confirmed); ok && b.left > 0 {
-		return b.confirm(makeWay)
+	if !Unconfirmed(body) {
+		return nil
 	}
-	return nil
+	return body.(*confirmed).confirm(makeWay)
 }
 
 func (b *confirmed) Read(p []byte) (int, error) {
