@@ -2,7 +2,6 @@ package hfproxy
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,10 +9,9 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-// huggingface_hub 2.10 saves a file under the commit that it is told, and then returns the folder that is named after such a tag.
+// Since 2.8, huggingface_hub saves a file under the commit that it is told, and then returns the folder that is named after such a tag.
 func TestATagOf64DigitsLeadsNoClientToAnEmptyFolder(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	hub := httptest.NewServer(http.NotFoundHandler())
@@ -28,11 +26,13 @@ func TestATagOf64DigitsLeadsNoClientToAnEmptyFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer job.Close()
-	got := httptest.NewRecorder()
-	job.ServeHTTP(got, httptest.NewRequest(http.MethodHead, "/team/policy/resolve/"+tag+"/model.bin", nil))
-	var bug error
-	if commit := got.Header().Get("X-Repo-Commit"); got.Code < http.StatusBadRequest && commit != tag {
-		bug = fmt.Errorf("the file is saved under %q", commit)
+	for version, want := range map[string]string{"1.32.0": listing.Commit, "2.7.0": listing.Commit, "2.8.0": tag, "2.10.0": tag, "3.0.0.dev0": tag} {
+		got, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodHead, "/team/policy/resolve/"+tag+"/model.bin", nil)
+		r.Header.Set("User-Agent", "unknown/None; hf_hub/"+version+"; python/3.12.0")
+		job.ServeHTTP(got, r)
+		// After a redirect, the client would go by the headers of the commit's address.
+		if commit := got.Header().Get("X-Repo-Commit"); commit != want || want == tag && got.Code != http.StatusOK {
+			t.Errorf("version %s gets status %d, and saves the file under %q", version, got.Code, commit)
+		}
 	}
-	knownissue.Expect(t, bug)
 }

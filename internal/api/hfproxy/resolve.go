@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -68,6 +69,8 @@ func (t *transfer) pin() error {
 		if err := t.admitAhead(); err != nil {
 			return err
 		}
+	} else if t.mistakesTag() {
+		return t.run()
 	}
 	t.describe()
 	t.redirectToFile(t.listing, t.entry.Path)
@@ -84,7 +87,9 @@ func (x *exchange) redirectToFile(listing source.Listing, path string) {
 
 // describe sets the headers from which hub clients learn what the file is.
 func (t *transfer) describe() {
-	if t.listing.Commit != "" {
+	if t.mistakesTag() {
+		t.set("X-Repo-Commit", t.target.Revision)
+	} else if t.listing.Commit != "" {
 		t.set("X-Repo-Commit", t.listing.Commit)
 	}
 	t.set("X-Linked-Etag", etagOf(t.entry))
@@ -93,6 +98,19 @@ func (t *transfer) describe() {
 	}
 	t.set("X-Linked-Size", strconv.FormatInt(t.entry.Key.Size, 10))
 	t.set("Accept-Ranges", "bytes")
+}
+
+// mistakesTag reports whether the client asks about a published tag that it takes for a commit, as huggingface_hub does with 64 digits
+// since 2.8. It then looks for its files in a folder of that name. That is safe, since a tag names one content for good.
+func (t *transfer) mistakesTag() bool {
+	const digits = 64
+	if t.r.Method != http.MethodHead || t.listing.Published == nil || len(t.target.Revision) != digits || !t.target.NamesCommit() {
+		return false
+	}
+	var major, minor int
+	_, version, _ := strings.Cut(t.r.UserAgent(), "hf_hub/")
+	_, _ = fmt.Sscanf(version, "%d.%d", &major, &minor) // Any other client is of version 0.
+	return major > 2 || major == 2 && minor >= 8
 }
 
 func etagOf(e source.Entry) string { return `"` + hfcache.BlobName(e) + `"` }
