@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -118,10 +117,10 @@ func (c *Client) proveAnonymously(ctx context.Context, s *session, r httpclient.
 	return anonymous.prove(ctx, r, file)
 }
 
-// prove returns nil if the session may read a file. A store's link may be signed for GET alone, and is then asked for one byte.
+// prove returns nil if the session may read a file. That takes a byte of it, since a login that may only push is answered a HEAD.
 func (s *session) prove(ctx context.Context, r httpclient.Request, file source.Entry) error {
-	header, err := s.head(ctx, r, blobPath(file))
-	if err == nil && header.Get("Content-Length") == strconv.FormatInt(file.Key.Size, 10) || errcode.Is(err, errcode.Denied) || file.Key.Size == 0 {
+	if file.Key.Size == 0 {
+		_, err := s.head(ctx, r, blobPath(file))
 		return err
 	}
 	r = r.ForRange(0, 1)

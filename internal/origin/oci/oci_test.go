@@ -1,6 +1,7 @@
 package oci
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -65,5 +66,26 @@ func TestOnlyAnOutsideRegistryIsKeptFromInternalServers(t *testing.T) {
 				t.Errorf("by %s, for a caller who is confined (%t): %v", registry, confined, err)
 			}
 		}
+	}
+}
+
+func TestAHeadOfALayerProvesNoAccess(t *testing.T) {
+	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.Contains(r.URL.Path, "/manifests/"):
+			_, _ = io.WriteString(w, `{"schemaVersion": 2, "layers": [{"mediaType": "application/octet-stream", "size": 7, "digest": "sha256:`+
+				strings.Repeat("a", 64)+`", "annotations": {"org.opencontainers.image.title": "model.bin"}}]}`)
+		case r.Method == http.MethodHead:
+			w.Header().Set("Content-Length", "7")
+		default:
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	defer registry.Close()
+	client := httpclient.New(httpclient.Config{Hub: &url.URL{Scheme: "http", Host: "hub.invalid"}})
+	defer client.Close()
+	target := source.Target{Repo: "oci://" + registry.Listener.Addr().String() + "/lab/model"}
+	if _, err := New(client).Lookup(t.Context(), target, "", nil); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("a caller who may not download the layer got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 )
+
+var errArchived = errors.New("the object is archived, so restore it first")
 
 // failure is what a store says about a request that it has refused. The rest of its answer is not read, because it may
 // repeat the request's credentials.
@@ -67,7 +70,7 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 	case "InvalidAccessKeyId", "SignatureDoesNotMatch":
 		return invalid("check the AWS credentials, and that AWS_ENDPOINT_URL names the store that issued them")
 	case "InvalidObjectState":
-		return denied("the object is archived, so restore it first")
+		return r.Fail(errcode.Denied, "%s denies access (%s); %w", host, reason, errArchived)
 	}
 	switch {
 	case status == http.StatusPreconditionFailed:

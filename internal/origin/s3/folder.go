@@ -150,6 +150,8 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 			described[i], err = b.describe(ctx, prefix+paths[i], paths[i])
 			if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
 				described[i], err = object{unfit: true}, nil
+			} else if errors.Is(err, errArchived) {
+				described[i], err = object{unfit: true, broken: errArchived.Error()}, nil
 			}
 			return err
 		})

@@ -229,6 +229,11 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 	case file.ETag == "":
 		return file, unversioned
 	}
+	if size > 0 && strings.HasPrefix(resp.Header.Get("X-Amz-Server-Side-Encryption"), "aws:kms") {
+		if err := b.decrypts(ctx, key); err != nil {
+			return object{}, err
+		}
+	}
 	if digest, ok := wholeSHA256(resp.Header); ok {
 		file.Key = source.Key{Kind: source.SHA256, Digest: digest, Size: size}
 		return file, nil
@@ -244,6 +249,16 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 		file.Key = file.Key.At(file.Modified)
 	}
 	return file, err
+}
+
+// decrypts asks for the first byte of an object under KMS. A HEAD need not use the key, whose policy may differ for each object.
+func (b bucket) decrypts(ctx context.Context, key string) error {
+	resp, err := retry(ctx, func() (*http.Response, error) { return b.send(ctx, b.request(http.MethodGet, key).ForRange(0, 1)) })
+	if err == nil {
+		httpclient.Discard(resp)
+		httpclient.Progress(ctx)
+	}
+	return err
 }
 
 // wholeSHA256 returns the SHA-256 of an object's content, if the store has it. For an object that was uploaded in parts
