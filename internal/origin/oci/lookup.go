@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -64,8 +65,11 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	// A gated repository shows its manifests to callers who may not read its weights.
 	largest := slices.MaxFunc(found.files, func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) })
-	if err := s.prove(ctx, r, largest); err != nil {
-		return source.Listing{}, err
+	// With no login the listing is public, which opens no private file. So a HEAD will do, and costs the origin no byte.
+	if s.login != auth.EmptyCredential || !s.describes(ctx, r, largest) {
+		if err := s.prove(ctx, r, largest); err != nil {
+			return source.Listing{}, err
+		}
 	}
 	if s.login != auth.EmptyCredential {
 		public := httpclient.Probe(ctx, func() error { return c.proveAnonymously(ctx, s, r, target, largest) })
@@ -115,6 +119,11 @@ func (c *Client) proveAnonymously(ctx context.Context, s *session, r httpclient.
 		return err
 	}
 	return anonymous.prove(ctx, r, file)
+}
+
+func (s *session) describes(ctx context.Context, r httpclient.Request, file source.Entry) bool {
+	header, err := s.head(ctx, r, blobPath(file))
+	return err == nil && header.Get("Content-Length") == strconv.FormatInt(file.Key.Size, 10)
 }
 
 // prove returns nil if the session may read a file. That takes a byte of it, since a login that may only push is answered a HEAD.

@@ -85,7 +85,8 @@ func TestAHeadOfALayerProvesNoAccess(t *testing.T) {
 	client := httpclient.New(httpclient.Config{Hub: &url.URL{Scheme: "http", Host: "hub.invalid"}})
 	defer client.Close()
 	target := source.Target{Repo: "oci://" + registry.Listener.Addr().String() + "/lab/model"}
-	if _, err := New(client).Lookup(t.Context(), target, "", nil); !errcode.Is(err, errcode.Denied) {
+	login := source.RegistryTokenPrefix(target.Repo) + `{"Username": "pusher", "Password": "secret"}`
+	if _, err := New(client).Lookup(t.Context(), target, login, nil); !errcode.Is(err, errcode.Denied) {
 		t.Errorf("a caller who may not download the layer got %v", err)
 	}
 }
