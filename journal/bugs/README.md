@@ -374,6 +374,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A signal to every process ended Python's hold](a-signal-to-every-process-ended-a-hold.md)
 - [The hub's client uploaded a folder without its new weights](an-upload-kept-the-old-weights.md)
 - [A publish that had lost its tag was kept for ever](a-publish-that-lost-its-tag-was-kept.md)
+- [A HEAD counted as the right to read](a-head-counted-as-the-right-to-read.md)
 
 ## storage and delivery
 
