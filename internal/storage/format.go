@@ -3,6 +3,8 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"io"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -20,7 +22,8 @@ const (
 	// formatCopies is how many times the format file repeats its line. The majority decides, so damage to one copy
 	// cannot change the version.
 	formatCopies = 3
-	// unknownFormat is what a format file that is beyond reading is taken for. Its conversion does a later one no harm.
+	// unknownFormat is what a format file that is missing or garbled is taken for. Its conversion loses nothing of a later one,
+	// but makes additions of what was pulled by identifier.
 	unknownFormat = 2
 )
 
@@ -38,7 +41,11 @@ func (s *Store) checkFormat(dir string) error {
 	}
 	defer marker.Close()
 	buffer := make([]byte, 512)
-	n, _ := marker.ReadAt(buffer, 0)
+	n, err := marker.ReadAt(buffer, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return errcode.New(errcode.Disk, "cannot read %s: %w; start again, and if the disk has lost that file for good, delete it",
+			filepath.Join(dir, "format"), err)
+	}
 	text := string(buffer[:n])
 	version := agreedVersion(text)
 	if version > Format {
@@ -46,14 +53,34 @@ func (s *Store) checkFormat(dir string) error {
 			"%s has store format %d, and this kettle reads format %d; run the version that wrote it, or choose another --data",
 			dir, version, Format)
 	}
-	if _, err := s.fs.Stat(filepath.Join(dir, "content")); version == 0 && err == nil { // A new store has no content yet.
-		version = unknownFormat
+	if version == 0 { // A new store has no content yet.
+		if s.guessed, err = s.exists(filepath.Join(dir, "content")); err != nil {
+			return err
+		} else if s.guessed {
+			version = unknownFormat
+		}
 	}
 	if s.format = cmp.Or(version, Format); s.format == Format && text != formatText {
 		_ = rewrite(marker, formatText) // A disk that fails this may still serve.
 	}
+	for s.from = 1; s.from < s.format; s.from++ {
+		if noted, err := s.exists(s.conversionNote(s.from)); noted || err != nil {
+			return err
+		}
+	}
 	return nil
 }
+
+func (s *Store) exists(path string) (bool, error) {
+	_, err := s.fs.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// FormatGuessed reports whether the folder had lost the mark of its format.
+func (s *Store) FormatGuessed() bool { return s.guessed }
 
 var formatText = strings.Repeat(formatLabel+strconv.Itoa(Format)+"\n", formatCopies)
 
@@ -89,17 +116,11 @@ func rewrite(marker vfs.File, text string) error {
 }
 
 // ConvertFrom returns the format from which the folder has yet to be converted, or else Format.
-func (s *Store) ConvertFrom() int {
-	for version := 1; version < s.format; version++ {
-		if _, err := s.fs.Stat(s.conversionNote(version)); err == nil {
-			return version
-		}
-	}
-	return s.format
-}
+func (s *Store) ConvertFrom() int { return s.from }
 
 // Converted records that the conversion has ended.
 func (s *Store) Converted() (err error) {
+	s.from = s.format
 	for version := 1; version < Format; version++ {
 		err = errors.Join(err, s.unlink(s.conversionNote(version)))
 	}

@@ -2,14 +2,17 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
 func marker(version string, copies int) []byte {
@@ -84,5 +87,54 @@ func TestAnEarlierFormatIsRememberedUntilItIsConverted(t *testing.T) {
 		check(t, store.Converted())
 		check(t, store.Close())
 		start(Format)
+	}
+}
+
+// failedStat fails every Stat of the files whose names start so.
+type failedStat struct {
+	vfs.FS
+	start string
+}
+
+func (f failedStat) Stat(name string) (vfs.Info, error) {
+	if strings.HasPrefix(filepath.Base(name), f.start) {
+		return vfs.Info{}, syscall.EIO
+	}
+	return f.FS.Stat(name)
+}
+
+func TestNoFailedReadChangesWhatAFolderIsConvertedFrom(t *testing.T) {
+	for _, c := range []struct {
+		text []byte
+		from int
+		// raised is set if a conversion was cut off.
+		raised bool
+	}{{marker("1", 3), 1, false}, {marker("1", 3), 1, true}, {marker("4", 3), 4, false}, {[]byte("damaged"), 2, false}} {
+		for _, failing := range []string{"format", "content", "upgrading"} {
+			fake := vfstest.New()
+			check(t, openStore(t, fake, dataDir).Close())
+			file, err := fake.Open(filepath.Join(dataDir, "format"), vfs.Update)
+			check(t, err)
+			check(t, errors.Join(rewrite(file, string(c.text)), file.Close()))
+			if c.raised {
+				store := openStore(t, fake, dataDir)
+				check(t, errors.Join(store.RaiseFormat(), store.Close()))
+			}
+			fake.SetHook(func(op vfstest.Op) error {
+				if op.Verb == "ReadAt" && filepath.Base(op.Name) == failing {
+					return syscall.EIO
+				}
+				return nil
+			})
+			for attempt, disk := range []vfs.FS{failedStat{fake, failing}, fake} {
+				store, err := Open(disk, dataDir)
+				if err == nil && store.ConvertFrom() != c.from || err != nil && attempt > 0 {
+					t.Errorf("after a failed read of %s, %q is not converted from %d (%v)", failing, c.text, c.from, err)
+				}
+				if fake.SetHook(nil); err == nil {
+					check(t, store.Close())
+				}
+			}
+		}
 	}
 }

@@ -75,6 +75,8 @@ type Store struct {
 	fs      vfs.FS
 	content string // the directory that holds every file
 	format  int    // as the disk says; it changes only before the store is shared
+	from    int    // see ConvertFrom, and format
+	guessed bool   // see FormatGuessed
 	lock    io.Closer
 	secret  *secret
 	// These bound the stripes that are being checked, and so their memory.

@@ -191,3 +191,10 @@ func TestWhatANameMeansInAJobIsSaidAndNotWrittenToAnotherCache(t *testing.T) {
 		t.Errorf("the pull has left %q", refs)
 	}
 }
+
+func TestAJobFindsWhatItHoldsFromAnotherFolderThoughTMPDIRIsRelative(t *testing.T) {
+	alice := newMachine(t, daemonUID, public).user(aliceUID)
+	alice.Run(0, "mkdir", "tmp")
+	alice.With("TMPDIR=tmp").Run(0, "kettle", "run", public.Name, "--", "sh", "-c",
+		`cd / && cat "$KETTLE_JOB_NAMES" "$HF_HUB_CACHE"/*/refs/main`)
+}

@@ -298,3 +298,13 @@ func TestAnUpgradeWithoutTheStoresDiskLosesNoAddition(t *testing.T) {
 		wantKept(c, n, "2.0 MiB added")
 	})
 }
+
+func TestAnAdditionOutlastsAnUpgradeWithoutTheMarkOfItsFormat(t *testing.T) {
+	eachFormat(t, func(t *testing.T, commit string) {
+		n, id := disguisedAddition(cluster.New(t, 0), commit)
+		n.Run(0, "rm", filepath.Join(n.Data, "store", "format"))
+		n.Upgrade()
+		kettle(n, 0, "gc", "--unused-for", "1ns")
+		kettle(n, 0, "pull", id, "--to", "got", "--timeout", "30s")
+	})
+}

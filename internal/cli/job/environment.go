@@ -45,7 +45,7 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		namesPath, err := names.save()
 		return append(variables, namesVariables(namesPath)...), func() {}, err
 	}
-	cache, err := os.MkdirTemp("", "kettle-run-")
+	cache, err := os.MkdirTemp(tempDir(), "kettle-run-")
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot make the job's cache in TMPDIR: %w", vfs.Problem(err))
 	}
@@ -91,6 +91,12 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 		}
 	}
 	return variables, cleanUp, nil
+}
+
+// tempDir returns TMPDIR as a path that holds wherever the job goes.
+func tempDir() string {
+	dir, _ := vfs.Abs(os.TempDir()) // If it cannot be found, nothing can be made there.
+	return dir
 }
 
 // revisions returns the names, besides its commit, by which the job finds a release. Code that loads a repository by

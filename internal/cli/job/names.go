@@ -74,7 +74,7 @@ func nameOf(repo, revision string) string { return strings.ToLower(repo) + "@" +
 
 // save writes the names to a new file, and returns its path.
 func (n Names) save() (string, error) {
-	file, err := os.CreateTemp("", "kettle-names-")
+	file, err := os.CreateTemp(tempDir(), "kettle-names-")
 	if err != nil {
 		return "", vfs.Problem(err)
 	}

@@ -35,7 +35,7 @@ type step struct {
 // The steps run in this order.
 var (
 	preparations = []step{
-		{"its additions", 2, markAdditions},
+		{"its additions", 3, markAdditions},
 		{"its published names", 3, convertBindings},
 		{"its pins and additions", 4, keepPinsAndAdditions},
 		{"its marks of public files", 2, markPublicFiles},

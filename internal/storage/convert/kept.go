@@ -73,10 +73,15 @@ func readCatalog(f Folder) ([]catalog.Item, error) {
 		return nil, err
 	}
 	items := slices.Collect(listings.All())
+	return items, checkRead(listings)
+}
+
+// checkRead fails if a search of the catalog may have missed a listing.
+func checkRead(listings *catalog.Catalog) error {
 	if listings.Failures() > 0 {
-		return nil, errors.New("some of the files in its catalog cannot be read")
+		return errors.New("some of the files in its catalog cannot be read")
 	}
-	return items, nil
+	return nil
 }
 
 // earlierEntries returns what the earlier records call for, given the entries that there are already.

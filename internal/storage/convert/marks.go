@@ -1,6 +1,8 @@
 package convert
 
 import (
+	"errors"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -10,6 +12,14 @@ import (
 // markAdditions marks the listings of format 1, which did not say what was added. Any with no origin may be an addition's, even
 // if it has been published.
 func markAdditions(f Folder) error {
+	if f.Store.ConvertFrom() > 1 {
+		if !f.Store.FormatGuessed() {
+			return nil
+		}
+		if _, err := f.FS.Stat(filepath.Join(f.Data, "marks")); !errors.Is(err, fs.ErrNotExist) { // Format 1 had none.
+			return err
+		}
+	}
 	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
 	if err != nil {
 		return err
@@ -21,5 +31,5 @@ func markAdditions(f Folder) error {
 			}
 		}
 	}
-	return nil
+	return checkRead(listings)
 }

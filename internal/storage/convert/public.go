@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
 // markPublicFiles gives format 1 the marks that it lacked. Without one, a stored file is private. An owner in the log outranks
@@ -35,7 +34,7 @@ func markPublicFiles(f Folder) error {
 // publicFiles returns the stored files that a public listing has delivered or was downloading, unless a private one has them too.
 // To be listed is not enough, since anybody can list the digest of a private addition.
 func publicFiles(f Folder) (map[source.Key]bool, error) {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	items, err := readCatalog(f)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +47,7 @@ func publicFiles(f Folder) (map[source.Key]bool, error) {
 		unfinished[r.Key] = !r.Sealed && !f.Store.MayBeWhole(r.Key)
 	}
 	public, private := map[source.Key]bool{}, []source.Key(nil)
-	for item := range listings.All() {
+	for _, item := range items {
 		// A listing got its roots only when its pull ended. Until then, only the log tells its finished files from private additions.
 		downloading := sound && slices.ContainsFunc(item.Files, func(e source.Entry) bool { return unfinished[e.Key] })
 		for _, e := range item.Files {
