@@ -42,6 +42,9 @@ func (s *Store) checkFormat(dir string) error {
 	defer marker.Close()
 	buffer := make([]byte, 512)
 	n, err := marker.ReadAt(buffer, 0)
+	if err != nil && !errors.Is(err, io.EOF) { // It may pass.
+		n, err = marker.ReadAt(buffer, 0)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return errcode.New(errcode.Disk, "cannot read %s: %w; start again, and if the disk has lost that file for good, delete it",
 			filepath.Join(dir, "format"), err)

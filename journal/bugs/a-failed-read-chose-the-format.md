@@ -8,7 +8,7 @@ Found by: an independent test of upgrades.
 
 **The cause.** The error was dropped, and a file with no text is taken for format 2. The conversion then wrote that down for good.
 
-**The fix.** The start fails, and says what to do. If the file is really missing or garbled, and the folder has no `marks`, its additions are converted as format 1's.
+**The fix.** The read is tried again. If it fails twice, so does the start, which says what to do. If the file is really missing or garbled, and the folder has no `marks`, its additions are converted as format 1's.
 
 **Other places checked.** A failed `stat` of `content` made an old store new, and one of a conversion's note ended that conversion. Both now fail the start. Two steps for format 1 passed over a listing that they could not read,
 which could drop an addition or mark a private file public. They now fail too; no test fails just those reads.
