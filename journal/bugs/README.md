@@ -375,6 +375,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [The hub's client uploaded a folder without its new weights](an-upload-kept-the-old-weights.md)
 - [A publish that had lost its tag was kept for ever](a-publish-that-lost-its-tag-was-kept.md)
 - [A HEAD counted as the right to read](a-head-counted-as-the-right-to-read.md)
+- [One failed read chose a folder's format](a-failed-read-chose-the-format.md)
+- [With a relative TMPDIR, a job that changed its folder lost its commit](a-relative-tmpdir-in-a-job.md)
 
 ## storage and delivery
 
