@@ -1,9 +1,12 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -32,7 +35,6 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	if err != nil {
 		return outcome, err
 	}
-	outcome.Unanswered = d.unanswered
 	for _, b := range s.startingWith("") {
 		if d.heardAll() && s.hasLost(registry.Key(b)) {
 			continue
@@ -49,22 +51,74 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 			outcome.Bindings = append(outcome.Bindings, b)
 		}
 	}
-	return outcome, s.awaitRelief(ctx, waiting)
+	if s.replica.Position().Index > 0 || s.table.Digest() != 0 { // Otherwise there has never been a table.
+		d, err = s.awaitRelief(ctx, waiting)
+	}
+	outcome.Unanswered = d.unanswered
+	return outcome, cmp.Or(err, ctx.Err())
 }
 
 // Drained reports whether the node is being retired.
 func (s *Service) Drained() bool { return s.copies.checkUndrained() != nil }
 
-// awaitRelief returns once other machines have this node's vote, and the site does not count on its disk.
-func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) error {
-	if s.replica.Position().Index == 0 && s.table.Digest() == 0 { // There has never been a table.
-		return ctx.Err()
+// awaitRelief returns once other machines have this node's vote, and the fleet does not count on its disk.
+func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) (doubt, error) {
+	last, err := s.replica.Retire(ctx, waiting)
+	if err == nil && last {
+		err = retry(ctx, waiting, func() error { return s.saveInAnotherSite(ctx) })
 	}
-	if err := s.replica.Retire(ctx, waiting); err != nil {
-		return err
+	if err != nil {
+		return doubt{}, err
 	}
-	_, err := s.catchUp(ctx, waiting) // Under a leader of 0.2.0, only this node has the record so far.
-	return err
+	return s.catchUp(ctx, waiting) // Under a leader of 0.2.0, only this node has the record so far.
+}
+
+// saveInAnotherSite is for the last machine of a site, once it is drained. It has a machine that stays save the table, unless the
+// fleet has no other site. That one passes it on to the rest.
+func (s *Service) saveInAnotherSite(ctx context.Context) error {
+	sites := slices.Sorted(maps.Keys(s.cfg.Remotes()))
+	if len(sites) == 0 {
+		return nil
+	}
+	_, own, _ := s.findCoordinator()
+	if own == nil {
+		return errNoCoordinator
+	}
+	unanswered, _ := own.pollSites(ctx)
+	for _, heir := range own.contactsExcept(unanswered) {
+		if s.saveOn(ctx, heir) {
+			return nil
+		}
+	}
+	return errcode.New(errcode.Unavailable, "this is the last machine of site %s, and no other site (%s) has saved its names and orders "+
+		"on a machine that is not drained; start one or mend the link, or restart this daemon without `remote` if no site is to stay",
+		s.cfg.Site, strings.Join(sites, ", "))
+}
+
+// contactsExcept returns the known machines of all other sites but some.
+func (c *coordinator) contactsExcept(sites []string) (contacts []peer) {
+	pollers := c.enlist()
+	c.guard.Lock()
+	defer c.guard.Unlock()
+	for _, p := range pollers {
+		for _, addr := range distinct(p.contacts, p.seeds, p.caller) {
+			if !slices.Contains(sites, p.site) {
+				contacts = append(contacts, peer{addr: addr, site: p.site, anyNode: true})
+			}
+		}
+	}
+	return contacts
+}
+
+// saveOn reports whether a machine that is in touch with its voters has saved all that the table has now.
+func (s *Service) saveOn(ctx context.Context, heir peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+	defer cancel()
+	if _, err := s.exchange(ctx, heir, wire.NameSync{}, 0); err != nil { // Records that reach it by a poll could otherwise follow the save.
+		return false
+	}
+	reply, err := s.exchange(ctx, heir, wire.NameSync{Agree: true, Save: true}, 0)
+	return err == nil && len(reply.Unanswered) == 0
 }
 
 // whilePublished returns a recruiter's test that ends its work if a binding is unpublished.

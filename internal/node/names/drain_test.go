@@ -3,12 +3,14 @@ package names
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // A keeper says that its copy is whole until it has noticed damage.
@@ -74,6 +76,84 @@ func TestADrainWaitsForKeepersUnderRepairThatCouldUseItsPart(t *testing.T) {
 				t.Errorf("the drain succeeds while both copies are %s", state)
 			}
 			cancel()
+		}
+	})
+}
+
+// withALastMachine runs a test on a site of three that has published v1, and the only machine of another.
+func withALastMachine(t *testing.T, test func(f *fleet, site []*machine, last *machine)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site, last := f.addSite("here", 3), f.addSite("there", 1)[0]
+		f.boot(site...)
+		f.boot(last)
+		f.publishTo(site[0], site[1], "v1")
+		f.wantLatest(last, "v1")
+		test(f, site, last)
+	})
+}
+
+func TestASitesLastMachineIsNotDrainedUntilAnotherSiteHasSavedItsChanges(t *testing.T) {
+	t.Parallel()
+	withALastMachine(t, func(f *fleet, site []*machine, last *machine) {
+		f.kill(site...)
+		if err := f.unpublish(last); err != nil {
+			f.t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		var said string
+		if _, err := last.Drain(ctx, false, func(reason string) { said = reason }); err == nil || !strings.Contains(said, "(here)") {
+			f.t.Fatalf("the drain says %q, and ends with %v", said, err)
+		}
+		f.boot(site...)
+		if err := f.drainBriefly(last); err != nil {
+			f.t.Fatal(err)
+		}
+		f.kill(f.machines...)
+		f.boot(site...)
+		if slices.ContainsFunc(site[2].tagged("v1"), wire.Binding.Live) {
+			f.t.Error("the tag is back")
+		}
+	})
+}
+
+func TestASitesLastMachineLeavesItsTableToNoDrainedMachine(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		first, second := f.addSite("here", 1)[0], f.addSite("there", 1)[0]
+		f.boot(first)
+		f.boot(second)
+		if err := f.drainBriefly(first); err != nil {
+			t.Fatal(err)
+		}
+		if f.drainBriefly(second) == nil {
+			t.Fatal("both may be wiped")
+		}
+		f.kill(first, second)
+		second.config.Remotes = func() map[string][]wire.Addr { return nil }
+		f.boot(second)
+		if err := f.drainBriefly(second); err != nil {
+			t.Errorf("the fleet's last machine: %v", err)
+		}
+	})
+}
+
+func TestADrainedLastMachineConfirmsNoChangeThatOnlyItHas(t *testing.T) {
+	t.Parallel()
+	withALastMachine(t, func(f *fleet, site []*machine, last *machine) {
+		if err := f.drainBriefly(last); err != nil {
+			f.t.Fatal(err)
+		}
+		f.kill(site...)
+		if f.unpublish(last) == nil {
+			f.t.Fatal("a disk that may be wiped has confirmed it")
+		}
+		f.boot(site...)
+		if err := f.unpublish(last); err != nil {
+			f.t.Error(err)
 		}
 	})
 }

@@ -117,6 +117,9 @@ func (s *Service) identify(ctx context.Context, proposal wire.Binding) wire.Bind
 func (s *Service) saveElsewhere(ctx context.Context) error {
 	voters := s.replica.Status().Voters
 	others := slices.DeleteFunc(slices.Clone(s.observed().Members), func(a wire.Addr) bool { return slices.Contains(voters, a) })
+	if slices.Equal(voters, []wire.Addr{s.cfg.Self}) && len(others) == 0 && s.Drained() {
+		return s.saveInAnotherSite(ctx)
+	}
 	if len(voters) > 1 || len(others) == 0 {
 		return nil
 	}

@@ -130,7 +130,7 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, site string,
 	news := s.absorb(ask.State)
 	agreed := !ask.Agree || s.agree(ctx) == nil
 	if agreed && ask.Save {
-		agreed = s.save(ctx) == nil
+		agreed = s.save(ctx) == nil && (site == s.cfg.Site || !s.Drained()) // Another site may be leaving its table here for good.
 	}
 	if ask.Sites {
 		reply, err = s.consult(ctx, wire.NameSync{Sites: true}, hops)

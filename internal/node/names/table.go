@@ -26,7 +26,7 @@ type Replica interface {
 	HeardSites(answered bool, recalled wire.Position)
 	SetInUse()
 	SetDrained(drained bool)
-	Retire(ctx context.Context, waiting func(reason string)) error
+	Retire(ctx context.Context, waiting func(reason string)) (last bool, _ error)
 }
 
 // Table is a node's [registry.Table], made safe for concurrent use. Only the node's Replica writes to it.

@@ -311,11 +311,12 @@ func (s *Service) Init(ctx context.Context, waiting func(reason string)) (founde
 	return true, s.insist(ctx, waiting, (*names.Replica).Init)
 }
 
-// Retire returns once the site will never wait for the disk of this machine, which must be drained.
-func (s *Service) Retire(ctx context.Context, waiting func(reason string)) error {
+// Retire returns once the site will never wait for the disk of this machine, which must be drained. If it is the site's last,
+// nothing has taken its place.
+func (s *Service) Retire(ctx context.Context, waiting func(reason string)) (last bool, _ error) {
 	for ask := (*names.Replica).Resign; ; {
 		if err := s.insist(ctx, waiting, ask); err != nil {
-			return err
+			return false, err
 		}
 		var ofVote, ofRegister, alone bool
 		var why string
@@ -324,7 +325,7 @@ func (s *Service) Retire(ctx context.Context, waiting func(reason string)) error
 			alone, why = r.Alone(), r.WhyUnrelieved()
 		})
 		if ofVote && ofRegister || alone {
-			return nil
+			return alone, nil
 		}
 		if ask = (*names.Replica).Resign; ofRegister {
 			ask = (*names.Replica).Read
