@@ -377,6 +377,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A HEAD counted as the right to read](a-head-counted-as-the-right-to-read.md)
 - [One failed read chose a folder's format](a-failed-read-chose-the-format.md)
 - [With a relative TMPDIR, a job that changed its folder lost its commit](a-relative-tmpdir-in-a-job.md)
+- [A site's last machine took its changes along](a-sites-last-machine-took-its-changes-along.md)
 
 ## storage and delivery
 
