@@ -15,7 +15,11 @@ They had joined already, so nobody counted them.
 
 **The fix.** A coordinator notes who has returned, at a join and when it takes a roster, and counts them once it has a majority or goes on. A member names a secession only after it has heard such a coordinator.
 
-**Elsewhere.** By reading, a machine is still missed if it saves the other side's roster and restarts again before any majority has counted it. Its disk then looks like that of one which seceded and said goodbye. No schedule showed that.
+**Elsewhere.** A machine is still missed if it saves the other side's roster and restarts again before any majority has counted it. Its disk then looks like that of one which seceded and said goodbye.
+That happened in 77 of 224 schedules with a second restart within 0.7 s, and `TestASecessionEndsThoughTheLargerSideRestartsTwice` is expected to fail.
+
+**An attempt at that** saved with the roster that the machine had yet to be counted, and 29 still failed: by then it had an unconfirmed vote, and a voter is never counted. Counting those could count one machine twice,
+which would end the doubt too soon. That trades a wait for a wrong answer, so it was dropped.
 
 **The cost.** None.
 

@@ -359,3 +359,38 @@ func TestAFullRackFailsAPublishThoughAMachineIsDrainedAndASiteIsDown(t *testing.
 		}
 	})
 }
+
+func TestAPublishStaysInItsSiteOnceTheOtherRackIsDead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 3), f.addSite("there", 2)
+		here[2].config.Rack = "apart"
+		f.boot(here...)
+		f.boot(there...)
+		f.stop(here[2])
+		f.agree(here[:2], here[:2]...)
+		outcome, err := here[0].Publish(t.Context(), target, release.ID, files, ignore)
+		if err != nil || !slices.Equal(outcome.Keepers, addrsOf(here[:2])) || len(keepersOf(there)) > 0 {
+			t.Errorf("the keepers are %v, and %v have copies too: %v", outcome.Keepers, addrsOf(keepersOf(there)), err)
+		}
+	})
+}
+
+func TestADrainedMachineDoesNotHideThatTheRestAreFull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		site[1].secure, site[2].secure = noRoom, noRoom
+		f.boot(site...)
+		for _, m := range site[3:] {
+			if _, err := m.Drain(t.Context(), false, ignore); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := f.publish(site[0], "v1"); !errcode.Is(err, errcode.NoSpace) || strings.Contains(err.Error(), "drained") {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}

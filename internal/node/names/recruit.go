@@ -190,6 +190,9 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 			query.Beside = r.chosen[0]
 		}
 		query.Except = append(slices.Collect(maps.Keys(r.asked)), r.cfg.Self)
+		if r.settled != nil { // It comes before any machine of another site.
+			query.Except = slices.DeleteFunc(query.Except, func(addr wire.Addr) bool { return addr == r.settled.Addr })
+		}
 		placed, err := r.place(ctx, query, r.say)
 		if err != nil {
 			return err
@@ -247,7 +250,7 @@ func (r *recruiter) preferOtherRack(near wire.Keeper, absent wire.Addr) (_ wire.
 		}
 	}
 	if r.settled != nil && registry.SameRack(near, *r.settled) && !hasNode(r.chosen, *r.settled) {
-		near, r.settled = *r.settled, nil
+		near = *r.settled
 	}
 	return near, true
 }
@@ -261,12 +264,16 @@ func (r *recruiter) reconsider(count int) {
 	isOther := func(rack string) bool { return rack != pair[0].Rack }
 	if registry.SameRack(pair[0], pair[1]) && slices.ContainsFunc(slices.Collect(maps.Values(r.replica.Racks())), isOther) {
 		r.chosen, r.settled = r.chosen[:count-1], &pair[1]
+		delete(r.failed, r.settled.Addr)
 	}
 }
 
 // enlist adds a node to those that are being asked.
 func (r *recruiter) enlist(node wire.Keeper, hasCopy bool) {
 	r.chosen, r.asked[node.Addr] = append(r.chosen, node), node
+	if r.settled != nil && r.settled.Addr == node.Addr {
+		r.settled = nil
+	}
 	if hasCopy {
 		r.steps[node.Addr] = fmt.Sprintf("checking the copy of %s on %s", r.binding, node.Addr)
 	} else {
@@ -292,11 +299,15 @@ func (f failure) over() bool {
 
 // explain says why none of the candidates will do, as an error if waiting cannot help.
 func (r *recruiter) explain(where string, candidates []wire.Keeper, everyoneAnswers bool) error {
+	isFull := func(node wire.Keeper) bool { return errcode.Is(r.failed[node.Addr].err, errcode.NoSpace) }
+	if slices.ContainsFunc(candidates, isFull) {
+		candidates = slices.DeleteFunc(candidates, func(node wire.Keeper) bool { return r.failed[node.Addr].retires() })
+	}
 	full := 0
 	reason := fmt.Sprintf("no other lasting machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
 	for _, node := range candidates {
 		err := r.failed[node.Addr].err
-		if errcode.Is(err, errcode.NoSpace) {
+		if isFull(node) {
 			if full++; node.Addr != candidates[0].Addr {
 				continue // Any other reason says more.
 			}
