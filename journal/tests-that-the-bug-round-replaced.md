@@ -9,6 +9,7 @@ A reader who wrote none of them compared both versions and their helper function
 
 | Removed test | Why | Successor | Verdict |
 |---|---|---|---|
+| `TestAPublishWaitsWhileOneMachineIsFullAndAnotherIsDrained` | The reference promises exit 6, and a drain may last for good | `TestAPublishFailsWhileOneMachineIsFullAndAnotherIsDrained` | Demands exit 6 that names both machines, then success after the undo |
 | `TestAHungDiskMakesNoRack` | Exit 0 follows no wait that ran out | `TestAPublishWaitsForTheOtherRackWhileItsCopyStalls` | Demands a wait that names the machine and the remedy, then success once it is mended or stopped |
 | `TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost` | A goodbye does not weaken what is kept | `TestACleanRestartInAnyOrderWaitsForAMachineThatWasJustLost` | As strict: same orders, loud |
 | `TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine` | A goodbye does not weaken what is kept | `TestACleanRestartThatBeginsWithTheCoordinatorWaitsForALostMachine` | As strict: loud |

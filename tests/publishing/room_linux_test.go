@@ -65,14 +65,15 @@ func TestAPublishFailsIfPinsFillTheOtherMachines(t *testing.T) {
 	f.kettle(noSpace, f.here[0], "publish", f.shards(4), "team/large@1")
 }
 
-func TestAPublishWaitsWhileOneMachineIsFullAndAnotherIsDrained(t *testing.T) {
+func TestAPublishFailsWhileOneMachineIsFullAndAnotherIsDrained(t *testing.T) {
 	f := full(t)
 	f.kettle(0, f.here[2], "drain")
-	finish := f.publishUntil("is drained")
-	f.kettle(0, f.here[2], "drain", "--undo")
-	if r := finish(); r.Code != 0 {
-		t.Errorf("the publish exits %d", r.Code)
+	said := f.kettle(noSpace, f.here[0], "publish", f.shards(4), "team/large@1").Stderr
+	if !strings.Contains(said, f.here[1].Listen) || !strings.Contains(said, f.here[2].Listen+" is drained") {
+		t.Errorf("the publish says %q", said)
 	}
+	f.kettle(0, f.here[2], "drain", "--undo")
+	f.kettle(0, f.here[0], "publish", f.shards(4), "team/large@1")
 }
 
 func TestAPublishWaitsWhileOneMachineIsFullAndAnotherIsOff(t *testing.T) {

@@ -389,7 +389,7 @@ func TestADrainedMachineDoesNotHideThatTheRestAreFull(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := f.publish(site[0], "v1"); !errcode.Is(err, errcode.NoSpace) || strings.Contains(err.Error(), "drained") {
+		if err := f.publish(site[0], "v1"); !errcode.Is(err, errcode.NoSpace) || !strings.Contains(err.Error(), "drained") {
 			t.Errorf("it ends with %v", err)
 		}
 	})

@@ -300,8 +300,11 @@ func (f failure) over() bool {
 // explain says why none of the candidates will do, as an error if waiting cannot help.
 func (r *recruiter) explain(where string, candidates []wire.Keeper, everyoneAnswers bool) error {
 	isFull := func(node wire.Keeper) bool { return errcode.Is(r.failed[node.Addr].err, errcode.NoSpace) }
-	if slices.ContainsFunc(candidates, isFull) {
-		candidates = slices.DeleteFunc(candidates, func(node wire.Keeper) bool { return r.failed[node.Addr].retires() })
+	retires := func(node wire.Keeper) bool { return r.failed[node.Addr].retires() }
+	aside := ""
+	if i := slices.IndexFunc(candidates, retires); i >= 0 && slices.ContainsFunc(candidates, isFull) {
+		aside = fmt.Sprintf("; on %s: %v", candidates[i].Addr, r.failed[candidates[i].Addr].err)
+		candidates = slices.DeleteFunc(candidates, retires)
 	}
 	full := 0
 	reason := fmt.Sprintf("no other lasting machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
@@ -314,7 +317,7 @@ func (r *recruiter) explain(where string, candidates []wire.Keeper, everyoneAnsw
 		}
 		reason = fmt.Sprintf("no %s can keep a second copy of %s; on %s: %v", where, r.binding, node.Addr, err)
 	}
-	if full > 0 && full == len(candidates) {
+	if reason += aside; full > 0 && full == len(candidates) {
 		if everyoneAnswers {
 			return errcode.New(errcode.NoSpace, "%s", reason)
 		}
