@@ -378,6 +378,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One failed read chose a folder's format](a-failed-read-chose-the-format.md)
 - [With a relative TMPDIR, a job that changed its folder lost its commit](a-relative-tmpdir-in-a-job.md)
 - [A site's last machine took its changes along](a-sites-last-machine-took-its-changes-along.md)
+- [A dead rack sent each publish to another site](a-dead-rack-sent-each-publish-to-another-site.md)
+- [A drained machine hid that the rest were full](a-drained-machine-hid-that-the-rest-were-full.md)
 
 ## storage and delivery
 
