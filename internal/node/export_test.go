@@ -58,6 +58,11 @@ func (n *Node) Recalls(target source.Target, token string) bool {
 	return slices.ContainsFunc(memory.Access.Grants, func(g wire.Grant) bool { return g.Scope == memory.Listing.Scope() })
 }
 
+// Recalled returns the public listing that the node remembers for a target, or nil.
+func (n *Node) Recalled(target source.Target) *source.Listing {
+	return n.listings.Memory(question(target, "")).Listing
+}
+
 // LastWord returns what the node would report of the origin's last word on a token.
 func (n *Node) LastWord(target source.Target, token string) *wire.Word {
 	return n.listings.Memory(question(target, token)).Access.Caller

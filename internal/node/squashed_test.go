@@ -1,15 +1,15 @@
 package node_test
 
 import (
-	"cmp"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles(t *testing.T) {
@@ -26,14 +26,40 @@ func TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles(t *testing.
 func TestASquashedIdentifierCanBeResolvedTwiceAtOnce(t *testing.T) {
 	t.Parallel()
 	n, old, _ := pullAndSquash(t)
-	resolve := func() error {
-		_, _, err := n.Resolve(t.Context(), source.Target{ID: old.ids["kept.json"]}, "", func(string) {})
-		return err
+	resolve := func() {
+		if _, _, err := n.Resolve(t.Context(), source.Target{ID: old.ids["kept.json"]}, "", func(string) {}); err != nil {
+			t.Error(err)
+		}
 	}
-	if err := resolve(); err != nil {
-		t.Fatal(err)
+	var others sync.WaitGroup
+	for i := range 8 {
+		others.Go(func() {
+			time.Sleep(time.Duration(i*i) * 10 * time.Millisecond)
+			resolve()
+		})
 	}
-	knownissue.Expect(t, cmp.Or(resolve(), resolve()))
+	others.Wait()
+	resolve()
+	resolve()
+}
+
+func TestASquashedReleaseCanBeResolvedAgain(t *testing.T) {
+	t.Parallel()
+	var d detour
+	files := []hub.File{{Path: "a.json", Size: 100, Plain: true}, {Path: "sub/b.bin", Size: 200}, {Path: "empty"}}
+	s := startSite(t, repo(files...), 1, d.option(t))
+	n := s.nodes[0]
+	old := n.pull(model, len(files))
+	n.StallCatalog()() // The listing is saved.
+	release := must(n.Recalled(old.listing.Target()).ReleaseID())
+	must(s.hub.Commit(model, hub.DefaultBranch, append(files, hub.File{Path: "new.json", Size: 9})))
+	d.dropCommit(old.listing.Commit)
+	for range 3 {
+		if l, _, err := n.Resolve(t.Context(), source.Target{ID: release}, "", func(string) {}); err != nil || len(l.Files) != len(files) {
+			t.Fatalf("got %+v, %v", l.Files, err)
+		}
+		time.Sleep(300 * time.Millisecond) // The coordinator keeps an answer for a moment.
+	}
 }
 
 // pullAndSquash returns a node, its pull, and the commit that has replaced that pull's on the hub.

@@ -12,6 +12,9 @@ Found by: an independent test of the clients.
 
 **Other places checked.** Renewals, holds and additions already ask about the branch. A private release, and a single file from a folder, still need the pull by name.
 
-**The cost.** One more lookup before such a refusal. Nodes pass over a refused commit for 10 s, so a second pull that begins in that time, before the first has ended, can still exit 3. `prefetch` meets that every time, since it looks up twice.
+**A second lookup** still exited 3, as that of `prefetch` did every time, since nodes pass over a refused commit for 10 s. The identifier is now saved under the branch's commit before any node hears of the refusal.
+To offer a gone commit as a last resort was rejected: the coordinator might prefer it to another node's good one.
 
-**The test.** `TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles`. `TestASquashedIdentifierCanBeResolvedTwiceAtOnce` is an expected failure.
+**The cost.** One more lookup before such a refusal, also if a pin then stands in.
+
+**The tests.** `TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles`, `TestASquashedIdentifierCanBeResolvedTwiceAtOnce`, `TestASquashedReleaseCanBeResolvedAgain`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -107,6 +108,12 @@ func unusable(q wire.Question, err error) bool {
 // refuses, it succeeds only for a release that an operator has pinned.
 func (s *Service) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
+	return s.resolveRevision(ctx, target, token, waiting, func() {})
+}
+
+// resolveRevision is resolveRepo, and calls gone if the hub no longer has the revision, before any node hears of that.
+func (s *Service) resolveRevision(ctx context.Context, target source.Target, token string, waiting func(reason string), gone func(),
+) (listing source.Listing, remembered bool, err error) {
 	if err := s.checkAllowed(target, token); err != nil { // It must not be recorded as the origin's refusal.
 		return listing, false, err
 	}
@@ -147,6 +154,9 @@ func (s *Service) resolveRepo(ctx context.Context, target source.Target, token s
 	if held, ok := s.heldInstead(ctx, q, token, err); ok {
 		waiting("the hub no longer has this commit, but a job on this machine holds it")
 		return held, true, nil
+	}
+	if errcode.Is(err, errcode.RevisionNotFound) {
+		gone()
 	}
 	refusal := err
 	if listing, remembered, err = s.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
@@ -341,7 +351,7 @@ func (s *Service) searchID(ctx context.Context, target source.Target, token stri
 		}
 		commits := fmt.Sprint(listing.Commits(), listing.Realm)
 		if err = s.checkAllowedCommits(listing, target.Confined); err == nil {
-			listing, remembered, err = s.confirm(ctx, listing, stranger, token, waiting)
+			listing, remembered, err = s.confirm(ctx, target.ID, listing, stranger, token, waiting)
 		}
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
@@ -355,8 +365,8 @@ func (s *Service) searchID(ctx context.Context, target source.Target, token stri
 	return source.Listing{}, false, err
 }
 
-// confirm asks the hub whether the token may still read a listing that came from a node's memory.
-func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger bool, token string, waiting func(reason string),
+// confirm asks the hub whether the token may still read a listing that a node remembers for an identifier.
+func (s *Service) confirm(ctx context.Context, id manifest.Hash, listing source.Listing, stranger bool, token string, waiting func(reason string),
 ) (_ source.Listing, remembered bool, _ error) {
 	commits := listing.Commits()
 	if listing.Private && len(commits) == 0 {
@@ -367,11 +377,16 @@ func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger 
 		return s.confirmRestricted(ctx, listing, stranger, token, waiting)
 	}
 	for _, commit := range commits {
-		current, fromMemory, err := s.resolveRepo(ctx, commit, token, waiting)
-		if errcode.Is(err, errcode.RevisionNotFound) && !listing.Private && len(listing.Requires) == 0 {
-			return s.onBranch(ctx, listing, token, err, waiting)
+		var moved source.Listing
+		current, fromMemory, err := s.resolveRevision(ctx, commit, token, waiting, func() {
+			if !listing.Private && len(listing.Requires) == 0 {
+				moved = s.onBranch(ctx, id, listing, token, waiting)
+			}
+		})
+		if errcode.Is(err, errcode.RevisionNotFound) && moved.Files != nil {
+			return moved, false, nil
 		} else if err != nil {
-			return source.Listing{}, false, err
+			return source.Listing{}, false, cmp.Or(ctx.Err(), err)
 		}
 		if (listing.Private || current.Unproven()) && otherRealms(listing, current) {
 			return source.Listing{}, false, errOtherRepository(commit.Repo)
@@ -390,18 +405,26 @@ func (s *Service) confirm(ctx context.Context, listing source.Listing, stranger 
 }
 
 // onBranch returns the files of a public commit that is gone as those of its repository's branch, if that still has them all, as after
-// a squash. Otherwise it returns the refusal of the commit.
-func (s *Service) onBranch(ctx context.Context, gone source.Listing, token string, refusal error, waiting func(reason string),
-) (_ source.Listing, remembered bool, _ error) {
+// a squash. Otherwise it returns none. It saves their identifier under the branch's commit, since searches are about to pass over the other.
+func (s *Service) onBranch(ctx context.Context, id manifest.Hash, gone source.Listing, token string, waiting func(reason string),
+) source.Listing {
 	current, remembered, err := s.resolveRepo(ctx, s.gate.branchOf(gone.Target()), token, waiting)
 	keys := make(map[string]source.Key, len(current.Files))
 	for _, e := range current.Files {
 		keys[e.Path] = e.Key
 	}
 	if err != nil || remembered || current.Private || slices.ContainsFunc(gone.Files, func(e source.Entry) bool { return keys[e.Path] != e.Key }) {
-		return source.Listing{}, false, cmp.Or(ctx.Err(), refusal)
+		return source.Listing{}
 	}
-	s.saves.files(ctx, s.question(current.Target(), token), current, nil)
+	if release, err := gone.ReleaseID(); err == nil && release == id {
+		id = manifest.Hash{} // It is not that of a file.
+	}
+	known := make(map[string]Delivered, len(gone.Files))
+	for _, e := range gone.Files {
+		known[e.Path] = Delivered{Root: e.Root, ID: id}
+	}
+	s.saves.release(ctx, s.question(current.Target(), token), current, known)
+	_ = s.AwaitSaves() // It fails only if the node is stopping.
 	current.Files, current.Unfit, current.Info = gone.Files, gone.Unfit, nil
-	return current, false, nil
+	return current
 }
