@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAURLWithASecretQueryHasTheAccessGrace(t *testing.T) {
@@ -47,7 +45,7 @@ func TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery(t *testing.T)
 		if copies.Add(1) == 2 {
 			close(second)
 		}
-		for range 300 { // The first download lasts until a second begins, or for 30 s.
+		for range 80 { // The first download lasts until a second begins, or for 8 s.
 			w.Write([]byte("weights"))
 			w.(http.Flusher).Flush()
 			select {
@@ -69,9 +67,7 @@ func TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery(t *testing.T)
 		})
 	}
 	pulls.Wait()
-	var bug error
 	if copies.Load() > 1 {
-		bug = errors.New("each machine has downloaded the file")
+		t.Error("each machine has downloaded the file")
 	}
-	knownissue.Expect(t, bug)
 }

@@ -71,6 +71,9 @@ type Lookup struct {
 	Again bool `cbor:"4,keyasint,omitzero"`
 }
 
+// PastGrace begins the problem of a question that memory would answer if its Grace were longer.
+const PastGrace = "the origin is failing, and its last yes to this caller is older than "
+
 // PinAway begins the problem of a search for a pin, if one was made and the nodes that may have it were away.
 const PinAway = "the origin refuses it, and a machine that may have it pinned does not answer"
 

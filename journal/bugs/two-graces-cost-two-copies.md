@@ -8,9 +8,11 @@ Found by: an independent test of an earlier fix.
 
 **Cause.** Since [a query may be a secret](a-secret-query-had-no-grace.md), its question has the asker's grace. Only equal questions share a download.
 
-**Open.** It was found too late for a change to how lookups are shared, on which access depends. The grace stays: without it, pulls fail in an outage, which is worse than a copy.
+**Fix.** Such a question goes without its grace, as in 0.2.0, so all machines share it. Only when the coordinator says that memory would answer with more grace is it asked again with the machine's own.
 
-**A fix that was undone.** The question went without its grace, and was asked again with it once the coordinator said that memory would then answer. That gave 1.00 copies, with machines of 0.2.0 too.
-But an independent test found that every pull in an outage then waited twice: 44 to 47 s with a silent server, against 23 s at first and 0.1 s later.
+**Considered.** With no grace at all, pulls fail in an outage. A fixed one, judged by the asker, would still cost a copy for machines of 0.2.0. A grace beside the question would be dropped by a coordinator of 0.2.0.
 
-**Test.** `TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery` is an expected failure.
+**Cost.** In an outage, each pull of such a private URL waits twice. An independent test measured 44 to 47 s with a silent server, against 23 s at first and 0.1 s later.
+The fix was undone for that, and then put back, since a wait is a cost and a second copy breaks a promise.
+
+**Tests.** `TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery`, `TestAURLWithASecretQueryHasTheAccessGrace`.

@@ -87,12 +87,34 @@ func (s *Service) ask(ctx context.Context, q wire.Question, token string, need f
 	await := s.awaitAnswer
 	if q.Kind == wire.FindListing && s.isOwnServer(s.cfg.Origin.Server(q.Target, token)) {
 		await = s.answerHere
+	} else if q.Grace != 0 && q.Credential == (Credential{}) && q.Target.Origin() == source.HTTPOrigin {
+		await = s.awaitShared
 	}
 	for ; ; need.repeated = true {
 		if answer, err := await(ctx, q, token, waiting); err != nil || need.accepts(answer) {
 			return answer, err
 		}
 	}
+}
+
+// awaitShared is awaitAnswer for a URL that others may pull with another grace. Only equal questions share a download, so the grace
+// is left out until an outage calls for it.
+func (s *Service) awaitShared(ctx context.Context, q wire.Question, token string, waiting func(reason string)) (*wire.Answer, error) {
+	sharing, stop := context.WithCancel(ctx)
+	defer stop()
+	shared := q
+	shared.Grace = 0
+	answer, err := s.awaitAnswer(sharing, shared, token, func(reason string) {
+		if strings.HasPrefix(reason, wire.PastGrace) {
+			stop()
+		} else {
+			waiting(reason)
+		}
+	})
+	if err != nil && sharing.Err() != nil && ctx.Err() == nil {
+		return s.awaitAnswer(ctx, q, token, waiting)
+	}
+	return answer, err
 }
 
 // checkAllowed refuses a confined target whose server the operator has not allowed. That cannot be left to the lookup, which

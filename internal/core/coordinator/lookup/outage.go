@@ -163,8 +163,7 @@ func (b *Broker) permit(now time.Time, q *query, granted time.Time, answer *wire
 		answer.Lasted = -answer.GrantAge
 		return true
 	case outage:
-		why = errcode.New(errcode.Unavailable, "the origin is failing, and its last yes to this caller is older than "+
-			"this daemon's --access-grace of %v", q.Grace)
+		why = errcode.New(errcode.Unavailable, wire.PastGrace+"this daemon's --access-grace of %v", q.Grace)
 	case !q.ofHub() || q.problem != nil || q.needsToken != nil:
 		return false // They have been told why.
 	default:
