@@ -63,6 +63,9 @@ func (n *Node) Recalled(target source.Target) *source.Listing {
 	return n.listings.Memory(question(target, "")).Listing
 }
 
+// Remember saves a listing as it is.
+func (n *Node) Remember(l source.Listing) error { return n.catalog.Save(l.Target(), l, nil) }
+
 // LastWord returns what the node would report of the origin's last word on a token.
 func (n *Node) LastWord(target source.Target, token string) *wire.Word {
 	return n.listings.Memory(question(target, token)).Access.Caller

@@ -409,13 +409,13 @@ func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
 }
 
 // Complete implements names.Host. A URL's query may be a secret, also in a listing that 0.2.0 saved as public, and the full
-// identifier would be enough to pull that. So it takes more digits than can be guessed.
+// identifier would be enough to pull that. So unless it has been checked, it takes more digits than can be guessed.
 func (n namesHost) Complete(prefix string, credential listings.Credential) []manifest.Hash {
 	if n.listings.AwaitSaves() != nil {
 		return nil
 	}
 	return n.catalog.Complete(prefix, func(item catalog.Item) bool {
 		const unguessable = 12
-		return n.listings.HasHad(item.Listing, credential) && (!item.HasQuery() || !item.Private && len(prefix) >= unguessable)
+		return n.listings.HasHad(item.Listing, credential) && (!item.HasQuery() || !item.Private && (item.OpenQuery || len(prefix) >= unguessable))
 	})
 }

@@ -36,7 +36,7 @@ What had made this fail before was that nobody asked again. Now `kettle pin` doe
 
 **The cost.** Weights that are first pulled under such a 429 are closed to other users. A pin that is also made under it serves all in an outage once the hub has answered, but does not outlast a deletion. `pin` may take 2.5 s more.
 
-**The tests.** `TestAHubThatHidesItsLoginBehindA429IsNotBelieved`, `TestA429ToCallersWithNoTokenSpoilsNoPin`.
+**The tests.** `TestAHubThatHidesItsLoginBehindA429IsNotBelieved`, `TestA429ToCallersWithNoTokenSpoilsNoPin`. `TestAPinThatWasMadeUnderA429OutlastsADeletion` is an expected failure.
 
 ## The default hub
 

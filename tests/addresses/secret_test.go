@@ -68,11 +68,7 @@ func TestTheStartOfItsIdentifierNamesAPublicFileFromAURLWithAQuery(t *testing.T)
 	file := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?from=docs").Stdout
 	id := strings.Fields(n.Run(0, "kettle", "hash", file).Stdout)[0]
 	n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:12])
-	var bug error
-	if r := n.Start("kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:7])(); r.Code != 0 {
-		bug = fmt.Errorf("seven digits exit %d", r.Code)
-	}
-	knownissue.Expect(t, bug)
+	n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), id[:7])
 }
 
 func TestAURLCostsOneCopyWithAndWithoutItsDigest(t *testing.T) {

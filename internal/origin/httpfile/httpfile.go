@@ -82,6 +82,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if !listing.Private && r.URL.RawQuery != "" {
 		public := c.withoutQuery(ctx, r, file.likeness)
 		listing.Private, listing.Unsure = public != httpclient.Yes, public == httpclient.Unknown
+		listing.OpenQuery = !listing.Private
 	}
 	// A URL that leads somewhere new each time has no version. One that picks among mirrors may pick one twice.
 	for probes := 1; probes < 3 && file.Via != "" && file.Key.Valid(); probes++ {

@@ -106,6 +106,7 @@ func (r record) merge(news record) record {
 	if news.Listing.Private || news.Listing.Taken.After(r.Listing.Taken) {
 		out.Listing.Private = news.Listing.Private
 	}
+	out.Listing.OpenQuery = r.Listing.OpenQuery || news.Listing.OpenQuery
 	// The first description is kept, since its download count alone would have every lookup rewrite the record.
 	if len(out.Listing.Info) == 0 {
 		out.Listing.Info = news.Listing.Info
