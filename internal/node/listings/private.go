@@ -32,6 +32,8 @@ const (
 	borrowPatience = 8 * time.Second
 	// ownersPatience is how long the coordinator has to say who owns a file.
 	ownersPatience = 5 * time.Second
+	// recentYes is how old the permission for a public listing may be when a copy is spent on it.
+	recentYes = time.Second
 	// maxDoubts is how often in a row some nodes or the hub may leave that open, before a copy is spent all the same.
 	maxDoubts = 3
 )
@@ -104,6 +106,11 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		return owned, nil
 	} else if !f.Location.HasOrigin() {
 		return found, errcode.New(errcode.Denied, "the file is private elsewhere; pull it by the name of a repository that has it")
+	}
+	if !p.listing.Private && p.listing.Origin().HasRevisions() { // It may be this very repository that has turned private.
+		if err := p.service.renew(ctx, p.listing, p.token, recentYes, forRenewal(waiting)); revokes(err, p.token) {
+			return found, err
+		}
 	}
 	err = p.service.compare(ctx, comparison{
 		loc: f.Location, token: p.token, source: p.source, layer: layer, served: served, spared: spared, bytes: &p.compared,
