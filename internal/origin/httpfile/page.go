@@ -53,10 +53,12 @@ func isMessage(r httpclient.Request, resp *http.Response, body []byte) bool {
 		strings.Contains(resp.Header.Get("Content-Type"), "json") && bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) && json.Valid(body)
 }
 
-// sniff refuses a file that starts as a web page does, whatever its headers say, unless its name allows for that. It
+// sniff refuses a file that starts as a web page does, whatever its headers say, unless its name allows for that. Behind a proxy, whose
+// own page the whole site would be given, the name of a text does not allow for the headers of a page too. It
 // returns the body, which must be from the file's start, or else closes it.
-func sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser) (io.ReadCloser, error) {
-	if ext := extension(r); !misled(r, resp) && slices.Contains(slices.Concat(pageExtensions, textExtensions), ext) {
+func (c *Client) sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser) (io.ReadCloser, error) {
+	suspect := httpclient.IsHTML(resp.Header) && c.http.Proxy(resp.Request.URL) != ""
+	if ext := extension(r); !misled(r, resp) && (slices.Contains(pageExtensions, ext) || !suspect && slices.Contains(textExtensions, ext)) {
 		return body, nil
 	}
 	const enough = 1 << 10

@@ -49,7 +49,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		return nil, r.Changed()
 	}
 	if err == nil && offset == 0 {
-		body, err = sniff(r, resp, body)
+		body, err = c.sniff(r, resp, body)
 	}
 	if err != nil || r.Presigned && loc.Modified == "" || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
 		return body, c.wanderers.noteChange(loc, err)
@@ -140,7 +140,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
 	d := &download{Closer: body, client: c, ctx: ctx, request: r, resp: resp, stated: stated}
 	if d.named = !source.StatedDigest(target.URL).IsZero(); !d.named {
-		if body, err = sniff(r, resp, body); err != nil {
+		if body, err = c.sniff(r, resp, body); err != nil {
 			return nil, err
 		}
 	}

@@ -109,10 +109,12 @@ func (s *session) failed(ctx context.Context, r httpclient.Request, err error) e
 		return s.denied(r, false)
 	case !answered:
 		return r.Garbled("a challenge, a token or a redirect that cannot be used")
-	case service.StatusCode == http.StatusUnauthorized, service.StatusCode == http.StatusBadRequest: // The second is OAuth's way.
-		return s.denied(r, true)
-	case service.StatusCode == http.StatusForbidden, service.StatusCode == http.StatusNotFound:
-		return s.denied(r, false)
+	}
+	switch status := service.StatusCode; status {
+	case http.StatusUnauthorized, http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound:
+		why := s.denied(r, status == http.StatusUnauthorized || status == http.StatusBadRequest) // The second is OAuth's way.
+		why.MayBeLocal = len(service.Errors) == 0
+		return why
 	}
 	return r.Refused(&http.Response{StatusCode: service.StatusCode, Request: &http.Request{URL: service.URL}})
 }

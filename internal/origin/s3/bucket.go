@@ -129,7 +129,9 @@ func (b bucket) send(ctx context.Context, r httpclient.Request) (*http.Response,
 		}
 		why := readFailure(resp)
 		if moved || why.Region == region || !validRegion(why.Region) {
-			return nil, b.explain(r, resp, why)
+			problem := b.explain(r, resp, why)
+			problem.MayBeLocal = problem.MayBeLocal || why.Code == "" && !problem.Passing() && problem.Kind != errcode.Changed // A store names its reason.
+			return nil, problem
 		}
 		region = why.Region
 		b.client.setRegion(b, region)
