@@ -4,7 +4,7 @@ Found by: an independent test of the clients.
 
 2027-01-09
 
-**How it showed.** One machine's proxy refused an S3 store, or a registry's token service. Over half of the pulls of a machine with no proxy, which shared its lookups, exited 4.
+**How it showed.** One machine's proxy refused an S3 store, or a registry's token service. Half or more of the pulls of a machine with no proxy, which shared its lookups, exited 4.
 
 **Cause.** Neither refusal was marked as one that a proxy could have given, so the coordinator passed it to all who waited.
 
