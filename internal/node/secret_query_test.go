@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -47,7 +48,7 @@ func TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery(t *testing.T)
 		if copies.Add(1) == 2 {
 			close(second)
 		}
-		for range 300 { // The first download lasts until a second begins, or for 30 s.
+		for range 80 { // The first download lasts until a second begins, or for 8 s.
 			w.Write([]byte("weights"))
 			w.(http.Flusher).Flush()
 			select {
@@ -69,9 +70,20 @@ func TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery(t *testing.T)
 		})
 	}
 	pulls.Wait()
-	var bug error
 	if copies.Load() > 1 {
-		bug = errors.New("each machine has downloaded the file")
+		t.Error("each machine has downloaded the file")
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestSevenDigitsNameAFileWhoseQueryAnEarlierReleaseHasNotChecked(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	file := source.Entry{Path: "w.bin", Key: source.Key{Kind: source.SHA256, Digest: manifest.Hash{1}, Size: 7}, Root: manifest.Hash{2}}
+	if err := n.Remember(source.Listing{URL: "http://server.invalid/w.bin?from=docs", Files: []source.Entry{file}}); err != nil {
+		t.Fatal(err)
+	}
+	id := manifest.FileID(file.Key.Size, file.Key.Digest, file.Root).String()
+	must(n.Expand(t.Context(), id[:12], "", func(string) {}))
+	_, err := n.Expand(t.Context(), id[:7], "", func(string) {})
+	knownissue.Expect(t, err)
 }
