@@ -380,6 +380,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A site's last machine took its changes along](a-sites-last-machine-took-its-changes-along.md)
 - [A dead rack sent each publish to another site](a-dead-rack-sent-each-publish-to-another-site.md)
 - [A drained machine hid that the rest were full](a-drained-machine-hid-that-the-rest-were-full.md)
+- [A proxy spoke for a store and a token service](a-proxy-spoke-for-a-store-and-a-token-service.md)
+- [A proxy's page went to the whole site](a-proxys-page-went-to-the-whole-site.md)
+- [A repository that turned private during a pull cost a second copy](a-repository-that-closed-during-a-pull.md)
 
 ## storage and delivery
 
