@@ -227,14 +227,28 @@ func (s *Store) unlink(path string) error {
 	return nil
 }
 
+// link makes a hard link. The kernel finds no file if a rename gives the name a new inode at that moment, as Unshare does.
+func (s *Store) link(from, to string) error {
+	const attempts = 100
+	for attempt := 1; ; attempt++ {
+		err := s.fs.Link(from, to)
+		if !errors.Is(err, fs.ErrNotExist) || attempt == attempts {
+			return err
+		}
+		if found, _ := s.exists(from); !found {
+			return err
+		}
+	}
+}
+
 // publish makes the complete data at path the key's sealed data, leaving path
 // in place. The caller syncs the directory.
 func (s *Store) publish(path string, key source.Key) error {
-	if err := s.fs.Link(path, s.Path(key)); !errors.Is(err, fs.ErrExist) {
+	if err := s.link(path, s.Path(key)); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	temp := s.tempPath()
-	if err := s.fs.Link(path, temp); err != nil {
+	if err := s.link(path, temp); err != nil {
 		return err
 	}
 	return errors.Join(s.fs.Rename(temp, s.path(key, sealedSuffix)), s.unlink(temp))

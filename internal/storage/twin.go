@@ -72,7 +72,7 @@ func (s *Store) borrow(key source.Key) bool {
 		claims, _ := ledger{from}.claims(key.Layout().Pieces())
 		err = s.writeLedgers([]source.Key{key}, header{used: now()}, claims, s.annexOf(from, key.Layout()))
 		_ = from.Close()
-		if err == nil && s.fs.Link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
+		if err == nil && s.link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
 			return true
 		}
 	}
@@ -93,7 +93,7 @@ func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderA
 			continue
 		}
 		temp := s.tempPath()
-		if s.fs.Link(s.path(twin, sealedSuffix), temp) != nil {
+		if s.link(s.path(twin, sealedSuffix), temp) != nil {
 			continue
 		}
 		if info, err := s.fs.Stat(temp); err == nil && info.Size == size && s.equal(ctx, temp, data, size) && (!overwritable || !kept()) {
