@@ -19,22 +19,28 @@ const (
 	relayTime = 5 * time.Second
 )
 
-// allocate prepares a new file for direct writes, if it is large and its filesystem has them. They run side by side only
-// in blocks that the file has already.
+// allocate gives a new file its blocks, so that no other program can take them. That also prepares a large one for direct
+// writes, which run side by side only in blocks that it has already. On tmpfs it would cost as much as writing the file.
 func (f *File) allocate() {
 	s := f.store
-	if f.layout.PieceLength < s.minDirectPiece {
-		return
+	direct := false
+	if f.layout.PieceLength >= s.minDirectPiece {
+		_, direct = f.data.Direct()
 	}
-	if _, ok := f.data.Direct(); !ok {
+	if !direct && (f.layout.Pieces() <= 1 || vfs.InMemory(f.data)) { // A file of one piece has its blocks.
 		return
 	}
 	s.allocating.Lock()
 	defer s.allocating.Unlock()
-	if f.direct = f.data.Allocate(f.key.Size) == nil; f.direct {
+	if f.data.Allocate(f.key.Size) != nil {
+		return
+	}
+	if info, err := f.data.Stat(); err == nil && info.Allocated >= f.key.Size { // ZFS only pretends.
 		_ = f.ledger.Allocate(ledgerLength(f.layout)) // Its room is no longer set aside either.
 		f.allocated = f.key.Size
 		s.setUnwritten(f.key, 0)
+	}
+	if f.direct = direct; direct {
 		chunk.UseHugePages(vfs.Collapse)
 	}
 }

@@ -100,7 +100,13 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 }
 
 // looksWhole reports whether all of the data may have been written.
-func (f *File) looksWhole() bool { return f.stamp.Allocated >= f.key.Size && !f.data.Holed() }
+func (f *File) looksWhole() bool {
+	if f.stamp.Allocated < f.key.Size || f.data.Holed() {
+		return false
+	}
+	f.data.Evict() // Blocks that were only allocated pass for data while their zeros are cached.
+	return !f.data.Holed()
+}
 
 // proveClaims returns a table of the pieces that match their claims, and the faults of the rest. Tags are enough for a
 // file that this node has sealed, if all its pieces pass. Any other is hashed, since it needs true links to be sealed again.

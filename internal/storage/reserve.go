@@ -16,7 +16,7 @@ import (
 
 // Invariant: no data is written before its room has been set aside, by a Reservation or by the opening of its file.
 // Room is set aside only if it fits beside all that is set aside already: in the quota, on the disk and in its inodes.
-// It is only counted, so another program can still take it.
+// It is only counted until File.allocate, so another program can still take it.
 
 const (
 	// A file takes more than its size: the rest of its last block, its ledger, its mark and its part of a listing.

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
@@ -32,5 +33,21 @@ func TestAFileThatHasItsBlocksNeedsNoRoom(t *testing.T) {
 	check(t, store.Room(small.key, 1))
 	if store.Room(small.urlKey(), 1) == nil {
 		t.Error("there is room for another file")
+	}
+}
+
+func TestAnUnfinishedKeptFileThatHasBeenReadHasNoDamagedPieces(t *testing.T) {
+	dir, s := t.TempDir(), newSample(fourPieces)
+	store := openStore(t, vfs.OS{}, dir)
+	s.write(t, openFile(t, store, s.key), 0, 1, 2)
+	check(t, store.Close())
+	_, err := os.ReadFile(store.path(s.key, partSuffix)) // ext4 shows no hole where it has cached the zeros.
+	check(t, err)
+	store = openStore(t, vfs.OS{}, dir)
+	store.Keeps = func(source.Key) bool { return true }
+	f := openFile(t, store, s.key)
+	s.expect(t, f, 0, 1, 2)
+	if pieces, _ := f.Aside(); pieces > 0 {
+		t.Errorf("%d pieces are put aside", pieces)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -46,8 +47,17 @@ func TestAFileThatHasBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
 	f := openFile(t, openStore(t, fake, dataDir), s.key)
 	s.write(t, f, 0)
 	fake.SetFree(0)
-	err := put(f, 1, nil, s.piece(1))
-	if err != nil && !errcode.Is(err, errcode.NoSpace) {
+	s.write(t, f, 1, 2, 3)
+}
+
+func TestAFileThatHasNotBegunKeepsItsRoomThoughTheDiskFills(t *testing.T) {
+	fake, s := vfstest.New(), newSample(fourPieces)
+	store := openStore(t, fake, dataDir)
+	room, err := store.Reserve(Need{Files: []source.Key{s.key}})
+	check(t, err)
+	defer room.Release()
+	fake.SetFree(0)
+	if _, err = store.Open(t.Context(), s.key); err != nil && !errcode.Is(err, errcode.NoSpace) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, err)

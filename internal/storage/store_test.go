@@ -103,6 +103,7 @@ func TestPiecesBecomeDurableByThemselves(t *testing.T) {
 
 func TestSpaceIsCountedUpFront(t *testing.T) {
 	fake := vfstest.New()
+	fake.SetHook(vfstest.NoAllocation)
 	store := openStore(t, fake, dataDir)
 	fake.SetFree(small.key.Size * 3 / 2)
 	f := openFile(t, store, small.key)

@@ -6,7 +6,7 @@ Found by: a review of the known bugs.
 
 Each of these is loud, loses nothing, and is a [known issue](../../docs/known-issues/store.md) with a test.
 
-**A pull fails if another program fills the disk.** Allocating every new file was built, and cured the test. It was dropped for three reasons:
+**A pull fails if another program fills the disk.** Allocating every new file was built, and cured the test. It was dropped for three reasons, and [later kept after all](a-begun-file-lost-its-room.md):
 
 - An abandoned download kept the room of its whole file, so making room cost cache or verified pieces.
 - Recovery tells unfinished data by its holes. On ext4, reading the first three quarters of an allocated file of 1 MiB made the hole vanish, since the kernel had read ahead. An unfinished kept file could then pass for a damaged one.

@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -69,6 +70,7 @@ func TestAPullThatHasFailedAlreadyEvictsNothing(t *testing.T) {
 
 func TestAnOpenFileGetsRoomToo(t *testing.T) {
 	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.disk.SetHook(vfstest.NoAllocation)
 		m.store("old", "young")
 		m.begin("x")
 		m.disk.SetFree(0)

@@ -32,6 +32,14 @@ var ErrSkip = errors.New("skip the operation")
 // returning an error. It may be called concurrently, and may call the FS.
 type Hook func(Op) error
 
+// NoAllocation is the Hook of a filesystem that gives a file blocks only as they are written.
+func NoAllocation(op Op) error {
+	if op.Verb == "Allocate" {
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
 // FS implements vfs.FS. Its paths are absolute. It enforces read-only files, as
 // the real one does for all but root.
 type FS struct {
