@@ -383,6 +383,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A proxy spoke for a store and a token service](a-proxy-spoke-for-a-store-and-a-token-service.md)
 - [A proxy's page went to the whole site](a-proxys-page-went-to-the-whole-site.md)
 - [A repository that turned private during a pull cost a second copy](a-repository-that-closed-during-a-pull.md)
+- [Another program could take the room of a file that had begun](a-begun-file-lost-its-room.md)
+- [A folder of many identical files could fail with exit 7](identical-files-failed-an-addition.md)
 
 ## storage and delivery
 
