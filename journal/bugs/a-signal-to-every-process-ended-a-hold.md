@@ -14,3 +14,6 @@ Closing alone would not do, since a forked worker has the pipe too. A flag was t
 **Cost.** `kill` of such a `watch` needs `-9`.
 
 **Tests.** `test_a_folder_outlasts_a_signal_to_every_process` and `test_a_hold_that_has_ended_early_raises`, in tests/python/calls.py. Both failed before.
+
+**A regression.** A second tester found that a forked worker raised as it left the block, since only a parent can ask about its child. Only the process that began the hold asks now: `test_a_forked_worker_may_leave_the_block`.
+Signal 34, which Go leaves to the C library, and those of crashes such as `SYS`, still end `kettle run`. The block then raises at its end.

@@ -8,9 +8,13 @@ Found by: an independent test of clients.
 
 **Fix.** It removes both kinds, unless the line that names the content names this file. Any line would not do, since an upload's note also names what the hub had before.
 
-**Elsewhere.** Other tools that go by a file's date, such as `aws s3 sync` or the hub's client in a folder above `--to`, can be misled in the same way; `--copy` gives a new date. That was read and not run.
-The date of the link cannot change, since the store tells by it that a file was saved over.
+**That was not the cause.** The tester went on to mislead `aws s3 sync`, and the hub's client in a folder above `--to`. Anything that goes by dates misses such a change. The date of the link cannot move, since the store tells by it that a file was saved over.
+So weights that were stored before the pull began, and replace other content, now get a reflink or a copy. "Older than the file that it replaces" would not do: the other tool may have looked later than both.
+The notes are still removed, for a file that was deleted in between. For other tools that case is left, since a pull cannot tell an emptied folder from a new one, and a first pull is promised no second copy.
 
-**Cost.** One more failed `open` for each file, in a folder that has `.cache/huggingface`.
+**A regression.** A second tester found that the first fix failed pulls with exit 7: under a `.cache/huggingface` that the user could not enter, and over another user's right note of a small file, whose
+listing has no SHA-256. Each kind of note is now looked for by itself, and those of uploads only for weights.
 
-**Test.** `TestTheHubClientsNoteOfAnUploadGoesWithItsFile` failed before.
+**Cost.** Without reflinks, a prefetched version that is pulled over its predecessor takes its room twice, and the time of a copy. The old file is read once if its size is the same.
+
+**Tests.** `TestTheHubClientsNoteOfAnUploadGoesWithItsFile`, `TestWeightsThatReplaceOthersAreDatedByTheirPull` and `TestNotesThatMisleadNobodyFailNoPull` each failed before its fix.

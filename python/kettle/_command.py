@@ -28,6 +28,7 @@ class Command:
         assert process.stdout and process.stderr
         self.stdout: IO[str] = process.stdout
         self._process = process
+        self._parent = os.getpid()
         self._error = ""
         self._relay = threading.Thread(
             target=self._pass_on, args=(process.stderr,), daemon=True
@@ -43,7 +44,8 @@ class Command:
                     self._error = line.removeprefix("kettle: ").strip()
 
     def has_ended(self) -> bool:
-        return self._process.poll() is not None
+        """A forked worker cannot tell, and says no."""
+        return os.getpid() == self._parent and self._process.poll() is not None
 
     def check(self, *, answered: bool) -> None:
         """Wait for the command to end, and raise KettleError unless it has succeeded.

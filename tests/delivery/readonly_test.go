@@ -20,6 +20,18 @@ func TestAPullWithNothingToWriteNeedsNoRightToWrite(t *testing.T) {
 	}
 }
 
+func TestNotesThatMisleadNobodyFailNoPull(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	alice := c.User(aliceUID).With("HF_ENDPOINT=" + c.Hub.URL(cluster.Site))
+	alice.Run(0, "sh", "-c", "mkdir -p closed/.cache/huggingface; chmod 0 closed/.cache/huggingface")
+	alice.Run(0, "kettle", "pull", public.Name, "--to", "closed")
+
+	alice.Run(0, "kettle", "pull", public.Name, "--to", "m")
+	alice.Run(0, "sh", "-c", `cd m; n=.cache/huggingface/upload; mkdir -p $n
+		for f in *.*; do printf '1.5\n3\n0\n%.64s\n' "$(sha256sum <$f)" >$n/$f.metadata; done; chmod a-w $n`)
+	alice.Run(0, "kettle", "pull", public.Name, "--to", "m")
+}
+
 func TestAFileStaysIfTheHubClientsNoteOfItCannotGo(t *testing.T) {
 	c := cluster.New(t, 0, public)
 	alice, name := c.User(aliceUID).With("HF_ENDPOINT="+c.Hub.URL(cluster.Site)), public.Files[0].Path

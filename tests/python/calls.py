@@ -5,6 +5,7 @@ import io
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -113,6 +114,16 @@ class Calls(unittest.TestCase):
             self.assertEqual((watched / "step").read_text(), "one")
             self.assertEqual(next(versions).tag, "v2")
         versions.close()
+
+    def test_a_forked_worker_may_leave_the_block(self) -> None:
+        program = """
+import os, kettle
+with kettle.hold("org/model") as folder:
+    if worker := os.fork():
+        assert os.waitpid(worker, 0)[1] == 0
+        assert (folder / "model.safetensors").exists()
+"""
+        subprocess.run([sys.executable, "-W", "ignore", "-c", program], check=True)
 
     def test_a_hold_that_has_ended_early_raises(self) -> None:
         with self.assertRaises(kettle.KettleError), kettle.hold("org/model"):

@@ -73,6 +73,9 @@ type Source struct {
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
 
+	// asked is when the pull began, and tooOld is called if that is why the file is not linked.
+	asked  time.Time
+	tooOld func()
 	// readers are the other users whom a new private inode must let in.
 	readers []int
 	// path is the file's in its release. OneOfMany is set if the pull has so many files that their claims would slow it.
@@ -225,6 +228,16 @@ func (f parent) keepLink(ctx context.Context, src Source, name string) error {
 	return err
 }
 
+// wouldHideChange reports whether a hard link would replace other content and be dated before the pull. Tools that go by
+// dates would then take the path to be unchanged.
+func (f parent) wouldHideChange(ctx context.Context, src Source, name string, info fs.FileInfo) bool {
+	if !info.ModTime().Add(vfs.Backdate).Before(src.asked) {
+		return false
+	}
+	existing, _ := f.find(name)
+	return existing != nil && !os.SameFile(existing, info) && !f.holds(ctx, src, name)
+}
+
 // put gives src's content a name. A large file that is right but has blocks of its own is replaced if they can be
 // shared, which gives their space back, unless other users would then lose it.
 func (f parent) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
@@ -248,7 +261,9 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if !errors.Is(err, errNoReflink) {
 		return Reflink, err
 	}
-	if src.mayLink(info) && len(readers) == 0 && f.take(src, info, name) {
+	if src.mayLink(info) && len(readers) == 0 && f.wouldHideChange(ctx, src, name, info) {
+		src.tooOld()
+	} else if src.mayLink(info) && len(readers) == 0 && f.take(src, info, name) {
 		err := src.File.Sync() // for its link count and permissions
 		if err == nil {
 			f.stampNew(src, name, info)

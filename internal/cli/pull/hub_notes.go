@@ -7,9 +7,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -18,26 +20,39 @@ import (
 // .cache, it does not stop that client from uploading the folder.
 const hubNotes = ".cache/huggingface"
 
-// hubNoteKinds are the folders in hubNotes that have a note for each file, with the line of a note that names the content.
-var hubNoteKinds = map[string]int{"download": 1, "upload": 3}
+// noteKind is a folder in hubNotes that has a note for each file.
+type noteKind struct {
+	folder string
+	line   int // of a note, which names the content
+	// ofWeights is set if that name is always a SHA-256, which a listing gives only for large files. No others are linked.
+	ofWeights bool
+}
+
+// hubNotesIn returns the kinds of notes that a folder has, and that its user's client could read.
+func hubNotesIn(dir string) []noteKind {
+	return slices.DeleteFunc([]noteKind{{"download", 1, false}, {"upload", 3, true}}, func(kind noteKind) bool {
+		_, err := os.Lstat(filepath.Join(dir, hubNotes, kind.folder))
+		return err != nil
+	})
+}
 
 // dropHubNotes removes what the hub's client has noted about a path, if that is of other content. The client believes its
 // notes unless the file is newer, and a hard link is as old as the node's download.
 func (f *folder) dropHubNotes(e source.Entry) error {
-	if !f.hasHubNotes {
-		return nil
-	}
-	for kind, line := range hubNoteKinds {
-		if err := f.dropHubNote(e, kind, line); err != nil && !isReadOnly(filepath.Join(f.path, path.Dir(e.Path))) {
+	for _, kind := range f.noteKinds {
+		if kind.ofWeights && !local.IsWeights(e) {
+			continue
+		}
+		if err := f.dropHubNote(e, kind); err != nil && !isReadOnly(filepath.Join(f.path, path.Dir(e.Path))) {
 			return errcode.New(errcode.Disk, "cannot remove the hub client's note on %q, which would mislead it: %w; remove %s, or choose another folder",
-				e.Path, err, filepath.Join(f.path, hubNotes, kind))
+				e.Path, err, filepath.Join(f.path, hubNotes, kind.folder))
 		}
 	}
 	return nil
 }
 
-func (f *folder) dropHubNote(e source.Entry, kind string, line int) error {
-	dir, err := openExisting(f.path, path.Join(hubNotes, kind, path.Dir(e.Path)))
+func (f *folder) dropHubNote(e source.Entry, kind noteKind) error {
+	dir, err := openExisting(f.path, path.Join(hubNotes, kind.folder, path.Dir(e.Path)))
 	if err != nil {
 		return ignoreAbsent(err)
 	}
@@ -46,7 +61,7 @@ func (f *folder) dropHubNote(e source.Entry, kind string, line int) error {
 	if note, _, err := dir.openRegular(name); err == nil {
 		text, _ := io.ReadAll(io.LimitReader(note, 1<<10))
 		_ = note.Close()
-		if lines := strings.Split(string(text), "\n"); line < len(lines) && lines[line] == hfcache.BlobName(e) {
+		if lines := strings.Split(string(text), "\n"); kind.line < len(lines) && lines[kind.line] == hfcache.BlobName(e) {
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
@@ -52,12 +53,13 @@ func TestTheHubClientsNoteOfAnUploadGoesWithItsFile(t *testing.T) {
 	to := t.TempDir()
 	notes := filepath.Join(to, ".cache", "huggingface", "upload")
 	must(t, os.MkdirAll(notes, 0o755))
+	large := func(text string) string { return text + strings.Repeat(" ", 1<<20) }
 	note := func(content, before string) string {
-		return fmt.Sprintf("1.5\n3\n0\n%x\nlfs\n%x\n1\n1\n", sha256.Sum256([]byte(content)), sha256.Sum256([]byte(before)))
+		return fmt.Sprintf("1.5\n3\n0\n%x\nlfs\n%x\n1\n1\n", sha256.Sum256([]byte(large(content))), sha256.Sum256([]byte(large(before))))
 	}
 	must(t, os.WriteFile(notes+"/changed.metadata", []byte(note("old", "new")), 0o644))
 	must(t, os.WriteFile(notes+"/same.metadata", []byte(note("same", "old")), 0o644))
-	pullNotes(t, pull.Request{Target: repo, To: to}, commit, map[string]string{"changed": "new", "same": "same"})
+	pullNotes(t, pull.Request{Target: repo, To: to}, commit, map[string]string{"changed": large("new"), "same": large("same")})
 	wantFiles(t, notes, map[string]string{"same.metadata": note("same", "old")})
 }
 

@@ -74,6 +74,7 @@ type Pull struct {
 	request      Request
 	observer     Observer
 	node         local.Client
+	asked        time.Time
 	restarts     int  // of this commit
 	drops        int  // of commits by the hub
 	outdated     bool // It is starting over, and needs a new listing.
@@ -107,7 +108,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders()}
+	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders(), asked: time.Now()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -501,6 +502,9 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
+	src.asked, src.tooOld = p.asked, func() {
+		p.noteCopying("a link would be dated before this pull, so that other tools would miss the change; a new folder takes no copy")
+	}
 	src.Waiting = func() {
 		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })
 	}

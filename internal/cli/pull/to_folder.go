@@ -39,8 +39,8 @@ type folder struct {
 	packedFiles []recordedFile
 	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
 	inherited bool
-	// hasHubNotes is set if the hub's client may have downloaded to the folder, or uploaded it.
-	hasHubNotes bool
+	// noteKinds are those that the hub's client has left in the folder.
+	noteKinds []noteKind
 	// prepare makes the folder and records the pull in it, once.
 	prepare func() error
 	unsaved sync.Once // for the note that it could not be recorded
@@ -71,8 +71,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	if !f.single && r.Target.Origin().HasPrefixes() {
 		f.own.Store = listing.Realm
 	}
-	_, err := os.Lstat(filepath.Join(dir, hubNotes))
-	f.hasHubNotes = err == nil
+	f.noteKinds = hubNotesIn(dir)
 	f.own.name = shortHash(f.encodeOwn())
 	for _, e := range listing.Files {
 		f.listed[e.Path] = e
