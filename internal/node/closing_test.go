@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestARepositoryThatTurnsPrivateDuringAPullCostsOneCopy(t *testing.T) {
@@ -33,4 +37,40 @@ func TestARepositoryThatTurnsPrivateDuringAPullCostsOneCopy(t *testing.T) {
 	if sent := s.hub.Sent(siteName); sent > mib*13/10 || err == nil {
 		t.Errorf("the hub has sent %d bytes of %d, and the public pull ended with %v", sent, mib, err)
 	}
+}
+
+func TestAnImportUnderWayCostsAPublicDownloadNoCopy(t *testing.T) {
+	t.Parallel()
+	const size = 8 * mib
+	var d detour
+	s := startBehind(t, &d, repo(hub.File{Path: "model.bin", Size: size}), 2)
+	importer, puller := s.nodes[0], s.nodes[1]
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
+		last := strings.HasSuffix(r.Header.Get("Range"), fmt.Sprint("-", size-1))
+		if last {
+			<-r.Context().Done()
+		}
+		return last
+	})
+	first, giveUp := puller.pullInBackground(model)
+	eventually(t, "half of it has come", func() bool { return puller.status().Received.Origin >= size/2 })
+	giveUp()
+	<-first
+	puller.stop()
+	d.set(func(http.ResponseWriter, *http.Request) bool { return false })
+
+	data, _ := s.content("model.bin")
+	meanwhile := func() error { // The files are stored, and not yet open, as while a publish waits for its other parts.
+		puller.start()
+		s.awaitMembers(2)
+		puller.pull(model, 1)
+		return nil
+	}
+	must(importer.Node.Add(t.Context(), []node.Addition{{Path: "base.bin", File: importer.write("base.bin", data)}}, false,
+		inventory.Caller{Operator: true, Confirm: meanwhile}))
+	var bug error
+	if sent := s.hub.Sent(siteName); sent > size*13/10 {
+		bug = fmt.Errorf("the hub has sent %d bytes of %d", sent, size)
+	}
+	knownissue.Expect(t, bug)
 }
