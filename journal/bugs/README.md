@@ -377,6 +377,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A HEAD counted as the right to read](a-head-counted-as-the-right-to-read.md)
 - [One failed read chose a folder's format](a-failed-read-chose-the-format.md)
 - [With a relative TMPDIR, a job that changed its folder lost its commit](a-relative-tmpdir-in-a-job.md)
+- [A site's last machine took its changes along](a-sites-last-machine-took-its-changes-along.md)
+- [A dead rack sent each publish to another site](a-dead-rack-sent-each-publish-to-another-site.md)
+- [A drained machine hid that the rest were full](a-drained-machine-hid-that-the-rest-were-full.md)
+- [A proxy spoke for a store and a token service](a-proxy-spoke-for-a-store-and-a-token-service.md)
+- [A proxy's page went to the whole site](a-proxys-page-went-to-the-whole-site.md)
+- [A repository that turned private during a pull cost a second copy](a-repository-that-closed-during-a-pull.md)
+- [Another program could take the room of a file that had begun](a-begun-file-lost-its-room.md)
+- [A folder of many identical files could fail with exit 7](identical-files-failed-an-addition.md)
 
 ## storage and delivery
 
