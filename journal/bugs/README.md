@@ -385,6 +385,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A repository that turned private during a pull cost a second copy](a-repository-that-closed-during-a-pull.md)
 - [Another program could take the room of a file that had begun](a-begun-file-lost-its-room.md)
 - [A folder of many identical files could fail with exit 7](identical-files-failed-an-addition.md)
+- [An import under way cost a public download a copy](an-import-under-way-cost-a-public-download-a-copy.md)
 
 ## storage and delivery
 
