@@ -18,3 +18,4 @@ and an addition after an undo waits for the roster to be saved again.
 **The test.** `TestADrainOutlastsItsCoordinator`.
 
 **Undone.** This fix [made sites deny additions](drained-machines-that-undid-their-own-drain.md), which is worse than the wait. The bug is open again, and `TestADrainOutlastsItsCoordinator` is expected to fail.
+[A drained machine is now always away](a-drained-machine-was-forgotten.md), so the test asks only that it does not count as lasting.

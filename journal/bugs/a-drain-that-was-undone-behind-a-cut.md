@@ -12,7 +12,6 @@ Found by: an independent test of the operator's tools.
 
 **The cost.** `drain --undo` waits, until its `--timeout`, while most of the site is out of reach.
 
-**What is left.** After `give-up`, the drained machine is a majority by itself. If the others then return while it is off, they deny its additions. They see just what they would if it had been retired for good,
-and a drain exists so that they need not wait for it then. `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` is expected to fail.
+**What was left.** After `give-up`, the drained machine is a majority by itself. That has [its own entry](a-drained-machine-was-forgotten.md).
 
 **The test.** `TestADrainIsUndoneOnlyOnceTheSiteHasHeardOfThat`.

@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // patient keeps a site from replacing lost keepers by itself.
@@ -274,15 +272,11 @@ func TestADrainIsUndoneOnlyOnceTheSiteHasHeardOfThat(t *testing.T) {
 func TestAMachineThatMissedAnUndoDeniesNoLaterAddition(t *testing.T) {
 	f := start(t, 2, 0, "--restart-grace", "1s")
 	off, n := f.here[0], f.here[1]
-	pull := func(id string) cluster.Result {
-		return off.Start("kettle", "pull", "--data", off.Data, id, "--to", t.TempDir(), "--timeout", "1m")()
-	}
-	denies := func() bool { return pull(strings.Repeat("ab", 32)).Code == notFound }
 	f.kettle(0, n, "drain")
 	n.Stop()
-	f.Await("the drained machine is forgotten", func() bool {
+	f.Await("the drained machine has left", func() bool {
 		roster, _ := os.ReadFile(filepath.Join(off.Data, "roster"))
-		return strings.Contains(string(roster), "dead "+n.Listen) && denies()
+		return strings.Contains(string(roster), "dead "+n.Listen)
 	})
 	off.Kill()
 	n.Boot()
@@ -291,9 +285,8 @@ func TestAMachineThatMissedAnUndoDeniesNoLaterAddition(t *testing.T) {
 	id := strings.TrimSpace(f.kettle(0, n, "add", f.write(checkpoint("one"))).Stdout)
 	n.Stop()
 	off.Boot()
-	var bug error
-	if r := pull(id); r.Code == notFound {
-		bug = errors.New(r.Stderr)
-	}
-	knownissue.Expect(t, bug)
+	f.refused(unavailable, off, "pull "+id+" --timeout 1m --to "+f.Me().Home, n.Listen)
+	n.Boot()
+	f.Await("it is back", func() bool { return strings.Contains(off.Status(), `"members":2,`) })
+	f.kettle(0, off, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
 }

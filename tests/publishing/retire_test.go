@@ -8,7 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
-func TestOnlyAMachineThatKeptNothingOfItsOwnIsForgotten(t *testing.T) {
+func TestOnlyAMachineThatKeptNothingOfItsOwnIsNotCountedOn(t *testing.T) {
 	f := start(t, 2, 0)
 	plain, adder := f.Me().Serve(), f.Me().Serve()
 	f.Settle()
@@ -19,15 +19,18 @@ func TestOnlyAMachineThatKeptNothingOfItsOwnIsForgotten(t *testing.T) {
 	plain.Stop()
 	adder.Stop()
 	f.Await("both have left the roster", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 2 })
-	f.Await("only the adder is away", func() bool {
+	f.Await("both are away, and only the adder is lasting", func() bool {
 		away := state.ReadRoster(asker.Data, cluster.Site).Edition.Away.List()
-		return len(away) == 1 && away[0].Addr.String() == adder.Listen
+		return len(away) == 2 && away[0].Lasting == (away[0].Addr.String() == adder.Listen) && away[1].Lasting != away[0].Lasting
 	})
 	f.kettle(5, asker, "pull", id, "--to", f.Me().Home, "--timeout", "3s")
 	adder.Boot()
 	f.Await("it is back", func() bool { return strings.Contains(asker.Status(), `"members":3,`) })
 	f.kettle(0, asker, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
-	f.kettle(3, asker, "pull", strings.Repeat("ab", 32), "--to", f.Me().Home, "--timeout", "1m")
+	unknown := strings.Repeat("ab", 32)
+	f.refused(unavailable, asker, "pull "+unknown+" --timeout 1m --to "+f.Me().Home, plain.Listen)
+	f.kettle(0, asker, "give-up")
+	f.kettle(3, asker, "pull", unknown, "--to", f.Me().Home, "--timeout", "1m")
 }
 
 func TestFilesThatHadTwoNamesGoWithTheLastUnpublish(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A machine that has left is forgotten only if it was drained, and keeps nothing. Any other may be the
-// only one that knows an identifier: even after a goodbye it may go on in a site of its own (minority.go), or the others may remove what they shared with it.
+// A machine that has left may be the only one that knows an identifier. Even after a goodbye it may go on in a site of its own
+// (minority.go), and undo a drain there. Or the others may remove what they shared with it.
 // So the edition lists it as away until its disk is back, at that address or at another, or the operator gives it up.
 
 // Away returns the machines that are away.
@@ -16,8 +16,8 @@ func (r *Roster) Away() wire.Away { return r.edition.Away }
 
 // MayKnowMore reports whether a machine that is silent or away may know an identifier that no present member does.
 func (r *Roster) MayKnowMore(now time.Time) bool {
-	mayKnow := func(m *Entry) bool { return !m.Present() && !m.leftEmpty() }
-	return r.AwaitsKeeper(now) || r.edition.Away.Any() || r.edition.Secession.Awaited > 0 || r.count(mayKnow) > 0
+	absent := func(m *Entry) bool { return !m.Present() }
+	return r.AwaitsKeeper(now) || r.edition.Away.Any() || r.edition.Secession.Awaited > 0 || r.count(absent) > 0
 }
 
 func (m *Entry) leftEmpty() bool { return m.keeps == 0 && m.drained }
@@ -121,7 +121,7 @@ func (r *Roster) noteDeaths(dead []*Entry) {
 		}
 		if !kept[m.keeps] && r.holdsAlone(m) {
 			r.edition.Away.Add(machine)
-		} else if !m.leftEmpty() && m.role != presumedVoter {
+		} else if m.role != presumedVoter {
 			machine.Digest = wire.Apart
 			r.edition.Away.Add(machine)
 		}

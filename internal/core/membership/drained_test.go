@@ -2,8 +2,10 @@ package membership_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -35,8 +37,8 @@ func TestADrainOutlastsItsCoordinator(t *testing.T) {
 	net.start(0)
 	net.pass(deadAfter + settle)
 	var bug error
-	if net.leaders()[0].MayKnowMore(net.now) {
-		bug = errors.New("the drained machine counts as away")
+	if slices.ContainsFunc(net.leaders()[0].Away().List(), func(machine wire.Keeping) bool { return machine.Lasting }) {
+		bug = errors.New("the drained machine counts as lasting")
 	}
 	knownissue.Expect(t, bug)
 }

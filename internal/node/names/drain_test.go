@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // A keeper says that its copy is whole until it has noticed damage.
@@ -156,4 +158,36 @@ func TestADrainedLastMachineConfirmsNoChangeThatOnlyItHas(t *testing.T) {
 			f.t.Error(err)
 		}
 	})
+}
+
+// The machine that was off sees what it would see if the drained ones had been retired for good.
+func TestAMachineThatDrainedOnesGaveUpDeniesNoLaterTag(t *testing.T) {
+	t.Parallel()
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		off, drained := site[0], site[1:]
+		f.boot(site...)
+		for _, m := range drained {
+			if err := f.drainBriefly(m); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.kill(site...)
+		f.boot(drained...)
+		for _, m := range drained {
+			if _, err := m.Drain(t.Context(), true, ignore); err != nil {
+				t.Fatal(err)
+			}
+		}
+		drained[0].giveUp()
+		f.mustPublish(drained[0], "v1")
+		f.kill(drained...)
+		f.forget(off)
+		if f.boot(off); f.lookUp(off, "v1") == "none" {
+			bug = errors.New("v1 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
 }
