@@ -15,7 +15,7 @@ The other machine must be in touch with its voters, and not be drained. It check
 
 - Two sites' last machines could each have left their tables to the other. Hence the check above. A machine of 0.2.0 saves without it.
 - A last machine still votes after its drain, and confirmed `unpublish`, `keep` and `unkeep` alone. Those now wait for another site too.
-- If every machine is drained and none is stopped, the last voter already waited, and said to stop the others. It is then the last machine.
+- If every machine is drained and none is stopped, the last voter already waited, and said to stop the others. It is then the last machine. [Two could be left](two-drained-voters-were-told-to-stop.md).
 - The last lasting machine beside spot machines hands them its vote, and that change ends only once they have saved it. No bug.
 - A site whose `remote` is empty knows of no other, even if one calls it, and waits for none.
 

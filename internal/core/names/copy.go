@@ -201,7 +201,9 @@ func (r *Replica) save() {
 	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
 		return
 	}
-	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: listed(note.Position, r.self.Run), Settled: settled}
+	// A clone stays one until it has its own place on the register, or it would take its original's.
+	caughtUp := listed(note.Position, r.self.Run) && (r.provenance != wire.Cloned || r.register.has(r.self))
+	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: caughtUp, Settled: settled}
 	if r.writing.Least = r.writing.Records; r.mayDefer() {
 		r.writing.Least = slices.Clip(r.owed)
 	}

@@ -199,11 +199,12 @@ func (r *Replica) strikeAbsent() {
 
 // Resign has the voters take this machine off the register, as [Replica.Propose] would. It must be retiring, or it is entered again.
 func (r *Replica) Resign() (id uint64) {
-	changes := []registration{registration{place: placeOf(r.self), Generation: r.register.latest[placeOf(r.self)].Generation}.struck()}
-	for _, e := range r.register.disks {
-		if e.Disk == r.disk && e.Addr != r.cfg.Self {
-			changes = append(changes, e.struck())
-		}
+	own, entered := r.register.latest[placeOf(r.self)]
+	changes := []registration{registration{place: placeOf(r.self), Generation: own.Generation}.struck()}
+	// A disk that has moved while it was retiring has not been entered here. It leaves its old place by the rule of enrol.
+	old := slices.DeleteFunc(slices.Clone(r.register.disks), func(e registration) bool { return e.Disk != r.disk })
+	if !entered && len(old) == 1 && r.provenance != wire.Cloned {
+		changes = append(changes, old[0].struck())
 	}
 	record := r.registerRecord(changes...)
 	r.Learn(record) // A leader of 0.2.0 refuses the command, but passes the record on.
@@ -236,8 +237,12 @@ func (r *Replica) WhyUnrelieved() string {
 			others = append(others, e.Addr)
 		}
 	}
-	if len(others) == 0 {
-		return votes + "start another lasting machine of the site, or to retire the whole site, stop all its other machines"
+	const lastOnes = votes + "start another lasting machine of the site, or to retire the whole site, "
+	switch {
+	case len(others) > 0:
+		return votes + "bring back " + list(distinct(others)) + orGiveUp
+	case len(r.position.Voters) > 1: // To stop a voter would leave this one without a majority.
+		return lastOnes + "run `kettle drain --undo` on one voter, drain and stop all other machines, and drain that one last"
 	}
-	return votes + "bring back " + list(distinct(others)) + orGiveUp
+	return lastOnes + "stop all its other machines"
 }

@@ -428,3 +428,62 @@ func TestAMachineWithTheWrongKeyDoesNotAdviseGivingUpItsVoters(t *testing.T) {
 	m.stranger, m.shunned = false, nil
 	s.mustResolve(m, "v2")
 }
+
+func TestADrainedCloneLeavesItsStoppedOriginalOnTheRegister(t *testing.T) {
+	s := newSite(t, 1, 6, 1)
+	site, original, clone := s.machines[:5], s.machines[4], s.machines[5]
+	each(site, (*machine).start)
+	s.found(site[0])
+	s.settle(site...)
+	s.mustPublish(site[0], "v1")
+	clone.disk = original.disk
+	clone.disk.Provenance = wire.Cloned
+	s.stop(original)
+	clone.start()
+	for range 2 {
+		s.run(10 * time.Second)
+		clone.do(func() { clone.SetRetiring(true); clone.Cancel(clone.Resign()) })
+	}
+	s.run(10 * time.Second)
+	each(append(site[:4:4], clone), (*machine).cutPower)
+	s.run(time.Minute)
+	each(site[:4], (*machine).start)
+	s.mustWait(site[0], original.cfg.Self.String())
+}
+
+func TestAMachineThatMovesDuringItsDrainLeavesTheRegister(t *testing.T) {
+	s := running(t, 6, 1)
+	voters, others := s.voters(s.machines[0])
+	m := others[0]
+	m.kill()
+	m.cfg.Self = address(99)
+	m.start()
+	m.do(func() { m.SetRetiring(true) })
+	s.run(10 * time.Second)
+	m.do(func() { m.Cancel(m.Resign()) })
+	s.run(10 * time.Second)
+	each(s.machines, (*machine).cutPower)
+	s.run(time.Minute)
+	each(voters, (*machine).start)
+	s.mustResolve(voters[0], "v1")
+}
+
+// Neither may leave the other as the only voter, and to stop one would cost the other its majority.
+func TestTwoDrainedVotersSayToUndoOneDrain(t *testing.T) {
+	s := running(t, 2, 1)
+	first, last := s.machines[0], s.machines[1]
+	drain := func(m *machine) { m.do(func() { m.SetRetiring(true); m.Cancel(m.Resign()) }) }
+	each(s.machines, drain)
+	s.run(10 * time.Second)
+	if why := last.WhyUnrelieved(); !strings.Contains(why, "kettle drain --undo") {
+		t.Fatalf("it says %q, %v", why, s)
+	}
+	last.do(func() { last.SetRetiring(false) })
+	s.await("the first is relieved", func() (ofVote bool) {
+		first.do(func() { ofVote, _ = first.Relieved() })
+		return ofVote
+	})
+	s.remove(first)
+	drain(last)
+	s.await("the last may go", last.Alone)
+}
