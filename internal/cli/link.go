@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +29,11 @@ const reembed = 250 * time.Millisecond
 // goes away. It waits for the daemon on a machine that belongs to a site, and
 // elsewhere runs an embedded node if there is no other.
 //
-// It calls use only once a node accepts connections. Until then the user is told that the node is missing, and a call
-// of use would overwrite that message at every attempt.
+// It calls use only once a node accepts connections, and not again with one that has refused its origins. Until then the user is
+// told why it waits, and a call of use would overwrite that message at every attempt.
 func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
 	var planned plan.Plan
+	var refused bool // whether the last attempt has met a node with other origins
 	attempt := func() error {
 		client := local.Client{Data: settings.Data, Origins: originSettings(settings), Plan: &planned}
 		// This never blocks, and a timeout must be able to say that the daemon is missing.
@@ -41,6 +43,11 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 		if _, inSite := settings.InSite(); !inSite {
 			defer outlastSuspension(ctx, client, waiting)()
 		}
+		if refused {
+			if _, err := client.Hub(ctx); errors.Is(err, local.ErrOtherOrigins) || ctx.Err() != nil {
+				return cmp.Or(ctx.Err(), err)
+			}
+		}
 		return use(client)
 	}
 	var busyAt time.Time // when another process last had the data folder
@@ -49,9 +56,13 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 		if !errors.Is(err, local.ErrUnreachable) {
 			return err
 		}
+		refused = errors.Is(err, local.ErrOtherOrigins)
 		switch evidence, inSite := settings.InSite(); {
 		case inSite:
 			waiting(fmt.Sprintf("no daemon answers in %s; this machine belongs to a site (%s), so `kettle serve` must run", settings.Data, evidence))
+		case refused:
+			waiting("another kettle command is using " + settings.Data + " with another hub, namespace, proxy or certificate authority; " +
+				"let it end, or give --data")
 		case time.Since(busyAt) >= reembed:
 			if err = embed(settings, attempt); errors.Is(err, local.ErrBusy) {
 				waiting("another kettle process is using " + settings.Data)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -291,8 +292,8 @@ func callDaemon[T any](cmd *cobra.Command, timeout time.Duration,
 		outcome, err = call(ctx, node, display.Waiting)
 		return err
 	})
-	if lacking := display.Close(); err != nil {
-		return outcome, explainEnd(ctx, err, timeout, lacking)
+	if reason := display.CloseWait(); err != nil {
+		return outcome, explainEnd(ctx, err, timeout, cmp.Or(reason, "the daemon had not finished"))
 	}
 	return outcome, nil
 }

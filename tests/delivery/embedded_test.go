@@ -88,3 +88,11 @@ func TestAPullWithoutADaemonWaitsForNoneWithAnotherProxy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAPullThatWaitsForOneWithAnotherProxySaysSo(t *testing.T) {
+	me, _, _ := besideAProxiedPull(t)
+	said := me.Run(5, "kettle", "pull", "org/second", "--timeout", "3s").Stderr
+	if _, why, _ := strings.Cut(said, "timed out"); !strings.Contains(why, "proxy") {
+		t.Errorf("it says %q", said)
+	}
+}

@@ -19,3 +19,15 @@ func TestDoctorNoticesAKeyThatIsNotYetEverywhere(t *testing.T) {
 		t.Errorf("doctor does not say that another site has other keys:\n%s", said)
 	}
 }
+
+func TestDoctorNamesAnotherSitesStoppedMachineDuringAKeyRotation(t *testing.T) {
+	s, far := newFleet(t)
+	stopped := s.nodes[1]
+	stopped.stop()
+	far.setKeys(s.key, auth.NewKey())
+	far.reload("reloaded the settings")
+	s.await("doctor names it", func() bool {
+		said, _ := far.command("doctor").Output()
+		return strings.Contains(string(said), "they need each step too: "+stopped.listen)
+	})
+}

@@ -290,3 +290,12 @@ func TestAMachineThatMissedAnUndoDeniesNoLaterAddition(t *testing.T) {
 	f.Await("it is back", func() bool { return strings.Contains(off.Status(), `"members":2,`) })
 	f.kettle(0, off, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
 }
+
+func TestACommandOnNamesThatTimesOutSaysNothingOfFiles(t *testing.T) {
+	f := start(t, 1, 0)
+	f.here[0].Signal(syscall.SIGSTOP)
+	defer f.here[0].Signal(syscall.SIGCONT)
+	for _, command := range []string{"give-up", "drain"} {
+		f.refused(unavailable, f.here[0], command+" --timeout 200ms", "the daemon had not finished")
+	}
+}

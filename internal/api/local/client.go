@@ -235,7 +235,7 @@ func (c *call) next() (r reply, file *os.File, err error) {
 	case err != nil && !classified:
 		err = fmt.Errorf("%w: it went away", ErrUnreachable)
 	case r.OtherOrigins:
-		err = fmt.Errorf("%w: the node there has another hub, proxy or certificate authority", ErrUnreachable)
+		err = ErrOtherOrigins
 	case r.Problem != nil:
 		err = r.Problem
 	case r.Sealed != nil:

@@ -30,6 +30,8 @@ var (
 	// ErrUnreachable means that no node is there, or that it went away. The
 	// same call may succeed later.
 	ErrUnreachable = errors.New("no daemon answers")
+	// ErrOtherOrigins is the ErrUnreachable of a caller that cannot share another command's embedded node.
+	ErrOtherOrigins = fmt.Errorf("%w: the node there has another hub, proxy or certificate authority", ErrUnreachable)
 )
 
 // Socket is the listening end. Whoever holds it owns the data folder.

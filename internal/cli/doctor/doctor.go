@@ -59,6 +59,8 @@ type exam struct {
 	daemon  *status.Node     // nil if none answers
 	self    transport.Config // without TLS if there is no key
 	keys    string           // those in the file, as auth.Describe names them
+	// rotating is set if that has several.
+	rotating bool
 }
 
 // Examine runs every check that the settings allow. Version is this binary's.
@@ -146,7 +148,7 @@ func (e *exam) checkKey() Finding {
 	if err == nil {
 		e.self = transport.Config{Self: e.config.Listen, Site: e.Site, Version: e.version}
 		e.self.TLS, err = auth.TLS(key, others...)
-		e.keys = auth.Describe(key, others...)
+		e.keys, e.rotating = auth.Describe(key, others...), len(others) > 0
 	}
 	switch {
 	case err != nil:
@@ -156,14 +158,14 @@ func (e *exam) checkKey() Finding {
 	case len(others) > 0:
 		return find("key", Warning, "%s holds %d keys, so a rotation is under way. Finish each step on every machine "+
 			"of every site before the next:\n1. add the new key as a second line\n2. swap the lines, so that the new key "+
-			"is first\n3. only then remove the old key%s", e.KeyFile, len(others)+1, e.stoppedMachines()) // Nothing says which key is the new one.
+			"is first\n3. only then remove the old key%s", // Nothing says which key is the new one.
+			e.KeyFile, len(others)+1, uncompared(state.ReadRoster(e.Data, e.Site).Dead))
 	}
 	return find("key", OK, "%s holds one key, and is closed to other users", e.KeyFile)
 }
 
-// stoppedMachines names those that have left the site. A rotation would lock them out.
-func (e *exam) stoppedMachines() string {
-	gone := state.ReadRoster(e.Data, e.Site).Dead
+// uncompared names machines that have stopped. A rotation would lock them out.
+func uncompared(gone []netip.AddrPort) string {
 	if len(gone) == 0 {
 		return ""
 	}

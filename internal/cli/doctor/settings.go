@@ -22,9 +22,12 @@ func (e *exam) checkSiteSettings(ctx context.Context) Finding {
 		return find("alike", Warning, "the site's settings could not be compared: %v", err)
 	}
 	const keys = "key-file"
+	var stopped []wire.Addr // checkKey has named those of this site.
 	for i, m := range report.Machines {
 		running, known := m.Settings[keys]
 		switch {
+		case e.rotating && m.State != fleet.Up && m.Site != e.daemon.Site:
+			stopped = append(stopped, m.Addr)
 		case !known:
 		case m.Site != e.daemon.Site:
 			report.Machines[i].Settings = map[string]string{keys: running}
@@ -32,7 +35,11 @@ func (e *exam) checkSiteSettings(ctx context.Context) Finding {
 			return find("alike", Warning, "the daemon runs with the keys %s, but %s has %s; reload it, and every other", running, e.KeyFile, e.keys)
 		}
 	}
-	return compareSettings(report.Machines)
+	f := compareSettings(report.Machines)
+	if len(stopped) > 0 {
+		f.Grade, f.Message = Warning, f.Message+uncompared(stopped)
+	}
+	return f
 }
 
 // checkBootstrap asks for --bootstrap-expect once the site has nodes that its seeds could start a site without.

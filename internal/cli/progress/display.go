@@ -127,6 +127,9 @@ func (d *Display) Succeed(r pull.Result) { d.end(&r) }
 // Close ends the display without a result, and says what the pull lacks and why.
 func (d *Display) Close() (lacking string) { return d.end(nil).lacking() }
 
+// CloseWait is Close for a command that moves no files. It returns the last reason for waiting, if there was one.
+func (d *Display) CloseWait() (reason string) { return d.end(nil).Waiting }
+
 func (d *Display) end(r *pull.Result) frame {
 	close(d.stop)
 	d.drawing.Wait()
