@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 
@@ -43,7 +45,9 @@ func parseVolume(r *spec.NodePublishVolumeRequest) (v volume, err error) {
 	for name, value := range r.VolumeContext {
 		switch {
 		case name == "include":
-			v.filter.Include = patterns(value)
+			if v.filter.Include = patterns(value); len(v.filter.Include) == 0 {
+				return v, errors.New("the volume attribute include has no pattern; give one, or leave it out to get every file")
+			}
 		case name == "exclude":
 			v.filter.Exclude = patterns(value)
 		case name != "model" && !strings.HasPrefix(name, kubeletPrefix):
@@ -82,9 +86,12 @@ func tokenFor(target source.Target, secrets map[string]string) (string, error) {
 	return token, nil
 }
 
-// patterns splits a list at commas and line breaks.
+// patternSyntax matches up to a comma or a line break. It passes over a set in brackets, as [source.Filter] reads one, and a pair of braces.
+var patternSyntax = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(\[(!.|[^!\n])[^]\n]*]|\{[^}\n]*}|[^,\n])+`) })
+
+// patterns splits a list at line breaks, and at the commas between its patterns.
 func patterns(list string) (found []string) {
-	for pattern := range strings.SplitSeq(strings.ReplaceAll(list, "\n", ","), ",") {
+	for _, pattern := range patternSyntax().FindAllString(list, -1) {
 		if pattern = strings.TrimSpace(pattern); pattern != "" {
 			found = append(found, pattern)
 		}

@@ -1,10 +1,13 @@
 package oci
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"oras.land/oras-go/v2/registry/remote/auth"
@@ -13,7 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Token returns the calling user's login for a repository's registry, as Docker would find it, or nothing if there is none.
+// Token returns the calling user's login for a repository's registry, from Docker's settings, or nothing if there is none.
 // If Docker's settings cannot be used, trouble says why. A public artifact needs none of them.
 func Token(ctx context.Context, repo string) (token, trouble string) {
 	if _, err := os.UserHomeDir(); err != nil && os.Getenv("DOCKER_CONFIG") == "" {
@@ -23,7 +26,13 @@ func Token(ctx context.Context, repo string) (token, trouble string) {
 	if err != nil {
 		return "", "no login was sent: " + err.Error()
 	}
-	if token, err = tokenIn(ctx, store, loginName(repo), repo); err != nil {
+	name := loginName(repo)
+	// The library has read the same file, and would have failed if it could not be used.
+	text, _ := os.ReadFile(store.ConfigPath())
+	if c := (dockerConfig{}); json.Unmarshal(text, &c) == nil && c.CredsStore == "" && c.CredHelpers[name] == "" {
+		name = cmp.Or(c.choose(repo), name)
+	}
+	if token, err = tokenIn(ctx, store, name, repo); err != nil {
 		// The library quotes an entry that it cannot split, and that may be a password.
 		why, _, _ := strings.Cut(err.Error(), "'")
 		return "", "no login was sent, since " + store.ConfigPath() + " or its credential helper gave none: " + strings.TrimSpace(why)
@@ -33,12 +42,71 @@ func Token(ctx context.Context, repo string) (token, trouble string) {
 
 // TokenFrom is Token for the text of a Docker config file, as in a Kubernetes pull secret. It runs no credential helper.
 func TokenFrom(ctx context.Context, config []byte, repo string) (token string, ok bool) {
+	var all dockerConfig
+	if json.Unmarshal(config, &all) != nil {
+		return "", false
+	}
+	name := all.choose(repo)
+	if name == "" {
+		return "", false
+	}
+	// The library decodes a login, but would take any of those that have the same host.
+	const only = "registry"
+	config, _ = json.Marshal(dockerConfig{Auths: map[string]savedLogin{only: all.Auths[name]}}) // It has only strings.
 	store, err := credentials.NewMemoryStoreFromDockerConfig(config)
 	if err == nil {
-		host, _, _ := strings.Cut(strings.TrimPrefix(loginName(repo), "https://"), "/") // This store keeps no more of a name.
-		token, err = tokenIn(ctx, store, host, repo)
+		token, err = tokenIn(ctx, store, only, repo)
 	}
 	return token, err == nil && token != ""
+}
+
+// dockerConfig is what a Docker config file says about logins.
+type dockerConfig struct {
+	Auths       map[string]savedLogin `json:"auths"`
+	CredsStore  string                `json:"credsStore"`
+	CredHelpers map[string]string     `json:"credHelpers"`
+}
+
+type savedLogin struct {
+	Auth          string `json:"auth"`
+	Username      string `json:"username"`
+	Password      string `json:"password"`
+	IdentityToken string `json:"identitytoken"`
+	RegistryToken string `json:"registrytoken"`
+}
+
+// choose returns the name of the login for a repository, or nothing. Of those for its registry, that is the one with the longest
+// path that leads to the repository. One with another path comes last, since Docker ignores paths.
+func (c dockerConfig) choose(repo string) (chosen string) {
+	registry, _ := splitLoginName(loginName(repo))
+	_, repository := source.SplitOCI(repo)
+	best := -1
+	// Among equals, the name that is spelled most plainly wins.
+	plainer := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+	for _, name := range slices.SortedFunc(maps.Keys(c.Auths), plainer) {
+		host, path := splitLoginName(name)
+		if host != registry || c.Auths[name] == (savedLogin{}) {
+			continue
+		}
+		fit := 0
+		if strings.HasPrefix("/"+repository+"/", path) {
+			fit = len(path)
+		}
+		if fit > best {
+			chosen, best = name, fit
+		}
+	}
+	return chosen
+}
+
+// splitLoginName returns a name's host without the usual port, and its path without the API's version and with a slash at each end.
+func splitLoginName(name string) (host, path string) {
+	host, path, _ = strings.Cut(strings.TrimPrefix(strings.TrimPrefix(name, "http://"), "https://"), "/")
+	path = strings.TrimRight("/"+path, "/") + "/"
+	if strings.HasPrefix(path, "/v1/") || strings.HasPrefix(path, "/v2/") {
+		path = path[len("/v1"):]
+	}
+	return strings.TrimSuffix(host, ":443"), path
 }
 
 // loginName returns the name under which Docker saves the login for a repository's registry. Docker Hub's is a URL.
