@@ -198,8 +198,8 @@ type pull struct {
 	delivered map[string]listings.Delivered // by path
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
-	// stuckSince is since when some file has been waiting, or zero.
-	stuckSince time.Time
+	// stuck is for how long some file has been waiting, since any file last made progress.
+	stuck time.Duration
 }
 
 // handover is how a call of sealed ended.
@@ -312,27 +312,36 @@ func (p *pull) show() error {
 	if err := cmp.Or(err, hopeless, p.permit.CheckOutdated(files)); err != nil {
 		return err
 	}
-	// The keepers of an unpublished release have removed it, so waiting would be for ever.
-	if slices.ContainsFunc(files, func(f status.File) bool { return f.Waiting != "" }) {
-		if err := p.node.names.Withdrawn(p.listing); err != nil {
-			return err
-		}
-		p.stuckSince = cmp.Or(p.stuckSince, time.Now())
-		// Another holder may only be restarting. And an identifier outlives its tags, so this is no "no".
-		patience := 2 * cmp.Or(p.node.cfg.RestartGrace, membership.DefaultRestartGrace)
-		if !p.published.IsZero() && time.Since(p.stuckSince) > patience && !p.node.names.Published(p.published) {
-			return errcode.New(errcode.Unavailable, "%s was unpublished meanwhile, and no machine that answers has the rest of it; "+
-				"publish or add the same files again", p.published)
-		}
-	} else {
-		p.stuckSince = time.Time{}
-	}
 	for i, x := range p.wants {
 		// Hide the identifier, which would show the file as done before it has been verified for this pull.
 		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
+			if files[i].Received.Total() > p.shown[x].Received.Total() {
+				p.stuck = 0
+			}
 			p.shown[x] = files[i]
 			p.tell(files[i])
 		}
+	}
+	if !slices.ContainsFunc(files, func(f status.File) bool { return f.Waiting != "" }) {
+		return nil
+	}
+	p.stuck += progressPause
+	return p.checkUnpublished()
+}
+
+// checkUnpublished ends a pull that is stuck, if its release has been unpublished. The keepers remove that, so waiting could be for ever.
+// But they spare a retired step for its downloads, and other machines may have the same files, so a passing wait shows nothing.
+func (p *pull) checkUnpublished() error {
+	if p.stuck <= 2*cmp.Or(p.node.cfg.RestartGrace, membership.DefaultRestartGrace) { // A holder may only be restarting.
+		return nil
+	}
+	if err := p.node.names.Withdrawn(p.listing); err != nil {
+		return err
+	}
+	// An identifier outlives its tags, so this is no "no".
+	if !p.published.IsZero() && !p.node.names.Published(p.published) {
+		return errcode.New(errcode.Unavailable, "%s was unpublished meanwhile, and no machine that answers has the rest of it; "+
+			"publish or add the same files again", p.published)
 	}
 	return nil
 }
@@ -367,6 +376,7 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	g.progress.Received.Origin += p.permit.TakeCompared()
 	p.tell(g.progress)
 	p.note.Sealed(entry.Path)
+	p.stuck = 0
 	p.forget(g.want)
 	p.queue.arrived(g.want.turn)
 	handOver := func() handover { return handover{g.want, p.sealed(entry, g.record, g.path)} }

@@ -277,6 +277,29 @@ func TestAPullByIdentifierOutlivesAnUnpublishAndARestartOfAnotherHolder(t *testi
 	}
 }
 
+func TestAPullByNameOutlastsAPassingWaitAfterItsTagIsRetired(t *testing.T) {
+	f := start(t, 2, 0)
+	f.publish(f.here[0], "one", "team/policy@v1")
+	adder, slow := f.Me().Serve("--spot"), f.Me().Serve("--spot", "--download-rate", "256KiB", "--restart-grace", "1m")
+	f.Settle()
+	f.kettle(0, adder, "add", f.write(checkpoint("one")))
+	adder.Stop()
+	dir := f.Me().Home
+	pulling := slow.Start("kettle", "pull", "--data", slow.Data, "team/policy@v1", "--to", dir, "--timeout", "2m")
+	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	f.kettle(0, f.here[0], "publish", f.write(map[string][]byte{"config.json": []byte("two")}), "team/policy@v2", "--keep", "1")
+	for _, keeper := range f.here {
+		keeper.Stop()
+	}
+	time.Sleep(4 * time.Second) // The pull is told that it waits, and looks at that twice a second.
+	for _, n := range append(f.here, adder) {
+		n.Boot()
+	}
+	if r := pulling(); r.Code != 0 || wordIn(dir) != "one" {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	for name, restart := range map[string]bool{"while it waits": false, "while its daemon restarts": true} {
 		t.Run(name, func(t *testing.T) {
