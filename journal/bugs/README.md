@@ -386,6 +386,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Another program could take the room of a file that had begun](a-begun-file-lost-its-room.md)
 - [A folder of many identical files could fail with exit 7](identical-files-failed-an-addition.md)
 - [An import under way cost a public download a copy](an-import-under-way-cost-a-public-download-a-copy.md)
+- [A login that was picked at random](a-login-that-was-picked-at-random.md)
+- [A retired step that was thrown away at its first wait](a-retired-step-that-was-thrown-away-at-its-first-wait.md)
+- [A volume that dropped its patterns](a-volume-that-dropped-its-patterns.md)
 
 ## storage and delivery
 
