@@ -389,6 +389,11 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A login that was picked at random](a-login-that-was-picked-at-random.md)
 - [A retired step that was thrown away at its first wait](a-retired-step-that-was-thrown-away-at-its-first-wait.md)
 - [A volume that dropped its patterns](a-volume-that-dropped-its-patterns.md)
+- [A clone took its stopped original off the register](a-clone-struck-its-original.md)
+- [A site forgot a drained machine, which then took an addition](a-drained-machine-was-forgotten.md)
+- [`doctor` missed another site's stopped machines](doctor-missed-another-sites-stopped-machines.md)
+- [Timeouts that blamed a list of files](timeouts-that-blamed-a-list-of-files.md)
+- [Two drained voters were told to stop each other](two-drained-voters-were-told-to-stop.md)
 
 ## storage and delivery
 
