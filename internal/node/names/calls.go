@@ -95,6 +95,34 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (w
 	}
 }
 
+// callWhileMoving is call for a request or a reply that may have a list of files. It waits for callTimeout, and again after
+// each in which much has arrived.
+func (c *caller) callWhileMoving(ctx context.Context, to peer, request wire.NameRequest) (wire.NameReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	c.mu.Lock()
+	conn := c.connect(to)
+	carried := conn.carried()
+	c.mu.Unlock()
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		defer cancel()
+		for moving := true; moving && pause(ctx, callTimeout, nil); {
+			c.mu.Lock()
+			before := carried
+			carried = conn.carried()
+			if moving = carried > before+wire.SmallMessage; moving && c.byPeer[to] == conn {
+				conn.idle.Reset(linkLife)
+			}
+			c.mu.Unlock()
+		}
+	})
+	reply, err := c.call(ctx, to, request)
+	cancel()
+	watching.Wait()
+	return reply, err
+}
+
 // carried counts the bytes that have arrived, in either direction.
 func (conn *connection) carried() int64 {
 	return conn.link.Progress() + conn.link.Delivery().Acknowledged
@@ -296,6 +324,13 @@ func (s *Service) askCoordinator(ctx context.Context, r wire.NameRequest) (wire.
 func (s *Service) viaCoordinator(ctx context.Context, hops int, here func(*coordinator) (wire.NameReply, error),
 	there func(context.Context, peer) (wire.NameReply, error),
 ) (reply wire.NameReply, err error) {
+	return s.viaCoordinatorWithin(ctx, callTimeout, hops, here, there)
+}
+
+// viaCoordinatorWithin is viaCoordinator with a limit for each call of there.
+func (s *Service) viaCoordinatorWithin(ctx context.Context, timeout time.Duration, hops int, here func(*coordinator) (wire.NameReply, error),
+	there func(context.Context, peer) (wire.NameReply, error),
+) (reply wire.NameReply, err error) {
 	for {
 		addr, own, term := s.findCoordinator()
 		switch {
@@ -304,7 +339,7 @@ func (s *Service) viaCoordinator(ctx context.Context, hops int, here func(*coord
 		case !addr.IsValid() || hops >= maxHops:
 			return reply, errNoCoordinator
 		default:
-			attempt, cancel := context.WithTimeout(ctx, callTimeout)
+			attempt, cancel := context.WithTimeout(ctx, timeout)
 			unwatch := context.AfterFunc(term, cancel)
 			reply, err = there(attempt, peer{addr: addr, site: s.cfg.Site})
 			unwatch()

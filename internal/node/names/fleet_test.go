@@ -69,6 +69,8 @@ type machine struct {
 	aroundVotes func(command []byte, send func() ([]byte, error)) ([]byte, error)
 	// longMessage is how long a list of files or some records take to reach it from another site.
 	longMessage time.Duration
+	// longList is how long a list of files takes to reach it from any machine, for a copy or a meeting of parts.
+	longList time.Duration
 	// disk, if set, is where it saves its table.
 	disk vfs.FS
 	// makeRoom is as in [replica.Config].

@@ -3,9 +3,11 @@ package names
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (e *wireEnd) Progress() int64 { return e.arrived.Load() }
@@ -19,16 +21,22 @@ func (e *wireEnd) Delivery() wire.Delivery {
 
 // deliver has a message arrive, unless it is long and the link ends first. The caller holds the fleet's mu.
 func (e *wireEnd) deliver(m wire.Message) {
-	var long bool
+	var long, listed bool
 	switch m := m.(type) {
 	case *wire.NameReply:
-		long = len(m.Files)+len(m.State.Records) > 0
+		long, listed = len(m.Files)+len(m.State.Records) > 0, m.Part.Whole != nil
 	case *wire.NameRequest:
 		long = m.Sync != nil && len(m.Sync.State.Records) > 0
+		listed = m.Keep != nil && m.Keep.Files != nil || m.Part != nil && m.Part.Files != nil
 	}
-	takes := e.at.longMessage
+	var takes time.Duration
+	if long && e.Site() != e.at.config.Site {
+		takes = e.at.longMessage
+	} else if listed {
+		takes = e.at.longList
+	}
 	e.post(func() {
-		for ; long && takes > 0 && e.Site() != e.at.config.Site; takes -= retryPatience {
+		for ; takes > 0; takes -= retryPatience {
 			if !pause(e.service.ctx, retryPatience, nil) || get(e.at, &e.ended) {
 				return
 			}
@@ -52,4 +60,46 @@ func TestATableAndAListThatTakeLongerThanACallStillReachAnotherSite(t *testing.T
 			f.t.Error(err)
 		}
 	})
+}
+
+func TestAListThatTakesLongerThanACallStillReachesItsKeeper(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{3 * callTimeout, 2 * proposalLife} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 3)
+			site[2].config.Rack, site[2].longList = "apart", takes
+			f.boot(site...)
+			ctx, cancel := context.WithTimeout(t.Context(), takes+stallTime)
+			defer cancel()
+			if _, err := site[1].Publish(ctx, target, release.ID, files, ignore); err != nil {
+				t.Errorf("with a list that takes %v, it ends with %v", takes, err)
+			}
+		})
+	}
+}
+
+func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {
+	t.Parallel()
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		set(site[2], &site[2].longList, 3*partLife)
+		a, b := shard("a", 'a'), shard("b", 'b')
+		second := f.startPart(site[1], 2, 2, b)
+		f.startPart(site[2], 1, 2, a).wantWhole(a, b)
+		second.wantWhole(a, b)
+	})
+}
+
+func TestAWholeThatTakesLongerThanACallStillReachesAnotherSite(t *testing.T) {
+	t.Parallel()
+	var bug error
+	onTwoSites(t, func(f *fleet, _, there []*machine, _ *moodyDisk) {
+		set(there[0], &there[0].longList, 2*callTimeout)
+		f.startPart(there[0], 2, 2, shard("b", 'b'))
+		first := f.startPart(there[1], 1, 2, shard("a", 'a'))
+		defer time.AfterFunc(time.Minute, first.stop).Stop()
+		<-first.done
+		bug = first.err
+	})
+	knownissue.Expect(t, bug)
 }

@@ -282,10 +282,10 @@ func (p *participant) withdraw() {
 func (s *Service) routePart(ctx context.Context, call wire.PartCall, hops int) (wire.NameReply, error) {
 	send := func(hops int) func(context.Context, peer) (wire.NameReply, error) {
 		return func(ctx context.Context, to peer) (wire.NameReply, error) {
-			return s.calls.call(ctx, to, wire.NameRequest{Part: &call, Hops: hops})
+			return s.calls.callWhileMoving(ctx, to, wire.NameRequest{Part: &call, Hops: hops})
 		}
 	}
-	return s.viaCoordinator(ctx, hops, func(c *coordinator) (reply wire.NameReply, err error) {
+	return s.viaCoordinatorWithin(ctx, listTimeout, hops, func(c *coordinator) (reply wire.NameReply, err error) {
 		if first := c.firstSite(); first != nil {
 			return c.callFirstSite(ctx, first, send(0))
 		}

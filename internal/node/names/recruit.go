@@ -162,7 +162,14 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 		request.Files = r.files
 	}
 	request.Measure = time.Since(r.measured[node.Addr]) >= time.Second
-	reply, err := r.ask(ctx, peerOf(node), wire.NameRequest{Keep: request}, callTimeout)
+	var reply wire.NameReply
+	var err error
+	if request.Files != nil && node.Addr != r.cfg.Self {
+		reply, err = r.calls.callWhileMoving(ctx, peerOf(node), wire.NameRequest{Keep: request})
+	} else {
+		reply, err = r.ask(ctx, peerOf(node), wire.NameRequest{Keep: request}, callTimeout)
+	}
+	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
 	if request.Measure {
 		r.percents[node.Addr], r.measured[node.Addr] = reply.Percent, time.Now()
 	}
@@ -178,7 +185,6 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	if err == nil && errors.Is(r.failed[node.Addr].err, errSilent) { // It is back, and may restart again.
 		delete(r.askedAgain, node.Addr)
 	}
-	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
 	return err == nil && reply.Copy == wire.CopyWhole, err
 }
 

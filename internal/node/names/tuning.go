@@ -20,6 +20,8 @@ const (
 	memberTimeout = 2 * time.Second
 	siteTimeout   = memberTimeout + 2*time.Second
 	callTimeout   = siteTimeout + 2*time.Second
+	// listTimeout is for a call whose list of files is still arriving. The longest takes that at 500 kbit/s.
+	listTimeout = 10 * time.Minute
 	// slowVotersTime is how long a lookup that would otherwise fail waits for voters that are in reach, as on busy machines.
 	slowVotersTime = 20 * time.Second
 	// retryPatience is how long a request waits for a peer that failed to answer the last time. It is enough for one
