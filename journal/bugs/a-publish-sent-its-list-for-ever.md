@@ -10,11 +10,13 @@ Found by: an independent test of slow links.
 
 **The fix.** Those calls wait for as long as their link carries 64 KiB in each 6 s, up to ten minutes. A keeper whose copy has stalled is no longer sent the list again.
 
+**The first attempt** passed its tests, and parts still hung on real machines. Calls to and from the coordinator run inside its session, and show no progress. Those that may have a long list now wait for as long as the session lasts.
+
 **Not built:** assuming that a list has arrived after a timeout. A keeper whose promise is damaged needs it, and does not say so.
 
 **Elsewhere.** A drain hands over by the same code. Parts outside the first site go through their own coordinator, which gives that site 4 s. Waiting longer there needs a way to tell its member of the progress, so
 `TestAWholeThatTakesLongerThanACallStillReachesAnotherSite` is expected to fail.
 
-**The cost.** A publish stays with a keeper on a slow link, where a long list used to drive it to another. It already did so for a short list.
+**The cost.** A publish stays with a keeper on a slow link, where a long list used to drive it to another. It already did so for a short list. If the coordinator or its peer drops such a call and keeps the session, it takes the ten minutes.
 
 **The tests.** `TestAListThatTakesLongerThanACallStillReachesItsKeeper`, `TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart`.

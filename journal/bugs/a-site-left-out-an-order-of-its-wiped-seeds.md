@@ -20,4 +20,7 @@ The rule was dropped, since a doubt is better than a wrong list. A tester also f
 
 **What is left** is wiped machines with another `--join`, for which a site would have to doubt whenever any machine is absent, and the answers of the wiped side in a fleet with no namespace. [No rule can mend that](../wrong-answers-that-no-rule-can-mend.md) without a founding.
 
+**An attempt at the first** doubted whenever a disk of the register was absent. It cured the test, and broke no other about names. But one machine that is off is a site's usual state: `kettle keep` then exits 5, as no script for 0.2.0
+expects, and a machine that has restarted frees no copy whose order it cannot explain. Doubting from two absent machines on misses one that is wiped and joined by a newcomer. Neither was kept.
+
 **The test.** `TestASoleSeedAndANewcomerConfirmNoOrderThatTheirSiteLeavesOut`, `TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut`, `TestNoOrderIsDeniedWhileAnotherSiteIsSilent`, `TestNoSiteVouchesForOrdersWhileAnotherLacksItsSeeds`.

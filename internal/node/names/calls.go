@@ -96,7 +96,7 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (w
 }
 
 // callWhileMoving is call for a request or a reply that may have a list of files. It waits for callTimeout, and again after
-// each in which much has arrived.
+// each in which much has arrived. A link inside a session does not show that, but ends if its peer falls silent.
 func (c *caller) callWhileMoving(ctx context.Context, to peer, request wire.NameRequest) (wire.NameReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
@@ -104,6 +104,8 @@ func (c *caller) callWhileMoving(ctx context.Context, to peer, request wire.Name
 	conn := c.connect(to)
 	carried := conn.carried()
 	c.mu.Unlock()
+	tunnel, ok := conn.link.(interface{ InSession() bool })
+	unseen := ok && tunnel.InSession() && (request.Keep == nil || len(request.Keep.Files) > fewFiles)
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		defer cancel()
@@ -111,7 +113,7 @@ func (c *caller) callWhileMoving(ctx context.Context, to peer, request wire.Name
 			c.mu.Lock()
 			before := carried
 			carried = conn.carried()
-			if moving = carried > before+wire.SmallMessage; moving && c.byPeer[to] == conn {
+			if moving = unseen || carried > before+wire.SmallMessage; moving && c.byPeer[to] == conn {
 				conn.idle.Reset(linkLife)
 			}
 			c.mu.Unlock()

@@ -71,6 +71,8 @@ type machine struct {
 	longMessage time.Duration
 	// longList is how long a list of files takes to reach it from any machine, for a copy or a meeting of parts.
 	longList time.Duration
+	// tunnelled is set if its links show no progress, as those inside a session do.
+	tunnelled bool
 	// disk, if set, is where it saves its table.
 	disk vfs.FS
 	// makeRoom is as in [replica.Config].

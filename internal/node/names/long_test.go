@@ -2,15 +2,19 @@ package names
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (e *wireEnd) Progress() int64 { return e.arrived.Load() }
+
+func (e *wireEnd) InSession() bool { return e.at.tunnelled || e.other != nil && e.other.at.tunnelled }
 
 func (e *wireEnd) Delivery() wire.Delivery {
 	if e.other == nil {
@@ -40,7 +44,9 @@ func (e *wireEnd) deliver(m wire.Message) {
 			if !pause(e.service.ctx, retryPatience, nil) || get(e.at, &e.ended) {
 				return
 			}
-			e.arrived.Add(2 * wire.SmallMessage)
+			if !e.InSession() {
+				e.arrived.Add(2 * wire.SmallMessage)
+			}
 		}
 		e.service.Received(e, m)
 	})
@@ -81,13 +87,28 @@ func TestAListThatTakesLongerThanACallStillReachesItsKeeper(t *testing.T) {
 
 func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {
 	t.Parallel()
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		set(site[2], &site[2].longList, 3*partLife)
-		a, b := shard("a", 'a'), shard("b", 'b')
-		second := f.startPart(site[1], 2, 2, b)
-		f.startPart(site[2], 1, 2, a).wantWhole(a, b)
-		second.wantWhole(a, b)
-	})
+	for _, tunnelled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 3)
+			site[2].config.Rack, site[2].longList, site[2].tunnelled = "apart", 2*partLife, tunnelled
+			f.boot(site...)
+			var many []source.Entry // So the whole is long for its keeper too.
+			for i := range fewFiles {
+				many = append(many, shard(fmt.Sprintf("b%04d", i), 'b'))
+			}
+			whole := append([]source.Entry{shard("a", 'a')}, many...)
+			second := f.startPart(site[1], 2, 2, many...)
+			f.startPart(site[2], 1, 2, whole[0]).wantWhole(whole...)
+			second.wantWhole(whole...)
+			id, _ := source.Listing{Files: whole}.ReleaseID()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := site[0].Publish(ctx, tagOf("v3"), id, whole, ignore); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func TestAWholeThatTakesLongerThanACallStillReachesAnotherSite(t *testing.T) {

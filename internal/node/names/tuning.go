@@ -60,6 +60,8 @@ const (
 	// scrubPause spaces a keeper's hashes of each copy, which find the decay that a look does not.
 	scrubPause = 7 * 24 * time.Hour
 
+	// fewFiles make a list of about wire.SmallMessage.
+	fewFiles = 512
 	// maxSynced is about how many bindings go into one message.
 	maxSynced = 4096
 	// maxServing bounds the requests that other nodes can have this one work on. Every member may call its coordinator at once.

@@ -24,6 +24,9 @@ func (*link) Progress() int64         { return 0 }
 func (*link) Queued() int64           { return 0 }
 func (*link) Delivery() wire.Delivery { return wire.Delivery{Accepted: true, Established: true} }
 
+// InSession says that the link ends if its peer falls silent, and that Progress and Delivery tell nothing.
+func (*link) InSession() bool { return true }
+
 func (l *link) Send(m wire.Message) {
 	event, err := wire.Enclose(m)
 	l.tunnels.mu.Lock()
