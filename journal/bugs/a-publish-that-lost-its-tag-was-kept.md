@@ -11,6 +11,10 @@ and `drain` handed them on. Only `unpublish` freed them, and that ended the conf
 
 **The fix.** A keeper gives up such a copy once every site has answered and none is divided. A drain then passes over it, and `ls` does not give it the tag. The files become cache.
 
+**The same without a rival.** Three more recorded runs had a drain end one attempt of a publish, whose next was bound and then interrupted. Only its publisher may confirm such a record, so `--keep` never saw it. Its keepers
+now let go in the same way. The voters first record the lapse of their attempt, and refuse it from then on, so a delayed request shows no tag without copies. A leader of an earlier release does neither, and such a tag is then
+copied from the cache. The tag stays reserved for that content.
+
 **Not built:** having the coordinator end the record. It may have been confirmed on a side that is out of reach, and its end would then destroy a release whose `publish` had exited 0. A keeper risks no such thing: that
 exit waits until it has the confirmed binding itself.
 
@@ -18,4 +22,4 @@ exit waits until it has the confirmed binding itself.
 
 **The cost.** None. The room stays taken while a site is silent.
 
-**The tests.** `TestAnAbandonedPublishThatHasLostItsTagLeavesNoCopy`, `TestAPublishThatSeemsToHaveLostItsTagIsKeptWhileASiteIsSilent`.
+**The tests.** `TestAnAbandonedPublishThatHasLostItsTagLeavesNoCopy`, `TestAnAbandonedPublishWithALapsedAttemptLeavesNoCopy`, `TestAPublishThatSeemsToHaveLostItsTagIsKeptWhileASiteIsSilent`.

@@ -88,10 +88,23 @@ func (t *Table) Pending(name string) (pending []wire.Binding) {
 	return pending
 }
 
+// Stranded reports whether a binding is tentative and will not be pending again: another content has been confirmed under its tag,
+// or some keeper has let go. In the second case only a publisher can confirm it, by an attempt that has not lapsed.
+func (t *Table) Stranded(key uint64) bool {
+	b, _ := t.Get(key)
+	return b.Tentative && (t.lapses[IDOf(b)] != nil || len(t.Tagged(b.Name, b.Tag)) > 0)
+}
+
+// mayLapse reports whether a publish is unbound, or waits for its publisher alone.
+func (t *Table) mayLapse(id PublishID) bool {
+	publish, bound := t.Publish(id)
+	return !bound || publish.Tentative && publish.Live() && t.lapses[id] != nil
+}
+
 // decideBind also confirms whatever is pending, so that a name's tags appear in their order, and before any refusal on their account.
 func (t *Table) decideBind(proposal wire.Binding, now time.Time) (records [][]byte, _ Verdict) {
 	id := IDOf(proposal)
-	if _, bound := t.Publish(id); !bound && proposal.Attempt != 0 && slices.Contains(t.lapses[id], proposal.Attempt) {
+	if t.mayLapse(id) && proposal.Attempt != 0 && slices.Contains(t.lapses[id], proposal.Attempt) {
 		return nil, Verdict{Bound: proposal}
 	}
 	for _, b := range t.Pending(proposal.Name) {
@@ -109,7 +122,7 @@ func (t *Table) decideBind(proposal wire.Binding, now time.Time) (records [][]by
 
 // decideLapse records nothing if it comes too late.
 func (t *Table) decideLapse(proposal wire.Binding) (records [][]byte) {
-	if _, bound := t.Publish(IDOf(proposal)); bound {
+	if !t.mayLapse(IDOf(proposal)) {
 		return nil
 	}
 	return [][]byte{encode(record{Lapse: &Lapse{IDOf(proposal), proposal.Attempt}})}

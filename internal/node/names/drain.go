@@ -36,7 +36,7 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 		return outcome, err
 	}
 	for _, b := range s.startingWith("") {
-		if d.heardAll() && s.hasLost(registry.Key(b)) {
+		if d.heardAll() && s.isStranded(registry.Key(b)) {
 			continue
 		}
 		needed, err := s.mayNeed(ctx, b, waiting)

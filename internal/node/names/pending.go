@@ -49,37 +49,34 @@ func (s *Service) awaitPending(ctx context.Context, target source.Target) (settl
 	return true
 }
 
-// hasLost reports whether a binding is tentative, and its tag has been confirmed for another content.
-func (s *Service) hasLost(key uint64) (lost bool) {
-	s.read(func(t *registry.Table) {
-		b, _ := t.Get(key)
-		lost = b.Tentative && len(t.Tagged(b.Name, b.Tag)) > 0
-	})
-	return lost
+// isStranded is [registry.Table.Stranded].
+func (s *Service) isStranded(key uint64) (stranded bool) {
+	s.read(func(t *registry.Table) { stranded = t.Stranded(key) })
+	return stranded
 }
 
-// endLosers gives up the copies of bindings that have lost their tags, once every site has said that it has not confirmed them.
+// endStranded gives up the copies of stranded bindings, once every site has said that it has not confirmed them.
 // Their records stay as they are, so one that turns out confirmed after all is copied from the cache.
-func (c *copies) endLosers() {
+func (c *copies) endStranded() {
 	s := c.service
 	spare := func(key uint64, k *keptCopy) bool {
-		return !k.isProposed() && time.Since(k.renewed) > 2*callTimeout && s.hasLost(key)
+		return !k.isProposed() && time.Since(k.renewed) > 2*callTimeout && s.isStranded(key)
 	}
-	var losers []uint64
+	var stranded []uint64
 	c.mu.Lock()
 	for key, k := range c.byKey {
 		if spare(key, k) {
-			losers = append(losers, key)
+			stranded = append(stranded, key)
 		}
 	}
 	c.mu.Unlock()
-	if len(losers) == 0 {
+	if len(stranded) == 0 {
 		return
 	}
 	if d, err := s.refresh(s.ctx); err != nil || !d.heardAll() {
 		return
 	}
-	for _, key := range losers {
+	for _, key := range stranded {
 		c.giveUp(key, func(k *keptCopy) bool { return spare(key, k) })
 	}
 }

@@ -131,7 +131,7 @@ func (c *copies) endAbandoned() {
 	if err := c.lapse(c.service.ctx, false, func(string) {}); err != nil {
 		c.service.cfg.Log.Debug("keeping the files of an abandoned publish for now", "reason", err)
 	}
-	c.endLosers()
+	c.endStranded()
 }
 
 // lapse ends the proposals that have not been renewed in time, once no site can bind them any more. One that was bound

@@ -294,3 +294,25 @@ func TestAPublishThatSeemsToHaveLostItsTagIsKeptWhileASiteIsSilent(t *testing.T)
 		}
 	})
 }
+
+func TestAnAbandonedPublishWithALapsedAttemptLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		bind := f.interruptPublish(site[1], false)
+		change, _ := registry.ReadChange(bind)
+		change.Bind.Attempt++ // An earlier one, which a drain has ended.
+		for _, command := range [][]byte{registry.Change{Lapse: change.Bind}.Encode(), bind} {
+			if _, err := site[0].replica.Propose(f.t.Context(), target.Repo, command); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		if time.Sleep(2 * proposalLife); len(keepersOfV2(site)) > 0 {
+			f.t.Errorf("%v keep its files", addrsOf(keepersOfV2(site)))
+		}
+		_, err := site[0].replica.Propose(f.t.Context(), target.Repo, bind) // Its second request, much delayed.
+		if err != nil || len(site[0].tagged("v2")) > 0 {
+			f.t.Errorf("the tag has %v without a keeper: %v", site[0].tagged("v2"), err)
+		}
+		f.mustPublish(site[1], "v2")
+	})
+}

@@ -231,7 +231,7 @@ func (s *Service) Titles(sum manifest.Hash) (titles []inventory.Title) {
 	var bindings []wire.Binding
 	s.read(func(t *registry.Table) { bindings = t.Listing(sum) })
 	for i, b := range bindings {
-		if b.Tentative && s.hasLost(registry.Key(b)) {
+		if b.Tentative && s.isStranded(registry.Key(b)) {
 			bindings[i] = registry.Unpublished(b)
 		}
 	}
