@@ -170,9 +170,9 @@ func (p *participant) confirm(ctx context.Context, publish wire.Binding, keepers
 	}
 	whole := &publication{recruiter: p.newRecruiter(publish, nil, p.say)}
 	whole.began = p.began
-	for _, keeper := range keepers[:registry.Copies] {
-		whole.enlist(keeper, true)
-	}
+	apart := slices.IndexFunc(keepers, func(other wire.Keeper) bool { return !registry.SameRack(other, keepers[0]) })
+	whole.enlist(keepers[0], true)
+	whole.enlist(keepers[max(apart, 1)], true)
 	for site := range p.cfg.Remotes() {
 		whole.referred = whole.referred || site < p.cfg.Site
 	}

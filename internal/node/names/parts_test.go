@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // shard returns a file whose content a letter stands for.
@@ -200,5 +201,27 @@ func TestADrainedMachinePublishesNoPart(t *testing.T) {
 		}
 		f.startPart(site[1], 2, 2, b).wantWhole(a, b)
 		first.wantWhole(a, b)
+	})
+}
+
+func TestAPartNamesKeepersInTwoRacksThoughThereIsASpareCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[2].config.Rack = "apart"
+		f.boot(site...)
+		outcome, err := site[0].Publish(t.Context(), target, release.ID, files, ignore)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var keepers []wire.Keeper
+		for _, m := range site {
+			keepers = append(keepers, m.asKeeper())
+		}
+		p := &participant{Service: site[1].Service, began: time.Now(), waiting: ignore}
+		if outcome, err = p.confirm(t.Context(), outcome.Bindings[0], keepers); err != nil || !slices.Contains(outcome.Keepers, site[2].config.Self) {
+			t.Errorf("the keepers are %v: %v", outcome.Keepers, err)
+		}
 	})
 }
