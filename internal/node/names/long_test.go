@@ -2,13 +2,19 @@ package names
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (e *wireEnd) Progress() int64 { return e.arrived.Load() }
+
+func (e *wireEnd) InSession() bool { return e.at.tunnelled || e.other != nil && e.other.at.tunnelled }
 
 func (e *wireEnd) Delivery() wire.Delivery {
 	if e.other == nil {
@@ -19,20 +25,28 @@ func (e *wireEnd) Delivery() wire.Delivery {
 
 // deliver has a message arrive, unless it is long and the link ends first. The caller holds the fleet's mu.
 func (e *wireEnd) deliver(m wire.Message) {
-	var long bool
+	var long, listed bool
 	switch m := m.(type) {
 	case *wire.NameReply:
-		long = len(m.Files)+len(m.State.Records) > 0
+		long, listed = len(m.Files)+len(m.State.Records) > 0, m.Part.Whole != nil
 	case *wire.NameRequest:
 		long = m.Sync != nil && len(m.Sync.State.Records) > 0
+		listed = m.Keep != nil && m.Keep.Files != nil || m.Part != nil && m.Part.Files != nil
 	}
-	takes := e.at.longMessage
+	var takes time.Duration
+	if long && e.Site() != e.at.config.Site {
+		takes = e.at.longMessage
+	} else if listed {
+		takes = e.at.longList
+	}
 	e.post(func() {
-		for ; long && takes > 0 && e.Site() != e.at.config.Site; takes -= retryPatience {
+		for ; takes > 0; takes -= retryPatience {
 			if !pause(e.service.ctx, retryPatience, nil) || get(e.at, &e.ended) {
 				return
 			}
-			e.arrived.Add(2 * wire.SmallMessage)
+			if !e.InSession() {
+				e.arrived.Add(2 * wire.SmallMessage)
+			}
 		}
 		e.service.Received(e, m)
 	})
@@ -52,4 +66,61 @@ func TestATableAndAListThatTakeLongerThanACallStillReachAnotherSite(t *testing.T
 			f.t.Error(err)
 		}
 	})
+}
+
+func TestAListThatTakesLongerThanACallStillReachesItsKeeper(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{3 * callTimeout, 2 * proposalLife} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 3)
+			site[2].config.Rack, site[2].longList = "apart", takes
+			f.boot(site...)
+			ctx, cancel := context.WithTimeout(t.Context(), takes+stallTime)
+			defer cancel()
+			if _, err := site[1].Publish(ctx, target, release.ID, files, ignore); err != nil {
+				t.Errorf("with a list that takes %v, it ends with %v", takes, err)
+			}
+		})
+	}
+}
+
+func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {
+	t.Parallel()
+	for _, tunnelled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 3)
+			site[2].config.Rack, site[2].longList, site[2].tunnelled = "apart", 2*partLife, tunnelled
+			f.boot(site...)
+			var many []source.Entry // So the whole is long for its keeper too.
+			for i := range fewFiles {
+				many = append(many, shard(fmt.Sprintf("b%04d", i), 'b'))
+			}
+			whole := append([]source.Entry{shard("a", 'a')}, many...)
+			second := f.startPart(site[1], 2, 2, many...)
+			f.startPart(site[2], 1, 2, whole[0]).wantWhole(whole...)
+			second.wantWhole(whole...)
+			id, _ := source.Listing{Files: whole}.ReleaseID()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := site[0].Publish(ctx, tagOf("v3"), id, whole, ignore); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAWholeThatTakesLongerThanACallStillReachesAnotherSite(t *testing.T) {
+	t.Parallel()
+	var bug error
+	onTwoSites(t, func(f *fleet, _, there []*machine, _ *moodyDisk) {
+		set(there[0], &there[0].longList, 2*callTimeout)
+		f.startPart(there[0], 2, 2, shard("b", 'b'))
+		first := f.startPart(there[1], 1, 2, shard("a", 'a'))
+		defer time.AfterFunc(time.Minute, first.stop).Stop()
+		<-first.done
+		bug = first.err
+	})
+	knownissue.Expect(t, bug)
 }
