@@ -394,6 +394,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`doctor` missed another site's stopped machines](doctor-missed-another-sites-stopped-machines.md)
 - [Timeouts that blamed a list of files](timeouts-that-blamed-a-list-of-files.md)
 - [Two drained voters were told to stop each other](two-drained-voters-were-told-to-stop.md)
+- [A part named two keepers of one rack](a-part-named-two-keepers-of-one-rack.md)
+- [A publish sent its list of files for ever](a-publish-sent-its-list-for-ever.md)
 
 ## storage and delivery
 
