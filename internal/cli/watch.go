@@ -81,7 +81,7 @@ type watcher struct {
 const ownedVariable = "KETTLE_WATCH_OWNED"
 
 func endWithInput(cmd *cobra.Command) (release func()) {
-	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGTERM)
 	ctx, cancel := context.WithCancel(cmd.Context())
 	cmd.SetContext(ctx)
 	go func() {

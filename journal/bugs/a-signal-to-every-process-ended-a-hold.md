@@ -6,7 +6,7 @@ Found by: an independent test of clients.
 
 **Cause.** The hold is a shell under `kettle run`, and the shell died. An earlier fix gave it a session of its own, which helps only against a signal to the group. `kettle watch` ended at `TERM` in the same way.
 
-**Fix.** The shell ignores every signal that it can, and `watch` ignores `HUP`, `INT` and `TERM` when the package sets `KETTLE_WATCH_OWNED`. Both end when they read a line, or when their input closes.
+**Fix.** The shell ignores every signal that it can, and `watch` ignores `HUP`, `INT`, `QUIT`, `ABRT` and `TERM` when the package sets `KETTLE_WATCH_OWNED`. Both end when they read a line, or when their input closes.
 Closing alone would not do, since a forked worker has the pipe too. A flag was the first idea, but an older program would refuse it. `hold` also raises at the end of its block if its command has ended early.
 
 **Elsewhere.** The guard of `kettle run` already catches these signals. `pull` and `publish` should end at one, and raise.

@@ -105,8 +105,8 @@ class Calls(unittest.TestCase):
         versions = kettle.watch("team/everyone")
         watched = next(versions).path
         with kettle.hold("team/everyone") as folder:
-            for number in signal.SIGUSR1, signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
-                signal_descendants(number)
+            for name in "USR1", "TERM", "HUP", "INT", "QUIT", "ABRT":
+                signal_descendants(signal.Signals["SIG" + name])
             Path("step").write_text("two")
             kettle.publish("step", "team/everyone@v2")
             subprocess.run(["kettle", "ls"], check=True)  # It removes ended holds.
