@@ -15,6 +15,10 @@ The notes are still removed, for a file that was deleted in between. For other t
 **A regression.** A second tester found that the first fix failed pulls with exit 7: under a `.cache/huggingface` that the user could not enter, and over another user's right note of a small file, whose
 listing has no SHA-256. Each kind of note is now looked for by itself, and those of uploads only for weights.
 
+**Another.** A third tester rolled back on a nearly full disk. The copies ran out of room, every time, and left the new `config.json` beside the old weights. That is worse than the date. So the pull copies only if the disk has room
+for every file above `--keep-free`, as the command's own settings give that. Otherwise it links and says so, which is a known issue: `TestStoredWeightsReplaceOthersWithoutRoomForACopy`, and the expected failure
+`TestWeightsAreDatedByTheirPullWithoutRoomForACopy`. If only the daemon's flags name `--keep-free`, a copy can pass it until the node evicts the version that was replaced, as under `--copy`.
+
 **Cost.** Without reflinks, a prefetched version that is pulled over its predecessor takes its room twice, and the time of a copy. The old file is read once if its size is the same.
 
 **Tests.** `TestTheHubClientsNoteOfAnUploadGoesWithItsFile`, `TestWeightsThatReplaceOthersAreDatedByTheirPull` and `TestNotesThatMisleadNobodyFailNoPull` each failed before its fix.

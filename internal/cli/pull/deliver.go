@@ -73,9 +73,9 @@ type Source struct {
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
 
-	// asked is when the pull began, and tooOld is called if that is why the file is not linked.
-	asked  time.Time
-	tooOld func()
+	// asked is when the pull began. copiesForDate is called if a link would hide a change, and reports whether to do without it.
+	asked         time.Time
+	copiesForDate func() bool
 	// readers are the other users whom a new private inode must let in.
 	readers []int
 	// path is the file's in its release. OneOfMany is set if the pull has so many files that their claims would slow it.
@@ -261,9 +261,7 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if !errors.Is(err, errNoReflink) {
 		return Reflink, err
 	}
-	if src.mayLink(info) && len(readers) == 0 && f.wouldHideChange(ctx, src, name, info) {
-		src.tooOld()
-	} else if src.mayLink(info) && len(readers) == 0 && f.take(src, info, name) {
+	if src.mayLink(info) && len(readers) == 0 && (!f.wouldHideChange(ctx, src, name, info) || !src.copiesForDate()) && f.take(src, info, name) {
 		err := src.File.Sync() // for its link count and permissions
 		if err == nil {
 			f.stampNew(src, name, info)
