@@ -16,7 +16,7 @@ Pulls by identifier had that patience already, but did not count progress. Both 
 
 **Other places checked.** `Withdrawn` has no other caller. Watchers and orders have their own rule for a download that is stuck, and it measures progress.
 
-**What is left.** A download that gets nothing for 20 s still loses a retired step. By then its keepers take it for frozen, and remove the files.
+**What is left.** A download that gets nothing for 20 s still loses a retired step. By then its keepers take it for frozen, and remove the files. `TestAPullByNameOutlastsALongWaitAfterItsTagIsRetired` is expected to fail.
 
 **Cost.** A pull whose files have really gone exits 3, or starts over, 20 s after its last progress instead of at once. Until then it fetches whatever other machines have of the release.
 

@@ -2,6 +2,7 @@ package publishing
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestPublishWaitsForASecondMachine(t *testing.T) {
@@ -278,9 +280,22 @@ func TestAPullByIdentifierOutlivesAnUnpublishAndARestartOfAnotherHolder(t *testi
 }
 
 func TestAPullByNameOutlastsAPassingWaitAfterItsTagIsRetired(t *testing.T) {
+	// The pull is told that it waits, and looks at that twice a second.
+	if err := pullARetiredStep(t, "1m", 4*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPullByNameOutlastsALongWaitAfterItsTagIsRetired(t *testing.T) {
+	knownissue.Expect(t, pullARetiredStep(t, "1s", 15*time.Second))
+}
+
+// pullARetiredStep has all sources of a slow pull stop for a time, just after its tag has been retired.
+func pullARetiredStep(t *testing.T, grace string, stop time.Duration) error {
+	t.Helper()
 	f := start(t, 2, 0)
 	f.publish(f.here[0], "one", "team/policy@v1")
-	adder, slow := f.Me().Serve("--spot"), f.Me().Serve("--spot", "--download-rate", "256KiB", "--restart-grace", "1m")
+	adder, slow := f.Me().Serve("--spot"), f.Me().Serve("--spot", "--download-rate", "256KiB", "--restart-grace", grace)
 	f.Settle()
 	f.kettle(0, adder, "add", f.write(checkpoint("one")))
 	adder.Stop()
@@ -291,13 +306,14 @@ func TestAPullByNameOutlastsAPassingWaitAfterItsTagIsRetired(t *testing.T) {
 	for _, keeper := range f.here {
 		keeper.Stop()
 	}
-	time.Sleep(4 * time.Second) // The pull is told that it waits, and looks at that twice a second.
+	time.Sleep(stop)
 	for _, n := range append(f.here, adder) {
 		n.Boot()
 	}
 	if r := pulling(); r.Code != 0 || wordIn(dir) != "one" {
-		t.Errorf("%+v", r)
+		return fmt.Errorf("%+v", r)
 	}
+	return nil
 }
 
 func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
