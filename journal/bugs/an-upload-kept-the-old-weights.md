@@ -19,6 +19,10 @@ listing has no SHA-256. Each kind of note is now looked for by itself, and those
 for every file above `--keep-free`, as the command's own settings give that. Otherwise it links and says so, which is a known issue: `TestStoredWeightsReplaceOthersWithoutRoomForACopy`, and the expected failure
 `TestWeightsAreDatedByTheirPullWithoutRoomForACopy`. If only the daemon's flags name `--keep-free`, a copy can pass it until the node evicts the version that was replaced, as under `--copy`.
 
+**And a third.** A private copy is its user's alone, so a second user of a shared folder exited 7, where a link has an entry for each. Private weights are linked again: `TestTwoUsersShareStoredPrivateWeightsThatReplaceOthers`.
+That tester also saw a later pull turn the right copy into a link, with the old date. That is how a pull gives space back, and it stays. Both are in the known issue. A cure for all of them would have the node move
+the date before it links, which touches every check of a stored file, and was not tried.
+
 **Cost.** Without reflinks, a prefetched version that is pulled over its predecessor takes its room twice, and the time of a copy. The old file is read once if its size is the same.
 
 **Tests.** `TestTheHubClientsNoteOfAnUploadGoesWithItsFile`, `TestWeightsThatReplaceOthersAreDatedByTheirPull` and `TestNotesThatMisleadNobodyFailNoPull` each failed before its fix.

@@ -40,3 +40,14 @@ func TestWeightsAreDatedByTheirPullWithoutRoomForACopy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestTwoUsersShareStoredPrivateWeightsThatReplaceOthers(t *testing.T) {
+	m := newMachine(t, 0, private, gated)
+	alice, bob, to := m.User(aliceUID), m.User(bobUID), filepath.Join(m.User(aliceUID).Home, "shared")
+	alice.Run(0, "sh", "-c", "mkdir -m 777 shared; chmod 755 .")
+	m.pull(alice, "022", gated.Name, "--to", "earlier", "--copy")
+	for _, name := range []string{private.Name, gated.Name} {
+		m.pull(alice, "022", name, "--to", to)
+		m.pull(bob, "022", name, "--to", to)
+	}
+}

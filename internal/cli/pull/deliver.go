@@ -229,9 +229,9 @@ func (f parent) keepLink(ctx context.Context, src Source, name string) error {
 }
 
 // wouldHideChange reports whether a hard link would replace other content and be dated before the pull. Tools that go by
-// dates would then take the path to be unchanged.
+// dates would then take the path to be unchanged. Private weights are linked all the same, since no second user could be let into a copy.
 func (f parent) wouldHideChange(ctx context.Context, src Source, name string, info fs.FileInfo) bool {
-	if !info.ModTime().Add(vfs.Backdate).Before(src.asked) {
+	if src.Private || !info.ModTime().Add(vfs.Backdate).Before(src.asked) {
 		return false
 	}
 	existing, _ := f.find(name)
