@@ -61,3 +61,13 @@ A second reader, who also wrote none of them, compared the lab, the simulation a
 | `TestTheOnlyVoterOfThreeThatCanSaveSaysWhomItWaitsFor` | It demanded only one of two full disks. To mend either is enough. | Some machine's status must name both |
 | The trials' judge | It skipped a pull's record in held folders too, where there must be none | Only in pulled folders |
 | The trials' judge | It lets a hold remain if a disk is put back that was copied during that job | Unchanged: such a disk cannot show that the job has ended |
+
+## When drained machines ceased to be forgotten
+
+[That fix](bugs/a-drained-machine-was-forgotten.md) changed three tests.
+
+| Test | It demanded | Now |
+|---|---|---|
+| `TestOnlyAMachineThatKeptNothingOfItsOwnIsForgotten` | A denial once a drained machine had left | `TestOnlyAMachineThatKeptNothingOfItsOwnIsNotCountedOn`: exit 5 that names it, and exit 3 after `give-up` |
+| `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` | The same, as its first step | It passes, and also demands the files once the machine is back |
+| `TestADrainOutlastsItsCoordinator` | That the machine is not away | That it does not count as lasting; still an expected failure |

@@ -9,7 +9,7 @@ Found by: an independent test of the operator's tools.
 **The cause.** A drain waits until other machines have its vote. [The last of a site](drain-let-the-only-voter-go.md) was excused, as if it were the last of the fleet. It only named the sites that did not answer.
 
 **The fix.** That machine waits until one of another site has saved its table. One site is enough, since sites merge their tables, and to ask all would wait for those that were retired before.
-The other machine must be in touch with its voters, and not be drained. It checks that after it has the records, so its own drain would pass them on.
+The other machine must not be drained, and in a founded site it must be in touch with the voters. It checks that after it has the records, so its own drain would pass them on.
 
 **Elsewhere.**
 

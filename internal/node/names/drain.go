@@ -84,25 +84,26 @@ func (s *Service) saveInAnotherSite(ctx context.Context) error {
 	if own == nil {
 		return errNoCoordinator
 	}
-	unanswered, _ := own.pollSites(ctx)
-	for _, heir := range own.contactsExcept(unanswered) {
+	own.pollSites(ctx)
+	for _, heir := range own.reachedContacts() {
 		if s.saveOn(ctx, heir) {
 			return nil
 		}
 	}
 	return errcode.New(errcode.Unavailable, "this is the last machine of site %s, and no other site (%s) has saved its names and orders "+
-		"on a machine that is not drained; start one or mend the link, or restart this daemon without `remote` if no site is to stay",
+		"on a machine that is not drained; start one, mend the link or see `kettle status` there, "+
+		"or restart this daemon without `remote` if no site is to stay",
 		s.cfg.Site, strings.Join(sites, ", "))
 }
 
-// contactsExcept returns the known machines of all other sites but some.
-func (c *coordinator) contactsExcept(sites []string) (contacts []peer) {
+// reachedContacts returns the known machines of the other sites that the last poll reached, even if their voters did not answer.
+func (c *coordinator) reachedContacts() (contacts []peer) {
 	pollers := c.enlist()
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	for _, p := range pollers {
 		for _, addr := range distinct(p.contacts, p.seeds, p.caller) {
-			if !slices.Contains(sites, p.site) {
+			if p.reached {
 				contacts = append(contacts, peer{addr: addr, site: p.site, anyNode: true})
 			}
 		}
@@ -110,14 +111,14 @@ func (c *coordinator) contactsExcept(sites []string) (contacts []peer) {
 	return contacts
 }
 
-// saveOn reports whether a machine that is in touch with its voters has saved all that the table has now.
+// saveOn reports whether a machine has saved all that the table has now. In a founded site it must be in touch with the voters.
 func (s *Service) saveOn(ctx context.Context, heir peer) bool {
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
-	if _, err := s.exchange(ctx, heir, wire.NameSync{}, 0); err != nil { // Records that reach it by a poll could otherwise follow the save.
-		return false
+	reply, err := s.exchange(ctx, heir, wire.NameSync{}, 0) // Records that reach it by a poll could otherwise follow the save.
+	if err == nil {
+		reply, err = s.exchange(ctx, heir, wire.NameSync{Agree: reply.Position.Epoch.Founded(), Save: true}, 0)
 	}
-	reply, err := s.exchange(ctx, heir, wire.NameSync{Agree: true, Save: true}, 0)
 	return err == nil && len(reply.Unanswered) == 0
 }
 

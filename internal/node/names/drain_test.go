@@ -191,3 +191,27 @@ func TestAMachineThatDrainedOnesGaveUpDeniesNoLaterTag(t *testing.T) {
 	})
 	knownissue.Expect(t, bug)
 }
+
+func TestASitesLastMachineMayLeaveItsTableToASiteThatIsNotFounded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		last, pullers := f.addSite("here", 1)[0], f.addSite("there", 3)
+		f.founded["there"] = true
+		for _, m := range pullers {
+			m.config.Namespaces = nil
+		}
+		f.boot(last)
+		f.boot(pullers...)
+		tombstone := release
+		tombstone.Generation++
+		last.learn(tombstone)
+		if err := f.drainBriefly(last); err != nil {
+			t.Fatal(err)
+		}
+		f.kill(f.machines...)
+		if f.boot(pullers...); len(pullers[2].tagged("v1")) == 0 {
+			t.Error("the record is lost")
+		}
+	})
+}
