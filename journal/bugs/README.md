@@ -396,6 +396,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Two drained voters were told to stop each other](two-drained-voters-were-told-to-stop.md)
 - [A part named two keepers of one rack](a-part-named-two-keepers-of-one-rack.md)
 - [A publish sent its list of files for ever](a-publish-sent-its-list-for-ever.md)
+- [A drain waited for a site that only pulls](a-drain-waited-for-a-site-that-only-pulls.md)
 
 ## storage and delivery
 
