@@ -128,3 +128,51 @@ func TestARememberedCardConfirmsNoAccessForAnotherCaller(t *testing.T) {
 		return remembered
 	})
 }
+
+func TestPicturesLastThroughAnOutageThoughTheirReaderWasOnceRefused(t *testing.T) {
+	t.Parallel()
+	g := startGated(t, 2)
+	n, other := g.nodes[0], g.nodes[1]
+	g.detour.set(func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/auth-check") {
+			http.NotFound(w, r)
+		}
+		return strings.HasSuffix(r.URL.Path, "/auth-check")
+	})
+	resolve := func(n *testNode, target source.Target, token string, patience time.Duration) (remembered bool, err error) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, remembered, err = n.Resolve(ctx, target, token, func(string) {})
+		return remembered, err
+	}
+	refuse := func(token, revision string) {
+		t.Helper()
+		if _, err := resolve(n, source.Target{Repo: model, Revision: revision}, token, time.Minute); !errcode.Is(err, errcode.Denied) {
+			t.Fatalf("%s got %v", token, err)
+		}
+	}
+	main := must(source.ParseTarget(model))
+	g.hub.SetAccess(model, hub.Gated, "revoked")
+	must(n.tryPull(t.Context(), model+"@4bpw", "revoked"))
+	must(other.tryPull(t.Context(), model, "revoked"))
+	refuse("reader", g.branch.Revision)
+	g.hub.SetAccess(model, hub.Gated, "reader")
+	refuse("revoked", must(g.hub.Commit(model, "next", g.weights)).Commit)
+	time.Sleep(time.Second) // The order of two words is known only to within a search's time.
+	must(other.tryPull(t.Context(), model, "reader"))
+	eventually(t, "memory would serve the pictures", func() bool { return other.Recalls(main, "reader") })
+	g.detour.set(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusBadGateway)
+		return true
+	})
+	eventually(t, "memory stands in for the hub", func() bool {
+		remembered, err := resolve(n, main, "reader", 30*time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return remembered
+	})
+	if word := other.LastWord(main, "reader"); !word.Refused || other.Recalls(main, "revoked") {
+		t.Errorf("pictures have outweighed a refusal: %+v", word)
+	}
+}
