@@ -12,7 +12,7 @@ Found by: an independent test of an earlier fix.
 
 **Considered.** With no grace at all, pulls fail in an outage. A fixed one, judged by the asker, would still cost a copy for machines of 0.2.0. A grace beside the question would be dropped by a coordinator of 0.2.0.
 
-**Cost.** In an outage, each pull of such a private URL waits twice. An independent test measured 44 to 47 s with a silent server, against 23 s at first and 0.1 s later.
-The fix was undone for that, and then put back, since a wait is a cost and a second copy breaks a promise.
+**Cost.** In an outage, each pull of such a private URL waited twice. An independent test measured 44 to 47 s with a silent server, against 23 s at first and 0.1 s later.
+The fix was undone for that, and then put back, since a wait is a cost and a second copy breaks a promise. [The second wait has since gone](a-url-with-a-query-waited-twice.md).
 
 **Tests.** `TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery`, `TestAURLWithASecretQueryHasTheAccessGrace`.

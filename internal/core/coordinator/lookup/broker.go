@@ -131,6 +131,8 @@ type query struct {
 
 	recalling  bool
 	nextRecall time.Time
+	// pastGrace is when memory would last have answered a URL's question, had it named a grace. The origin's answer clears it.
+	pastGrace time.Time
 
 	answer   *wire.Answer
 	weight   int // the memory that answer takes
@@ -222,6 +224,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 		}
 	}
 	if !waits {
+		b.carryFailure(now, q, from)
 		q.waiting = append(q.waiting, from)
 	}
 	if q.problem != nil {
@@ -381,7 +384,9 @@ func (b *Broker) progressTimeout(now time.Time) time.Duration {
 
 func (q *query) ofHub() bool { return q.Target.Origin() == source.HubOrigin }
 
-func (q *query) wasRemembered() bool { return q.answer != nil && q.answer.Remembered }
+func (q *query) wasRemembered() bool {
+	return q.answer != nil && q.answer.Remembered || !q.pastGrace.IsZero()
+}
 
 // throttledBriefly reports whether the origin has promised a real answer soon.
 func (q *query) throttledBriefly(now time.Time) bool {
@@ -461,7 +466,7 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 // that they drop saved listings that disagree.
 func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.Answer) {
 	q.problem = nil
-	q.failingSince = time.Time{}
+	q.failingSince, q.pastGrace = time.Time{}, time.Time{}
 	q.retryAt = time.Time{}
 	q.backoff = 0
 	b.forgetYesTo(q, answer.Problem)

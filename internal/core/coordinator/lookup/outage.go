@@ -163,6 +163,9 @@ func (b *Broker) permit(now time.Time, q *query, granted time.Time, answer *wire
 		answer.Lasted = -answer.GrantAge
 		return true
 	case outage:
+		if q.ofURL() && q.Grace == 0 {
+			q.pastGrace = now
+		}
 		why = errcode.New(errcode.Unavailable, wire.PastGrace+"this daemon's --access-grace of %v", q.Grace)
 	case !q.ofHub() || q.problem != nil || q.needsToken != nil:
 		return false // They have been told why.
@@ -174,4 +177,27 @@ func (b *Broker) permit(now time.Time, q *query, granted time.Time, answer *wire
 		b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
 	}
 	return false
+}
+
+// carryFailure spares a member a second wait for a failing server. A URL is asked for with no grace, so that all share its download,
+// and again with the member's own after [wire.PastGrace]. What has just failed for the first question has failed for the second.
+func (b *Broker) carryFailure(now time.Time, q *query, member wire.Addr) {
+	if !q.ofURL() || q.Grace == 0 {
+		return
+	}
+	shared := q.Question
+	shared.Grace = 0
+	first := b.find(member, shared)
+	if first == nil || first.problem == nil || now.Sub(first.pastGrace) > recallAfter {
+		return
+	}
+	if q.answer != nil && !q.answer.Remembered && q.answered.After(first.failingSince) {
+		return // The server has answered since.
+	}
+	if a := first.attempts[member]; a.failed {
+		q.attempts[member] = a
+	}
+	if len(q.waiting) == 0 {
+		q.problem, q.failingSince, q.retryAt, q.stated = first.problem, first.failingSince, first.retryAt, first.stated
+	}
 }

@@ -288,3 +288,32 @@ func TestAHealthyAskerGetsItsTurnBeforeMemoryAnswers(t *testing.T) {
 		t.Errorf("after %d searches, memory has answered a machine that had not tried the hub", s.recalls)
 	}
 }
+
+func TestAURLThatIsAskedAgainWithItsGraceDoesNotWaitTwice(t *testing.T) {
+	saved := &source.Listing{URL: "https://example.com/w.bin?key=1", Private: true, Taken: time.Unix(1, 0)}
+	shared := wire.Question{Target: saved.Target()}
+	for name, c := range map[string]struct {
+		grace, later time.Duration
+		member       int
+		standsIn     bool
+	}{
+		"at once":           {grace: 2 * time.Hour, standsIn: true},
+		"past its grace":    {grace: time.Minute},
+		"much later":        {grace: 2 * time.Hour, later: 10 * time.Second},
+		"by another member": {grace: 2 * time.Hour, member: 1},
+	} {
+		s, own := newSite(), shared
+		own.Grace = c.grace
+		s.ask(shared, 0)
+		s.origin(shared, nil, down)
+		s.passUntil(time.Minute, func() bool { return s.recalls > 0 })
+		s.remember(shared, saved, nil, nil, nil)
+		s.Withdraw(wiretest.Addr(0), shared)
+		s.now = s.now.Add(c.later)
+		s.ask(own, c.member)
+		s.remember(own, saved, nil, nil, nil)
+		if got := s.answer(c.member); (got.Listing != nil) != c.standsIn {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
