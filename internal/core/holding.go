@@ -21,6 +21,7 @@ type holding struct {
 	bits     wire.Bits
 	want     wire.Want
 	audited  int       // in state Doubted, how many pieces from the start an audit has confirmed
+	arrived  int       // as in wire.Holding
 	replaced wire.Bits // the pieces that were wrong, until that is reported
 
 	helping wire.Helping
@@ -168,6 +169,14 @@ func (n *Node) TakeLayer(key source.Key) []manifest.Hash { return n.swarm.TakeLa
 func (n *Node) Audited(key source.Key, before int) {
 	if h := n.holdings[key]; h != nil {
 		h.audited = before
+		n.touch(h, false)
+	}
+}
+
+// ReadAhead says that a lease of a whole file has read all the pieces before the given one, and may not hold them yet.
+func (n *Node) ReadAhead(key source.Key, before int) {
+	if h := n.holdings[key]; h != nil && h.arrived != before {
+		h.arrived = before
 		n.touch(h, false)
 	}
 }

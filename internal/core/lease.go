@@ -122,6 +122,7 @@ func (n *Node) Returned(ret wire.Return) {
 		if n.leases[i].Site == "" {
 			n.swarm.TimeOrigin(ret.Bytes, ret.Elapsed)
 		}
+		n.ReadAhead(n.leases[i].Key, 0)
 		n.leases = slices.Delete(n.leases, i, i+1)
 	}
 	n.reporter.returns = append(n.reporter.returns, ret)

@@ -149,7 +149,7 @@ func (n *Node) reportNeeds() {
 
 func (n *Node) describe(h *holding) wire.Holding {
 	d := wire.Holding{
-		Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited, Spent: n.receipts.spent[h.key],
+		Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited, Arrived: h.arrived, Spent: n.receipts.spent[h.key],
 	}
 	if held := n.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)

@@ -42,22 +42,17 @@ func TestARepositoryThatTurnsPrivateDuringAPullCostsOneCopy(t *testing.T) {
 func TestAnImportUnderWayCostsAPublicDownloadNoCopy(t *testing.T) {
 	t.Parallel()
 	const size = 8 * mib
-	var d detour
-	s := startBehind(t, &d, repo(hub.File{Path: "model.bin", Size: size}), 2)
+	s := startSite(t, repo(hub.File{Path: "model.bin", Size: size}), 2)
 	importer, puller := s.nodes[0], s.nodes[1]
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		last := strings.HasSuffix(r.Header.Get("Range"), fmt.Sprint("-", size-1))
-		if last {
-			<-r.Context().Done()
-		}
-		return last
-	})
+	release := s.hub.HoldAt(size * 3 / 4)
 	first, giveUp := puller.pullInBackground(model)
-	eventually(t, "half of it has come", func() bool { return puller.status().Received.Origin >= size/2 })
+	eventually(t, "most of it has been sent, and some kept", func() bool {
+		return s.hub.Sent(siteName) >= size*3/4 && puller.status().Received.Origin > 0
+	})
 	giveUp()
 	<-first
 	puller.stop()
-	d.set(func(http.ResponseWriter, *http.Request) bool { return false })
+	release()
 
 	data, _ := s.content("model.bin")
 	meanwhile := func() error { // The files are stored, and not yet open, as while a publish waits for its other parts.

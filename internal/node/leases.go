@@ -70,6 +70,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects, Layer: layer,
 				Fetched:   func(piece int) { l.fetchedInto(sl, piece, x) },
+				Waiting:   func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.ReadAhead(sl.key, before) }) },
 				Overtaken: func(piece int, hash manifest.Hash) { sl.provenance.note(piece, x.source, hash) },
 				Audited: func(before int) {
 					sl.file.SetAudited(before)

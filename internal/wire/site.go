@@ -301,6 +301,8 @@ type Holding struct {
 	First   bool `cbor:"12,keyasint,omitzero"`
 	// Audited is, in state Doubted, how many pieces from the start the origin has confirmed.
 	Audited int `cbor:"8,keyasint,omitzero"`
+	// Arrived is how many pieces from the start a running lease of the whole file has read, if they wait for a check of their version.
+	Arrived int `cbor:"13,keyasint,omitzero"`
 	// Spent is the highest Lease.Spent that the member has had for the file.
 	Spent int64 `cbor:"9,keyasint,omitzero"`
 	// Replaced are the pieces that were wrong, in the first report after a doubted file has been sealed.

@@ -104,7 +104,7 @@ func validOnPieceLink(m Message) bool {
 }
 
 func (h Holding) valid() bool {
-	return h.Key.Valid() && h.State <= Sealed && h.Spent >= 0 && h.Helping <= Stored
+	return h.Key.Valid() && h.State <= Sealed && h.Spent >= 0 && h.Arrived >= 0 && h.Helping <= Stored
 }
 
 func (l Lease) valid() bool {

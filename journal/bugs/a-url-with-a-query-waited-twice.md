@@ -10,6 +10,8 @@ Found by: an independent test of an earlier fix.
 
 **Fix.** A member's failure at the first question counts for the second, if memory would have answered the first within the last 3 s. Grants and refusals are searched again, as before.
 
-**Cost.** None. With a coordinator of 0.2.0 nothing changes.
+**A wrong guess.** To tell all askers at once made those whose turn was still under way begin again. Each is now told after its own.
+
+**Cost.** Machines that share a question take their turns one after another, as for any URL. So with a silent server, the first waits 32 s and the second 40 s. With a coordinator of 0.2.0 nothing changes.
 
 **Test.** `TestAURLThatIsAskedAgainWithItsGraceDoesNotWaitTwice`.

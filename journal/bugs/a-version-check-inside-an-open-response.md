@@ -23,6 +23,15 @@ To keep pieces back until the response ends was rejected: the coordinator would 
 
 **A part that was undone.** Such a lease is never taken away for being slow, so its slow pieces were held unchecked, like quick ones. An independent test then got [a mix of two versions](a-piece-before-its-version-check.md).
 
-**What is left.** Pieces that wait show the coordinator no progress, so it can revoke such a lease after a minute or so. A report of progress needs a new message.
+## That undoing made every such download slow
 
-**Tests.** `TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile`. `TestAServerOfOneConnectionThatIgnoresRangeShowsProgress` is an expected failure.
+**How it showed.** An independent test pulled 66 MiB from such a server in 34 s, against 4.4 s before. If the server dropped a client that read nothing for 20 s, the pull never ended.
+Two nodes that pulled a file of 128 s also exited 5.
+
+**Cause.** The first check came after a second, and waited for about 30 s behind the response, which nobody read meanwhile. And pieces that wait showed the coordinator no progress, so it revoked their lease after a minute or so.
+
+**Fix.** During a response that cannot be resumed, a check gets one second, and any failure but a change puts it off. The node reports how many pieces have arrived, in an optional field of its holding, and that counts as progress.
+
+**Cost.** One second for each such download: the first case takes 5.4 s, and the second 128 s and 1.00 copies. If a check takes over a second, peers get nothing until the response ends. A coordinator of 0.2.0 ignores the new field.
+
+**Tests.** `TestASlowServerOfOneConnectionThatIgnoresRangeGivesItsFile`, `TestAVersionCheckDoesNotHoldUpAResponseThatCannotBeResumed`, `TestAServerOfOneConnectionThatIgnoresRangeShowsProgress`, `TestPiecesThatWaitForTheirVersionCheckAreProgress`.

@@ -159,6 +159,9 @@ func (b *body) confirm() error {
 	b.response.confirming.Store(true)
 	defer b.response.confirming.Store(false)
 	defer b.response.watchdog.stop()
+	if b.job.Location.Unranged {
+		return httpclient.ConfirmSoFar(b.response.ReadCloser, nil)
+	}
 	return httpclient.ConfirmSoFar(b.response.ReadCloser, sync.OnceFunc(b.makeWay))
 }
 
@@ -167,7 +170,7 @@ func (b *body) confirm() error {
 // ended when its version is asked for.
 func (b *body) makeWay() {
 	r := b.response
-	if b.job.Location.Unranged || b.job.Key.Tiny() {
+	if b.job.Key.Tiny() {
 		return
 	}
 	r.confirming.Store(false)

@@ -39,6 +39,8 @@ type Job struct {
 	Layer []manifest.Hash
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
+	// Waiting, if set, is called when the pieces before the given one have come, and wait for the end of a whole file's response.
+	Waiting func(before int)
 	// Overtaken, if set, is given the hash of a piece of a small file that was read in vain, because it had come in another way.
 	Overtaken func(piece int, hash manifest.Hash)
 	// Audited is called when an audit has found that all the pieces before the given one match the origin's.
@@ -142,6 +144,9 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 			return err
 		}
 		if body.unconfirmed() {
+			if putOff && job.Waiting != nil {
+				job.Waiting(piece + 1)
+			}
 			if putOff || len(unchecked) < batchOf(job) && time.Since(since) < maxUnchecked {
 				continue
 			}

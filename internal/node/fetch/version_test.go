@@ -3,7 +3,6 @@ package fetch_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // confirming is an origin whose version is checked after each response.
@@ -72,7 +70,10 @@ func (n *narrow) Open(ctx context.Context, loc source.Location, token string, of
 	body, err := n.rig.Open(ctx, loc, token, offset, length)
 	n.unread = &io.LimitedReader{R: body, N: length}
 	return httpclient.Confirmed(n, length, func(makeWay func()) error {
-		if makeWay(); n.unread.N > 0 {
+		if makeWay != nil {
+			makeWay()
+		}
+		if n.unread.N > 0 {
 			return errcode.New(errcode.Unavailable, "busy")
 		}
 		return nil
@@ -173,18 +174,17 @@ func TestAServerOfOneConnectionThatIgnoresRangeShowsProgress(t *testing.T) {
 			}
 			return io.MultiReader(slow...), nil
 		}}
-		var bug error
 		last := time.Now()
-		job := fetch.Job{Lease: whole, File: r.file, Fetched: func(int) {
+		progress := func(int) {
 			if time.Since(last) > time.Minute {
-				bug = errors.New("no piece came for so long that the coordinator revokes the lease")
+				r.Error("no piece came for so long that the coordinator revokes the lease")
 			}
 			last = time.Now()
-		}}
+		}
+		job := fetch.Job{Lease: whole, File: r.file, Fetched: progress, Waiting: progress}
 		job.Key, job.Location.Unranged = r.key, true
 		if why := fetch.New(&narrow{rig: r}).Run(r.Context(), job).Problem; why != nil {
 			r.Fatal(why)
 		}
-		knownissue.Expect(r.T, bug)
 	})
 }

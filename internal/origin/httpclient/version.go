@@ -47,7 +47,8 @@ func Unconfirmed(body io.Reader) bool {
 	return ok && b.left > 0
 }
 
-// ConfirmSoFar checks the version of what has been read of a body, if that is [Unconfirmed].
+// ConfirmSoFar checks the version of what has been read of a body, if that is [Unconfirmed]. With no makeWay the body must soon be
+// read again, so a check that the server puts off fails with a passing error.
 func ConfirmSoFar(body io.Reader, makeWay func()) error {
 	if !Unconfirmed(body) {
 		return nil

@@ -66,6 +66,9 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file 
 	if file.Modified != "" { // The ETag is that of every version.
 		r.IfNoneMatch = ""
 	}
+	if makeWay == nil {
+		return c.confirmAtOnce(ctx, r, file)
+	}
 	head := ctx
 	if ranged { // Then a GET costs little more.
 		var cancel context.CancelFunc
@@ -91,6 +94,20 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file 
 			pause(ctx, confirmPause/2+rand.N(confirmPause/2))
 		}
 	}
+}
+
+// confirmAtOnce is confirmVersion during a response that cannot be resumed. The server may answer nothing else until that has been read.
+func (c *Client) confirmAtOnce(ctx context.Context, r httpclient.Request, file source.Entry) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmPause)
+	defer cancel()
+	busy, err := c.askVersion(ctx, r, http.MethodHead, file)
+	if err != nil && !busy && ctx.Err() == nil {
+		_, err = c.askVersion(ctx, r, http.MethodGet, file)
+	}
+	if err == nil || errcode.Is(err, errcode.Changed) {
+		return err
+	}
+	return r.Fail(errcode.Unavailable, "the server has put off a check of the file's version")
 }
 
 // askVersion is one try of confirmVersion. Busy is set if the server is limiting its requests.

@@ -129,8 +129,9 @@ type Holding struct {
 	Want   wire.Want
 	// ID is that of the copy when it was last sealed. It stays while the member hashes the copy again.
 	ID manifest.Hash
-	// Audited and Spent are as in wire.Holding.
+	// Audited, Arrived and Spent are as in wire.Holding.
 	Audited int
+	Arrived int
 	Spent   int64
 	// Opening is set until the member has the file open, and could work on a lease.
 	Opening bool
@@ -313,7 +314,7 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 		h.ID = report.ID
 	}
 	h.held = nil
-	h.Audited = report.Audited
+	h.Audited, h.Arrived = report.Audited, report.Arrived
 	h.Spent = report.Spent
 	h.Opening = report.Opening
 	h.FromIndex = false

@@ -124,7 +124,7 @@ func (p *plan) lateness(l *lease) time.Duration {
 func (p *plan) stalledFor(l *lease) time.Duration {
 	var held int64
 	if h, f := l.to.Holding(l.Key), p.cfg.Tracker.File(l.Key); h != nil && f != nil {
-		held = f.Bytes(h.Held())
+		held = max(f.Bytes(h.Held()), int64(min(h.Arrived, l.Count))*f.Layout.PieceLength)
 	}
 	if held > max(l.milestone.bytes, l.heldBefore) {
 		l.milestone = milestone{bytes: held, reached: p.now}

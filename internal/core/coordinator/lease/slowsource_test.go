@@ -110,3 +110,25 @@ func TestAMemberWithCrawlingLeasesMayFetchAnotherRelease(t *testing.T) {
 		t.Errorf("the fast source has sent %d of 400 pieces", s.sent[fast])
 	}
 }
+
+func TestPiecesThatWaitForTheirVersionCheckAreProgress(t *testing.T) {
+	for last, kept := range map[int]bool{40: true, 3: false} {
+		s, whole := newSite(2), wiretest.Key(2, 160)
+		want := wire.Want{Release: 2, Origin: true, Unranged: true}
+		for _, m := range s.members {
+			m.wants[whole], m.hung, m.cutOff = want, true, true
+			s.hold(m, whole, 0, 0)
+		}
+		for piece := range 40 {
+			s.pass(10 * time.Second)
+			for _, m := range s.members {
+				if len(m.leases) > 0 {
+					s.Tracker.Update(m.Member, wire.Holding{Key: whole, State: wire.Partial, Want: want, Arrived: min(piece+1, last)})
+				}
+			}
+		}
+		if s.asked == 0 || (s.revoked == 0) != kept {
+			t.Errorf("with %d pieces that wait, %d of %d responses were broken off", last, s.revoked, s.asked)
+		}
+	}
+}

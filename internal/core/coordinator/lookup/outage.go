@@ -174,7 +174,9 @@ func (b *Broker) permit(now time.Time, q *query, granted time.Time, answer *wire
 			"that this token may read %s; check this machine's routes to the hub and to its site", q.Target.Repo)
 	}
 	for _, addr := range q.waiting {
-		b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
+		if !q.ofURL() || b.failsFor(now, q, addr) { // The others would give up a turn that is under way.
+			b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
+		}
 	}
 	return false
 }
