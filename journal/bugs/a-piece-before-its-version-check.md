@@ -38,6 +38,6 @@ Found by: an independent test of a later fix.
 | Copies from the origin, with a kill | 1.02 to 1.11 | 1.11 to 1.25 | 1.17 to 1.31 |
 | Rewritten before the kill, and put back after it | A mix, with exit 0 | Right | Not run |
 
-The last column was rejected for its copies. A server that ignores `Range` and takes one request at a time now meets its known issue even if it is fast.
+The last column was rejected for its copies. The fix at first [held up a server of one connection](a-version-check-inside-an-open-response.md) that ignores `Range`.
 
 **Tests.** `TestNoPieceIsOfferedBeforeItsVersionIsChecked`, `TestAResponseThatFailsItsVersionCheckLeavesNoPiece`.
