@@ -397,6 +397,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A part named two keepers of one rack](a-part-named-two-keepers-of-one-rack.md)
 - [A publish sent its list of files for ever](a-publish-sent-its-list-for-ever.md)
 - [A drain waited for a site that only pulls](a-drain-waited-for-a-site-that-only-pulls.md)
+- [A URL with a query waited twice in an outage](a-url-with-a-query-waited-twice.md)
+- [Pictures had no grace after a refusal](pictures-had-no-grace-after-a-refusal.md)
+- [The origin rate missed a whole response](the-origin-rate-missed-a-whole-response.md)
 
 ## storage and delivery
 
