@@ -13,12 +13,12 @@ The other machine must not be drained, and in a founded site it must be in touch
 
 **Elsewhere.**
 
-- Two sites' last machines could each have left their tables to the other. Hence the check above. A machine of 0.2.0 saves without it.
+- Two sites' last machines could each have left their tables to the other. Hence the check above.
 - A last machine still votes after its drain, and confirmed `unpublish`, `keep` and `unkeep` alone. Those now wait for another site too.
 - If every machine is drained and none is stopped, the last voter already waited, and said to stop the others. It is then the last machine. [Two could be left](two-drained-voters-were-told-to-stop.md).
 - The last lasting machine beside spot machines hands them its vote, and that change ends only once they have saved it. No bug.
 - A site whose `remote` is empty knows of no other, even if one calls it, and waits for none.
 
-**The cost.** The drain of a site's last machine waits while no other site answers. The last of a whole fleet must be restarted without `remote`, or simply be switched off. No message has changed its form.
+**The cost.** The drain of a site's last machine waits while no other site answers. The last of a whole fleet must be restarted without `remote`, or simply be switched off. The reply to a sync has [a new field](a-drained-site-counted-as-saving-a-change.md).
 
 **The tests.** `TestASitesLastMachineIsNotDrainedUntilAnotherSiteHasSavedItsChanges`, `TestASitesLastMachineLeavesItsTableToNoDrainedMachine` and `TestADrainedLastMachineConfirmsNoChangeThatOnlyItHas`.

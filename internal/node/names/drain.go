@@ -91,7 +91,7 @@ func (s *Service) saveInAnotherSite(ctx context.Context) error {
 		}
 	}
 	return errcode.New(errcode.Unavailable, "this is the last machine of site %s, and no other site (%s) has saved its names and orders "+
-		"on a machine that is not drained; start one, mend the link or see `kettle status` there, "+
+		"on a machine that is not drained; start or upgrade one, mend the link or see `kettle status` there, "+
 		"or restart this daemon without `remote` if no site is to stay",
 		s.cfg.Site, strings.Join(sites, ", "))
 }
@@ -111,7 +111,7 @@ func (c *coordinator) reachedContacts() (contacts []peer) {
 	return contacts
 }
 
-// saveOn reports whether a machine has saved all that the table has now. In a founded site it must be in touch with the voters.
+// saveOn reports whether a machine that stays has saved all that the table has now. In a founded site it must be in touch with the voters.
 func (s *Service) saveOn(ctx context.Context, heir peer) bool {
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
@@ -119,7 +119,7 @@ func (s *Service) saveOn(ctx context.Context, heir peer) bool {
 	if err == nil {
 		reply, err = s.exchange(ctx, heir, wire.NameSync{Agree: reply.Position.Epoch.Founded(), Save: true}, 0)
 	}
-	return err == nil && len(reply.Unanswered) == 0
+	return err == nil && reply.Heir
 }
 
 // whilePublished returns a recruiter's test that ends its work if a binding is unpublished.

@@ -215,3 +215,26 @@ func TestASitesLastMachineMayLeaveItsTableToASiteThatIsNotFounded(t *testing.T) 
 		}
 	})
 }
+
+func TestADrainedLastMachineConfirmsNoUnpublishThatOnlyDrainedSitesHave(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site, last, other := f.addSite("here", 2), f.addSite("there", 1)[0], f.addSite("yonder", 1)[0]
+		f.boot(site...)
+		f.boot(last)
+		f.boot(other)
+		f.publishTo(site[0], site[1], "v1")
+		if err := errors.Join(f.drainBriefly(last), f.drainBriefly(other)); err != nil {
+			t.Fatal(err)
+		}
+		f.kill(site...)
+		if f.unpublish(last) == nil {
+			t.Fatal("only disks that may be wiped have it")
+		}
+		f.boot(site...)
+		if err := f.unpublish(last); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -130,7 +130,7 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, site string,
 	news := s.absorb(ask.State)
 	agreed := !ask.Agree || s.agree(ctx) == nil
 	if agreed && ask.Save {
-		agreed = s.save(ctx) == nil && (site == s.cfg.Site || !s.Drained()) // Another site may be leaving its table here for good.
+		agreed = s.save(ctx) == nil
 	}
 	if ask.Sites {
 		reply, err = s.consult(ctx, wire.NameSync{Sites: true}, hops)
@@ -145,6 +145,7 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, site string,
 	}
 	if site != s.cfg.Site {
 		reply.Position, reply.Recalled = s.replica.Position(), s.recall(site, ask.Position)
+		reply.Heir = ask.Save && agreed && !s.Drained()
 	}
 	reply.State, reply.News = s.describe(&ask.State), news
 	return reply, err

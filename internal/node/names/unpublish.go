@@ -73,7 +73,7 @@ func (s *Service) end(ctx context.Context, waiting func(reason string), retiring
 	s.copies.review(ctx) // The room is free when the command ends.
 	// A site that did not answer at first may have a publish that was not chosen.
 	outcome.Unanswered, outcome.Caveat = union(chosen.Unheard, d.unanswered), d.caveat
-	if len(d.unanswered) >= len(s.cfg.Remotes()) {
+	if len(d.unanswered) >= len(s.cfg.Remotes()) || s.Drained() { // The sites that have answered may be drained too.
 		err = retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
 	}
 	return outcome, err
