@@ -400,6 +400,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A URL with a query waited twice in an outage](a-url-with-a-query-waited-twice.md)
 - [Pictures had no grace after a refusal](pictures-had-no-grace-after-a-refusal.md)
 - [The origin rate missed a whole response](the-origin-rate-missed-a-whole-response.md)
+- [A drained site counted as having saved a change](a-drained-site-counted-as-saving-a-change.md)
 
 ## storage and delivery
 
