@@ -39,6 +39,32 @@ func TestARepositoryThatTurnsPrivateDuringAPullCostsOneCopy(t *testing.T) {
 	}
 }
 
+func TestARepositoryThatTurnsPrivateCostsAReaderInMidPullNoCopy(t *testing.T) {
+	t.Parallel()
+	open := privateRepo(model)
+	open.Access = hub.Public
+	s := startSite(t, hub.Config{Repos: []hub.Repo{open}}, 2)
+	listing, _, err := s.nodes[0].Resolve(t.Context(), must(source.ParseTarget(model)), "guest", func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.hub.SetAccess(model, hub.Private, "guest")
+	commit := listing.Target().String()
+	eventually(t, "it is listed as private", func() bool {
+		l, _, err := s.nodes[1].Resolve(t.Context(), listing.Target(), "guest", func(string) {})
+		return err == nil && l.Private
+	})
+	must(s.nodes[1].tryPull(t.Context(), commit, "guest"))
+	if err := s.nodes[0].fetchAll(listing, "guest"); err != nil {
+		t.Fatal(err)
+	}
+	var bug error
+	if sent := s.hub.Sent(siteName); sent > mib*13/10 {
+		bug = fmt.Errorf("the hub has sent %d bytes of %d", sent, mib)
+	}
+	knownissue.Expect(t, bug)
+}
+
 func TestAnImportUnderWayCostsAPublicDownloadNoCopy(t *testing.T) {
 	t.Parallel()
 	const size = 8 * mib

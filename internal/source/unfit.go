@@ -54,6 +54,9 @@ func Fit(listed []Entry) (files []Entry, unfit []Unfit) {
 // ErrUnsettled means that a later listing may do.
 var ErrUnsettled = errors.New("objects are being written to the prefix")
 
+// Archived is the Unfit.Rule of an object that its store keeps offline.
+const Archived = "the object is archived, so restore it first"
+
 // Refuse returns an error if a filter chooses something unfit. Leaving that out would pass a part off as the whole.
 func (l Listing) Refuse(f Filter) error {
 	for _, u := range l.Unfit {
@@ -63,6 +66,8 @@ func (l Listing) Refuse(f Filter) error {
 			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude"+
 				" (an upload in parts that was abandoned counts for an hour, unless it is aborted)",
 				l.URL, ErrUnsettled, u.Path)
+		case u.Rule == Archived:
+			return errcode.New(errcode.Invalid, "%s: %.200q: %s, or leave it out with --exclude", l.URL, u.Path, u.Rule)
 		default:
 			return errcode.New(errcode.Invalid, "%s: its paths cannot all be names of files: %.200q: %s; leave that out with --exclude",
 				cmp.Or(l.Repo, l.URL), u.Path, u.Rule)

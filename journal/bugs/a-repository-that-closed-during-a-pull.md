@@ -14,4 +14,7 @@ Found by: an independent check of a record of requests against the promises.
 
 **Cost.** Up to a lookup each second while a public pull has to prove files that are private elsewhere.
 
-**Test.** `TestARepositoryThatTurnsPrivateDuringAPullCostsOneCopy`.
+**Still open.** An independent test found 1.6 to 1.8 copies, as before, if the first machine's token stays valid. No cure was built. To spare that copy would deliver private bytes under a public listing, where other users can read them.
+The pull would have to begin again under the private one.
+
+**Tests.** `TestARepositoryThatTurnsPrivateDuringAPullCostsOneCopy`. `TestARepositoryThatTurnsPrivateCostsAReaderInMidPullNoCopy` is an expected failure.

@@ -10,9 +10,10 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-var errArchived = errors.New("the object is archived, so restore it first")
+var errArchived = errors.New(source.Archived)
 
 // failure is what a store says about a request that it has refused. The rest of its answer is not read, because it may
 // repeat the request's credentials.

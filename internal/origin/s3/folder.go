@@ -188,6 +188,8 @@ func (b bucket) filesAmong(prefix string, objects map[string]object) (files []so
 		return files, unfit, nil
 	case slices.ContainsFunc(unfit, func(u source.Unfit) bool { return u.Rule == "" }):
 		return nil, nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
+	case len(unfit) > 0 && unfit[0].Rule == source.Archived:
+		return nil, nil, r.Fail(errcode.Invalid, "%.200q: %s", unfit[0].Path, source.Archived)
 	case len(unfit) > 0:
 		return nil, nil, r.Fail(errcode.Invalid, "the keys cannot all be names of files: %.200q: %s; rename that object, or pull a longer prefix",
 			unfit[0].Path, unfit[0].Rule)

@@ -47,6 +47,8 @@ func TestAnObjectUnderKMSIsOnlyForThoseWhoMayDecryptIt(t *testing.T) {
 		}
 		if l, err := lookUp("reader"); err != nil || len(l.Files) != 1 || len(l.Unfit) != archived {
 			t.Errorf("%s: a reader got %+v, %v", name, l, err)
+		} else if err := l.Refuse(source.Filter{}); archived > 0 && (err == nil || strings.Contains(err.Error(), "names of files")) {
+			t.Errorf("%s: the archived object gave %v", name, err)
 		}
 	}
 }
