@@ -389,6 +389,17 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A login that was picked at random](a-login-that-was-picked-at-random.md)
 - [A retired step that was thrown away at its first wait](a-retired-step-that-was-thrown-away-at-its-first-wait.md)
 - [A volume that dropped its patterns](a-volume-that-dropped-its-patterns.md)
+- [A clone took its stopped original off the register](a-clone-struck-its-original.md)
+- [A site forgot a drained machine, which then took an addition](a-drained-machine-was-forgotten.md)
+- [`doctor` missed another site's stopped machines](doctor-missed-another-sites-stopped-machines.md)
+- [Timeouts that blamed a list of files](timeouts-that-blamed-a-list-of-files.md)
+- [Two drained voters were told to stop each other](two-drained-voters-were-told-to-stop.md)
+- [A part named two keepers of one rack](a-part-named-two-keepers-of-one-rack.md)
+- [A publish sent its list of files for ever](a-publish-sent-its-list-for-ever.md)
+- [A drain waited for a site that only pulls](a-drain-waited-for-a-site-that-only-pulls.md)
+- [A URL with a query waited twice in an outage](a-url-with-a-query-waited-twice.md)
+- [Pictures had no grace after a refusal](pictures-had-no-grace-after-a-refusal.md)
+- [The origin rate missed a whole response](the-origin-rate-missed-a-whole-response.md)
 
 ## storage and delivery
 

@@ -9,13 +9,13 @@ Found by: an independent test of the operator's tools.
 **The cause.** A drain waits until other machines have its vote. [The last of a site](drain-let-the-only-voter-go.md) was excused, as if it were the last of the fleet. It only named the sites that did not answer.
 
 **The fix.** That machine waits until one of another site has saved its table. One site is enough, since sites merge their tables, and to ask all would wait for those that were retired before.
-The other machine must be in touch with its voters, and not be drained. It checks that after it has the records, so its own drain would pass them on.
+The other machine must not be drained, and in a founded site it must be in touch with the voters. It checks that after it has the records, so its own drain would pass them on.
 
 **Elsewhere.**
 
 - Two sites' last machines could each have left their tables to the other. Hence the check above. A machine of 0.2.0 saves without it.
 - A last machine still votes after its drain, and confirmed `unpublish`, `keep` and `unkeep` alone. Those now wait for another site too.
-- If every machine is drained and none is stopped, the last voter already waited, and said to stop the others. It is then the last machine.
+- If every machine is drained and none is stopped, the last voter already waited, and said to stop the others. It is then the last machine. [Two could be left](two-drained-voters-were-told-to-stop.md).
 - The last lasting machine beside spot machines hands them its vote, and that change ends only once they have saved it. No bug.
 - A site whose `remote` is empty knows of no other, even if one calls it, and waits for none.
 

@@ -170,9 +170,9 @@ func (p *participant) confirm(ctx context.Context, publish wire.Binding, keepers
 	}
 	whole := &publication{recruiter: p.newRecruiter(publish, nil, p.say)}
 	whole.began = p.began
-	for _, keeper := range keepers[:registry.Copies] {
-		whole.enlist(keeper, true)
-	}
+	apart := slices.IndexFunc(keepers, func(other wire.Keeper) bool { return !registry.SameRack(other, keepers[0]) })
+	whole.enlist(keepers[0], true)
+	whole.enlist(keepers[max(apart, 1)], true)
 	for site := range p.cfg.Remotes() {
 		whole.referred = whole.referred || site < p.cfg.Site
 	}
@@ -282,10 +282,10 @@ func (p *participant) withdraw() {
 func (s *Service) routePart(ctx context.Context, call wire.PartCall, hops int) (wire.NameReply, error) {
 	send := func(hops int) func(context.Context, peer) (wire.NameReply, error) {
 		return func(ctx context.Context, to peer) (wire.NameReply, error) {
-			return s.calls.call(ctx, to, wire.NameRequest{Part: &call, Hops: hops})
+			return s.calls.callWhileMoving(ctx, to, wire.NameRequest{Part: &call, Hops: hops})
 		}
 	}
-	return s.viaCoordinator(ctx, hops, func(c *coordinator) (reply wire.NameReply, err error) {
+	return s.viaCoordinatorWithin(ctx, listTimeout, hops, func(c *coordinator) (reply wire.NameReply, err error) {
 		if first := c.firstSite(); first != nil {
 			return c.callFirstSite(ctx, first, send(0))
 		}

@@ -20,6 +20,8 @@ const (
 	memberTimeout = 2 * time.Second
 	siteTimeout   = memberTimeout + 2*time.Second
 	callTimeout   = siteTimeout + 2*time.Second
+	// listTimeout is for a call whose list of files is still arriving. The longest takes that at 500 kbit/s.
+	listTimeout = 10 * time.Minute
 	// slowVotersTime is how long a lookup that would otherwise fail waits for voters that are in reach, as on busy machines.
 	slowVotersTime = 20 * time.Second
 	// retryPatience is how long a request waits for a peer that failed to answer the last time. It is enough for one
@@ -58,6 +60,8 @@ const (
 	// scrubPause spaces a keeper's hashes of each copy, which find the decay that a look does not.
 	scrubPause = 7 * 24 * time.Hour
 
+	// fewFiles make a list of about wire.SmallMessage.
+	fewFiles = 512
 	// maxSynced is about how many bindings go into one message.
 	maxSynced = 4096
 	// maxServing bounds the requests that other nodes can have this one work on. Every member may call its coordinator at once.
