@@ -45,9 +45,6 @@ type Word struct {
 type Grant struct {
 	Scope source.Owner  `cbor:"1,keyasint"`
 	Age   time.Duration `cbor:"2,keyasint,omitzero"`
-	// Apart is set for a [source.Listing.Showcase], if the sender is sure of the age. Such a yes is not in Access.Caller, so it
-	// is itself held against a refusal.
-	Apart bool `cbor:"3,keyasint,omitzero"`
 }
 
 // MaxGrants bounds Access.Grants.

@@ -398,9 +398,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A publish sent its list of files for ever](a-publish-sent-its-list-for-ever.md)
 - [A drain waited for a site that only pulls](a-drain-waited-for-a-site-that-only-pulls.md)
 - [A URL with a query waited twice in an outage](a-url-with-a-query-waited-twice.md)
-- [Pictures had no grace after a refusal](pictures-had-no-grace-after-a-refusal.md)
+- [Pictures had no grace after a refusal](pictures-had-no-grace-after-a-refusal.md): still open; the fix widened a leak, and was undone.
 - [The origin rate missed a whole response](the-origin-rate-missed-a-whole-response.md)
 - [A drained site counted as having saved a change](a-drained-site-counted-as-saving-a-change.md)
+- [An old grant for pictures opens the weights](an-old-grant-for-pictures-opens-the-weights.md): still open; it looks like a true reader's.
 
 ## storage and delivery
 

@@ -1,12 +1,19 @@
 package upgrade
 
 import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
@@ -53,6 +60,61 @@ func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
 		if sent := c.Hub.Sent(cluster.Site) - before; sent > 0 {
 			t.Errorf("the hub sent %d bytes of what was stored", sent)
 		}
+	})
+}
+
+func TestAnOldGrantForPicturesOpensNoWeights(t *testing.T) {
+	const denied, unavailable = 4, 5
+	gated := model("org/gated")
+	gated.Access, gated.Tokens, gated.Info = hub.Gated, []string{"owner"}, map[string]any{"_id": "gated"}
+	c := cluster.New(t, 0, gated)
+	_, err := c.Hub.Commit(gated.Name, "pictures", []hub.File{{Path: "banner.png", Size: 900, Plain: true}})
+	c.Must(err)
+	behind, err := url.Parse(c.Hub.URL(cluster.Site))
+	c.Must(err)
+	relay := httputil.NewSingleHostReverseProxy(behind)
+	relay.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".png") && r.Header.Get("Authorization") != "" { // Any login may read pictures.
+			r.Header.Set("Authorization", "Bearer owner")
+		}
+		relay.ServeHTTP(w, r)
+	}))
+	t.Cleanup(mirror.Close)
+	n := c.Me().Running(cluster.Format3).Serve("--hub", mirror.URL)
+	pull := func(token, target, timeout string) cluster.Result {
+		c.Must(os.RemoveAll(filepath.Join(n.Home, "got")))
+		return n.With("HF_TOKEN="+token).Start("kettle", "pull", "--data", n.Data, target, "--to", "got", "--timeout", timeout)()
+	}
+	expect := func(code int, token, target string) {
+		t.Helper()
+		if r := pull(token, target, "60s"); r.Code != code {
+			t.Fatalf("%s's pull of %s ended with %+v", token, target, r)
+		}
+	}
+	expect(0, "owner", gated.Name)
+	expect(denied, "stranger", gated.Name)
+	expect(0, "stranger", gated.Name+"@pictures")
+	n.Stop()
+
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	n.Upgrade()
+	expect(0, "owner", gated.Name)
+	var bug error
+	if pull("stranger", gated.Name, "60s").Code == 0 {
+		c.Holds(filepath.Join(n.Home, "got"), gated.Name)
+		bug = errors.New("in an outage, a token that the gate refuses got the weights")
+	}
+	knownissue.Expect(t, bug)
+
+	// This is what the changelog advises.
+	n.Restart("--access-grace", "0")
+	c.Await("the pull waits for lack of a grace", func() bool {
+		r := pull("stranger", gated.Name, "3s")
+		if r.Code != unavailable {
+			t.Fatalf("with no grace, the pull ended with %+v", r)
+		}
+		return strings.Contains(r.Stderr, "--access-grace")
 	})
 }
 

@@ -98,6 +98,10 @@ func (g *gate) allowed(l source.Listing, credential Credential, remembered bool)
 		if g.refuse(caller, l.Allowed); !l.Unsure {
 			g.closeToAll(l.Target(), l.Allowed)
 		}
+	case l.MayBeOpen() && g.ledger.Standing(caller).Refused: // That takes back no refusal.
+		if !remembered && !l.Unsure {
+			g.closeToAll(l.Target(), l.Allowed)
+		}
 	case remembered && l.Private: // The grant outlives the machine that had it, and is no younger for that.
 		g.grant(caller, l, l.Granted)
 	case remembered:
@@ -181,11 +185,9 @@ func (g *gate) access(q wire.Question) wire.Access {
 	if q.Credential != (Credential{}) && !standing.At.IsZero() && !standing.Elsewhere {
 		known.Named = known.Caller
 	}
-	shown := g.ledger.Standing(showcasesOf(caller))
 	for _, grant := range standing.Grants {
 		if age, current := ageOf(grant.At, now); current {
-			apart := shown.SameClock() && slices.Contains(shown.Grants, grant)
-			known.Grants = append(known.Grants, wire.Grant{Scope: grant.Scope, Age: age, Apart: apart})
+			known.Grants = append(known.Grants, wire.Grant{Scope: grant.Scope, Age: age})
 		}
 	}
 	known.Grants = known.Grants[max(len(known.Grants)-wire.MaxGrants, 0):]

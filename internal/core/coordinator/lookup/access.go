@@ -29,13 +29,7 @@ func (w word) refusedSince(taken time.Time) bool {
 // access joins the replies of one recall; see [wire.Access].
 type access struct {
 	anyone, caller, named, revision word
-	grants                          map[source.Owner]grant
-}
-
-// grant is a [wire.Grant], dated by the coordinator's clock.
-type grant struct {
-	at    time.Time
-	apart bool
+	grants                          map[source.Owner]time.Time
 }
 
 // add takes a reply that was written between two times. A yes is dated as early as it can be, and a refusal as late.
@@ -57,8 +51,8 @@ func (a *access) add(m wire.Access, asked, arrived time.Time) {
 	keepLater(&a.named, m.Named)
 	keepLater(&a.revision, m.Revision)
 	for _, g := range m.Grants {
-		if at := asked.Add(-g.Age); at.After(a.grants[g.Scope].at) {
-			a.grants[g.Scope] = grant{at, g.Apart}
+		if at := asked.Add(-g.Age); at.After(a.grants[g.Scope]) {
+			a.grants[g.Scope] = at
 		}
 	}
 }
@@ -72,8 +66,8 @@ func (a *access) message(now time.Time) wire.Access {
 		return &wire.Word{Refused: w.refused, Age: now.Sub(w.at)}
 	}
 	m := wire.Access{Anyone: aged(a.anyone), Caller: aged(a.caller), Named: aged(a.named), Revision: aged(a.revision)}
-	for scope, g := range a.grants {
-		m.Grants = append(m.Grants, wire.Grant{Scope: scope, Age: now.Sub(g.at), Apart: g.apart})
+	for scope, at := range a.grants {
+		m.Grants = append(m.Grants, wire.Grant{Scope: scope, Age: now.Sub(at)})
 	}
 	slices.SortFunc(m.Grants, func(x, y wire.Grant) int {
 		return cmp.Or(cmp.Compare(x.Age, y.Age), slices.Compare(x.Scope[:], y.Scope[:]))
@@ -84,10 +78,10 @@ func (a *access) message(now time.Time) wire.Access {
 
 // granted returns when the caller was last let into a private listing, or zero if it has not been, or was refused since.
 func (a *access) granted(scope source.Owner) time.Time {
-	if g := a.grants[scope]; !a.caller.refused || g.apart && g.at.After(a.caller.at) {
-		return g.at
+	if a.caller.refused {
+		return time.Time{}
 	}
-	return time.Time{}
+	return a.grants[scope]
 }
 
 // offers are the best listings that a recall has found. One of each kind is kept, because different refusals rule out

@@ -311,9 +311,6 @@ func TestWhichRefusalsOverruleMemory(t *testing.T) {
 	yes := func(name string, age time.Duration) wire.Access {
 		return wire.Access{Caller: &wire.Word{Age: age}, Grants: []wire.Grant{{Scope: private(name).Scope(), Age: age}}}
 	}
-	pictures := func(apart bool, age, refusal time.Duration) wire.Access {
-		return wire.Access{Caller: refused(refusal), Grants: []wire.Grant{{Scope: private("one").Scope(), Age: age, Apart: apart}}}
-	}
 	type byMember = map[int]wire.Access
 	for name, c := range map[string]struct {
 		private, pinned, standsIn bool
@@ -328,9 +325,6 @@ func TestWhichRefusalsOverruleMemory(t *testing.T) {
 		"the lack of any grant":      {private: true},
 		"a grant for another source": {access: byMember{1: yes("two", listed)}, private: true},
 		"a grant of an odd hub":      {access: byMember{3: yes("one", listed)}, private: true},
-		"not one before pictures":    {access: byMember{1: pictures(true, listed, 2*listed)}, private: true, standsIn: true},
-		"one after pictures":         {access: byMember{1: pictures(true, listed, 2*listed), 2: {Caller: refused(listed / 2)}}, private: true},
-		"one before a doubtful date": {access: byMember{1: pictures(false, listed, 2*listed)}, private: true},
 		"not one that was taken back": {
 			access: byMember{1: yes("one", listed), 2: {Caller: refused(2 * listed)}}, private: true, standsIn: true,
 		},

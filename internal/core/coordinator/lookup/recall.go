@@ -62,7 +62,7 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 ) {
 	r := &recall{
 		question: question, hub: hub, remote: remote, deadline: now.Add(recallTimeout), done: done,
-		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]grant{}},
+		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}},
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
