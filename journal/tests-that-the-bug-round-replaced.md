@@ -71,3 +71,17 @@ A second reader, who also wrote none of them, compared the lab, the simulation a
 | `TestOnlyAMachineThatKeptNothingOfItsOwnIsForgotten` | A denial once a drained machine had left | `TestOnlyAMachineThatKeptNothingOfItsOwnIsNotCountedOn`: exit 5 that names it, and exit 3 after `give-up` |
 | `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` | The same, as its first step | It passes, and also demands the files once the machine is back |
 | `TestADrainOutlastsItsCoordinator` | That the machine is not away | That it does not count as lasting; still an expected failure |
+
+The testers of the last fixes each judged the tests that those had changed, and wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| `TestAPublishWaitsForTheOtherRackWhileItsCopyStalls`, for `TestAHungDiskMakesNoRack` | Stricter about racks and the advice. It no longer demands an end without the operator. |
+| `TestAPublishFailsWhileOneMachineIsFullAndAnotherIsDrained` | Right by the documented exit 6, and as strict. It no longer checks that a waiting publish resumes after an undo. |
+| `TestAJobThatOutlivesTheOneAroundIt...`, the two tests of weak uplinks, `TestAMachineThatMissedAnUndoDeniesNoLaterAddition` | As strict or stricter |
+| `TestOnlyAMachineThatKeptNothingOfItsOwnIsNotCountedOn` | Follows the new rule: exit 5 names the machine, and exit 3 follows `give-up` |
+| `TestADrainOutlastsItsCoordinator` | It would have passed if the machine were forgotten. It now demands that it is not. |
+| `TestSpaceIsCountedUpFront`, `TestAnOpenFileGetsRoomToo` | The same assertions, but only for filesystems that cannot allocate |
+| `TestATagOf64DigitsLeadsNoClientToAnEmptyFolder` | Stricter, but it no longer tries a client that does not name itself |
+| `TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery` | An ordinary test now, with the 8 s that it had before it was an expected failure |
+| `TestAServerOfOneConnectionThatIgnoresRangeShowsProgress` | An ordinary test now. It stops short of the coordinator, which `TestPiecesThatWaitForTheirVersionCheckAreProgress` covers. |

@@ -13,3 +13,6 @@ Found by: an independent test of [the fix for a site's last machine](a-sites-las
 **The cost.** None.
 
 **The test.** `TestASitesLastMachineMayLeaveItsTableToASiteThatIsNotFounded`.
+
+**A regression.** The next tester found that a spot machine of such a site then counted, while its only lasting one was off. The order went with the spot machines. A spot machine is now an heir only if its voters have agreed,
+so a site that is not founded and has only spot machines takes no table. `TestASitesLastMachineLeavesItsTableToNoSpotMachineAlone` failed before.

@@ -41,3 +41,7 @@ Found by: an independent test of a later fix.
 The last column was rejected for its copies. The fix at first [held up a server of one connection](a-version-check-inside-an-open-response.md) that ignores `Range`.
 
 **Tests.** `TestNoPieceIsOfferedBeforeItsVersionIsChecked`, `TestAResponseThatFailsItsVersionCheckLeavesNoPiece`.
+
+**A busy server.** The full tests then failed `TestAServerThatTakesFewRequestsGivesItsFile`, in 11 of 12 runs. Its server refuses three requests in four. Each refused check in mid-response ended that response, and put the file on a request for each piece.
+A check that is due only by count is now tried once, and if the server puts it off, that file gets no more of them. One that is due by time, or after slack was spent, still insists. The test is unchanged, and takes 5 to 13 s again.
+Against such a server a kill can lose a whole lease.

@@ -20,3 +20,6 @@ Found by: an independent test of slow links.
 **The cost.** A publish stays with a keeper on a slow link, where a long list used to drive it to another. It already did so for a short list. If the coordinator or its peer drops such a call and keeps the session, it takes the ten minutes.
 
 **The tests.** `TestAListThatTakesLongerThanACallStillReachesItsKeeper`, `TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart`.
+
+**Also left.** A second tester found that keepers are asked one after the other, so a list that takes over a minute lets the other's proposal lapse. Only a spot publisher has two such keepers. Asking them side by side was not tried.
+`TestTwoKeepersEachGetAListThatOutlastsAProposal` is expected to fail.

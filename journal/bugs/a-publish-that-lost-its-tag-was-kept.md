@@ -23,3 +23,6 @@ exit waits until it has the confirmed binding itself.
 **The cost.** None. The room stays taken while a site is silent.
 
 **The tests.** `TestAnAbandonedPublishThatHasLostItsTagLeavesNoCopy`, `TestAnAbandonedPublishWithALapsedAttemptLeavesNoCopy`, `TestAPublishThatSeemsToHaveLostItsTagIsKeptWhileASiteIsSilent`.
+
+**What is left.** A second tester found that such a record still owns its tag, as it did before, though nobody keeps its files now. To free the tag needs a committed record that no other site can have confirmed, and that was not tried.
+`TestAnAbandonedPublishThatLeavesNoCopyFreesItsTag` is expected to fail.

@@ -36,6 +36,9 @@ func TestADrainOutlastsItsCoordinator(t *testing.T) {
 	net.kill(4)
 	net.start(0)
 	net.pass(deadAfter + settle)
+	if !net.leaders()[0].MayKnowMore(net.now) {
+		t.Error("the drained machine is forgotten, although its drain can be undone")
+	}
 	var bug error
 	if slices.ContainsFunc(net.leaders()[0].Away().List(), func(machine wire.Keeping) bool { return machine.Lasting }) {
 		bug = errors.New("the drained machine counts as lasting")

@@ -155,11 +155,12 @@ func (b *body) wasCutOff() bool { return b.fetcher.cutOff.Load() || b.fetcher.cu
 func (b *body) unconfirmed() bool { return httpclient.Unconfirmed(b.response.ReadCloser) }
 
 // confirm is [httpclient.ConfirmSoFar]. It must follow a read that succeeded. The HTTP client bounds its time.
-func (b *body) confirm() error {
+// To insist is to wait for a busy server, and to end the response for it.
+func (b *body) confirm(insist bool) error {
 	b.response.confirming.Store(true)
 	defer b.response.confirming.Store(false)
 	defer b.response.watchdog.stop()
-	if b.job.Location.Unranged {
+	if !insist {
 		return httpclient.ConfirmSoFar(b.response.ReadCloser, nil)
 	}
 	return httpclient.ConfirmSoFar(b.response.ReadCloser, sync.OnceFunc(b.makeWay))

@@ -62,12 +62,15 @@ type Fetcher struct {
 	heard atomic.Pointer[time.Time]
 	// piecewise has the files whose servers have put off a question during a response.
 	piecewise *ttlcache.Cache[source.Key, struct{}]
+	// grudging has those whose servers have put off a check that could wait. They get no more of those.
+	grudging *ttlcache.Cache[source.Key, struct{}]
 }
 
 // New returns a fetcher.
 func New(origin Origin) *Fetcher {
 	const remembered = 256
-	return &Fetcher{origin: origin, piecewise: ttlcache.New(ttlcache.WithCapacity[source.Key, struct{}](remembered))}
+	few := ttlcache.WithCapacity[source.Key, struct{}](remembered)
+	return &Fetcher{origin: origin, piecewise: ttlcache.New(few), grudging: ttlcache.New(few)}
 }
 
 // SetCutOff says whether the node's peers have fallen silent. If they have, the
@@ -147,11 +150,15 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 			if putOff && job.Waiting != nil {
 				job.Waiting(piece + 1)
 			}
-			if putOff || len(unchecked) < batchOf(job) && time.Since(since) < maxUnchecked {
+			overdue := time.Since(since) >= maxUnchecked
+			// Once slack is spent, the file may not afford to lose a whole lease.
+			insist := (overdue || job.Spent > 0) && !job.Location.Unranged
+			if putOff || !overdue && (len(unchecked) < batchOf(job) || !insist && f.grudging.Has(job.Key)) {
 				continue
 			}
-			err := body.confirm()
-			if putOff = err != nil && job.Location.Unranged && errcode.From(err).Passing(); putOff {
+			if err := body.confirm(insist); err != nil && !insist && errcode.From(err).Passing() {
+				f.grudging.Set(job.Key, struct{}{}, time.Hour)
+				putOff, since = job.Location.Unranged, time.Now()
 				continue
 			} else if err != nil {
 				return err

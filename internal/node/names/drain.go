@@ -91,7 +91,7 @@ func (s *Service) saveInAnotherSite(ctx context.Context) error {
 		}
 	}
 	return errcode.New(errcode.Unavailable, "this is the last machine of site %s, and no other site (%s) has saved its names and orders "+
-		"on a machine that is not drained; start or upgrade one, mend the link or see `kettle status` there, "+
+		"on a lasting machine that is not drained; start or upgrade one, mend the link or see `kettle status` there, "+
 		"or restart this daemon without `remote` if no site is to stay",
 		s.cfg.Site, strings.Join(sites, ", "))
 }

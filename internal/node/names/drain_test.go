@@ -216,6 +216,28 @@ func TestASitesLastMachineMayLeaveItsTableToASiteThatIsNotFounded(t *testing.T) 
 	})
 }
 
+func TestASitesLastMachineLeavesItsTableToNoSpotMachineAlone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		last, pullers := f.addSite("here", 1)[0], f.addSite("there", 3)
+		f.founded["there"] = true
+		for i, m := range pullers {
+			m.config.Namespaces, m.config.Spot = nil, i < 2
+		}
+		f.boot(last)
+		f.boot(pullers...)
+		f.kill(pullers[2])
+		if err := f.drainBriefly(last); err == nil {
+			t.Error("the drain has passed while the other site's only lasting machine is off")
+		}
+		f.boot(pullers[2])
+		if err := f.drainBriefly(last); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestADrainedLastMachineConfirmsNoUnpublishThatOnlyDrainedSitesHave(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

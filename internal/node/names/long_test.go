@@ -85,6 +85,21 @@ func TestAListThatTakesLongerThanACallStillReachesItsKeeper(t *testing.T) {
 	}
 }
 
+func TestTwoKeepersEachGetAListThatOutlastsAProposal(t *testing.T) {
+	t.Parallel()
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[2].config.Spot, site[0].longList, site[1].longList = true, 2*proposalLife, 2*proposalLife
+		f.boot(site...)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*proposalLife)
+		defer cancel()
+		_, bug = site[2].Publish(ctx, target, release.ID, files, ignore)
+	})
+	knownissue.Expect(t, bug)
+}
+
 func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {
 	t.Parallel()
 	for _, tunnelled := range []bool{false, true} {

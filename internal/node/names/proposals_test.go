@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // watchedReplica lets a test stand between a machine and the voters.
@@ -315,4 +316,24 @@ func TestAnAbandonedPublishWithALapsedAttemptLeavesNoCopy(t *testing.T) {
 		}
 		f.mustPublish(site[1], "v2")
 	})
+}
+
+func TestAnAbandonedPublishThatLeavesNoCopyFreesItsTag(t *testing.T) {
+	t.Parallel()
+	var bug error
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		bind := f.interruptPublish(site[1], false)
+		change, _ := registry.ReadChange(bind)
+		change.Bind.Attempt++
+		for _, command := range [][]byte{registry.Change{Lapse: change.Bind}.Encode(), bind} {
+			if _, err := site[0].replica.Propose(f.t.Context(), target.Repo, command); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		time.Sleep(2 * proposalLife)
+		if bug = f.publishOther(site[1], "v2"); bug != nil && !errcode.Is(bug, errcode.Invalid) {
+			f.t.Error(bug)
+		}
+	})
+	knownissue.Expect(t, bug)
 }

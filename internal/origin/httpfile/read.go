@@ -96,7 +96,7 @@ func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file 
 	}
 }
 
-// confirmAtOnce is confirmVersion during a response that cannot be resumed. The server may answer nothing else until that has been read.
+// confirmAtOnce is confirmVersion during a response that is to go on. The server may answer nothing else until that has been read.
 func (c *Client) confirmAtOnce(ctx context.Context, r httpclient.Request, file source.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmPause)
 	defer cancel()
