@@ -206,7 +206,6 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 			request.Commit = opts.names.Commit(address.Target)
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
-			request.KeepFree = settings.KeepFree.On(settings.Data)
 			credential = credentialFor(address, opts.hub.token)
 			p = pull.New(request, crediting{display, credential})
 		}

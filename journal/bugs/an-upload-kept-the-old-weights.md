@@ -16,12 +16,16 @@ The notes are still removed, for a file that was deleted in between. For other t
 listing has no SHA-256. Each kind of note is now looked for by itself, and those of uploads only for weights.
 
 **Another.** A third tester rolled back on a nearly full disk. The copies ran out of room, every time, and left the new `config.json` beside the old weights. That is worse than the date. So the pull copies only if the disk has room
-for every file above `--keep-free`, as the command's own settings give that. Otherwise it links and says so, which is a known issue: `TestStoredWeightsReplaceOthersWithoutRoomForACopy`, and the expected failure
-`TestWeightsAreDatedByTheirPullWithoutRoomForACopy`. If only the daemon's flags name `--keep-free`, a copy can pass it until the node evicts the version that was replaced, as under `--copy`.
+for every file above `--keep-free`. Otherwise it links and says so, which is a known issue: `TestStoredWeightsReplaceOthersWithoutRoomForACopy`, and the expected failure
+`TestWeightsAreDatedByTheirPullWithoutRoomForACopy`.
 
 **And a third.** A private copy is its user's alone, so a second user of a shared folder exited 7, where a link has an entry for each. Private weights are linked again: `TestTwoUsersShareStoredPrivateWeightsThatReplaceOthers`.
 That tester also saw a later pull turn the right copy into a link, with the old date. That is how a pull gives space back, and it stays. Both are in the known issue. A cure for all of them would have the node move
 the date before it links, which touches every check of a stored file, and was not tried.
+
+**Two more.** The command first took `--keep-free` from its own settings. A fourth tester gave it as the daemon's flag, and the copies had stored files evicted. The node now sends it with each link that it offers.
+Pulls of different models also counted the same free room, and one exited 6. After a copy has failed, the pull's second attempt links. `TestACopyForADateLeavesWhatTheDaemonKeepsFree` and
+`TestAPullLinksAfterAllIfAnotherTakesTheRoomForItsCopies` failed before.
 
 **Cost.** Without reflinks, a prefetched version that is pulled over its predecessor takes its room twice, and the time of a copy. The old file is read once if its size is the same.
 

@@ -8,7 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -50,4 +54,43 @@ func TestTwoUsersShareStoredPrivateWeightsThatReplaceOthers(t *testing.T) {
 		m.pull(alice, "022", name, "--to", to)
 		m.pull(bob, "022", name, "--to", to)
 	}
+}
+
+func TestACopyForADateLeavesWhatTheDaemonKeepsFree(t *testing.T) {
+	c, root := onASmallDisk(t)
+	c.Nodes[0].Restart("--keep-free", "5MiB")
+	to := filepath.Join(root.Home, "model")
+	root.Run(0, "kettle", "prefetch", fitsTwice.Name, "--all")
+	root.Run(0, "kettle", "pull", cached.Name, "--to", to)
+	root.Run(0, "kettle", "pull", fitsTwice.Name, "--to", to)
+	if free, err := (vfs.OS{}).Free(to); err != nil || free < 5<<20 {
+		t.Errorf("%d bytes are free: %v", free, err)
+	}
+}
+
+// rival watches a pull, and takes the room for its copies just after it has counted that.
+type rival struct{ fill func() }
+
+func (r rival) Note(text string) {
+	if strings.HasPrefix(text, "Copying") {
+		r.fill()
+	}
+}
+func (rival) Waiting(string)       {}
+func (rival) Planned(pull.Plan)    {}
+func (rival) Progress(status.File) {}
+func (rival) Placed(pull.File)     {}
+
+func TestAPullLinksAfterAllIfAnotherTakesTheRoomForItsCopies(t *testing.T) {
+	c, root := onASmallDisk(t)
+	to, filled := filepath.Join(root.Home, "model"), false
+	root.Run(0, "kettle", "prefetch", fitsTwice.Name, "--all")
+	root.Run(0, "kettle", "pull", cached.Name, "--to", to)
+	p := pull.New(pull.Request{Target: source.Target{Repo: fitsTwice.Name, Revision: "main"}, To: to}, rival{func() {
+		filled = os.WriteFile(filepath.Join(root.Home, "other"), make([]byte, 5<<20), 0o600) == nil
+	}})
+	if _, err := p.Run(t.Context(), local.Client{Data: c.Nodes[0].Data}); err != nil || !filled {
+		t.Fatalf("the room was taken: %t; the pull ended with %v", filled, err)
+	}
+	c.Holds(to, fitsTwice.Name)
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -48,8 +47,6 @@ type Request struct {
 	// Path and SHA256 are as in [source.Address].
 	Path   string
 	SHA256 manifest.Hash
-	// KeepFree is the setting of that name, which no copy for the sake of a date may pass.
-	KeepFree int64
 	// Commit, if set, is what the target's revision is to mean, since the caller's job holds that.
 	Commit string
 	Token  string
@@ -74,19 +71,19 @@ type Request struct {
 
 // Pull is one request being carried out.
 type Pull struct {
-	request       Request
-	observer      Observer
-	node          local.Client
-	asked         time.Time // This and copiesForDate are as in Source.
-	copiesForDate func() bool
-	restarts      int  // of this commit
-	drops         int  // of commits by the hub
-	outdated      bool // It is starting over, and needs a new listing.
-	copyNote      sync.Once
-	waitNote      sync.Once
-	held          Held
-	cacheBefore   cacheBefore
-	folderBefore  []string // as in folder
+	request      Request
+	observer     Observer
+	node         local.Client
+	asked        time.Time // as in Source
+	dates        dating
+	restarts     int  // of this commit
+	drops        int  // of commits by the hub
+	outdated     bool // It is starting over, and needs a new listing.
+	copyNote     sync.Once
+	waitNote     sync.Once
+	held         Held
+	cacheBefore  cacheBefore
+	folderBefore []string // as in folder
 	// copyFailed is set once weights could not be placed, and reckonedAgain once the room for them has been made afresh.
 	copyFailed    atomic.Bool
 	reckonedAgain bool
@@ -112,9 +109,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	p := &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders(), asked: time.Now()}
-	p.copiesForDate = sync.OnceValue(p.hasRoomForDates)
-	return p
+	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders(), asked: time.Now()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -508,7 +503,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
-	src.asked, src.copiesForDate = p.asked, p.copiesForDate
+	src.asked, src.copiesForDate = p.asked, func() bool { return p.copiesForDate(s) }
 	src.Waiting = func() {
 		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })
 	}
@@ -553,21 +548,6 @@ func (p *Pull) record(s local.Sealed, placed File) {
 	p.mu.Unlock()
 	p.custody.done(s.Entry.Path)
 	p.observer.Placed(placed)
-}
-
-// hasRoomForDates reports whether the disk can spare a copy of every file, and tells the user what follows. A pull that ran out of
-// room would leave a mix of two versions.
-func (p *Pull) hasRoomForDates() bool {
-	free, _ := vfs.OS{}.Free(p.destination.contentDir()) // Room that cannot be seen is none.
-	for _, e := range p.plan.Files {
-		free -= e.Key.Size
-	}
-	if free <= p.request.KeepFree {
-		p.observer.Note("There is no room for copies, so the weights keep the date of their download. Tools that go by dates may miss the change.")
-		return false
-	}
-	p.noteCopying("a link would be dated before this pull, so that other tools would miss the change; a new folder takes no copy")
-	return true
 }
 
 func (p *Pull) noteCopying(reason string) {

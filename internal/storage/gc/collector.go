@@ -109,6 +109,9 @@ func (g *Collector) SetLimits(quota, keepFree int64) {
 	}
 }
 
+// KeepFree returns Config.KeepFree as it is now.
+func (g *Collector) KeepFree() int64 { return g.keepFree.Load() }
+
 func (g *Collector) storeLimits(quota, keepFree int64) {
 	g.cfg.Store.SetQuota(quota)
 	g.cfg.Store.SetMargin(keepFree)
