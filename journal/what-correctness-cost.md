@@ -46,3 +46,31 @@ So does each pull or hold of a pinned release, and a hold beside a pull. XFS and
 **Waiting.** The largest cost is not in the table. A site that loses half of its machines at once, or whose only holder of a release is paused, now
 waits for them or for `kettle give-up`. It used to go on, at the risk of a stampede or of a wrong tag. [The changelog](../CHANGELOG.md) lists each new wait, and each
 changed format and default.
+
+## From 0.2.0 to 0.3.0
+
+The same question for the round of fixes after dca18298. Each row is three runs of each build, in turn, after one that is not counted, on an idle virtual machine of 32 AMD EPYC cores. Times are in seconds, and the worst is bold.
+The first two are `kettle-lab run` of `cold-60` and `line-rate`, and the next two `kettle-lab speed` on tmpfs. The last two pull 16 shards from `kettle-lab hub` to ext4, with no daemon.
+
+| Work | dca18298 | 28fe3820 |
+|---|---|---|
+| 60 nodes take a cold release of 512 MiB at 25 MiB/s | 20.93, **20.95**, 20.95 | 20.96, 20.95, **20.99** |
+| 10 nodes take 4 GiB at 2 Gbit/s | 17.69, **17.71**, 17.69 | 17.71, **17.74**, 17.71 |
+| A late machine takes 4 GiB from three holders | 0.85, 0.89, **0.93** | 0.88, **0.98**, 0.92 |
+| A publish of 4 GiB in a site of two | 1.56, 1.56, **1.61** | 1.52, **1.66**, 1.65 |
+| A first pull of 4 GiB | 2.17, 2.39, **2.47** | **2.40**, 2.35, 2.33 |
+| The same pull again, into the same folder | 0.08, **0.10**, 0.10 | 1.10, 1.13, **1.18** |
+
+Both cold rows took 1.000 copies in every run. Only the repeated pull has changed by more than the runs differ, since it now reads its files from the disk.
+These rows leave out what costs more: a URL with no digest is 15 to 20% slower at 40 ms, and a prefetched version that replaces another is copied.
+
+The larger cost is again in waiting. Each of these now needs an operator:
+
+- A new site with a namespace publishes only after `kettle init`.
+- After a stop of the whole site, names and orders wait for lasting machines that were neither drained nor given up. So do changes while only one lasting machine runs.
+- `pin`, `unpin` and `rm` for many machines exit 5 while one of them is away. So does an unknown identifier, even after a drain, and the list of orders while a site's only seed is away.
+- A publish waits while writes hang on every machine of the other racks.
+- The drain of a site's last machine waits for a lasting machine of another site, or a restart without `remote`.
+- A daemon does not start while it cannot read `store/format`.
+
+The data folder has format 4, and the protocol is still version 4, with new optional fields and kinds. [The changelog](../CHANGELOG.md#030) has the steps.

@@ -214,7 +214,7 @@ type NameReply struct {
 	Seedless  string `cbor:"33,keyasint,omitzero"`
 	// Full is set if the sender's site binds no tags, because its voters' disks are full.
 	Full bool `cbor:"30,keyasint,omitzero"`
-	// Heir says that the sender has saved its table as it was asked to, and is not drained. A spot machine must have had its voters agree.
+	// Heir says that the sender has saved its table as it was asked to, and is neither drained nor marked as spot.
 	Heir bool `cbor:"35,keyasint,omitzero"`
 	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
 	Candidates []Keeper `cbor:"6,keyasint,omitempty"`

@@ -14,5 +14,6 @@ Found by: an independent test of [the fix for a site's last machine](a-sites-las
 
 **The test.** `TestASitesLastMachineMayLeaveItsTableToASiteThatIsNotFounded`.
 
-**A regression.** The next tester found that a spot machine of such a site then counted, while its only lasting one was off. The order went with the spot machines. A spot machine is now an heir only if its voters have agreed,
-so a site that is not founded and has only spot machines takes no table. `TestASitesLastMachineLeavesItsTableToNoSpotMachineAlone` failed before.
+**A regression.** The next tester found that a spot machine of such a site then counted, while its only lasting one was off. The order went with the spot machines. The first repair let a spot machine count if its voters agreed,
+but another tester drained that site's lasting machine, so that the spot one was the only voter. Now none counts, and a site of only spot machines takes no table.
+`TestASitesLastMachineLeavesItsTableToNoSpotMachineAlone` and `TestASitesLastMachineLeavesItsTableToNoSpotMachineThatVotes` failed before.

@@ -238,6 +238,23 @@ func TestASitesLastMachineLeavesItsTableToNoSpotMachineAlone(t *testing.T) {
 	})
 }
 
+func TestASitesLastMachineLeavesItsTableToNoSpotMachineThatVotes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		last, there := f.addSite("here", 1)[0], f.addSite("there", 2)
+		there[1].config.Spot = true
+		f.boot(last)
+		f.boot(there...)
+		if err := f.drainBriefly(there[0]); err != nil {
+			t.Fatal(err)
+		}
+		if err := f.drainBriefly(last); err == nil {
+			t.Error("the drain has passed, and only a spot machine stays")
+		}
+	})
+}
+
 func TestADrainedLastMachineConfirmsNoUnpublishThatOnlyDrainedSitesHave(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

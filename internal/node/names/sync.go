@@ -145,7 +145,7 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, site string,
 	}
 	if site != s.cfg.Site {
 		reply.Position, reply.Recalled = s.replica.Position(), s.recall(site, ask.Position)
-		reply.Heir = ask.Save && agreed && !s.Drained() && (ask.Agree || !s.cfg.Spot)
+		reply.Heir = ask.Save && agreed && !s.Drained() && !s.cfg.Spot
 	}
 	reply.State, reply.News = s.describe(&ask.State), news
 	return reply, err
