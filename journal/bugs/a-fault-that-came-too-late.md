@@ -19,3 +19,6 @@ the new key may have had two pieces, and the test sets `--dead-after 1h`. That i
 `TestANewSignatureGoesOnFromAnExpiredOne` failed once at a load of over 120: its store stalled, two leases were given up, and 1.3 MB was sent twice where the test allows 1 MiB. No verified piece was fetched again. That test is unchanged too.
 
 **The test.** `TestAFaultStrikesAtItsProgressHoweverFastTheHubIs`.
+
+**Another on a busy machine.** `TestARangeMovesLittleElseThoughSitesDoNotPoolTheirLinks` failed once, at a load of 50, with other checks running beside the tests. Its log shows that the test's own hub sent nothing on any connection for over 1.5 s,
+so the site rightly turned to the other one. It passed 24 of 24 runs on two crowded cores, as it did before the last fixes. Why the hub stood still was not traced. The test is unchanged.
