@@ -54,8 +54,8 @@ func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to
 	return n.openFiles.store.Share(key, data, verified, to, link)
 }
 
-// KeepFree is the disk space that the node leaves to others.
-func (n *Node) KeepFree() int64 { return n.collector.KeepFree() }
+// Spare is the disk space that users' copies can take with nothing evicted.
+func (n *Node) Spare() int64 { return n.collector.Spare() }
 
 // Doubt makes the node hash a piece of an open file again, before it serves any later Fetch of the file.
 func (n *Node) Doubt(key source.Key, piece int) {

@@ -27,6 +27,8 @@ the date before it links, which touches every check of a stored file, and was no
 Pulls of different models also counted the same free room, and one exited 6. After a copy has failed, the pull's second attempt links. `TestACopyForADateLeavesWhatTheDaemonKeepsFree` and
 `TestAPullLinksAfterAllIfAnotherTakesTheRoomForItsCopies` failed before.
 
+**And the last.** A daemon of 0.2.0 sent no such figure, which the command took for no limit. The node now sends the room that it can spare instead, so that silence means none: `TestAPullMakesNoCopyForADateBesideADaemonOfAnEarlierRelease`.
+
 **Cost.** Without reflinks, a prefetched version that is pulled over its predecessor takes its room twice, and the time of a copy. The old file is read once if its size is the same.
 
 **Tests.** `TestTheHubClientsNoteOfAnUploadGoesWithItsFile`, `TestWeightsThatReplaceOthersAreDatedByTheirPull` and `TestNotesThatMisleadNobodyFailNoPull` each failed before its fix.

@@ -157,8 +157,8 @@ type Sealed struct {
 	// place until it hangs up. The node sends it relative to the data folder.
 	// The caller must make no other hard link to the file.
 	Handoff string `json:"handoff,omitempty"`
-	// KeepFree comes with a Handoff. It is the disk space that a caller must leave, if it would rather make a copy.
-	KeepFree int64 `json:"keep_free,omitempty"`
+	// Spare comes with a Handoff. It is the disk space that a caller may take, if it would rather make copies.
+	Spare int64 `json:"spare,omitempty"`
 	// Ticket, if set, is what the caller sends back as a receipt once it has closed the file.
 	Ticket int64 `json:"ticket,omitempty"`
 	// Layer has the hashes of its pieces, if it is held for a job.

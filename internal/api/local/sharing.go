@@ -43,7 +43,7 @@ func (x *exchange) offerLink(ctx context.Context, s *Sealed, file *os.File, link
 	}
 	if err != nil {
 		s.NoHandoff, s.Taken = err.Error(), errors.Is(err, storage.ErrTaken)
-	} else if node, ok := x.node.(interface{ KeepFree() int64 }); ok {
-		s.KeepFree = node.KeepFree()
+	} else if node, ok := x.node.(interface{ Spare() int64 }); ok {
+		s.Spare = node.Spare()
 	}
 }

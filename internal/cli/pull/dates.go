@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // dating is what a pull has decided about weights whose hard links would hide a change; see [parent.wouldHideChange].
@@ -20,11 +19,11 @@ func (p *Pull) copiesForDate(s local.Sealed) bool {
 		return false
 	}
 	p.dates.counted.Do(func() {
-		free, _ := vfs.OS{}.Free(p.destination.contentDir()) // Room that cannot be seen is none.
+		free := s.Spare
 		for _, e := range p.plan.Files {
 			free -= e.Key.Size
 		}
-		p.dates.hasRoom = free > s.KeepFree
+		p.dates.hasRoom = free > 0
 	})
 	if p.dates.hasRoom && !p.copyFailed.Load() {
 		p.noteCopying("a link would be dated before this pull, so that other tools would miss the change; a new folder takes no copy")

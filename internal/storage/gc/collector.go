@@ -109,8 +109,14 @@ func (g *Collector) SetLimits(quota, keepFree int64) {
 	}
 }
 
-// KeepFree returns Config.KeepFree as it is now.
-func (g *Collector) KeepFree() int64 { return g.keepFree.Load() }
+// Spare returns the disk's free space beyond Config.KeepFree.
+func (g *Collector) Spare() int64 {
+	free, err := g.cfg.Store.Free()
+	if err != nil {
+		return 0
+	}
+	return max(free-g.keepFree.Load(), 0)
+}
 
 func (g *Collector) storeLimits(quota, keepFree int64) {
 	g.cfg.Store.SetQuota(quota)
