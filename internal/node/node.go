@@ -55,7 +55,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/convert"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
-	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
@@ -217,8 +216,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		}
 	}()
 	closeSecrets(cfg)
-	unsaved, err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log})
-	if err != nil {
+	if err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log}); err != nil {
 		return nil, err
 	}
 	remembered, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
@@ -257,7 +255,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.orders = openOrders(n)
-	n.openCollector(files, unsaved)
+	n.openCollector(files)
 	n.relistOrdered()
 	n.openFiles.private = n.listings.Ledger()
 	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
@@ -311,13 +309,12 @@ func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
 }
 
 // openCollector makes the collector, and tells the other parts what may not be removed.
-func (n *Node) openCollector(files *storage.Store, unsaved []kept.Entry) {
+func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
 	files.Published = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
-		Unsaved: unsaved,
 	}, collectorHost{n})
 	n.openFiles.origin = n.origin
 	n.openFiles.collector = n.collector

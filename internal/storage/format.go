@@ -17,7 +17,7 @@ import (
 
 const (
 	// Format is the version of the whole data folder. Package convert brings earlier ones up to it.
-	Format      = 4
+	Format      = 5
 	formatLabel = "kettle store format "
 	// formatCopies is how many times the format file repeats its line. The majority decides, so damage to one copy
 	// cannot change the version.
@@ -28,7 +28,7 @@ const (
 )
 
 // conversionNotes name, for each earlier format, an empty file that exists while the folder is being converted from it.
-var conversionNotes = [Format]string{1: "upgrading", 2: "upgrading-2", 3: "upgrading-3"}
+var conversionNotes = [Format]string{1: "upgrading", 2: "upgrading-2", 3: "upgrading-3", 4: "upgrading-4"}
 
 // checkFormat refuses a store of a later format, and leaves the mark of an earlier one for RaiseFormat.
 func (s *Store) checkFormat(dir string) error {

@@ -35,13 +35,13 @@ func TestADamagedFormatIsMendedAndCostsNoData(t *testing.T) {
 	check(t, store.Close())
 
 	// The first stores had one line.
-	for _, text := range slices.Concat(flips(marker("1", 3)), flips(marker("2", 3)), flips(marker("3", 3)), flips(marker("4", 3)),
+	for _, text := range slices.Concat(flips(marker("1", 3)), flips(marker("2", 3)), flips(marker("3", 3)), flips(marker("4", 3)), flips(marker("5", 3)),
 		[][]byte{marker("1", 3), marker("1", 1), marker("9", 1), marker("2", 4), nil}) {
 		check(t, os.WriteFile(path, text, 0o600))
 		if check(t, store.checkFormat(dir)); !store.Raised() {
 			check(t, store.RaiseFormat())
 		}
-		if now, err := os.ReadFile(path); !bytes.Equal(now, marker("4", 3)) {
+		if now, err := os.ReadFile(path); !bytes.Equal(now, marker("5", 3)) {
 			t.Fatalf("%q became %q (%v)", text, now, err)
 		}
 	}
@@ -52,7 +52,7 @@ func TestADamagedFormatIsMendedAndCostsNoData(t *testing.T) {
 func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "format")
-	for _, text := range append(flips(marker("5", 3)), marker("5", 3), marker("10", 3)) {
+	for _, text := range append(flips(marker("6", 3)), marker("6", 3), marker("10", 3)) {
 		check(t, os.WriteFile(path, text, 0o600))
 		wantProblem(t, (&Store{fs: vfs.OS{}}).checkFormat(dir), errcode.Disk)
 		if now, err := os.ReadFile(path); !bytes.Equal(now, text) {
@@ -62,7 +62,8 @@ func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 }
 
 func TestAnEarlierFormatIsRememberedUntilItIsConverted(t *testing.T) {
-	for text, from := range map[string]int{string(marker("1", 3)): 1, string(marker("2", 3)): 2, "unreadable": 2, string(marker("3", 3)): 3} {
+	for text, from := range map[string]int{string(marker("1", 3)): 1, string(marker("2", 3)): 2, "unreadable": 2, string(marker("3", 3)): 3,
+		string(marker("4", 3)): 4} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, "format")
 		start := func(want int) *Store {
@@ -109,7 +110,7 @@ func TestNoFailedReadChangesWhatAFolderIsConvertedFrom(t *testing.T) {
 		from int
 		// raised is set if a conversion was cut off.
 		raised bool
-	}{{marker("1", 3), 1, false}, {marker("1", 3), 1, true}, {marker("4", 3), 4, false}, {[]byte("damaged"), 2, false}} {
+	}{{marker("1", 3), 1, false}, {marker("1", 3), 1, true}, {marker("4", 3), 4, false}, {marker("5", 3), 5, false}, {[]byte("damaged"), 2, false}} {
 		for _, failing := range []string{"format", "content", "upgrading"} {
 			fake := vfstest.New()
 			check(t, openStore(t, fake, dataDir).Close())

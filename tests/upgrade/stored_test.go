@@ -73,7 +73,7 @@ func opensWhole(t *testing.T, commit string) {
 	n.Stop()
 	refusal := old.Run(7, "kettle", "serve", "--data", n.Data, "--hub", c.Hub.URL(cluster.Site), "--site", cluster.Site,
 		"--listen", n.Listen, "--join", n.Listen, "--key-file", "key")
-	if !strings.Contains(refusal.Stderr, "store format 4") {
+	if !strings.Contains(refusal.Stderr, "store format 5") {
 		t.Errorf("the earlier release does not refuse the converted folder: %s", refusal.Stderr)
 	}
 }

@@ -3,7 +3,8 @@
 //
 // First come the preparations, which need room. They change nothing that the earlier release needs, so that can still run
 // if one fails. The folder's format is then raised, and the replacements run, at every start until all have succeeded.
-// Each step must be safe to cut off anywhere, and to run on a folder that needs nothing.
+// Each step must be safe to cut off anywhere, and to run on a folder that needs nothing: a folder that has lost the mark of its
+// format goes through the steps again.
 package convert
 
 import (
@@ -12,7 +13,6 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -32,41 +32,42 @@ type step struct {
 	run    func(Folder) error
 }
 
-// The steps run in this order.
-var (
-	preparations = []step{
-		{"its additions", 3, markAdditions},
-		{"its published names", 3, convertBindings},
-		{"its pins and additions", 4, keepPinsAndAdditions},
-		{"its marks of public files", 2, markPublicFiles},
-		{"its holds", 3, convertHolds},
-		{"its format", storage.Format, func(f Folder) error { return f.Store.RaiseFormat() }},
-	}
-	replacements = []step{
-		{"what has been replaced", 3, removeReplaced},
-		{"its roster", 3, convertRoster},
-		{"its records of access", 3, convertAccess},
-	}
-)
-
-// Run converts the folder, if it needs that. After an error the node must not start, since it would take what is not
-// converted for missing.
-//
-// A folder of format 3 can be used as it is, so a disk that takes no writes does not stop its node. That must then keep the entries
-// which could not be saved, and the next start tries again.
-func Run(f Folder) (unsaved []kept.Entry, _ error) {
-	err := runSteps(f)
-	if err == nil || f.Store.ConvertFrom() < 3 {
-		return nil, err
-	}
-	f.Log.Warn("using the data folder as it is", "error", err)
-	if _, unsaved, err = missingEntries(f); err != nil { // The disk fails reads too.
-		return []kept.Entry{kept.StandIn(f.Store.Keys())}, nil
-	}
-	return unsaved, nil
+// preparations run first, in this order. A preparation may add records, but must leave the folder usable by the earlier release.
+var preparations = []step{
+	{"its additions", 3, markAdditions},
+	{"its published names", 3, convertBindings},
+	{"its pins and additions", 4, keepPinsAndAdditions},
+	{"its marks of public files", 2, markPublicFiles},
+	{"its holds", 3, convertHolds},
+	{"its format", storage.Format, func(f Folder) error { return f.Store.RaiseFormat() }},
 }
 
-func runSteps(f Folder) error {
+// replacements run once the format has been raised, in this order. A replacement may rewrite and delete records.
+var replacements = []step{
+	{"what has been replaced", 3, removeReplaced},
+	{"its roster", 3, convertRoster},
+	{"its records of access", 3, convertAccess},
+
+	// From here on the folder is at least as format 4 left it.
+
+	// The store:
+
+	// Access and listings:
+
+	// The site's members:
+
+	// Names:
+
+	// Kept copies and orders:
+
+	// Holds:
+
+	// Origins and the endpoint:
+}
+
+// Run converts the folder, if it needs that. After an error the node must not start: it would take the records that are not
+// converted for missing, and would believe records that the conversion has yet to check.
+func Run(f Folder) error {
 	from := f.Store.ConvertFrom()
 	if from == storage.Format {
 		return nil
