@@ -62,8 +62,10 @@ func TestALaterFormatIsRefusedEvenIfItIsDamaged(t *testing.T) {
 }
 
 func TestAnEarlierFormatIsRememberedUntilItIsConverted(t *testing.T) {
-	for text, from := range map[string]int{string(marker("1", 3)): 1, string(marker("2", 3)): 2, "unreadable": 2, string(marker("3", 3)): 3,
-		string(marker("4", 3)): 4} {
+	for text, from := range map[string]int{
+		string(marker("1", 3)): 1, string(marker("2", 3)): 2, "unreadable": 2, string(marker("3", 3)): 3,
+		string(marker("4", 3)): 4,
+	} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, "format")
 		start := func(want int) *Store {

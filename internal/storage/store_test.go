@@ -50,7 +50,7 @@ func TestOneOwnerAndOneFormat(t *testing.T) {
 	_, err = store.Open(t.Context(), small.key)
 	wantError(t, err, ErrClosed)
 
-	check(t, os.WriteFile(filepath.Join(dir, "format"), marker("5", 3), 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, "format"), marker("6", 3), 0o600))
 	_, err = Open(vfs.OS{}, dir)
 	wantProblem(t, err, errcode.Disk)
 }
