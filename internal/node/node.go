@@ -55,6 +55,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/convert"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/identity"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -120,7 +121,8 @@ func (c Config) embedded() bool { return !c.Listen.IsValid() }
 type Node struct {
 	resolver
 
-	cfg Config
+	cfg     Config
+	machine wire.MachineID
 	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
 	reloaded atomic.Pointer[Config]
 	// stopping is when AboutToStop was first called, or nil.
@@ -228,6 +230,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	remembered.UseHub(client.Hub.Address())
 
 	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered, meter: meters}
+	if n.machine, err = identity.Open(disk, cfg.Data, cfg.Log); err != nil {
+		return nil, err
+	}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -328,7 +333,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 	cfg := n.cfg
 	return core.Config{
 		Site: membership.Config{
-			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Contacts: cfg.Contacts, Spot: cfg.Spot,
+			Self: cfg.Listen, Machine: n.machine, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Contacts: cfg.Contacts, Spot: cfg.Spot,
 			GiveUpAfter:  cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter),
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),

@@ -15,7 +15,7 @@ import (
 // Version is the protocol version. Nodes of different versions do not talk, so it changes only if an addition is not safe
 // to ignore. Receivers skip the fields and the kinds of message that they do not know, so those need no new version. They
 // refuse a value that is out of range, so a new case of an enumeration goes in a new field.
-const Version = 4
+const Version = 5
 
 // Addr is a node's listen address, which is also its name.
 type Addr = netip.AddrPort

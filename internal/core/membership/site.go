@@ -51,10 +51,12 @@ import (
 // Config is a node's place in its site, and the site's definition of dead.
 type Config struct {
 	// Self is unset for an embedded node, which is a site of one.
-	Self  wire.Addr
-	Name  string
-	Rack  string
-	Seeds []wire.Addr
+	Self wire.Addr
+	// Machine is the ID of this node's data folder.
+	Machine wire.MachineID
+	Name    string
+	Rack    string
+	Seeds   []wire.Addr
 	// Contacts are further nodes through which the site may be found, once the seeds have gone. They count for nothing.
 	Contacts []wire.Addr
 	// Spot marks a machine that may be taken away at any time. The others are lasting.
