@@ -117,6 +117,14 @@ type Config struct {
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }
 
+// credentials returns nil for an embedded node, which has no peers.
+func (c Config) credentials() (*tls.Config, error) {
+	if c.embedded() {
+		return nil, nil
+	}
+	return auth.TLS(c.Key, c.OldKeys...)
+}
+
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
 	resolver
@@ -202,11 +210,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var credentials *tls.Config
-	if !cfg.embedded() {
-		if credentials, err = auth.TLS(cfg.Key, cfg.OldKeys...); err != nil {
-			return nil, err
-		}
+	credentials, err := cfg.credentials()
+	if err != nil {
+		return nil, err
 	}
 	disk := cmp.Or[vfs.FS](cfg.Disk, vfs.OS{})
 	files, err := convert.OpenStore(disk, cfg.Data)
@@ -241,15 +247,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
 	n.originPace = newOriginPace(n)
-	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
-		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
-		Origin:      client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
-	}, listingsHost{n})
-	if err != nil {
+	if err := n.openListings(files); err != nil {
 		return nil, err
 	}
-	n.resolver = n.listings
 	n.jobWorker = jobs.NewWorker(jobs.Config{
 		Send:   func(m wire.Message) { n.core.Send(m) },
 		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
@@ -279,6 +279,17 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.startCore(inside, roster)
 	return n, nil
+}
+
+func (n *Node) openListings(files *storage.Store) (err error) {
+	cfg := n.cfg
+	n.listings, err = listings.Open(listings.Config{
+		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
+		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
+		Origin:      n.origin, Store: files, Catalog: n.catalog, Loop: n.loop, Log: cfg.Log,
+	}, listingsHost{n})
+	n.resolver = n.listings
+	return err
 }
 
 // openInbox makes the transport's handler, and the parts that bring it messages by other ways.
