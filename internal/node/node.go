@@ -55,6 +55,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/convert"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/identity"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
@@ -115,11 +116,20 @@ type Config struct {
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }
 
+// credentials returns nil for an embedded node, which has no peers.
+func (c Config) credentials() (*tls.Config, error) {
+	if c.embedded() {
+		return nil, nil
+	}
+	return auth.TLS(c.Key, c.OldKeys...)
+}
+
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
 	resolver
 
-	cfg Config
+	cfg     Config
+	machine wire.MachineID
 	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
 	reloaded atomic.Pointer[Config]
 	// stopping is when AboutToStop was first called, or nil.
@@ -199,11 +209,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var credentials *tls.Config
-	if !cfg.embedded() {
-		if credentials, err = auth.TLS(cfg.Key, cfg.OldKeys...); err != nil {
-			return nil, err
-		}
+	credentials, err := cfg.credentials()
+	if err != nil {
+		return nil, err
 	}
 	disk := cmp.Or[vfs.FS](cfg.Disk, vfs.OS{})
 	files, err := convert.OpenStore(disk, cfg.Data)
@@ -226,6 +234,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	remembered.UseHub(client.Hub.Address())
 
 	n := &Node{cfg: cfg, loop: loop.New(), keptChanged: make(chan struct{}, 1), origin: client, catalog: remembered, meter: meters}
+	if n.machine, err = identity.Open(disk, cfg.Data, cfg.Log); err != nil {
+		return nil, err
+	}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	roster, err := n.roster.read()
 	if err != nil {
@@ -234,15 +245,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
 	n.originPace = newOriginPace(n)
-	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
-		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
-		Origin:      client, Store: files, Catalog: remembered, Loop: n.loop, Log: cfg.Log,
-	}, listingsHost{n})
-	if err != nil {
+	if err := n.openListings(files); err != nil {
 		return nil, err
 	}
-	n.resolver = n.listings
 	n.jobWorker = jobs.NewWorker(jobs.Config{
 		Send:   func(m wire.Message) { n.core.Send(m) },
 		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
@@ -272,6 +277,17 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.startCore(inside, roster)
 	return n, nil
+}
+
+func (n *Node) openListings(files *storage.Store) (err error) {
+	cfg := n.cfg
+	n.listings, err = listings.Open(listings.Config{
+		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
+		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
+		Origin:      n.origin, Store: files, Catalog: n.catalog, Loop: n.loop, Log: cfg.Log,
+	}, listingsHost{n})
+	n.resolver = n.listings
+	return err
 }
 
 // openInbox makes the transport's handler, and the parts that bring it messages by other ways.
@@ -325,7 +341,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 	cfg := n.cfg
 	return core.Config{
 		Site: membership.Config{
-			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Contacts: cfg.Contacts, Spot: cfg.Spot,
+			Self: cfg.Listen, Machine: n.machine, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Contacts: cfg.Contacts, Spot: cfg.Spot,
 			GiveUpAfter:  cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter),
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
