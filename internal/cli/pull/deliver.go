@@ -76,6 +76,8 @@ type Source struct {
 	// asked is when the pull began. copiesForDate is called if a link would hide a change, and reports whether to do without it.
 	asked         time.Time
 	copiesForDate func() bool
+	// beforeChange, if set, is called before the path gets other content than it has.
+	beforeChange func() error
 	// readers are the other users whom a new private inode must let in.
 	readers []int
 	// path is the file's in its release. OneOfMany is set if the pull has so many files that their claims would slow it.
@@ -175,6 +177,13 @@ func (f parent) place(ctx context.Context, src Source, name string) (Method, err
 	if existing != nil && existing.IsDir() {
 		return "", errcode.New(errcode.Disk,
 			"a folder is in the way; move it, use --prune if an earlier revision left it, or choose another target")
+	}
+	if src.beforeChange != nil && (existing == nil || !os.SameFile(existing, info) && !f.holds(ctx, src, name)) {
+		if ctx.Err() != nil { // The comparison was cut short.
+			return "", ctx.Err()
+		} else if err := src.beforeChange(); err != nil {
+			return "", err
+		}
 	}
 	switch {
 	case existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info):

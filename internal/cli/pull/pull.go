@@ -455,15 +455,32 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 	return chosen, nil
 }
 
-// fetch delivers each wanted file as soon as the node has sealed it.
+// placingLimit is how many files are delivered at once.
+func placingLimit() int { return max(min(descriptors.PassedFiles()/4, maxPlacingSmall), maxPlacing) }
+
+// fetch delivers each wanted file as soon as the node has sealed it, and the empty ones last.
 func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error {
+	var empty emptyFiles
+	defer empty.close()
+	if err := p.fetchAllBut(ctx, remote, want, &empty); err != nil {
+		return err
+	}
+	return p.placeEmpty(ctx, &empty, remote.Listing.Private)
+}
+
+// fetchAllBut delivers the wanted files that have content, and collects the empty ones.
+func (p *Pull) fetchAllBut(ctx context.Context, remote *local.Pull, want []int, empty *emptyFiles) error {
 	placing, ctx := errgroup.WithContext(ctx)
-	placing.SetLimit(max(min(descriptors.PassedFiles()/4, maxPlacingSmall), maxPlacing))
+	placing.SetLimit(placingLimit())
 	large := semaphore.NewWeighted(maxPlacing)
 	defer context.AfterFunc(ctx, remote.Close)()
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
 		placing.Go(func() error {
 			defer remote.Done(s)
+			if s.Entry.Key.Size == 0 {
+				empty.add(s, file)
+				return nil
+			}
 			defer func() { _ = file.Close() }()
 			if s.Entry.Key.Size >= minStamped {
 				if err := large.Acquire(ctx, 1); err != nil {
@@ -503,6 +520,9 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
+	if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size > 0 {
+		src.beforeChange = f.removeMarkers
+	}
 	src.asked, src.copiesForDate = p.asked, func() bool { return p.copiesForDate(s) }
 	src.Waiting = func() {
 		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })

@@ -142,7 +142,7 @@ func TestCommitStaysPinnedAcrossARestart(t *testing.T) {
 			return nil
 		},
 		OnSealed: func(_ context.Context, e source.Entry, _ string) error {
-			if e.Path != "sub/b" {
+			if e.Path != "sub/b" && e.Key.Size > 0 { // The empty file had to wait for sub/b.
 				t.Errorf("%s was fetched again", e.Path)
 			}
 			return nil

@@ -53,6 +53,8 @@ type Draft struct {
 	began         time.Time
 	// dirs are the folder and all that are under it, and files are the rest of what it should have.
 	dirs, files map[string]bool
+	// empty are the files that Keep makes.
+	empty []source.Entry
 }
 
 // Begin starts a user's hold of some files of a listing, or joins the same hold if it exists. The caller has checked
@@ -102,6 +104,9 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 	d.dirs, d.files = map[string]bool{d.folder: true}, map[string]bool{}
 	for _, e := range files {
 		d.files[filepath.Join(d.folder, e.Path)] = true
+		if e.Key.Size == 0 {
+			d.empty = append(d.empty, e)
+		}
 		for dir := path.Dir(e.Path); dir != "."; dir = path.Dir(dir) {
 			d.dirs[filepath.Join(d.folder, dir)] = true
 		}
@@ -240,6 +245,9 @@ func (d *Draft) Keep(ctx context.Context) (folder string, lock *os.File, err err
 func (d *Draft) keep() (folder string, lock *os.File, err error) {
 	s := d.set
 	if err := d.checkNothingAdded(); err != nil {
+		return "", nil, err
+	}
+	if err := d.putEmptyFiles(); err != nil {
 		return "", nil, err
 	}
 	for dir := range d.dirs {

@@ -66,6 +66,9 @@ type placing struct {
 func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
 	link bool,
 ) (whyCopied string, err error) {
+	if e.Key.Size == 0 { // Keep makes it.
+		return "", nil
+	}
 	found, _ := d.filling.places.LoadOrStore(e.Path, &place{turn: make(chan struct{}, 1)})
 	p := placing{Draft: d, place: found.(*place), entry: e, id: id, verified: verified}
 	select {
@@ -260,9 +263,7 @@ func (p placing) copyBytes(ctx context.Context, file *os.File) error {
 
 // takeRoom allocates a copy's blocks at once, or the copies beside it would count on the same room.
 func (p placing) takeRoom(ctx context.Context, file *os.File, size int64) error {
-	if size == 0 {
-		return nil
-	} else if storage.Small(size) { // It is written in a moment.
+	if storage.Small(size) { // It is written in a moment.
 		return p.set.makeRoom(ctx, size)
 	}
 	p.filling.allocating.Lock()

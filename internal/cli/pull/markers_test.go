@@ -1,0 +1,81 @@
+package pull_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// order is an observer that keeps the paths as they are placed.
+type order struct {
+	notes
+	paths []string
+	// placed, if set, is called after each.
+	placed func(path string)
+}
+
+func (o *order) Placed(f pull.File) {
+	o.Lock()
+	defer o.Unlock()
+	if o.paths = append(o.paths, f.Path); o.placed != nil {
+		o.placed(f.Path)
+	}
+}
+
+func checkpoint(weights string) map[string]string {
+	return map[string]string{"_SUCCESS": "", "part-0": "", "weights": weights}
+}
+
+func TestEmptyFilesArePlacedLast(t *testing.T) {
+	for name, request := range map[string]pull.Request{"folder": {To: t.TempDir()}, "cache": {Cache: t.TempDir()}} {
+		request.Target = repo
+		o := new(order)
+		if _, err := run(t, pull.New(request, o), &localtest.Node{Commit: commit, Files: checkpoint("one")}); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(o.paths, []string{"weights", "part-0", "_SUCCESS"}) {
+			t.Errorf("the %s gets %q", name, o.paths)
+		}
+	}
+}
+
+func TestAPullThatFailsPlacesNoMarker(t *testing.T) {
+	to := t.TempDir()
+	node := &localtest.Node{Commit: commit, Files: checkpoint("one"), OnSealed: func(_ context.Context, e source.Entry, _ string) error {
+		if e.Path == "weights" {
+			return os.ErrPermission
+		}
+		return nil
+	}}
+	if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, new(notes)), node); err == nil {
+		t.Fatal("the pull succeeds")
+	}
+	wantFiles(t, to, map[string]string{})
+}
+
+func TestAnEarlierRevisionsMarkerGoesWhileTheFolderChanges(t *testing.T) {
+	to := t.TempDir()
+	var marked []bool
+	for _, version := range []string{"1", "2", "2"} {
+		o := &order{placed: func(path string) {
+			if _, err := os.Lstat(filepath.Join(to, "_SUCCESS")); path == "weights" {
+				marked = append(marked, err == nil)
+			}
+		}}
+		node := &localtest.Node{Commit: strings.Repeat(version, 40), Files: checkpoint(version)}
+		if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, o), node); err != nil {
+			t.Fatal(err)
+		}
+		wantFiles(t, to, checkpoint(version))
+	}
+	if !slices.Equal(marked, []bool{false, false, true}) {
+		t.Errorf("the marker is there during a first pull, a change and a repeat: %v", marked)
+	}
+}
