@@ -74,10 +74,15 @@ type watcher struct {
 	// last is the version of a branch or prefix that was printed last, and complaint the last error since then.
 	last      source.Listing
 	complaint string
+	// owned is set if a library runs the command; see ownedVariable.
+	owned bool
+	// endReport, if set, stops telling the daemon that the watcher is stuck.
+	endReport func()
 }
 
 // ownedVariable is set by a library that runs the command for a program. A scheduler may signal every process of that program,
 // which then goes on using its folder. So the command ends at the first byte of its input, or at its end.
+// It also prints a [watch.Failure] when it is stuck, since to exit would take the folder from a program that is using it.
 const ownedVariable = "KETTLE_WATCH_OWNED"
 
 func endWithInput(cmd *cobra.Command) (release func()) {
@@ -92,10 +97,17 @@ func endWithInput(cmd *cobra.Command) (release func()) {
 }
 
 func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error) {
-	if os.Getenv(ownedVariable) != "" {
+	w := &watcher{watchOptions: opts, cmd: cmd, owned: os.Getenv(ownedVariable) != ""}
+	w.printer = watch.NewPrinter(cmd.OutOrStdout(), watch.Options{JSON: opts.asJSON, Skip: opts.skip, Linger: opts.linger})
+	defer w.recovered()
+	if w.owned {
 		defer endWithInput(cmd)()
+		defer func() {
+			if cmd.Context().Err() != nil { // The program has left its loop.
+				err = nil
+			}
+		}()
 	}
-	w := &watcher{watchOptions: opts, cmd: cmd, printer: watch.NewPrinter(cmd.OutOrStdout(), opts.asJSON, opts.linger)}
 	switch w.address, err = opts.readTarget(cmd, argument); {
 	case err != nil:
 		return err
@@ -202,6 +214,8 @@ func (w *watchedName) Prepare(tag string) watch.Download {
 	}}
 }
 
+func (w *watchedName) Withdraw(tag string) bool { return w.printer.Withdraw(tag) }
+
 func (w *watchedName) Note(text string) { w.cmd.PrintErrln(progress.Printable(text)) }
 
 // followOrigin prints the versions of a branch or a prefix until ctx ends. Only a mistake in the command ends it sooner.
@@ -289,21 +303,70 @@ func (w *watcher) hold(ctx context.Context, target source.Target, display *progr
 	opts.names = job.Names{} // Those of a surrounding job never move.
 	limited, cancel, _ := limit(ctx, w.timeout)
 	defer cancel()
+	began := time.Now()
 	held, result, err := fetchShown(limited, w.cmd, opts, target.String(), display)
 	if err != nil {
-		return watch.Line{}, local.Resolved{},
-			&errcode.Error{Kind: errcode.From(err).Kind, Message: err.Error(), Cause: errors.Join(err, limited.Err())}
+		why := &errcode.Error{Kind: errcode.From(err).Kind, Message: err.Error(), Cause: errors.Join(err, limited.Err())}
+		return watch.Line{}, local.Resolved{}, failedDownload{why, began}
 	}
 	line := watch.Line{Version: wire.SnapshotOf(target, held.Listing).Commit, ID: result.ID, Path: held.Folder, Hold: held.Lock}
 	return line, local.Resolved{Listing: held.Listing, Remembered: result.Remembered}, nil
 }
 
-// Complain reports an error, unless it repeats the last.
+// failedDownload is the error of a version that is known to exist.
+type failedDownload struct {
+	error
+	began time.Time
+}
+
+func (f failedDownload) Unwrap() error { return f.error }
+
+// Complain reports an error, unless it repeats the last. Nil means that nothing is failing any more.
 func (w *watcher) Complain(err error) {
 	if err == nil {
 		w.complaint = ""
-	} else if err.Error() != w.complaint {
+		w.recovered()
+		return
+	}
+	if err.Error() != w.complaint {
 		w.complaint = err.Error()
 		complain(w.cmd.ErrOrStderr(), err)
+	}
+	code := exitCode(err)
+	machinesFault := code == exitNoSpace || code == exitDisk
+	needsHelp := machinesFault || code == exitDenied || errcode.Is(err, errcode.Corrupt)
+	if failed, ok := errors.AsType[failedDownload](err); !ok || !needsHelp || !w.printer.Stuck(failed.began) {
+		return
+	}
+	if w.owned {
+		w.printer.Fail(watch.Failure{Message: err.Error(), Code: code})
+	}
+	if machinesFault && w.endReport == nil {
+		w.endReport = reportStuck(w.cmd.Context(), local.Client{Data: w.settings.Data})
+	}
+}
+
+// recovered takes back what Complain has told the program and the daemon.
+func (w *watcher) recovered() {
+	w.printer.Recover()
+	if w.endReport != nil {
+		w.endReport()
+		w.endReport = nil
+	}
+}
+
+// reportStuck has a daemon count this watcher as stuck, across its restarts, until end is called.
+func reportStuck(ctx context.Context, daemon local.Client) (end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var reporting sync.WaitGroup
+	reporting.Go(func() {
+		for ctx.Err() == nil {
+			_ = daemon.ReportStuck(ctx) // The daemon has gone, or ctx has ended.
+			_ = sleep(ctx, redial)
+		}
+	})
+	return func() {
+		cancel()
+		reporting.Wait()
 	}
 }

@@ -36,6 +36,10 @@ func (n *Node) Ready(ctx context.Context) error {
 	if n.table.Rejoining() {
 		return errors.New("this node has just started, and has yet to catch up with the voters on published names")
 	}
+	if n.Holds().HasStuckWatcher() {
+		return errors.New("a `kettle watch` on this machine cannot store the next version, so its program stays on an old one; " +
+			"free some space (`kettle ls` says what takes it), raise --quota, or check the disk")
+	}
 	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.
 	probe := n.diskProbe.DoChan("", func() (any, error) { return nil, probeDisk(n.cfg.Data) })
 	select {

@@ -1,12 +1,17 @@
 """Running the `kettle` command."""
 
 import os
+import selectors
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import IO
+
+TIMED_OUT = 5
+"""The command's exit code for a wait that took too long."""
 
 
 class KettleError(Exception):
@@ -42,6 +47,31 @@ class Command:
                     print(line, end="", file=sys.stderr)
                 if line.startswith("kettle: "):
                     self._error = line.removeprefix("kettle: ").strip()
+
+    def lines(self, timeout: float | None) -> Iterator[bytes]:
+        """Yield each line of the output, and wait at most `timeout` seconds for one.
+
+        Nothing is read ahead, since the command may replace a line that is unread.
+        """
+        output = self.stdout.fileno()
+        os.set_blocking(output, False)  # A line may be taken back after the select.
+        with selectors.PollSelector() as selector:
+            selector.register(output, selectors.EVENT_READ)
+            line, asked = b"", time.monotonic()
+            while True:
+                left = None if timeout is None else asked + timeout - time.monotonic()
+                if not selector.select(left):
+                    raise KettleError(TIMED_OUT, f"no new version came in {timeout} s")
+                try:
+                    part = os.read(output, 1 << 16)
+                except BlockingIOError:
+                    continue
+                if not part:
+                    return
+                line += part
+                if line.endswith(b"\n"):
+                    yield line
+                    line, asked = b"", time.monotonic()
 
     def has_ended(self) -> bool:
         """A forked worker cannot tell, and says no."""

@@ -51,6 +51,15 @@ func TestEachFunctionOfThePackage(t *testing.T) {
 	s.Await("nothing is held any more", func() bool { return !strings.Contains(s.on(0).Run(0, "kettle", "ls").Stdout, "held") })
 }
 
+func TestAWatchLoopIsNeverMisled(t *testing.T) {
+	s := newSite(t, 2)
+	s.Me().Serve("--namespace", "team", "--spot", "--quota", "5MiB")
+	s.Settle()
+	script, err := filepath.Abs("watch.py")
+	s.Must(err)
+	s.on(2).Run(0, s.python, "-W", "error", script, s.Nodes[0].Data)
+}
+
 func TestTwoWorkersLoadWhatTwoRanksHaveTrained(t *testing.T) {
 	s := newSite(t, 3)
 	var outputs []string

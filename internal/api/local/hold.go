@@ -87,6 +87,22 @@ func (c Client) EndVolume(ctx context.Context, name string) error {
 	return err
 }
 
+// ReportStuck tells the node that the caller is a watcher which cannot store its next version. That holds until the call returns,
+// which it does only when ctx ends or the node goes.
+func (c Client) ReportStuck(ctx context.Context) error {
+	_, err := c.ask(ctx, request{Stuck: true})
+	return err
+}
+
+func (x *exchange) countStuck(ctx context.Context) error {
+	holds, err := x.holdsFor(false)
+	if err == nil {
+		defer holds.CountStuckWatcher()()
+		<-ctx.Done()
+	}
+	return err
+}
+
 // holdsFor returns the node's holds. Volumes are for operators: they never expire, and their files are shared with
 // pins and each other on the caller's word that the mount is read-only.
 func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {

@@ -93,6 +93,7 @@ type request struct {
 	Order        *wire.Order        `json:"order,omitempty"`
 	Standing     *orders.Request    `json:"standing,omitempty"`
 	Watch        *orders.Watch      `json:"watch,omitempty"`
+	Stuck        bool               `json:"stuck,omitempty"`
 	ListOrders   bool               `json:"list_orders,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
 }

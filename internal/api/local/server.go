@@ -248,6 +248,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.standingOrders(ctx, r.Standing)
 	case r.Watch != nil:
 		return x.awaitNews(ctx, *r.Watch)
+	case r.Stuck:
+		return x.countStuck(ctx)
 	case r.Volumes != nil:
 		return x.volumes(*r.Volumes)
 	case r.Fleet != nil:

@@ -25,7 +25,9 @@ type Source interface {
 	Await(ctx context.Context, seen uint64, from *registry.Step) (_ orders.News, ok bool)
 	// Prepare returns a download of a tag, which must be run once.
 	Prepare(tag string) Download
-	// Note tells the user something, and Complain of the outcome of a download.
+	// Withdraw takes back the line of a tag if the reader has not begun it, and reports whether it did.
+	Withdraw(tag string) bool
+	// Note tells the user something. Complain tells of a download that has failed, or with nil that none is failing any more.
 	Note(text string)
 	Complain(err error)
 }
@@ -89,6 +91,10 @@ type follower struct {
 	// lead is how many tags ahead to reach, and lost is set while that is to be done.
 	lead int
 	lost bool
+	// failing is set from a failed download until one succeeds, or no tag is due.
+	failing bool
+	// retracted is set if the line of the last tag was taken back, so that the reader may still need that tag.
+	retracted bool
 }
 
 // FollowTags has the tags of a name printed until ctx ends, starting from some news. With skip, it always gets the latest.
@@ -101,7 +107,12 @@ func FollowTags(ctx context.Context, source Source, news orders.News, skip bool,
 	defer tick.Stop()
 	for ctx.Err() == nil {
 		f.listen(ctx)
+		f.withdrawUnpublished()
 		due := f.due()
+		if f.failing && len(due) == 0 {
+			f.failing = false
+			source.Complain(nil)
+		}
 		ready, offer := f.choose(due), lines
 		if ready.Tag == "" {
 			offer = nil
@@ -115,6 +126,7 @@ func FollowTags(ctx context.Context, source Source, news orders.News, skip bool,
 				f.awaiting.stop()
 			}
 			f.printed(ready)
+			f.retracted = false
 		case news := <-f.awaiting.done:
 			f.awaiting.done = nil
 			f.hear(news)
@@ -144,7 +156,24 @@ func (f *follower) due() []registry.Step {
 		due = append(due, s)
 		slices.SortFunc(due, registry.Step.Compare)
 	}
+	if len(due) == 0 && f.retracted && f.news.Live(f.last.Tag) {
+		return []registry.Step{*f.last}
+	}
 	return due
+}
+
+// withdrawUnpublished takes back the last line if its tag has been unpublished. A tag that only made way for later ones is still
+// the newest on this machine, until one of those replaces its line.
+func (f *follower) withdrawUnpublished() {
+	if f.last != nil && f.withdrawn[f.last.Tag] && !slices.Contains(f.news.Retired, f.last.Tag) {
+		f.retractLast()
+	}
+}
+
+func (f *follower) retractLast() {
+	if f.last != nil && f.source.Withdraw(f.last.Tag) {
+		f.retracted = true
+	}
 }
 
 func (f *follower) listen(ctx context.Context) {
@@ -242,10 +271,13 @@ func (f *follower) conclude(ctx context.Context, result outcome) {
 		f.lost = true
 	case errcode.Is(err, errcode.NoSpace):
 		f.releaseBut(nil)
+		if f.skip { // The unread line is out of date, and its folder may be what takes the room.
+			f.retractLast()
+		}
 	case errors.Is(err, context.DeadlineExceeded):
 		f.hurried = true
 	}
-	if err != nil {
+	if f.failing = err != nil; f.failing {
 		f.retryAt = time.Now().Add(retryPause)
 	}
 	if ctx.Err() == nil {

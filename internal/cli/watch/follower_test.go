@@ -208,3 +208,5 @@ func TestADownloadOutlastsTheRetirementOfItsTagButNoWithdrawal(t *testing.T) {
 		}
 	}
 }
+
+func (n *name) Withdraw(string) bool { return false }

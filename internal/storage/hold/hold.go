@@ -23,6 +23,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -76,6 +77,8 @@ type Set struct {
 
 	mu   sync.Mutex // guards the counts of holds below; never held during I/O
 	keys map[source.Key]int
+
+	stuckWatchers atomic.Int64
 }
 
 // Open reads the holds in a data folder.

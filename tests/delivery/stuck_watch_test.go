@@ -1,0 +1,41 @@
+package delivery
+
+import (
+	"bufio"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) {
+	m := newSmallMachine(t, public)
+	alice, root := m.user(aliceUID), m.user(0)
+	watch := alice.Command("kettle", "watch", public.Name, "--interval", "1s")
+	output, err := watch.StdoutPipe()
+	m.Must(err)
+	m.Must(watch.Start())
+	defer func() { _, _ = watch.Process.Kill(), watch.Wait() }()
+	lines := bufio.NewScanner(output)
+	lines.Scan()
+	isReady := func() bool {
+		response, err := http.Get(m.node.URL + "/readyz")
+		m.Must(err)
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	}
+	isTold := func() bool {
+		return strings.Contains(root.Start("kettle", "nodes")().Stdout, "cannot store the next version") && !isReady()
+	}
+	_, err = m.Hub.Commit(public.Name, hub.DefaultBranch, []hub.File{{Path: "more.safetensors", Size: 2<<20 + 1}})
+	m.Must(err)
+	m.Await("nodes and /readyz say so", isTold)
+	m.restart()
+	m.Await("the restarted daemon says so", isTold)
+	m.node.Restart("--quota", "30MiB")
+	if !lines.Scan() {
+		t.Fatal("the watch has ended")
+	}
+	m.Await("the machine is ready", isReady)
+}
