@@ -10,18 +10,39 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"slices"
 )
 
 // These bound the memory and time that a file can make its reader spend.
 const (
-	maxHeader  = 16 << 20
-	maxEntries = 1 << 17
+	// maxHeader is the reference reader's limit.
+	maxHeader = 100_000_000
+	// maxEntries is more than a valid header can have, since each entry names a type, a shape and two offsets.
+	maxEntries = maxHeader / 48
+)
+
+const (
+	prefixLength = 8
+	jsonSpace    = " \t\r\n"
 )
 
 // ErrFormat means that a file is not in the safetensors format.
 var ErrFormat = errors.New("not a safetensors file")
+
+// ShortError means that a file starts as a safetensors file, and ends before its header says. It matches [ErrFormat].
+type ShortError struct {
+	// Size is the file's size. Needed is the least size that the header allows.
+	Size, Needed int64
+}
+
+func (e ShortError) Error() string {
+	return fmt.Sprintf("the file has %d bytes, and its header needs at least %d", e.Size, e.Needed)
+}
+
+func (ShortError) Unwrap() error { return ErrFormat }
 
 // Tensor is one tensor of a file.
 type Tensor struct {
@@ -31,35 +52,44 @@ type Tensor struct {
 }
 
 // Tensors returns the tensors of a file that are not empty, in the order in which they lie. They do not overlap.
-// The error is ErrFormat, or comes from the file.
+// The error is ErrFormat or a ShortError, or comes from the file.
 func Tensors(file io.ReaderAt, size int64) ([]Tensor, error) {
-	const prefixLength = 8
 	var start [prefixLength + 1]byte
-	if size < int64(len(start)) {
+	if size < prefixLength {
 		return nil, ErrFormat
 	}
-	if n, err := file.ReadAt(start[:], 0); n < len(start) {
+	start[prefixLength] = '{' // The file may end right after the length.
+	if n, err := file.ReadAt(start[:], 0); int64(n) < min(size, int64(len(start))) {
 		return nil, err
 	}
-	length := binary.LittleEndian.Uint64(start[:])
-	if length > uint64(min(maxHeader, size-prefixLength)) || start[prefixLength] != '{' {
+	length, first := binary.LittleEndian.Uint64(start[:]), start[prefixLength]
+	mayBeObject := first == '{' || bytes.IndexByte([]byte(jsonSpace), first) >= 0
+	if length == 0 || length > maxHeader || !mayBeObject {
 		return nil, ErrFormat
+	}
+	dataStart := prefixLength + int64(length)
+	if dataStart > size {
+		return nil, ShortError{size, dataStart}
 	}
 	header := make([]byte, length)
 	if n, err := file.ReadAt(header, prefixLength); n < len(header) {
 		return nil, err
 	}
-	return parse(header, prefixLength+int64(length), size)
+	tensors, end, err := parse(header, dataStart)
+	if err == nil && end > size {
+		return nil, ShortError{size, end}
+	}
+	return tensors, err
 }
 
 // parse reads a header whose offsets count from dataStart. It takes one entry at a time, and keeps only the tensors.
-func parse(header []byte, dataStart, size int64) ([]Tensor, error) {
-	if !json.Valid(header) {
-		return nil, ErrFormat
+// End is the file offset at which the header says that the data ends.
+func parse(header []byte, dataStart int64) (tensors []Tensor, end int64, _ error) {
+	if !json.Valid(header) || bytes.TrimLeft(header, jsonSpace)[0] != '{' {
+		return nil, 0, ErrFormat
 	}
 	entries := json.NewDecoder(bytes.NewReader(header))
 	_, _ = entries.Token() // the opening brace
-	var tensors []Tensor
 	for count := 0; entries.More(); count++ {
 		token, _ := entries.Token()
 		name, _ := token.(string)
@@ -74,18 +104,19 @@ func parse(header []byte, dataStart, size int64) ([]Tensor, error) {
 			err = entries.Decode(&entry)
 		}
 		from, to := entry.Offsets[0], entry.Offsets[1]
-		if err != nil || count == maxEntries || from < 0 || to < from || to > size-dataStart {
-			return nil, ErrFormat
+		isRange := 0 <= from && from <= to && to <= math.MaxInt64-dataStart
+		if err != nil || count == maxEntries || !isRange {
+			return nil, 0, ErrFormat
 		}
-		if to > from {
+		if end = max(end, dataStart+to); to > from {
 			tensors = append(tensors, Tensor{Name: name, Type: entry.Type, Start: dataStart + from, End: dataStart + to})
 		}
 	}
 	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.Start, b.Start) })
 	for i := 1; i < len(tensors); i++ {
 		if tensors[i].Start < tensors[i-1].End {
-			return nil, ErrFormat
+			return nil, 0, ErrFormat
 		}
 	}
-	return tensors, nil
+	return tensors, end, nil
 }

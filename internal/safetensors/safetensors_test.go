@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -71,5 +72,34 @@ func TestAHeaderOfEndlessEntriesIsRefused(t *testing.T) {
 	p := file("{"+string(bytes.Repeat([]byte(`"":{},`), maxEntries))+`"":{}}`, 0)
 	if _, err := Tensors(bytes.NewReader(p), int64(len(p))); !errors.Is(err, ErrFormat) {
 		t.Error(err)
+	}
+}
+
+func TestHeadersThatTheReferenceReaderTakesAreAccepted(t *testing.T) {
+	padding := func(length int) string { return strings.Repeat(" ", length-len(twoTensors)) }
+	for name, header := range map[string]string{
+		"leading white space": " \n\t" + twoTensors,
+		"the longest":         twoTensors + padding(maxHeader),
+	} {
+		p := file(header, 12)
+		if got, err := Tensors(bytes.NewReader(p), int64(len(p))); err != nil || len(got) != 2 {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
+	}
+	for _, header := range []string{twoTensors + padding(maxHeader+1), " [1]", "  "} {
+		p := file(header, 12)
+		if _, err := Tensors(bytes.NewReader(p), int64(len(p))); !errors.Is(err, ErrFormat) || errors.As(err, new(ShortError)) {
+			t.Errorf("%.20q: %v", header, err)
+		}
+	}
+}
+
+func TestAFileThatIsCutAnywhereAfterItsLengthIsCalledShort(t *testing.T) {
+	whole := file(twoTensors, 12)
+	for size := int64(prefixLength); size < int64(len(whole)); size++ {
+		var short ShortError
+		if _, err := Tensors(bytes.NewReader(whole[:size]), size); !errors.As(err, &short) || short.Needed <= size {
+			t.Errorf("after %d bytes: %v", size, err)
+		}
 	}
 }
