@@ -368,7 +368,7 @@ func (s *Service) Keeps(key source.Key) bool {
 // Listings returns the public listings of the whole releases that are kept by identifier. It does no I/O.
 func (s *Service) Listings() map[manifest.Hash]source.Listing {
 	listings := map[manifest.Hash]source.Listing{}
-	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.saved && k.byIdentifier() && !k.Title.Private }) {
+	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.saved && k.isAnonymous() && !k.Title.Private }) {
 		l := source.Listing{Files: record.Files, Taken: record.Arrived}
 		if record.Listed != nil {
 			l.Files = record.Listed

@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// No origin has what is ordered by identifier, so a drained machine answers for its copy until one that stays has vouched for another.
+// An origin may have replaced what is ordered by identifier, or never had it. So a drained machine answers for its copy until one that stays has vouched for another.
 // A machine is marked as drained before it asks, and vouches for nothing from then on, so two never relieve each other.
 
 // vouchPause spaces the questions to a machine that is hashing its copy.

@@ -43,7 +43,7 @@ func (t Task) record(listing source.Listing, files []source.Entry) stored {
 		listing = source.Listing{Files: listing.Files}
 	}
 	s := stored{Title: inventory.NewRelease(listing, revisions, id).Title, ID: id, Files: files}
-	if s.byIdentifier() && len(files) < len(listing.Files) {
+	if s.isAnonymous() && len(files) < len(listing.Files) {
 		s.Listed = listing.Files
 	}
 	return s
@@ -54,12 +54,17 @@ func (s stored) isLoneFile() bool {
 	return len(s.Files) == 1 && manifest.FileID(s.Files[0].Key.Size, s.Files[0].Key.Digest, s.Files[0].Root) == s.ID
 }
 
-func (s stored) byIdentifier() bool { return !s.ID.IsZero() && s.Title.Version == s.ID.String() }
+// byIdentifier reports whether the order names an identifier. Such a copy may be the last, even if a URL or a hub once had the files.
+// Only a published tag's copy has an ID too, and that copy has the tag among its revisions.
+func (s stored) byIdentifier() bool { return !s.ID.IsZero() && len(s.Title.Revisions) == 0 }
+
+// isAnonymous reports whether the copy was listed by its identifier alone, with no origin.
+func (s stored) isAnonymous() bool { return !s.ID.IsZero() && s.Title.Version == s.ID.String() }
 
 func (s stored) release() inventory.Release {
 	r := inventory.NewRelease(source.Listing{Files: s.Files}, nil, s.ID)
 	r.Title, r.Ordered, r.ByIdentifier, r.Promised = s.Title, true, s.byIdentifier(), !s.Arrived.IsZero()
-	if r.OrderedAs = s.ID; r.ByIdentifier && s.isLoneFile() { // The catalog knows a lone file by the identifier of a folder of it.
+	if r.OrderedAs = s.ID; s.isAnonymous() && s.isLoneFile() { // The catalog knows a lone file by the identifier of a folder of it.
 		if id, err := (source.Listing{Files: s.Files}).ReleaseID(); err == nil {
 			r.ID, r.Version = id, id.String()
 		}

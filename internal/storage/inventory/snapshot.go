@@ -52,7 +52,7 @@ type Release struct {
 	Additions []Addition `json:"-"`
 	// Promised is set once the node's copy of a published or ordered release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
-	// ByIdentifier is set if it is ordered by its identifier, and no origin has it. Such a copy outlasts the addition or the tag
+	// ByIdentifier is set if it is ordered by its identifier. Such a copy outlasts the addition, tag or origin
 	// that it came from, as a pin does.
 	ByIdentifier bool `json:"-"`
 	// OrderedAs is that identifier. For a lone file it is not ID.
