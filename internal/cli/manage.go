@@ -66,7 +66,7 @@ and the daemon's own user end everyone's holds, and other users their own.`+name
 	verify, _ := newManageCommand(inventory.Verify, "[NAME]...", "Hash stored files again", `, and drop the pieces that have gone bad.
 
 Exit 8 if any had. A pull with --force-download fetches just those pieces.`+nameHelp+operatorHelp)
-	gc, gcOpts := newManageCommand(inventory.Collect, "", "Remove abandoned downloads, and whatever is over the limits", `.
+	gc, gcOpts := newManageCommand(inventory.Collect, "", "Remove abandoned downloads, unpublished releases, and whatever is over the limits", `.
 
 Files that are pinned, added, published, held or in use stay.`+operatorHelp)
 

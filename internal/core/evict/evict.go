@@ -1,7 +1,7 @@
 // Package evict decides which files to remove from a disk that is short of room.
 //
 // Every stored file is either kept or cache. Kept files are never chosen. Cache can be fetched again, and the least
-// recently used goes first ([Order], [Choose]). But one holder of each file in the site has its last copy, and removes
+// recently used goes first, after any unpublished release ([Order], [Choose]). But one holder of each file in the site has its last copy, and removes
 // that only after everything else. Which holder that is depends only on which nodes hold the file ([Rank]). So all the
 // nodes of a site can evict at the same time, without locks or saved state, and the site still has one copy of
 // everything that it has room for.
@@ -54,6 +54,8 @@ type File struct {
 	Kept, InUse bool
 	// LastCopy is set if the coordinator has asked this node to remove the file last.
 	LastCopy bool
+	// Unpublished is set if the file belongs only to releases whose tags have ended. Such files go first, last copies included.
+	Unpublished bool
 }
 
 // Order returns the files that would help to meet need, the first to go first.
@@ -61,23 +63,31 @@ type File struct {
 func Order(files []File, need Room) []File {
 	order := slices.DeleteFunc(unite(files), func(f File) bool { return f.Kept || f.InUse || !f.helps(need) })
 	slices.SortFunc(order, func(a, b File) int {
-		switch {
-		case a.LastCopy == b.LastCopy:
-			return cmp.Or(a.Used.Compare(b.Used), bytes.Compare(a.ID[:], b.ID[:]), a.Key.Compare(b.Key))
-		case a.LastCopy:
-			return 1
-		default:
-			return -1
-		}
+		return cmp.Or(cmp.Compare(a.tier(), b.tier()), a.Used.Compare(b.Used), bytes.Compare(a.ID[:], b.ID[:]), a.Key.Compare(b.Key))
 	})
 	return order
+}
+
+// tier orders files before their age does. The lowest goes first.
+func (f File) tier() int {
+	switch {
+	case f.Unpublished:
+		return 0
+	case f.LastCopy:
+		return 2
+	default:
+		return 1
+	}
 }
 
 // unite returns a copy of files in which twins share their protections and their latest use.
 func unite(files []File) []File {
 	all := map[manifest.Hash]File{}
 	for _, f := range files {
-		all[f.ID] = f.protectedBy(all[f.ID])
+		if twin, seen := all[f.ID]; seen {
+			f = f.protectedBy(twin)
+		}
+		all[f.ID] = f
 	}
 	files = slices.Clone(files)
 	for i, f := range files {
@@ -92,6 +102,7 @@ func (f File) protectedBy(twin File) File {
 	f.InUse = f.InUse || twin.InUse
 	f.Kept = f.Kept || twin.Kept
 	f.LastCopy = f.LastCopy || twin.LastCopy
+	f.Unpublished = f.Unpublished && twin.Unpublished
 	if twin.Used.After(f.Used) {
 		f.Used = twin.Used
 	}

@@ -16,7 +16,7 @@ var errNoCoordinator = errcode.New(errcode.Unavailable, "no coordinator says whi
 // choose is evict.Choose, asking the coordinator about as few files as it can.
 // With errNoCoordinator it still returns a choice, made by age alone.
 func (g *Collector) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
-	order := evict.Order(files, need)
+	order := evict.Order(markUnpublished(files, g.unpublishedFiles()), need)
 	for asked := 0; asked < len(order) && err == nil; {
 		batch := order[asked:min(asked+wire.MaxSurplus, len(order))]
 		err = g.markLastCopies(ctx, batch)
@@ -49,7 +49,7 @@ func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) erro
 					continue
 				}
 				for i, f := range files {
-					files[i].LastCopy = slices.Contains(keep.Keys, f.Key)
+					files[i].LastCopy = !f.Unpublished && slices.Contains(keep.Keys, f.Key)
 				}
 				return nil
 			}

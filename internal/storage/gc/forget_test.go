@@ -20,7 +20,7 @@ func (v versions) Titles(sum manifest.Hash) []inventory.Title {
 	if v[sum] == "" {
 		return nil
 	}
-	return []inventory.Title{{Name: "team/policy", Version: v[sum]}}
+	return []inventory.Title{{Name: "team/policy", Version: v[sum], Revisions: []string{v[sum]}}}
 }
 
 func TestTheListingOfAPublishedVersionGoesWithItsLastOwnFile(t *testing.T) {

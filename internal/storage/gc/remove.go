@@ -104,7 +104,7 @@ func (c *chore) endAdditions() error {
 	return err
 }
 
-// collect removes abandoned downloads and old files, then whatever is over the
+// collect removes abandoned downloads, unpublished releases and old files, then whatever is over the
 // limits, then the listings of which nothing is left.
 func (c *chore) collect(ctx context.Context) error {
 	need, err := c.cfg.Store.Excess()
@@ -112,9 +112,11 @@ func (c *chore) collect(ctx context.Context) error {
 		return err
 	}
 	var rest []evict.File
+	unpublished := c.unpublishedFiles()
 	for _, f := range c.filesOf(c.chosen) {
 		old := c.request.UnusedFor > 0 && time.Since(f.Used) > c.request.UnusedFor
-		if !old && (f.Sealed || c.cfg.Store.MayBeWhole(f.Key)) {
+		abandoned := !f.Sealed && !c.cfg.Store.MayBeWhole(f.Key)
+		if !old && !abandoned && !unpublished[f.Key] {
 			rest = append(rest, f.File)
 		} else if err := c.remove(ctx, f); err != nil {
 			return err
