@@ -38,8 +38,6 @@ type Config struct {
 	Quota, KeepFree int64
 	Store           *storage.Store
 	Catalog         *catalog.Catalog
-	// Unsaved is as in [kept.Config].
-	Unsaved []kept.Entry
 	// Published is nil for a store without published releases.
 	Published Publications
 	// Closed, if set, reports whether the name of a listing that was public has been refused since.
@@ -73,8 +71,9 @@ type Collector struct {
 	// expected is the time by which a file that is only lingering will be free.
 	expected atomic.Pointer[time.Time]
 
-	holds      *hold.Set
-	deliveries deliveryNotes
+	holds        *hold.Set
+	damagedHolds sync.Map // has the ID of each hold whose last check found a bad file
+	deliveries   deliveryNotes
 
 	keeps                    chan *wire.Keep
 	nudge, evictedSome       chan struct{}
@@ -91,7 +90,7 @@ func New(cfg Config, host Host) *Collector {
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
-	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Unsaved: cfg.Unsaved, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
+	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
 	cfg.Store.Keeps = g.keepsFile
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
@@ -155,6 +154,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 	guard.Go(func() { g.tidyCatalog(ctx) })
 	guard.Go(func() { g.cfg.Store.KeepIndex(ctx) })
 	for ctx.Err() == nil {
+		g.forgetEndedHolds()
 		pause := sweepPause
 		var err error
 		if g.quota.Load() > 0 || g.keepFree.Load() > 0 {
@@ -191,7 +191,7 @@ func (g *Collector) sweep(ctx context.Context) error {
 	return g.evict(ctx, chosen, need, nil)
 }
 
-// Warnings says what is wrong with the pins and the additions. It does not wait for the disk.
+// Warnings says what is wrong with the pins, additions and holds. It does not wait for the disk.
 func (g *Collector) Warnings() (warnings []string) {
 	if trouble := g.kept.Trouble(); trouble != "" {
 		warnings = append(warnings, trouble)
@@ -199,6 +199,10 @@ func (g *Collector) Warnings() (warnings []string) {
 	if g.atRisk.Load() {
 		warnings = append(warnings, "saving over a delivered or added file would destroy a kept one, which the node has failed to copy; "+
 			"its log says which and why")
+	}
+	for range g.damagedHolds.Range {
+		return append(warnings, "a file in a held folder has gone bad; `kettle verify` names the file, `kettle path` of that release "+
+			"repairs it, and another `kettle verify` ends this warning")
 	}
 	return warnings
 }

@@ -2,7 +2,10 @@ package gc
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
 // Decay changes nothing that a look at a file can see, so kept files are read again.
@@ -31,6 +34,7 @@ func (g *Collector) Scrub(ctx context.Context) {
 		}
 		began := time.Now()
 		g.scrub(ctx)
+		g.scrubHolds(ctx)
 		took := time.Since(began)
 		pause := max(took, doubtPause)
 		rest = min(max(restPerScrub*took, minScrubRest), maxScrubRest) - pause
@@ -50,6 +54,38 @@ func (g *Collector) scrub(ctx context.Context) {
 		}
 		if health, err := g.host.Verify(ctx, key); health != Whole && ctx.Err() == nil && g.cfg.Store.Kept(key) {
 			g.cfg.Log.Warn("a kept file has gone bad, or cannot be read", "key", key, "error", err)
+		}
+	}
+}
+
+// scrubHolds reads the files in held folders that are copies, and not links to the store's files.
+func (g *Collector) scrubHolds(ctx context.Context) {
+	for _, h := range g.holds.List() {
+		if paths, _ := g.checkHold(ctx, h.ID); len(paths) > 0 {
+			g.cfg.Log.Warn("a file in a held folder has gone bad, or cannot be read", "path", paths[0], "files", len(paths))
+		}
+	}
+}
+
+// checkHold is [hold.Set.Check], and remembers the verdict for Warnings.
+func (g *Collector) checkHold(ctx context.Context, id string) (damaged []string, _ error) {
+	damaged, err := g.holds.Check(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if len(damaged) > 0 {
+		g.damagedHolds.Store(id, nil)
+	} else {
+		g.damagedHolds.Delete(id)
+	}
+	return damaged, nil
+}
+
+// forgetEndedHolds drops the verdicts on holds that have ended.
+func (g *Collector) forgetEndedHolds() {
+	for id := range g.damagedHolds.Range {
+		if !slices.ContainsFunc(g.holds.List(), func(h inventory.Held) bool { return h.ID == id }) {
+			g.damagedHolds.Delete(id)
 		}
 	}
 }

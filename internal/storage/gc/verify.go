@@ -57,7 +57,7 @@ func (c *chore) verifyHolds(ctx context.Context) error {
 		if !slices.ContainsFunc(c.chosen, h.Release.Same) {
 			continue
 		}
-		paths, err := c.holds.Check(ctx, h.ID)
+		paths, err := c.checkHold(ctx, h.ID)
 		if err != nil {
 			return err
 		}

@@ -81,8 +81,6 @@ func StandIn(stored []source.Key) Entry {
 type Config struct {
 	FS   vfs.FS
 	Data string
-	// Unsaved are entries that have no records yet. Mend writes those, except a stand-in, which the next start may not need.
-	Unsaved []Entry
 	// Stored returns the keys of all stored files.
 	Stored func() []source.Key
 	// Changed is given the listings of all entries, whenever they change.
@@ -198,7 +196,7 @@ func (t *Table) Mend() {
 	}
 	var trouble *errcode.Error
 	for name, e := range t.byName {
-		if _, err := file[struct{}](t, name).Load(); err == nil || e.Lost() && slices.ContainsFunc(t.cfg.Unsaved, Entry.Lost) {
+		if _, err := file[struct{}](t, name).Load(); err == nil {
 			continue
 		}
 		if err := errors.Join(record.MakeFolder(t.cfg.FS, t.dir), file[Entry](t, name).Save(e)); err != nil {
@@ -253,9 +251,6 @@ func (t *Table) read() error {
 		trouble := errcode.New(errcode.Disk, "nothing is removed while the records of pins and additions cannot be read: %w", unreadable)
 		t.trouble.Store(trouble)
 		return trouble
-	}
-	for _, e := range t.cfg.Unsaved {
-		byName[e.name()] = e
 	}
 	if t.byName, t.damaged = byName, damaged; len(damaged) > 0 {
 		t.standIn = StandIn(t.cfg.Stored())
