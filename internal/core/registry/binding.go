@@ -38,7 +38,13 @@ func (t *Table) Propose(b wire.Binding) wire.Binding {
 // latest tag back.
 func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 	entered := t.Entered(proposal.Name)
-	switch owners := ownersOfTag(entered, proposal); {
+	switch owners := ownersOfTag(t.contenders(entered), proposal); {
+	case t.isFreed(IDOf(proposal)):
+		return wire.Binding{}, errcode.New(errcode.Invalid, "this publish of %s seemed abandoned, and a publish of other files "+
+			"has claimed the tag; `kettle tags` says whether the tag is still free", proposal)
+	case len(t.Abandoned(proposal)) > 0:
+		return wire.Binding{}, errcode.New(errcode.Unavailable, "an interrupted publish of other files holds the tag %s, "+
+			"until every site has said that it has not confirmed that publish", proposal)
 	case len(owners) > 1:
 		return wire.Binding{}, conflict(owners)
 	case len(owners) == 1 && Key(owners[0]) != Key(proposal):
@@ -78,10 +84,10 @@ func ownersOfTag(entered []wire.Binding, proposal wire.Binding) (confirmed []wir
 // Pending returns the tentative bindings of a name that anybody may confirm, the earliest first. They have no rival for their
 // tags, and none of their keepers has let go.
 func (t *Table) Pending(name string) (pending []wire.Binding) {
-	entered := t.Entered(name)
+	entered := t.contenders(t.Entered(name))
 	for _, b := range slices.Backward(entered) {
 		rival := func(other wire.Binding) bool { return other.Tag == b.Tag && other != b }
-		if b.Tentative && b.Live() && t.lapses[IDOf(b)] == nil && !slices.ContainsFunc(entered, rival) {
+		if b.Tentative && b.Live() && !t.isAbandoned(IDOf(b)) && !slices.ContainsFunc(entered, rival) {
 			pending = append(pending, b)
 		}
 	}
@@ -92,13 +98,13 @@ func (t *Table) Pending(name string) (pending []wire.Binding) {
 // or some keeper has let go. In the second case only a publisher can confirm it, by an attempt that has not lapsed.
 func (t *Table) Stranded(key uint64) bool {
 	b, _ := t.Get(key)
-	return b.Tentative && (t.lapses[IDOf(b)] != nil || len(t.Tagged(b.Name, b.Tag)) > 0)
+	return b.Tentative && (t.isAbandoned(IDOf(b)) || len(t.Tagged(b.Name, b.Tag)) > 0)
 }
 
 // mayLapse reports whether a publish is unbound, or waits for its publisher alone.
 func (t *Table) mayLapse(id PublishID) bool {
 	publish, bound := t.Publish(id)
-	return !bound || publish.Tentative && publish.Live() && t.lapses[id] != nil
+	return !bound || publish.Tentative && publish.Live() && t.isAbandoned(id)
 }
 
 // decideBind also confirms whatever is pending, so that a name's tags appear in their order, and before any refusal on their account.

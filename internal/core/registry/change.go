@@ -25,6 +25,7 @@ type record struct {
 	Home      *Home         `json:"home,omitempty"`
 	Retired   *PublishID    `json:"retired,omitempty"`
 	Withdrawn *PublishID    `json:"withdrawn,omitempty"`
+	Freed     *PublishID    `json:"freed,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, undoes nothing.
@@ -40,6 +41,8 @@ type Change struct {
 	Order *Order `json:"order,omitempty"`
 	// Lapse is a proposal whose attempt must not be bound from now on.
 	Lapse *wire.Binding `json:"lapse,omitempty"`
+	// Free is an abandoned publish, which must give up its tag unless it has been confirmed.
+	Free *wire.Binding `json:"free,omitempty"`
 }
 
 // Verdict is the answer to a Change.
@@ -72,6 +75,8 @@ func (c Change) Subject() string {
 		return strings.ToLower(c.Bind.Name)
 	case c.Lapse != nil:
 		return strings.ToLower(c.Lapse.Name)
+	case c.Free != nil:
+		return strings.ToLower(c.Free.Name)
 	case len(c.Commit) > 0:
 		return strings.ToLower(c.Commit[0].Name)
 	case c.Order != nil:
@@ -118,6 +123,8 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 		return records, encode(verdict)
 	case err == nil && c.Lapse != nil:
 		return t.decideLapse(*c.Lapse), encode(Verdict{})
+	case err == nil && c.Free != nil:
+		return [][]byte{encode(record{Freed: new(IDOf(*c.Free))})}, encode(Verdict{})
 	case err == nil && len(c.Commit) > 0:
 		return append(c.reasons(), Records(c.Commit...)...), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
@@ -155,6 +162,9 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 	case err == nil && r.Withdrawn != nil:
 		changed = t.addText(text)
 		put(&t.withdrawn, *r.Withdrawn, true)
+	case err == nil && r.Freed != nil:
+		changed = t.addText(text)
+		put(&t.freed, *r.Freed, true)
 	case err == nil && r.Home != nil:
 		if changed = t.addText(text); changed {
 			put(&t.homes, r.Home.Key, append(t.homes[r.Home.Key], *r.Home))

@@ -45,6 +45,8 @@ type Table struct {
 	lapses             map[PublishID][]uint64
 	homes              map[uint64][]Home
 	retired, withdrawn map[PublishID]bool
+	// freed has the abandoned publishes that these voters will never confirm. It means nothing for a confirmed publish.
+	freed map[PublishID]bool
 
 	// registers has the text of each register, by key. The maps after it have their values.
 	registers map[uint64]register

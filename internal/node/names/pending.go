@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -79,4 +80,40 @@ func (c *copies) endStranded() {
 	for _, key := range stranded {
 		c.giveUp(key, func(k *keptCopy) bool { return spare(key, k) })
 	}
+}
+
+// freeTag ends the abandoned publishes that hold a publication's tag. Any site may have confirmed one, so every site must answer
+// before the change, and must save the change before the tag is bound again.
+func (p *publication) freeTag(ctx context.Context) error {
+	abandoned := func() (publishes []wire.Binding) {
+		p.read(func(t *registry.Table) { publishes = t.Abandoned(p.binding) })
+		return publishes
+	}
+	if p.freeing == nil && abandoned() != nil {
+		if err := p.needEverySite(p.catchUp(ctx, p.waiting)); err != nil {
+			return err
+		}
+		p.freeing = abandoned()
+	}
+	if p.freeing == nil {
+		return nil
+	}
+	var changes []registry.Change
+	for _, publish := range p.freeing {
+		changes = append(changes, registry.Change{Free: &publish})
+	}
+	if err := p.needEverySite(p.commitEverywhere(ctx, p.waiting, changes...)); err != nil {
+		return err
+	}
+	p.freeing = nil
+	return nil
+}
+
+// needEverySite turns the doubt after a step of freeTag into a reason to wait.
+func (p *publication) needEverySite(d doubt, err error) error {
+	if err != nil || d.heardAll() {
+		return err
+	}
+	return d.notFound(errcode.New(errcode.Unavailable, "an interrupted publish of other files seems to have left the tag %s unused, "+
+		"so choose another tag or wait", p.binding))
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // watchedReplica lets a test stand between a machine and the voters.
@@ -318,22 +317,61 @@ func TestAnAbandonedPublishWithALapsedAttemptLeavesNoCopy(t *testing.T) {
 	})
 }
 
+// abandon leaves v2 tentative, with a lapsed attempt and no keeper. It returns the publisher's request to bind it.
+func (f *fleet) abandon(site []*machine) (bind []byte) {
+	bind = f.interruptPublish(site[1], false)
+	change, _ := registry.ReadChange(bind)
+	change.Bind.Attempt++
+	for _, command := range [][]byte{registry.Change{Lapse: change.Bind}.Encode(), bind} {
+		if _, err := site[0].replica.Propose(f.t.Context(), target.Repo, command); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	time.Sleep(2 * proposalLife)
+	return bind
+}
+
 func TestAnAbandonedPublishThatLeavesNoCopyFreesItsTag(t *testing.T) {
 	t.Parallel()
-	var bug error
 	onSite(t, 4, func(f *fleet, site []*machine) {
-		bind := f.interruptPublish(site[1], false)
-		change, _ := registry.ReadChange(bind)
-		change.Bind.Attempt++
-		for _, command := range [][]byte{registry.Change{Lapse: change.Bind}.Encode(), bind} {
-			if _, err := site[0].replica.Propose(f.t.Context(), target.Repo, command); err != nil {
+		f.abandon(site)
+		if err := f.publishOther(site[1], "v2"); err != nil {
+			f.t.Fatal(err)
+		}
+		if f.wantLatest(site[2], "v2"); !errcode.Is(f.publish(site[3], "v2"), errcode.Invalid) {
+			f.t.Error("the first files are not refused now")
+		}
+	})
+}
+
+func TestAFreedPublishIsNeverConfirmed(t *testing.T) {
+	t.Parallel()
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		change, _ := registry.ReadChange(f.abandon(site))
+		change.Bind.Attempt += 2 // Its publisher was only paused, and makes an attempt that has not lapsed.
+		for _, c := range []registry.Change{{Free: change.Bind}, change} {
+			if _, err := site[0].replica.Propose(f.t.Context(), target.Repo, c.Encode()); err != nil {
 				f.t.Fatal(err)
 			}
 		}
-		time.Sleep(2 * proposalLife)
-		if bug = f.publishOther(site[1], "v2"); bug != nil && !errcode.Is(bug, errcode.Invalid) {
-			f.t.Error(bug)
-		}
+		f.wantLatest(site[2], "v1")
+		f.mustPublish(site[1], "v2") // A new publish of the same files is another matter.
+		f.wantLatest(site[2], "v2")
 	})
-	knownissue.Expect(t, bug)
+}
+
+func TestAnAbandonedTagIsNotFreedWhileASiteIsSilent(t *testing.T) {
+	t.Parallel()
+	onTwoSites(t, func(f *fleet, here, there []*machine, _ *moodyDisk) {
+		f.abandon(here)
+		f.move(1, there...)
+		if err := f.publishOther(here[1], "v2"); err == nil || errcode.Is(err, errcode.Invalid) || len(here[0].tagged("v2")) > 0 {
+			f.t.Fatalf("the publish does not wait for the other site, and ends with %v", err)
+		}
+		f.move(0, there...)
+		if err := f.publishOther(here[1], "v2"); err != nil {
+			f.t.Fatal(err)
+		}
+		f.wantLatest(there[0], "v2")
+	})
 }

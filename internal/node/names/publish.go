@@ -142,6 +142,8 @@ type publication struct {
 	mayBeBound bool
 	// lasting is set if this node's own copy counts. Otherwise it is only the source of two others.
 	lasting bool
+	// freeing has the abandoned publishes whose end not every site has saved yet.
+	freeing []wire.Binding
 	// referred is set if the voters of another site may have bound the tag.
 	referred bool
 }
@@ -170,6 +172,9 @@ func (p *publication) keepers() (addrs []wire.Addr) {
 func (p *publication) check() (err error) {
 	var now wire.Binding
 	p.read(func(t *registry.Table) { now, err = t.Bind(p.binding) })
+	if errcode.Is(err, errcode.Unavailable) { // An abandoned publish holds the tag, which askVoters frees.
+		return nil
+	}
 	if err == nil && !now.Live() {
 		return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", now)
 	}
@@ -269,6 +274,9 @@ func (p *publication) askVoters(ctx context.Context) error {
 		if err := p.secure(ctx); err != nil {
 			return err
 		}
+	}
+	if err := p.freeTag(ctx); err != nil {
+		return err
 	}
 	switch bound, referred, err := p.Service.bind(ctx, p.waiting, p.binding); {
 	case err != nil:
