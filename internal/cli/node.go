@@ -122,10 +122,10 @@ func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool
 	return n.Node.Add(ctx, additions(files), folder, by)
 }
 
-func (n controlled) Publish(ctx context.Context, target source.Target, part source.Part, files []local.Addition, folder bool,
+func (n controlled) Publish(ctx context.Context, target source.Target, part source.Part, shards source.Shards, files []local.Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (local.Publication, error) {
-	return n.Node.Publish(ctx, target, part, additions(files), folder, waiting, confirm)
+	return n.Node.Publish(ctx, target, part, shards, additions(files), folder, waiting, confirm)
 }
 
 func additions(files []local.Addition) []node.Addition {

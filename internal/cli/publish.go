@@ -83,6 +83,9 @@ removes them. If the command fails or is interrupted, run it again.
 No release can have a file or folder called .git or .cache, or an empty folder.
 Those are left out, and the command names each one.
 
+An unfinished checkpoint is refused: a .safetensors file that is shorter than its
+header says, or an index that names a shard which is missing and not excluded.
+
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
 
@@ -176,12 +179,16 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 	if err != nil {
 		return err
 	}
+	shards, err := shardsToPublish(entries, folder, opts.filter, part)
+	if err != nil {
+		return err
+	}
 	var report releaseReport
 	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {
 		earlier := *node.Plan
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
-			report.Publication, err = node.Publish(ctx, target, part, files, folder, waiting, func() (err error) {
+			report.Publication, err = node.Publish(ctx, target, part, shards, files, folder, waiting, func() (err error) {
 				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
 					err = report.noteLeftOut(ctx, path, opts.filter)
 				}

@@ -245,7 +245,7 @@ func TestTheLastKeeperOutlivesReadErrors(t *testing.T) {
 	keeper, lost := site.nodes[0], site.add(team)
 	site.awaitMembers(2)
 	data, _ := site.content("weights.bin")
-	must(keeper.Publish(t.Context(), must(source.ParseTarget(name)), source.Part{}, additionOf(t, data), true, func(string) {},
+	must(keeper.Publish(t.Context(), must(source.ParseTarget(name)), source.Part{}, source.Shards{}, additionOf(t, data), true, func(string) {},
 		func() error { return nil }))
 	asker := site.add(team)
 	site.awaitMembers(3)

@@ -78,7 +78,7 @@ func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publisher
 
 // Publish stores a file, or the files of a folder, and publishes them, whole or as a part. A tag is for good, so nothing is
 // bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
-func (n *Node) Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool,
+func (n *Node) Publish(ctx context.Context, target source.Target, part source.Part, shards source.Shards, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (outcome names.Outcome, err error) {
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
@@ -88,7 +88,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		if err := confirm(); err != nil {
 			return names.Outcome{}, err
 		}
-		return n.names.PublishPart(ctx, target, part, nil, waiting)
+		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
 	in, err := n.importFiles(ctx, files, folder, false, func(percent int64) {
@@ -117,7 +117,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	if err := check(ctx); err != nil {
 		return names.Outcome{}, err
 	}
-	return n.names.PublishPart(ctx, target, part, in.listing.Files, waiting)
+	return n.names.PublishPart(ctx, target, part, shards, in.listing.Files, waiting)
 }
 
 // listPublished saves the list of some files that are a whole release. A publisher that is no keeper could not else take over from those.

@@ -44,7 +44,7 @@ func TestTheSecondCopyIsMadeWhileThePublisherReadsItsOwnBack(t *testing.T) {
 	data, key := site.content("weights.bin")
 	files, outcome := additionOf(t, data), make(chan error, 1)
 	go func() {
-		_, err := publisher.Publish(t.Context(), must(source.ParseTarget("team/policy@1")), source.Part{}, files, true,
+		_, err := publisher.Publish(t.Context(), must(source.ParseTarget("team/policy@1")), source.Part{}, source.Shards{}, files, true,
 			func(string) {}, func() error { return nil })
 		outcome <- err
 	}()

@@ -25,6 +25,8 @@ type PartCall struct {
 	Problem   *errcode.Error `cbor:"9,keyasint,omitzero"`
 	// Company repeats that of the last reply, which shows that the command was running after all others had come.
 	Company uint64 `cbor:"10,keyasint,omitzero"`
+	// Shards comes with the files.
+	Shards source.Shards `cbor:"11,keyasint,omitzero"`
 }
 
 // PartReply answers a PartCall.

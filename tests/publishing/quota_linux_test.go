@@ -37,7 +37,7 @@ func TestASuspendedPublishHoldsUpNoOtherThatFitsBesideIt(t *testing.T) {
 	}
 	target, err := source.ParsePublished("team/first@1")
 	f.Must(err)
-	_, err = local.Client{Data: n.Data}.Publish(f.Context(), target, source.Part{}, files, true, func(string) {}, func() error {
+	_, err = local.Client{Data: n.Data}.Publish(f.Context(), target, source.Part{}, source.Shards{}, files, true, func(string) {}, func() error {
 		f.publish(f.here[0], "other", "team/second@1")
 		return nil
 	})

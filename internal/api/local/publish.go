@@ -16,8 +16,8 @@ type Namer interface {
 	MayPublish(uid int) bool
 	// Publish returns once a tag is bound to the files, and two machines have both on their disks. It calls confirm
 	// after storing the files and before binding the tag.
-	Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool, waiting func(reason string),
-		confirm func() error) (Publication, error)
+	Publish(ctx context.Context, target source.Target, part source.Part, shards source.Shards, files []Addition, folder bool,
+		waiting func(reason string), confirm func() error) (Publication, error)
 	// Unpublish ends a tag.
 	Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error)
 	// Retire ends all but the latest few tags of a name, and the target's own.
@@ -37,10 +37,10 @@ type Publication = names.Outcome
 
 type publishRequest struct {
 	addRequest
-	// A part has PartOf in place of Name, so that a daemon which knows nothing of parts cannot take it for the whole.
-	Name   string      `json:"name"`
-	PartOf string      `json:"part_of,omitempty"`
-	Part   source.Part `json:"part,omitzero"`
+	Name string `json:"name"`
+	// Part and Shards are set for a release in parts.
+	Part   source.Part   `json:"part,omitzero"`
+	Shards source.Shards `json:"shards,omitzero"`
 }
 
 type retireRequest struct {
@@ -58,13 +58,10 @@ type expandRequest struct {
 }
 
 // Publish gives files a name in the fleet, unless confirm, which is called once the node has stored them, fails.
-func (c Client) Publish(ctx context.Context, target source.Target, part source.Part, files []Addition, folder bool,
+func (c Client) Publish(ctx context.Context, target source.Target, part source.Part, shards source.Shards, files []Addition, folder bool,
 	waiting func(reason string), confirm func() error,
 ) (Publication, error) {
-	r := publishRequest{addRequest: addRequest{len(files), folder}, Name: target.String()}
-	if part != (source.Part{}) {
-		r.Name, r.PartOf, r.Part = "", r.Name, part
-	}
+	r := publishRequest{addRequest: addRequest{len(files), folder}, Name: target.String(), Part: part, Shards: shards}
 	return publication(c.await(ctx, request{Publish: &r}, files, waiting, confirm))
 }
 
@@ -180,7 +177,7 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 	case r.Tags != "":
 		return node.Tags(ctx, r.Tags, waiting)
 	case r.Publish != nil && r.Publish.Part != (source.Part{}):
-		if name, err = r.Publish.PartOf, r.Publish.Part.Check(); err != nil {
+		if name, err = r.Publish.Name, r.Publish.Part.Check(); err != nil {
 			return outcome, err
 		}
 	case r.Publish != nil:
@@ -202,7 +199,8 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 		return node.Unpublish(ctx, target, waiting)
 	}
 	publish := func(files []Addition) (err error) {
-		outcome, err = node.Publish(ctx, target, r.Publish.Part, files, r.Publish.Folder, waiting, func() error { return x.confirmStored(ctx) })
+		outcome, err = node.Publish(ctx, target, r.Publish.Part, r.Publish.Shards, files, r.Publish.Folder, waiting,
+			func() error { return x.confirmStored(ctx) })
 		return err
 	}
 	if r.Publish.Files == 0 && r.Publish.Part != (source.Part{}) {

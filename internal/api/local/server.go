@@ -169,7 +169,7 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 			if err = x.account.additions.Acquire(ctx, 1); err == nil {
 				x.held.additions++
 			}
-			x.isPart = r.Publish != nil && r.Publish.PartOf != ""
+			x.isPart = r.Publish != nil && r.Publish.Part.Count > 0
 		}
 		return r, err
 	}

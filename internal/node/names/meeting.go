@@ -35,7 +35,7 @@ type meetings struct {
 // meeting has the parts of one tag.
 type meeting struct {
 	parts map[source.Part]*waitingPart
-	// files has theirs by path. Mentions counts each for every part that has it.
+	// files has theirs by path. Mentions counts each for every part that has it, or that names it as a shard.
 	files               map[string]*sharedFile
 	pathBytes, mentions int
 	// failure is the last that has ended the commands of its parts.
@@ -48,9 +48,10 @@ type sharedFile struct {
 }
 
 type waitingPart struct {
-	sum   manifest.Hash
-	files []*sharedFile
-	heard time.Time
+	sum    manifest.Hash
+	files  []*sharedFile
+	shards source.Shards
+	heard  time.Time
 	// number is drawn when it arrives, and echoed is the Company of its last call.
 	number, echoed uint64
 	// problem is set once the publishing of the whole has failed for good.
@@ -82,13 +83,13 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 		return wire.PartReply{}, own.problem
 	case own != nil:
 		own.heard, own.echoed = now, call.Company
-		return m.describe(call), nil
+		return m.describe(call, now)
 	case call.Waited == 0:
 		return wire.PartReply{NeedsFiles: true}, nil
 	case now.Sub(m.failure.at) < min(call.Waited-time.Millisecond, partLife):
 		// It was being kept out then, and would now wait for parts that have ended.
 		return wire.PartReply{}, m.failure.err
-	case held+len(call.Files) > maxMeetingFiles:
+	case held+len(call.Files)+len(call.Shards.Named)/mentionsPerFile > maxMeetingFiles:
 		return wire.PartReply{}, errcode.New(errcode.Unavailable, "too many other parts are waiting at the coordinator")
 	}
 	if problem := m.check(call, now); problem != nil {
@@ -99,7 +100,7 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	}
 	ms.byTag[tag] = m
 	m.add(call, now)
-	return m.describe(call), nil
+	return m.describe(call, now)
 }
 
 // expire forgets the parts whose commands have fallen silent, and counts the files of the rest.
@@ -122,7 +123,7 @@ func (ms *meetings) expire(now time.Time) (files int) {
 
 // add takes in a part that has passed check.
 func (m *meeting) add(call wire.PartCall, now time.Time) {
-	p := &waitingPart{sum: call.Sum, heard: now, number: rand.Uint64()}
+	p := &waitingPart{sum: call.Sum, shards: call.Shards, heard: now, number: rand.Uint64()}
 	for _, e := range call.Files {
 		f := m.files[e.Path]
 		if f == nil {
@@ -132,7 +133,7 @@ func (m *meeting) add(call wire.PartCall, now time.Time) {
 		f.parts++
 		p.files = append(p.files, f)
 	}
-	m.parts[call.Part], m.mentions = p, m.mentions+len(p.files)
+	m.parts[call.Part], m.mentions = p, m.mentions+len(p.files)+len(p.shards.Named)
 }
 
 func (m *meeting) remove(part source.Part) {
@@ -143,6 +144,7 @@ func (m *meeting) remove(part source.Part) {
 			m.pathBytes -= len(f.Path)
 		}
 	}
+	m.mentions -= len(m.parts[part].shards.Named)
 	delete(m.parts, part)
 }
 
@@ -198,8 +200,8 @@ func (m *meeting) check(call wire.PartCall, now time.Time) *errcode.Error {
 	return nil
 }
 
-// describe says which parts are missing. If none is, it gives the first part the whole.
-func (m *meeting) describe(call wire.PartCall) (reply wire.PartReply) {
+// describe says which parts are missing. If none is, it gives the first part the whole, or ends all parts if the whole lacks a shard.
+func (m *meeting) describe(call wire.PartCall, now time.Time) (reply wire.PartReply, _ error) {
 	for index := 1; index <= call.Part.Count; index++ {
 		if p := m.parts[source.Part{Index: index, Count: call.Part.Count}]; p != nil && p.problem == nil {
 			continue
@@ -209,14 +211,14 @@ func (m *meeting) describe(call wire.PartCall) (reply wire.PartReply) {
 		}
 	}
 	if reply.Lacking > 0 {
-		return reply
+		return reply, nil
 	}
 	for _, p := range m.parts {
 		reply.Company += p.number
 	}
 	for _, p := range m.parts { // One that has not answered may be of an earlier run, whose machine died before it could withdraw it.
 		if p.echoed != reply.Company || call.Part.Index != 1 {
-			return reply
+			return reply, nil
 		}
 	}
 	var whole source.Listing
@@ -225,10 +227,23 @@ func (m *meeting) describe(call wire.PartCall) (reply wire.PartReply) {
 	}
 	slices.SortFunc(whole.Files, func(a, b source.Entry) int { return strings.Compare(a.Path, b.Path) })
 	if whole.Sum() != call.Joining {
+		if problem := m.checkShards(); problem != nil {
+			m.fail(problem, now)
+			return wire.PartReply{}, problem
+		}
 		reply.Whole = whole.Files
 		for index := 1; index <= call.Part.Count; index++ {
 			reply.Marks = append(reply.Marks, registry.PartMark(m.parts[source.Part{Index: index, Count: call.Part.Count}].sum)...)
 		}
 	}
-	return reply
+	return reply, nil
+}
+
+// checkShards is [source.CheckShards] for a meeting that has all its parts.
+func (m *meeting) checkShards() *errcode.Error {
+	var parts []source.Shards
+	for _, p := range m.parts {
+		parts = append(parts, p.shards)
+	}
+	return source.CheckShards(parts, func(path string) bool { return m.files[path] != nil })
 }

@@ -30,11 +30,11 @@ import (
 var errPartsChanged = errcode.New(errcode.Unavailable, "a part has been withdrawn")
 
 // PublishPart is Publish for some of a release's files. It returns once the whole is published.
-func (s *Service) PublishPart(ctx context.Context, target source.Target, part source.Part, files []source.Entry,
-	waiting func(reason string),
+func (s *Service) PublishPart(ctx context.Context, target source.Target, part source.Part, shards source.Shards,
+	files []source.Entry, waiting func(reason string),
 ) (Outcome, error) {
 	p := &participant{
-		Service: s, target: target, files: files, waiting: waiting, began: time.Now(),
+		Service: s, target: target, files: files, shards: shards, waiting: waiting, began: time.Now(),
 		call: wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Sum: source.Listing{Files: files}.Sum()},
 	}
 	// The first part is refused as it publishes the whole, which ends the others too. One that has met them may be published already.
@@ -67,6 +67,7 @@ type participant struct {
 	*Service
 	target source.Target
 	files  []source.Entry
+	shards source.Shards
 	call   wire.PartCall
 	// began is when the call did, and accompanied when no part was last lacking.
 	began, accompanied time.Time
@@ -226,7 +227,7 @@ func (p *participant) attend(ctx context.Context, call *wire.PartCall, met func(
 	reply, err := p.routePart(ctx, *call, 0)
 	if err == nil && reply.Part.NeedsFiles {
 		full := *call
-		full.Files, full.Waited = p.files, max(time.Since(p.began), 1)
+		full.Files, full.Shards, full.Waited = p.files, p.shards, max(time.Since(p.began), 1)
 		reply, err = p.routePart(ctx, full, 0)
 	}
 	if err == nil && reply.Part.Company != 0 {

@@ -87,7 +87,7 @@ func TestAPartThatIsSentAgainUndoesNoUnpublish(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var c command
 		send := func() error {
-			_, err := site[1].PublishPart(c.request(f.t), tagOf("v2"), source.Part{Index: 1, Count: 1}, shards, ignore)
+			_, err := site[1].PublishPart(c.request(f.t), tagOf("v2"), source.Part{Index: 1, Count: 1}, source.Shards{}, shards, ignore)
 			return err
 		}
 		if err := send(); err != nil {

@@ -35,6 +35,7 @@ func (f *fleet) startPart(m *machine, index, count int, files ...source.Entry) *
 	go func() {
 		defer close(r.done)
 		r.outcome, r.err = s.PublishPart(ctx, source.Target{Repo: target.Repo, Revision: "v2"}, source.Part{Index: index, Count: count},
+			source.Shards{},
 			files, func(string) {})
 	}()
 	f.t.Cleanup(func() { stop(); <-r.done })

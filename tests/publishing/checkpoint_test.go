@@ -1,0 +1,64 @@
+package publishing
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+const (
+	shardIndex  = "unet/model.safetensors.index.json"
+	firstShard  = "unet/model-1.safetensors"
+	secondShard = "unet/model-2.safetensors"
+)
+
+// sharded returns some files of a checkpoint that has an index and two shards.
+func sharded(paths ...string) map[string][]byte {
+	const header = `{"w":{"dtype":"U8","shape":[4],"data_offsets":[0,4]}}`
+	files := map[string][]byte{}
+	for _, path := range paths {
+		files[path] = append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+"data"...)
+		if path == shardIndex {
+			files[path] = []byte(`{"weight_map":{"a":"model-1.safetensors","b":"model-2.safetensors"}}`)
+		}
+	}
+	return files
+}
+
+func TestAnUnfinishedCheckpointIsNotPublishedAndRetiresNothing(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	f.kettle(0, n, "publish", f.write(sharded(shardIndex, firstShard, secondShard)), "team/policy@v1")
+	for _, cut := range []struct {
+		path string
+		size int
+	}{{secondShard, 0}, {secondShard, 20}, {secondShard, 63}, {shardIndex, 20}} {
+		files := sharded(shardIndex, firstShard, secondShard)
+		files[cut.path] = files[cut.path][:cut.size]
+		f.refused(invalid, n, "publish "+f.write(files)+" team/policy@v2 --keep 1", cut.path, "cut short")
+	}
+	lacking := f.write(sharded(shardIndex, firstShard))
+	f.refused(invalid, n, "publish "+lacking+" team/policy@v2 --keep 1", secondShard, "missing")
+	f.wantTags(n, "v1")
+	f.kettle(0, n, "publish", lacking, "team/policy@v2", "--exclude", secondShard)
+}
+
+func TestPartsAreNotPublishedIfNoneHasAShardThatAnIndexNames(t *testing.T) {
+	f := start(t, 2, 0)
+	publish := func(want int, files map[string][]byte) {
+		t.Helper()
+		folder := f.write(files)
+		for _, wait := range []func() cluster.Result{
+			startPart(f.here[0], folder, "1/2", "--exclude", secondShard), startPart(f.here[1], folder, "2/2", "--include", secondShard),
+		} {
+			if r := wait(); r.Code != want || want != 0 && !strings.Contains(r.Stderr, secondShard) {
+				t.Fatalf("a part ends with %+v", r)
+			}
+		}
+	}
+	publish(invalid, sharded(shardIndex, firstShard))
+	f.refused(notFound, f.here[0], "tags team/policy")
+	publish(0, sharded(shardIndex, firstShard, secondShard))
+}
