@@ -99,6 +99,18 @@ linters:
             - { pkg: golang.org/x/sys/unix, desc: decisions do no I/O }
             - { pkg: crypto/rand, desc: decisions must replay from a seed }
             - { pkg: math/rand$, desc: take a seeded *rand.Rand of math/rand/v2 }
+        pull:
+          files:
+            - "**/internal/node/{transfer,listings}/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/kettle-swarm/kettle/internal/node/names, desc: &above "names, orders and jobs build on pulls, so a pull must not depend on them" }
+            - { pkg: github.com/kettle-swarm/kettle/internal/node/replica, desc: *above }
+            - { pkg: github.com/kettle-swarm/kettle/internal/node/orders, desc: *above }
+            - { pkg: github.com/kettle-swarm/kettle/internal/node/jobs, desc: *above }
+            - { pkg: github.com/kettle-swarm/kettle/internal/core/names, desc: *above }
+            - { pkg: github.com/kettle-swarm/kettle/internal/core/registry, desc: *above }
+            - { pkg: github.com/kettle-swarm/kettle/internal/core/coordinator/jobs, desc: *above }
         product:
           files:
             - "$all"

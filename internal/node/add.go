@@ -140,7 +140,7 @@ func (n *Node) keysAt(ctx context.Context, f Addition) (context.Context, []sourc
 
 // siteHas reports whether this machine or a peer has sealed a URL's file with the given piece hashes.
 func (n *Node) siteHas(ctx context.Context, listing source.Listing, key source.Key, layer []manifest.Hash) bool {
-	if record, _ := n.openFiles.store.Record(key); record.Sealed {
+	if record, _ := n.store.Record(key); record.Sealed {
 		return record.Root == manifest.Root(key.Layout(), layer)
 	}
 	file, err := n.ranges.Open(ctx, listing, source.Entry{Key: key})

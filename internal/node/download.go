@@ -38,7 +38,7 @@ func (h listingsHost) Download(ctx context.Context, target source.Target, token 
 }
 
 func (h listingsHost) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
-	store, collector := h.openFiles.store, h.openFiles.collector
+	store, collector := h.store, h.collector
 	need := storage.Footprint(size)
 	if slices.ContainsFunc(store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size }) {
 		need.Quota = 0 // Only its content can show whether it adds to the store.
@@ -77,11 +77,11 @@ func (h listingsHost) receive(ctx context.Context, target source.Target, token s
 
 // roomForMore makes room on the disk for the next step of a download that has reached some size, and may never end.
 func (h listingsHost) roomForMore(ctx context.Context, size int64) error {
-	store := h.openFiles.store
+	store := h.store
 	if quota := store.Quota(); quota > 0 && size > quota {
 		return errcode.New(errcode.NoSpace, "the file is larger than the --quota of %s", humanize.IBytes(uint64(quota)))
 	}
-	return h.openFiles.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
+	return h.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
 }
 
 // watched is a body that ends cleanly only if admit takes the key of its content. Whenever its size

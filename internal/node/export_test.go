@@ -93,13 +93,13 @@ func (n *Node) PinAnswers(target source.Target) bool {
 
 // FileState reports whether a file is open, and whether the node is about to look at it again.
 func (n *Node) FileState(key source.Key) (open, retrying bool) {
-	_ = n.loop.Call(func() { open, retrying = n.openFiles.slots[key] != nil, n.openFiles.troubles.has(key) })
+	_ = n.loop.Call(func() { open, retrying = n.transfer.IsOpen(key), n.transfer.Troubled(key) })
 	return open, retrying
 }
 
 // SetDiskPatience changes how long the site waits for this node's failing disk.
 func (n *Node) SetDiskPatience(patience time.Duration) {
-	_ = n.loop.Call(func() { n.openFiles.recovery.patience = patience })
+	_ = n.loop.Call(func() { n.transfer.SetDiskPatience(patience) })
 }
 
 // KeptDigest returns what the site is told that the node keeps.

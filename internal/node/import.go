@@ -109,7 +109,7 @@ func (n *Node) planImports(files []Addition) (*importPlan, error) {
 			if err := f.use(func(f Addition) (err error) {
 				info, err = vfs.Describe(f.File)
 				if _, known := clones[info.Device]; err == nil && !known {
-					clones[info.Device] = n.openFiles.store.CanClone(f.File)
+					clones[info.Device] = n.store.CanClone(f.File)
 				}
 				return vfs.Problem(err)
 			}); err != nil {
@@ -136,9 +136,9 @@ func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, inde
 	group.SetLimit(smallAtOnce()) // The limit on descriptors may have been lowered since the start.
 	own := make(chan struct{}, 1)
 	for _, i := range order {
-		taken := p.node.openFiles.largeImporters
+		taken := p.node.largeImporters
 		if storage.Small(p.first[i].Size) {
-			taken = p.node.openFiles.smallImporters
+			taken = p.node.smallImporters
 		}
 		select {
 		case own <- struct{}{}:
@@ -187,7 +187,7 @@ func (p *importPlan) reserve(ctx context.Context, byUser bool) (_ *storage.Reser
 
 // withoutStored returns what the files need, given what the store has. It hashes those that have the size of a stored file.
 func (p *importPlan) withoutStored(ctx context.Context) (storage.Need, error) {
-	store := p.node.openFiles.store
+	store := p.node.store
 	sizes := map[int64]bool{}
 	for _, key := range store.Keys() {
 		sizes[key.Size] = true
@@ -232,7 +232,7 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 	if err != nil {
 		return storage.Record{}, err
 	}
-	n.loop.Post(func() { n.openFiles.imported(records) })
+	n.loop.Post(func() { n.transfer.Imported(records) })
 	if records[0].Unshared {
 		return records[0], nil
 	}
@@ -252,7 +252,7 @@ func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.E
 	now, err := vfs.Describe(file)
 	if err == nil && now.Size == stored.Key.Size {
 		var same bool
-		if same, err = n.openFiles.store.IsIn(ctx, stored.Key, file, readers); same {
+		if same, err = n.store.IsIn(ctx, stored.Key, file, readers); same {
 			return nil
 		}
 	}

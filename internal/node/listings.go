@@ -7,6 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // resolver is the part of listings.Service that the node's own callers use.
@@ -32,21 +33,21 @@ func (h listingsHost) HoldsCommit(commit source.Target) bool {
 
 // Served implements listings.Host.
 func (h listingsHost) Served(by source.Owner, key source.Key) bool {
-	record, _ := h.openFiles.store.Record(key)
+	record, _ := h.store.Record(key)
 	if !record.Sealed || by == (source.Owner{}) {
 		return false
 	}
-	sl, layer, err := h.sealedLayer(record)
-	return err == nil && !slices.ContainsFunc(sl.provenance.all(layer), func(from source.Owner) bool { return from != by })
+	_, servers, err := h.transfer.Pieces(record)
+	return err == nil && !slices.ContainsFunc(servers, func(from source.Owner) bool { return from != by })
 }
 
 // Compared implements listings.Host.
-func (h listingsHost) Compared(bytes int64) { h.counters.received.Origin += bytes }
+func (h listingsHost) Compared(bytes int64) { h.transfer.CountReceived(status.Bytes{Origin: bytes}) }
 
 // Downloaded implements listings.Host.
 func (h listingsHost) Downloaded(records []storage.Record) {
 	for _, record := range records {
-		h.counters.received.Origin += record.Key.Size
+		h.transfer.CountReceived(status.Bytes{Origin: record.Key.Size})
 	}
-	h.openFiles.imported(records)
+	h.transfer.Imported(records)
 }

@@ -21,7 +21,7 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	return n.fetchPart(ctx, target, listing, []source.Entry{entry}, how, token, ignore, func(
 		_ source.Entry, r storage.Record, _ string,
 	) error {
-		excerpt, err := n.openFiles.store.Excerpt(r.Key)
+		excerpt, err := n.store.Excerpt(r.Key)
 		if err != nil {
 			return err
 		}
@@ -34,41 +34,23 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	})
 }
 
-// sealedLayer returns the piece hashes of a file that a pull has been granted. A repair may have changed them since it was
-// sealed, so they are checked against the sealed root.
-func (n *Node) sealedLayer(r storage.Record) (sl *slot, layer []manifest.Hash, _ error) {
-	if sl = n.openFiles.loadedSlot(r.Key); sl != nil {
-		layer = sl.file.Layer()
-	}
-	if layout := r.Key.Layout(); len(layer) != layout.Pieces() || manifest.Root(layout, layer) != r.Root {
-		return nil, nil, storage.ErrChanged
-	}
-	return sl, layer, nil
-}
-
 // ExpectRoom tells those who find no room that a loan may end after some time.
 func (n *Node) ExpectRoom(after time.Duration) { n.collector.ExpectRoom(after) }
 
 // Share is [storage.Store.Share].
 func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error {
-	return n.openFiles.store.Share(key, data, verified, to, link)
+	return n.store.Share(key, data, verified, to, link)
 }
 
 // Spare is the disk space that users' copies can take with nothing evicted.
 func (n *Node) Spare() int64 { return n.collector.Spare() }
 
 // Doubt makes the node hash a piece of an open file again, before it serves any later Fetch of the file.
-func (n *Node) Doubt(key source.Key, piece int) {
-	n.loop.Post(func() {
-		if sl := n.openFiles.slots[key]; sl != nil && sl.loaded {
-			n.openFiles.Recheck(key, piece)
-		}
-	})
-}
+func (n *Node) Doubt(key source.Key, piece int) { n.transfer.Doubt(key, piece) }
 
 // Sealed returns the record of a file that is sealed on this node and matches.
 func (n *Node) Sealed(match func(storage.Record) bool) (storage.Record, bool) {
-	for _, r := range n.openFiles.store.Inventory() {
+	for _, r := range n.store.Inventory() {
 		if r.Sealed && match(r) {
 			return r, true
 		}

@@ -1,11 +1,9 @@
 package node
 
 import (
-	"context"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -14,7 +12,7 @@ import (
 // mirrored returns the files of a published release that the node has whole, but under a public origin's listing. An origin may know
 // a file by another key, as the hub does its small ones. Those are given the release's keys too, so that a keeper can fetch them.
 func (n *Node) mirrored(b wire.Binding) []source.Entry {
-	store := n.openFiles.store
+	store := n.store
 	listing, _ := n.catalog.Search(source.Target{ID: b.ID}, func(item catalog.Item) bool {
 		return !item.Secret() && item.Origin() != source.NoOrigin
 	})
@@ -30,16 +28,9 @@ func (n *Node) mirrored(b wire.Binding) []source.Entry {
 		return nil
 	}
 	for _, e := range files {
-		if store.Has(e.Key) {
-			continue
+		if !store.Has(e.Key) {
+			_ = n.transfer.LinkToTwin(e.Key) // If that fails, the release counts as here in part.
 		}
-		// Opening a key links it to its twin. If that fails, the release counts as here in part.
-		_ = n.openFiles.use(n.loop.Context(), e.Key, func(_ context.Context, file *storage.File) error {
-			if record, sealed := file.Record(); sealed {
-				n.loop.Post(func() { n.openFiles.imported([]storage.Record{record}) })
-			}
-			return nil
-		})
 	}
 	return files
 }

@@ -10,11 +10,7 @@
 //
 //	listings   turns a name into a listing of files
 //	pull       registers a want for each file, on the caller's goroutine
-//	wants      tell the core what is wanted, once an open file has room
-//	openFiles  opens a closed file, and makes room for it
-//	leases     fetch pieces from the origin, while the inbox receives them from peers
-//	uploads    send pieces to peers
-//	openFiles  seals the complete file, and hands it to the waiting callers
+//	transfer   fetches and seals each file, and hands it to the waiting callers
 package node
 
 import (
@@ -36,7 +32,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/node/coding"
 	"github.com/kettle-swarm/kettle/internal/node/courier"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
@@ -48,6 +43,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/node/transfer"
 	"github.com/kettle-swarm/kettle/internal/node/tunnel"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -138,14 +134,11 @@ type Node struct {
 	loop       *loop.Loop
 	core       *core.Node
 	transport  *transport.Transport
-	leases     *leases
 	originPace *originPace
-	coded      *codedLinks
-	counters   counters
 	meter      *meter.Meter
 
-	openFiles *openFiles
-	wants     *wants
+	store     *storage.Store
+	transfer  *transfer.Service
 	windows   windows
 	listings  *listings.Service
 	courier   *courier.Courier
@@ -168,28 +161,19 @@ type Node struct {
 	// undraining counts the calls of undrain that are under way.
 	undraining atomic.Int32
 
+	// These have an element for each file that is being added; see importPlan.each.
+	largeImporters, smallImporters chan struct{}
+
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
 	checkpoints checkpoints
 }
 
-// coreLoop is what the parts that run on the loop know of it: its queue, which cannot make them wait, and the core.
-// Open sets core last, because the core is built from those parts.
-type coreLoop struct {
-	*loop.Queue
-	core *core.Node
-}
-
 // host implements core.Host. Each embedded part supplies some of the methods.
 type host struct {
 	wire.Dialer
-	*openFiles
-	uploads
-	*codedLinks
-	*wants
-	*leases
+	transfer.CoreHost
 	listings.Lookups
-	*locator
 	*rosterFile
 	*receiptFile
 }
@@ -242,7 +226,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	inside := &coreLoop{Queue: n.loop.Queue}
+	n.store, n.largeImporters, n.smallImporters = files, make(chan struct{}, importsAtOnce()), make(chan struct{}, smallAtOnce())
 	n.reloaded.Store(&cfg)
 	n.originPace = newOriginPace(n)
 	if err := n.openListings(files); err != nil {
@@ -254,19 +238,19 @@ func Open(cfg Config) (_ *Node, err error) {
 	}, n.loop.Queue, jobHost{n})
 	n.fleet = newFleetEnds(n)
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
-	n.wants = newWants(inside, &n.counters)
-	n.openFiles = newOpenFiles(inside, files, n.wants, cfg.Log)
+	fromLinks := loop.NewBounded(n.loop.Queue, maxQueued)
+	n.transfer = transfer.New(transfer.Config{
+		Loop: n.loop, Inbox: fromLinks, Store: files, Origin: client, Ledger: n.listings.Ledger(),
+		Site: cfg.Site, WANRate: cfg.WANRate, Log: cfg.Log,
+	})
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
 	n.orders = openOrders(n)
 	n.openCollector(files)
 	n.relistOrdered()
-	n.openFiles.private = n.listings.Ledger()
-	n.wants.bases = coding.NewLibrary(files, n.listings.Ledger())
-	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.ranges = newRanges(n)
-	messages := n.openInbox()
+	messages := n.openInbox(fromLinks)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
@@ -275,7 +259,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
 	}
-	n.startCore(inside, roster)
+	n.startCore(roster)
 	return n, nil
 }
 
@@ -291,8 +275,8 @@ func (n *Node) openListings(files *storage.Store) (err error) {
 }
 
 // openInbox makes the transport's handler, and the parts that bring it messages by other ways.
-func (n *Node) openInbox() *inbox {
-	messages := &inbox{Node: n, queued: make(chan struct{}, maxQueued)}
+func (n *Node) openInbox(queue *loop.Bounded) *inbox {
+	messages := &inbox{Node: n, queue: queue}
 	n.courier = courier.New(n.loop.Context(), courier.Config{
 		Self: n.cfg.Listen, Site: n.cfg.Site, Post: n.loop.Post, Deliver: messages.Received,
 	})
@@ -309,19 +293,17 @@ func (n *Node) setSession(peer wire.Addr, link wire.Link) {
 }
 
 // startCore builds the core from the parts, and gives it to those that call it.
-func (n *Node) startCore(inside *coreLoop, roster membership.Record) {
+func (n *Node) startCore(roster membership.Record) {
 	cfg, client := n.cfg, n.origin
 	receipts := &receiptFile{loop: n.loop.Queue, cfg: cfg}
 	fetcher := fetch.New(client)
 	fetcher.Pace, fetcher.PaceAudit = n.transport.AwaitDownload, n.originPace.await
-	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
-	sources := &locator{loop: inside, origin: client, openFiles: n.openFiles, log: cfg.Log, locating: map[source.Key]bool{}}
 	n.core = core.New(time.Now(), n.coreConfig(roster, receipts), host{
-		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.listings.ForCore(), sources, n.roster, receipts,
+		n.transport, n.transfer.ForCore(), n.listings.ForCore(), n.roster, receipts,
 	})
-	inside.core, n.roster.remembered = n.core, n.core.Remembered
+	n.roster.remembered = n.core.Remembered
 	n.listings.Connect(n.core, n.names, n.collector)
-	n.openFiles.reportStored()
+	n.transfer.Connect(n.core, n.collector, fetcher)
 }
 
 // openCollector makes the collector, and tells the other parts what may not be removed.
@@ -331,11 +313,17 @@ func (n *Node) openCollector(files *storage.Store) {
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
-	}, collectorHost{n})
-	n.openFiles.origin = n.origin
-	n.openFiles.collector = n.collector
-	n.wants.claimed = func(key source.Key) bool { return n.collector.Holds().Has(key) || files.Reserved(key) }
+	}, collectorHost{n.transfer.ForCollector(), n.listings})
 }
+
+// collectorHost implements gc.Host.
+type collectorHost struct {
+	transfer.CollectorHost
+	listings *listings.Service
+}
+
+// AwaitListings implements gc.Host.
+func (h collectorHost) AwaitListings() error { return h.listings.AwaitSaves() }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
 	cfg := n.cfg
@@ -352,7 +340,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
-		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.openFiles.opens.stalled, ReadStalled: n.openFiles.uploads.stalledOn,
+		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.transfer.OpenStalled, ReadStalled: n.transfer.ReadStalled,
 		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered, Drawn: n.originPace.answered,
@@ -413,10 +401,9 @@ func (n *Node) Run(ctx context.Context) error {
 	})()
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {
 		watcher.observe(now, n.core)
-		n.leases.fetcher.SetCutOff(n.core.CutOff())
-		n.counters.gauge.observe(now, n.counters.received.Total(), len(n.wants.byKey) == 0)
+		n.transfer.Observe(now)
 	})
-	n.leases.abortAll() // The site is about to lease those pieces again.
+	n.transfer.AbortLeases() // The site is about to lease those pieces again.
 	if !n.cfg.embedded() {
 		n.leave()
 	}
@@ -424,7 +411,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.transport.Close()
 	n.loop.Wait()
 	n.origin.Close()
-	return n.openFiles.store.Close()
+	return n.store.Close()
 }
 
 // Watch is [loop.Loop.Watch].

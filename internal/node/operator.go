@@ -67,13 +67,13 @@ func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 
 // Root returns the root of a file that is stored and sealed, or zero.
 func (n *Node) Root(key source.Key) manifest.Hash {
-	record, _ := n.openFiles.store.Record(key)
+	record, _ := n.store.Record(key)
 	return record.Root
 }
 
 // WillCopy is [storage.Store.WillCopy].
 func (n *Node) WillCopy(key source.Key) bool {
-	return n.openFiles.store.WillCopy(key, storage.Recipient{})
+	return n.store.WillCopy(key, storage.Recipient{})
 }
 
 // ReserveDelivery is [gc.Collector.ReserveDelivery].
@@ -128,8 +128,7 @@ type jobHost struct{ *Node }
 
 // Reserve implements jobs.Host.
 func (n jobHost) Reserve(files []source.Entry) (release func()) {
-	n.loop.Post(func() { n.wants.reserve(files, 1) })
-	return func() { n.loop.Post(func() { n.wants.reserve(files, -1) }) }
+	return n.transfer.Reserve(files)
 }
 
 // Fetch implements jobs.Host. A prefetch keeps all its files together, so one that cannot fit evicts nothing.
@@ -148,4 +147,4 @@ func (n jobHost) Fetch(ctx context.Context, target source.Target, listing source
 func (n jobHost) Has(files []source.Entry) bool { return namesHost(n).Has(files) }
 
 // Received implements jobs.Host.
-func (n jobHost) Received() status.Bytes { return n.counters.received }
+func (n jobHost) Received() status.Bytes { return n.transfer.Received() }

@@ -154,13 +154,13 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 
 // Shares implements orders.Host.
 func (n ordersHost) Shares(files []source.Entry) bool {
-	return slices.ContainsFunc(source.Keys(files), n.openFiles.store.Overwritable)
+	return slices.ContainsFunc(source.Keys(files), n.store.Overwritable)
 }
 
 // IsRight implements orders.Host.
 func (n ordersHost) IsRight(ctx context.Context, files []source.Entry) bool {
 	return !slices.ContainsFunc(source.Keys(files), func(key source.Key) bool {
-		health, err := collectorHost{n.Node}.Verify(ctx, key)
+		health, err := n.transfer.ForCollector().Verify(ctx, key)
 		return key.Size > 0 && (err != nil || health != gc.Whole)
 	})
 }

@@ -241,7 +241,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 		},
 		func(e source.Entry, record storage.Record, path string) error {
 			defer moved()
-			if !record.Unshared || len(n.openFiles.store.Alike(e.Key)) > 1 {
+			if !record.Unshared || len(n.store.Alike(e.Key)) > 1 {
 				if err := n.collector.Unshare(ctx, e.Key); err != nil {
 					return err
 				}
@@ -250,12 +250,12 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 				sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
 				return nil
 			}
-			sl := n.openFiles.loadedSlot(e.Key)
-			if sl == nil {
+			file := n.transfer.Loaded(e.Key)
+			if file == nil {
 				return storage.ErrClosed
 			}
 			return n.collector.WithRoomFor(ctx, e.Key.Size, func() error {
-				record, err := sl.file.Isolate(ctx)
+				record, err := file.Isolate(ctx)
 				if err == nil {
 					sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
 				}
@@ -269,7 +269,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 		return n.Has(files) && !slices.ContainsFunc(sealed, func(f sealedFile) bool {
 			info, err := os.Stat(f.path)
 			return err != nil || info.Size() != f.key.Size || !info.ModTime().Equal(f.modified) ||
-				n.openFiles.store.Exposed(f.key)
+				n.store.Exposed(f.key)
 		})
 	}, nil
 }
@@ -280,7 +280,7 @@ func (n *Node) watchWork(files []source.Entry, moved func()) (stop func()) {
 	for i, e := range files {
 		keys[i] = e.Key
 	}
-	worked, unwatch := n.openFiles.store.Watch(keys)
+	worked, unwatch := n.store.Watch(keys)
 	end := everySecond(func() {
 		if worked() {
 			moved()
@@ -311,7 +311,7 @@ func everySecond(f func()) (stop func()) {
 func (n namesHost) Held(files []source.Entry) (bytes int64) {
 	var unsealed []source.Key
 	for _, e := range files {
-		if record, stored := n.openFiles.store.Record(e.Key); record.Sealed {
+		if record, stored := n.store.Record(e.Key); record.Sealed {
 			bytes += e.Key.Size
 		} else if stored {
 			unsealed = append(unsealed, e.Key)
@@ -320,7 +320,7 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 	var partial int64
 	if n.loop.Call(func() {
 		for _, key := range unsealed {
-			partial += n.openFiles.progress(key).Held
+			partial += n.transfer.Progress(key).Held
 		}
 	}) != nil {
 		return bytes
@@ -331,7 +331,7 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 // Has implements names.Host.
 func (n namesHost) Has(files []source.Entry) bool {
 	return !slices.ContainsFunc(files, func(e source.Entry) bool {
-		return !n.openFiles.store.IsSealed(e.Key) || n.openFiles.troubles.has(e.Key)
+		return !n.store.IsSealed(e.Key) || n.transfer.Troubled(e.Key)
 	})
 }
 
@@ -363,7 +363,7 @@ func (n *Node) WithRoom(ctx context.Context, files int, write func() error) erro
 
 // Traded implements names.Host.
 func (n namesHost) Traded(files []source.Key) (traded []source.Key) {
-	uses, _ := collectorHost{n.Node}.Uses(files) // It fails only if the node is stopping.
+	uses, _ := n.transfer.ForCollector().Uses(files) // It fails only if the node is stopping.
 	for i, use := range uses {
 		if use.Traded {
 			traded = append(traded, files[i])

@@ -38,7 +38,7 @@ func TestAWriteToAStoredOriginalIsNoticedAndANewLinkIsNot(t *testing.T) {
 	records, err := room.Import(t.Context(), 0, file)
 	succeed(err)
 	unchanged := func() error {
-		n := &Node{openFiles: &openFiles{store: store}}
+		n := &Node{store: store}
 		return n.checkOriginal(t.Context(), file, source.Entry{Key: records[0].Key}, nil)
 	}
 	succeed(os.Link(path, path+".link"))

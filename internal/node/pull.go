@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -15,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/node/transfer"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -81,7 +83,8 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	p := &pull{
 		node: n, permit: permit, target: target, token: token, listing: listing, update: update,
 		release: releaseOf(strings.ToLower(listing.Repo)+n.origin.Server(listing.Target(), ""), entries),
-		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]listings.Delivered{},
+		granted: make(chan transfer.Grant, pullWindow()), shown: map[*transfer.Want]status.File{},
+		delivered: map[string]listings.Delivered{}, turns: map[*transfer.Want]turn{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, smallAtOnce()),
 		delivery: how.delivery, stock: how.stock, lent: how.expected > 0,
 		later: max(how.expected, effortOf(entries)), size: int64(effortOf(entries)),
@@ -90,7 +93,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		p.published = target.ID
 	}
 	defer n.windows.leave(p)
-	n.loop.Post(n.coded.review)
+	n.transfer.ReviewBases()
 	err = p.run(allowed, entries)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
 		err = context.Cause(allowed)
@@ -114,11 +117,11 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	if err := p.gather(ctx, entries); err != nil {
 		return err
 	}
-	p.small = newSmallChecks(p.node.openFiles, cap(p.granted))
-	defer p.small.close()
+	p.small = p.node.transfer.NewSmallChecks(cap(p.granted))
+	defer p.small.Close()
 	defer func() {
 		for p.drop(p.wants); p.handing > 0; p.handing-- {
-			p.drop([]*want{(<-p.handed).want})
+			p.drop([]*transfer.Want{(<-p.handed).want})
 		}
 	}()
 	ctx, end := context.WithCancel(ctx)
@@ -186,15 +189,16 @@ type pull struct {
 	note            jobs.Note
 
 	queue     *fileQueue
-	small     *smallChecks
-	size      int64   // of all its files
-	later     uint64  // the bytes that have yet to be wanted
-	wants     []*want // that have yet to be granted
-	handing   int     // how many calls of sealed have yet to end in handed
+	small     *transfer.SmallChecks
+	size      int64                   // of all its files
+	later     uint64                  // the bytes that have yet to be wanted
+	wants     []*transfer.Want        // that have yet to be granted
+	turns     map[*transfer.Want]turn // of the wants that have yet to be dropped
+	handing   int                     // how many calls of sealed have yet to end in handed
 	handed    chan handover
-	window    pullSpan // It belongs to the loop.
-	granted   chan grant
-	shown     map[*want]status.File
+	window    transfer.Span // It belongs to the loop.
+	granted   chan transfer.Grant
+	shown     map[*transfer.Want]status.File
 	delivered map[string]listings.Delivered // by path
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
@@ -204,11 +208,11 @@ type pull struct {
 
 // handover is how a call of sealed ended.
 type handover struct {
-	want *want
+	want *transfer.Want
 	err  error
 }
 
-func (p *pull) isStored(key source.Key) bool { return p.node.openFiles.store.IsSealed(key) }
+func (p *pull) isStored(key source.Key) bool { return p.node.store.IsSealed(key) }
 
 // passage is [gc.Collector.Passage] for a delivery. Any other pull needs its files together.
 func (p *pull) passage(ctx context.Context, entries []source.Entry) (fit []source.Key, _ error) {
@@ -228,54 +232,49 @@ func (p *pull) want(ctx context.Context) { p.wantAsOf(ctx, time.Now()) }
 
 // wantAsOf is want for files that must be read from the disk after a given time.
 func (p *pull) wantAsOf(ctx context.Context, asked time.Time) {
-	var added []*want
+	var added []*transfer.Want
 	has := len(p.wants) + p.handing
 	for window := p.node.windows.resize(p, has, min(has+p.queue.waiting(), cap(p.granted))); has < window; has++ {
 		turn, ok := p.queue.take(p.isStored)
 		if !ok {
 			break
 		}
-		x := &want{
-			location: p.listing.Locate(turn.entry), token: p.token, credential: credentialOf(p.permit.Question()),
-			release: p.release, private: p.listing.Secret(), granted: p.granted, turn: turn, route: &route{},
-		}
-		x.pinned = p.permit.Pinned()
-		if !p.lent && !p.stock { // A borrower checks each piece as it reads it.
-			x.asked = asked
-		}
-		p.later -= uint64(wire.Effort(x.location.Key.Size))
-		x.source = p.permit.Source()
-		x.owner = p.reader()
-		x.location.Confined = p.target.Confined
-		if p.wants = append(p.wants, x); p.lent || !p.small.take(ctx, x) {
+		x := transfer.NewWant(p.request(turn.entry, asked))
+		p.turns[x] = turn
+		p.later -= uint64(wire.Effort(x.Location.Key.Size))
+		if p.wants = append(p.wants, x); p.lent || turn.coming || !p.small.Take(ctx, x) {
 			added = append(added, x)
 		}
 	}
 	p.post(added...)
 }
 
+func (p *pull) request(entry source.Entry, asked time.Time) transfer.Request {
+	r := transfer.Request{
+		Location: p.listing.Locate(entry), Token: p.token, Credential: credentialOf(p.permit.Question()), Release: p.release,
+		Private: p.listing.Secret(), Pinned: p.permit.Pinned(), Source: p.permit.Source(), Owner: p.reader(), Granted: p.granted,
+	}
+	r.Location.Confined = p.target.Confined
+	if !p.lent && !p.stock { // A borrower checks each piece as it reads it.
+		r.Asked = asked
+	}
+	return r
+}
+
 // post has the node open and fetch some files.
-func (p *pull) post(added ...*want) {
+func (p *pull) post(added ...*transfer.Want) {
 	if len(added) == 0 {
 		return
-	}
-	for _, x := range added {
-		x.window, x.later, x.pullSize = &p.window, p.later, p.size
 	}
 	// The files that are under way need room together, because they are opened in any order.
 	current := p.queue.span(cap(p.granted))
 	if p.queue.passage > 0 {
-		current = pullSpan{later: p.queue.keys[p.queue.next:]}
+		current = transfer.Span{Later: p.queue.keys[p.queue.next:]}
 		for _, x := range p.wants {
-			current.now = append(current.now, x.location.Key)
+			current.Now = append(current.Now, x.Location.Key)
 		}
 	}
-	p.node.loop.Post(func() {
-		p.window = current
-		for _, x := range added {
-			p.node.openFiles.want(x)
-		}
-	})
+	p.node.transfer.Add(transfer.Batch{Wants: added, Window: &p.window, Span: current, Later: p.later, PullSize: p.size})
 }
 
 // reader returns the private repository that has let the caller in, or zero. A bucket is none, since it may let a caller
@@ -287,34 +286,23 @@ func (p *pull) reader() access.Owner {
 	return access.Owner{}
 }
 
-func (p *pull) drop(wants []*want) {
-	if wants = slices.DeleteFunc(slices.Clone(wants), p.small.drop); len(wants) == 0 {
-		return
+func (p *pull) drop(wants []*transfer.Want) {
+	for _, x := range wants {
+		delete(p.turns, x)
 	}
-	p.node.loop.Post(func() {
-		for _, x := range wants {
-			p.node.wants.drop(x)
-		}
-	})
+	if wants = slices.DeleteFunc(slices.Clone(wants), p.small.Drop); len(wants) > 0 {
+		p.node.transfer.Drop(wants)
+	}
 }
 
 func (p *pull) show() error {
-	files := make([]status.File, len(p.wants))
-	var hopeless error
-	err := p.node.loop.Call(func() {
-		for i, x := range p.wants {
-			files[i] = p.node.openFiles.progress(x.location.Key)
-			files[i].Received = files[i].Received.Since(x.before)
-			files[i].Waiting = x.explain(files[i].Waiting)
-			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != "" && x.route.fetching == 0))
-		}
-	})
-	if err := cmp.Or(err, hopeless, p.permit.CheckOutdated(files)); err != nil {
+	files, err := p.node.transfer.Poll(p.wants)
+	if err := cmp.Or(err, p.permit.CheckOutdated(files)); err != nil {
 		return err
 	}
 	for i, x := range p.wants {
 		// Hide the identifier, which would show the file as done before it has been verified for this pull.
-		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
+		if files[i].Path, files[i].ID = x.Location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
 			if files[i].Received.Total() > p.shown[x].Received.Total() {
 				p.stuck = 0
 			}
@@ -347,39 +335,39 @@ func (p *pull) checkUnpublished() error {
 }
 
 func (p *pull) tell(f status.File) {
-	p.note.Update(p.node.openFiles.shownTo(access.Owner{}, f)) // Anyone may read the live page.
-	p.update(p.node.openFiles.shownTo(p.reader(), f))
+	p.note.Update(p.node.transfer.ShownTo(access.Owner{}, f)) // Anyone may read the live page.
+	p.update(p.node.transfer.ShownTo(p.reader(), f))
 }
 
-func (p *pull) deliver(ctx context.Context, g grant) error {
-	entry := g.want.location.Entry
-	if p.small.declines(g) {
-		p.post(g.want)
+func (p *pull) deliver(ctx context.Context, g transfer.Grant) error {
+	entry := g.Want.Location.Entry
+	if p.small.Declines(g) {
+		p.post(g.Want)
 		return nil
 	}
-	if g.problem != nil {
+	if g.Problem != nil {
 		return p.fail(ctx, g)
 	}
-	if err := p.checkIdentifier(entry, g.record); err != nil {
+	if err := p.checkIdentifier(entry, g.Record); err != nil {
 		return err
 	}
 	if err := p.checkAccess(ctx, g); err != nil {
 		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
-	p.delivered[entry.Path] = listings.Delivered{Root: g.record.Root, ID: g.record.ID}
+	p.delivered[entry.Path] = listings.Delivered{Root: g.Record.Root, ID: g.Record.ID}
 	if last := len(p.wants)+p.queue.waiting() == 1; last && p.lent {
 		p.permit.SaveFiles(ctx, p.delivered)
 	} else if last {
 		p.permit.SaveRelease(ctx, p.delivered)
 	}
-	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.want.before)
-	g.progress.Received.Origin += p.permit.TakeCompared()
-	p.tell(g.progress)
+	g.Progress.Path = entry.Path
+	g.Progress.Received.Origin += p.permit.TakeCompared()
+	p.tell(g.Progress)
 	p.note.Sealed(entry.Path)
 	p.stuck = 0
-	p.forget(g.want)
-	p.queue.arrived(g.want.turn)
-	handOver := func() handover { return handover{g.want, p.sealed(entry, g.record, g.path)} }
+	p.forget(g.Want)
+	p.queue.arrived(p.turns[g.Want])
+	handOver := func() handover { return handover{g.Want, p.sealed(entry, g.Record, g.Path)} }
 	if !p.delivery {
 		return p.finish(ctx, handOver())
 	}
@@ -390,46 +378,45 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 }
 
 // forget takes a want that has had its grant out of those that the pull waits for.
-func (p *pull) forget(x *want) {
+func (p *pull) forget(x *transfer.Want) {
 	delete(p.shown, x)
-	p.wants = slices.DeleteFunc(p.wants, func(other *want) bool { return other == x })
+	p.wants = slices.DeleteFunc(p.wants, func(other *transfer.Want) bool { return other == x })
 }
 
 // finish lets go of a file that has been handed over.
 func (p *pull) finish(ctx context.Context, h handover) error {
-	p.drop([]*want{h.want})
-	if p.queue.left(h.want.turn); h.err == nil {
+	p.queue.left(p.turns[h.want])
+	if p.drop([]*transfer.Want{h.want}); h.err == nil {
 		p.want(ctx)
 	}
 	return h.err
 }
 
 // fail returns the error of a want that has ended with a problem, or nil if the file is asked for again.
-func (p *pull) fail(ctx context.Context, g grant) error {
-	x := g.want
-	if g.problem.Kind == errcode.NoSpace && p.mayFindRoom(ctx, g) {
+func (p *pull) fail(ctx context.Context, g transfer.Grant) error {
+	x := g.Want
+	if g.Problem.Kind == errcode.NoSpace && p.mayFindRoom(ctx, g) {
 		p.forget(x)
-		p.drop([]*want{x})
-		p.queue.putBack(x.turn)
-		p.later += uint64(wire.Effort(x.location.Key.Size))
-		if !errors.Is(g.problem, gc.ErrInUse) {
+		p.queue.putBack(p.turns[x])
+		p.drop([]*transfer.Want{x})
+		p.later += uint64(wire.Effort(x.Location.Key.Size))
+		if !errors.Is(g.Problem, gc.ErrInUse) {
 			p.want(ctx)
 		} else { // The next tick asks again.
-			p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Waiting: "the store is full; " + gc.ErrInUse.Error()})
+			p.tell(status.File{Path: x.Location.Path, Key: x.Location.Key, Waiting: "the store is full; " + gc.ErrInUse.Error()})
 		}
 		return nil
 	}
-	var own *errcode.Error
-	if p.node.loop.Call(func() { own = x.route.problem }) == nil {
+	if own, err := p.node.transfer.OriginProblem(x); err == nil {
 		p.permit.NoteRefusal(ctx, own)
 	}
-	return fmt.Errorf("%s: %w", x.location.Path, g.problem)
+	return fmt.Errorf("%s: %w", x.Location.Path, g.Problem)
 }
 
 // mayFindRoom reports whether a file that found no room is worth another try: with a smaller window, since others have taken
 // some of the store, or once other pulls and slower machines are done with the files that it would evict.
-func (p *pull) mayFindRoom(ctx context.Context, g grant) bool {
-	q, before := p.queue, g.want.turn.passage
+func (p *pull) mayFindRoom(ctx context.Context, g transfer.Grant) bool {
+	q, before := p.queue, p.turns[g.Want].passage
 	if q.passage == before {
 		fit, err := p.passage(ctx, slices.DeleteFunc(slices.Clone(q.entries), func(e source.Entry) bool {
 			_, delivered := p.delivered[e.Path]
@@ -440,22 +427,18 @@ func (p *pull) mayFindRoom(ctx context.Context, g grant) bool {
 		}
 		q.narrow(fit)
 	}
-	return q.passage != before || p.delivery && (errors.Is(g.problem, gc.ErrReadByPeers) || errors.Is(g.problem, gc.ErrInUse))
+	return q.passage != before || p.delivery && (errors.Is(g.Problem, gc.ErrReadByPeers) || errors.Is(g.Problem, gc.ErrInUse))
 }
 
 // checkAccess returns nil if the caller may have a sealed file now.
-func (p *pull) checkAccess(ctx context.Context, g grant) error {
-	x := g.want
-	file := listings.File{Location: x.location, Record: g.record, Pieces: func() ([]manifest.Hash, []source.Owner, error) {
-		p.node.awaitLeases(ctx, x)
-		sl, layer, err := p.node.sealedLayer(g.record)
-		if err != nil {
-			return nil, nil, err
-		}
-		return layer, sl.provenance.all(layer), nil
+func (p *pull) checkAccess(ctx context.Context, g transfer.Grant) error {
+	x := g.Want
+	file := listings.File{Location: x.Location, Record: g.Record, Pieces: func() ([]manifest.Hash, []source.Owner, error) {
+		p.node.transfer.AwaitLeases(ctx, x)
+		return p.node.transfer.Pieces(g.Record)
 	}}
 	return p.permit.Check(ctx, file, func(reason string) {
-		p.tell(status.File{Path: x.location.Path, Key: x.location.Key, Held: g.progress.Held, Waiting: reason})
+		p.tell(status.File{Path: x.Location.Path, Key: x.Location.Key, Held: g.Progress.Held, Waiting: reason})
 	})
 }
 
@@ -478,3 +461,6 @@ func (p *pull) checkIdentifier(entry source.Entry, record storage.Record) error 
 	}
 	return nil
 }
+
+// credentialOf shortens a token's fingerprint to the number that wants and returns carry.
+func credentialOf(q wire.Question) uint64 { return binary.BigEndian.Uint64(q.Credential[:]) | 1 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/node/transfer"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -167,7 +168,7 @@ func (q *fileQueue) putBack(t turn) {
 
 // span returns the files that need room together, if the store can have them all: so many from the first that is not delivered.
 // The last ones that were delivered fill that up, so that a release which fits evicts none of its own.
-func (q *fileQueue) span(files int) pullSpan {
+func (q *fileQueue) span(files int) transfer.Span {
 	end := min(q.delivered+files, len(q.keys))
-	return pullSpan{now: q.keys[max(0, end-files):end], later: q.keys[end:]}
+	return transfer.Span{Now: q.keys[max(0, end-files):end], Later: q.keys[end:]}
 }

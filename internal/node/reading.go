@@ -11,25 +11,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 func newRanges(n *Node) *ranges.Service {
 	return ranges.New(n.loop.Context(), ranges.Config{
-		Self: n.cfg.Listen, Store: n.openFiles.store, Owns: n.listings.Owns,
+		Self: n.cfg.Listen, Store: n.store, Owns: n.listings.Owns,
 		Dial: func(holder wire.Addr, site string) wire.Link {
 			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
 		},
 		Ask: func(m wire.Message) { n.loop.Post(func() { n.core.Send(m) }) },
 		Verify: func(ctx context.Context, key source.Key) {
 			n.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
-			_, _ = collectorHost{n}.Verify(ctx, key) // The next reader complains again.
+			_, _ = n.transfer.ForCollector().Verify(ctx, key) // The next reader complains again.
 		},
 		Counted: func(bytes int64, remote bool) {
-			count := &n.counters.received.Site
+			received := status.Bytes{Site: bytes}
 			if remote {
-				count = &n.counters.received.Remote
+				received = status.Bytes{Remote: bytes}
 			}
-			n.loop.Post(func() { *count += bytes })
+			n.loop.Post(func() { n.transfer.CountReceived(received) })
 		},
 	})
 }
@@ -67,7 +68,7 @@ func (n *Node) LendUnread(ctx context.Context, target source.Target, listing sou
 			n.ranges.Forget(entry.Key)
 		}
 	}()
-	store, entries := n.openFiles.store, []source.Entry{entry}
+	store, entries := n.store, []source.Entry{entry}
 	record, _ := store.Record(entry.Key)
 	listed := entry.Root == record.Root || entry.Root.IsZero()
 	if !record.Proven || !listed || !target.ID.IsZero() || entry.Key.ByAddress() || !n.listings.Owns(listing.Owner(), entry.Key) {
@@ -78,8 +79,7 @@ func (n *Node) LendUnread(ctx context.Context, target source.Target, listing sou
 		return n.Lend(ctx, target, listing, entry, token, use)
 	}
 	defer excerpt.Close()
-	n.loop.Post(func() { n.wants.reserve(entries, 1) })
-	defer n.loop.Post(func() { n.wants.reserve(entries, -1) })
+	defer n.transfer.Reserve(entries)()
 	file := listings.File{Location: listing.Locate(entry), Record: record, Pieces: func() ([]manifest.Hash, []source.Owner, error) {
 		return nil, nil, storage.ErrChanged // It has just turned private, and only an open file knows where its pieces came from.
 	}}
@@ -111,28 +111,20 @@ func (n *Node) withPermit(ctx context.Context, target source.Target, listing sou
 
 // Has reports whether a file is sealed on this node.
 func (n *Node) Has(key source.Key) bool {
-	record, _ := n.openFiles.store.Record(key)
+	record, _ := n.store.Record(key)
 	return record.Sealed
 }
 
 // Digest returns the SHA-256 of a file that is sealed on this node, or zero.
 func (n *Node) Digest(key source.Key) manifest.Hash {
-	if record, _ := n.openFiles.store.Record(key); record.Sealed {
+	if record, _ := n.store.Record(key); record.Sealed {
 		return record.SHA256
 	}
 	return manifest.Hash{}
 }
 
 // Arriving returns a file that is open on this node, or nil. It may be closed at any time.
-func (n *Node) Arriving(key source.Key) *storage.File {
-	if sl := n.openFiles.loadedSlot(key); sl != nil {
-		return sl.file
-	}
-	return nil
-}
+func (n *Node) Arriving(key source.Key) *storage.File { return n.transfer.Loaded(key) }
 
 // Fetching reports whether any caller on this node is waiting for all of a file.
-func (n *Node) Fetching(key source.Key) bool {
-	var wanted bool
-	return n.loop.Call(func() { wanted = len(n.wants.byKey[key]) > 0 }) == nil && wanted
-}
+func (n *Node) Fetching(key source.Key) bool { return n.transfer.Wanted(key) }

@@ -17,7 +17,7 @@ func (n *Node) Reload(cfg Config) error {
 	n.transport.SetRates(cfg.UploadRate, cfg.DownloadRate)
 	n.collector.SetLimits(cfg.Quota, cfg.KeepFree)
 	return n.loop.Call(func() {
-		n.coded.wanRate = cfg.WANRate
+		n.transfer.SetWANRate(cfg.WANRate)
 		n.core.Reconfigure(core.Changes{
 			Seeds: cfg.Join, Contacts: cfg.Contacts, Remotes: cfg.Remotes, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		})

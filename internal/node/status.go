@@ -3,15 +3,13 @@ package node
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/core"
-	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/node/transfer"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -19,30 +17,21 @@ import (
 // Status describes the node and the files that it is pulling. Any local user may
 // read it, so a private file shows only its size.
 func (n *Node) Status(ctx context.Context) (status.Node, error) {
-	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
+	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version}
 	s.Protocol, s.OtherProtocols = wire.Version, n.transport.OtherProtocols()
 	s.Sent, s.Control = n.transport.Sent()
 	var aboutNames, aboutOrders []string
 	s.Orders, aboutOrders = n.orders.Status()
 	s.Names, aboutNames = n.names.Status()
 	err := n.loop.CallWithin(ctx, func() {
-		view := n.core.View()
+		view, transfers := n.core.View(), n.transfer.Report()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
-		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.counters.received
+		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.transfer.Received()
 		s.Helping = view.Helping
 		s.Holdups = n.fleet.currentHoldups()
-		s.Warnings = slices.Concat(s.Warnings, aboutNames, aboutOrders, n.collector.Warnings(), n.openFiles.troubles.warnings())
+		s.Warnings = slices.Concat(s.Warnings, aboutNames, aboutOrders, n.collector.Warnings(), transfers.Warnings)
 		s.Quorum = view.Isolated == ""
-		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
-			f := n.openFiles.shownTo(access.Owner{}, n.openFiles.progress(key))
-			x := n.wants.best(key)
-			if f.Path = x.location.Path; x.private {
-				f = status.File{Key: source.Key{Kind: source.SHA256, Size: key.Size}, Path: "(private)", Held: f.Held, Received: f.Received}
-			}
-			s.Files = append(s.Files, f)
-		}
-		pace := n.counters.gauge.pace()
-		s.Rate, s.Diagnosis, s.Counts = pace.Rate, n.diagnose(s.Files, pace), n.counts()
+		s.Files, s.Rate, s.Diagnosis, s.Counts = transfers.Files, transfers.Pace.Rate, n.diagnose(transfers), n.counts(transfers.Counts)
 	})
 	if err != nil {
 		return status.Node{}, err
@@ -59,7 +48,8 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 }
 
 // diagnose says in a sentence what the pulls are waiting for or, if they are moving, what limits their speed.
-func (n *Node) diagnose(files []status.File, pace core.Pace) string {
+func (n *Node) diagnose(transfers transfer.Report) string {
+	files, pace := transfers.Files, transfers.Pace
 	if noCoordinator := n.core.WhyNoCoordinator(); noCoordinator != "" && len(files)+n.listings.Busy().Questions > 0 {
 		return "waiting: " + noCoordinator
 	}
@@ -68,10 +58,8 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 			return "waiting for " + f.Path + ": " + f.Waiting
 		}
 	}
-	for key := range n.wants.byKey {
-		if n.core.Waiting(key) != "" {
-			return "waiting for a private file; the pull itself says why"
-		}
+	if transfers.Waiting {
+		return "waiting for a private file; the pull itself says why"
 	}
 	if len(files) == 0 && n.listings.Busy().Questions > 0 {
 		return "waiting for a listing from the origin or from peers; the pull itself says why"
@@ -82,8 +70,7 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 	return n.core.Diagnose(pace)
 }
 
-func (n *Node) counts() status.Counts {
-	c := n.counters.counts
+func (n *Node) counts(c status.Counts) status.Counts {
 	c.UploadWait = n.transport.UploadWait().Seconds()
 	c.Evicted, c.EvictedLastCopy = n.collector.Evicted()
 	return c

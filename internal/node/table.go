@@ -22,7 +22,7 @@ func openTable(n *Node, table names.Table) (err error) {
 		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Spot: cfg.Spot, BootstrapExpect: cfg.BootstrapExpect,
 		Seeds: func() []wire.Addr { return n.reloaded.Load().Join }, Log: cfg.Log,
 		MakeRoom: func(ctx context.Context, bytes int64) error {
-			return n.collector.WithRoomFor(ctx, bytes, func() error { return n.openFiles.store.Spare(bytes) })
+			return n.collector.WithRoomFor(ctx, bytes, func() error { return n.store.Spare(bytes) })
 		},
 	}, table, namesHost{n})
 	return err

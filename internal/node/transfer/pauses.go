@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"maps"
@@ -15,23 +15,23 @@ import (
 type quota struct{ release, credential uint64 }
 
 // quota returns what is paused if the origin refuses a want. A 429 is for one token, which only the hub's releases have in common.
-func (x *want) quota(throttled bool) quota {
+func (x *Want) quota(throttled bool) quota {
 	switch {
 	case !throttled:
-		return quota{release: x.release}
-	case x.location.Origin() == source.HubOrigin:
-		return quota{credential: x.credential}
+		return quota{release: x.Release}
+	case x.Location.Origin() == source.HubOrigin:
+		return quota{credential: x.Credential}
 	}
-	return quota{x.release, x.credential}
+	return quota{x.Release, x.Credential}
 }
 
 // paused notes any pause that the origin has asked of a want. Files that another caller on this machine wants too are fetched
 // by that caller's route from now on.
-func (w *wants) paused(x *want, why *errcode.Error) {
+func (w *wants) paused(x *Want, why *errcode.Error) {
 	if why == nil || why.RetryAfter == 0 {
 		return
 	}
-	before := map[source.Key]*want{}
+	before := map[source.Key]*Want{}
 	for key := range w.byKey {
 		before[key] = w.best(key)
 	}
@@ -46,7 +46,7 @@ func (w *wants) paused(x *want, why *errcode.Error) {
 }
 
 // pause returns when the origin will serve a want again, or zero if it does now.
-func (w *wants) pause(x *want) (end int64) {
+func (w *wants) pause(x *Want) (end int64) {
 	for _, throttled := range []bool{false, true} {
 		if until, paused := w.pausedUntil[x.quota(throttled)]; paused && time.Now().Before(until) {
 			end = max(end, until.UnixNano())

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"log/slog"
@@ -27,9 +27,9 @@ func (l *locator) Locate(key source.Key) {
 	if x == nil || l.locating[key] {
 		return
 	}
-	loc := x.location
-	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), From: x.source, Delay: loc.Delay}
-	if loc.Origin() != source.HubOrigin || !x.private {
+	loc := x.Location
+	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), From: x.Source, Delay: loc.Delay}
+	if loc.Origin() != source.HubOrigin || !x.Private {
 		if loc.Origin() == source.HubOrigin { // Helpers fetch from no other origin.
 			found.Repo, found.Commit, found.Path = loc.Repo, loc.Commit, loc.Path
 		}
@@ -39,7 +39,7 @@ func (l *locator) Locate(key source.Key) {
 	l.locating[key] = true
 	l.loop.Work(func() {
 		var err error
-		found.Link, found.Life, err = l.origin.Hub.SignedLink(l.loop.Context(), loc, x.token)
+		found.Link, found.Life, err = l.origin.Hub.SignedLink(l.loop.Context(), loc, x.Token)
 		if err != nil {
 			l.log.Debug("no link to a private file for helpers", "error", errcode.From(err))
 		}
@@ -52,7 +52,7 @@ func (l *locator) Locate(key source.Key) {
 
 // sendSource names a want's source to the site. This node does not hear how helpers fare with it, but is asked again if
 // they fail, and then names another caller's.
-func (l *locator) sendSource(x *want, s *wire.Source) {
+func (l *locator) sendSource(x *Want, s *wire.Source) {
 	x.route.setBack = time.Now()
 	if !s.Valid() { // Its path or link is too long for a message.
 		s = &wire.Source{Key: s.Key}

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
-	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -29,7 +28,7 @@ type leases struct {
 type runningLease struct {
 	wire.Lease
 	slot   *slot
-	by     *want // nil if nobody wants the file any more
+	by     *Want // nil if nobody wants the file any more
 	cancel context.CancelFunc
 }
 
@@ -37,8 +36,8 @@ type runningLease struct {
 // shows what its source serves, and spares a comparison those pieces.
 const proofPatience = 10 * time.Second
 
-func newLeases(l *coreLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *counters, log *slog.Logger) *leases {
-	return &leases{loop: l, fetcher: f, openFiles: s, wants: w, counters: t, log: log, running: map[wire.LeaseID]runningLease{}}
+func newLeases(l *coreLoop, s *openFiles, w *wants, t *counters, log *slog.Logger) *leases {
+	return &leases{loop: l, openFiles: s, wants: w, counters: t, log: log, running: map[wire.LeaseID]runningLease{}}
 }
 
 // Fetch implements core.Host.
@@ -54,7 +53,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 	}
 	if lease.Source != nil {
 		// A helper sends no token, not even its own callers'.
-		x = &want{location: helperLocation(lease.Source), source: lease.Source.From, route: &route{}}
+		x = NewWant(Request{Location: helperLocation(lease.Source), Source: lease.Source.From})
 	}
 	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key, false)))
 	l.running[lease.ID] = runningLease{lease, sl, x, cancel}
@@ -68,17 +67,17 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret.Problem = errcode.From(err)
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
-				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects, Layer: layer,
+				Lease: lease, Location: x.Location, Token: x.Token, File: sl.file, Suspects: suspects, Layer: layer,
 				Fetched:   func(piece int) { l.fetchedInto(sl, piece, x) },
 				Waiting:   func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.ReadAhead(sl.key, before) }) },
-				Overtaken: func(piece int, hash manifest.Hash) { sl.provenance.note(piece, x.source, hash) },
+				Overtaken: func(piece int, hash manifest.Hash) { sl.provenance.note(piece, x.Source, hash) },
 				Audited: func(before int) {
 					sl.file.SetAudited(before)
 					l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) })
 				},
 			})
 			if throttled(ret) {
-				ret.Credential = x.credential
+				ret.Credential = x.Credential
 			}
 		}
 		late := ctx.Err() != nil || ret.Crawled
@@ -119,19 +118,6 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	l.loop.core.Returned(ret)
 }
 
-// awaitLeases waits for the leases that are under way on a want's route; see proofPatience. It must not be called on the loop.
-func (n *Node) awaitLeases(ctx context.Context, x *want) {
-	const pause = 10 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
-	defer cancel()
-	for {
-		var running bool
-		if n.loop.Call(func() { running = x.route.fetching > 0 }) != nil || !running || loop.Sleep(ctx, pause) != nil {
-			return
-		}
-	}
-}
-
 func diskFailed(ret wire.Return) bool {
 	return ret.Problem != nil && (ret.Problem.Kind == errcode.Disk || ret.Problem.Kind == errcode.NoSpace)
 }
@@ -153,7 +139,7 @@ func (l *leases) Abort(id wire.LeaseID) {
 
 // proves reports whether a lease is worth finishing although all its pieces are here; see proofPatience.
 func (l *leases) proves(r runningLease) bool {
-	if r.Audit || r.by == nil || r.Bytes() > wire.InFlight || !l.openFiles.private.PrivateElsewhere(r.Key, r.by.source) {
+	if r.Audit || r.by == nil || r.Bytes() > wire.InFlight || !l.openFiles.private.PrivateElsewhere(r.Key, r.by.Source) {
 		return false
 	}
 	for piece := r.First; piece < r.First+r.Count; piece++ {

@@ -1,4 +1,4 @@
-package node
+package loop_test
 
 import (
 	"context"
@@ -16,11 +16,13 @@ func (noMachine) Flush() time.Time { return time.Now().Add(time.Hour) }
 
 func TestALinkStopsReadingWhileTheLoopIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := &inbox{Node: &Node{loop: loop.New()}, queued: make(chan struct{}, maxQueued)}
+		const maxQueued = 256
+		l := loop.New()
+		in := loop.NewBounded(l.Queue, maxQueued)
 		read := make(chan struct{}, 3*maxQueued)
 		go func() {
 			for range cap(read) {
-				in.post(func() {})
+				in.Post(func() {})
 				read <- struct{}{}
 			}
 		}()
@@ -29,7 +31,7 @@ func TestALinkStopsReadingWhileTheLoopIsBehind(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if in.loop.Run(ctx, noMachine{}, func(time.Time) {}); len(read) != cap(read) {
+		if l.Run(ctx, noMachine{}, func(time.Time) {}); len(read) != cap(read) {
 			t.Errorf("the link has read only %d messages", len(read))
 		}
 	})

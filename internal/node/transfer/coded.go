@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"io"
@@ -11,7 +11,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // offerLife is how long a node waits before it sends a peer a new list of bases, the stored files against which the
@@ -100,20 +99,10 @@ func (c *codedLinks) coder(to wire.Link, key source.Key, file io.ReaderAt) trans
 // the file is public, or if the callers got access through different repositories.
 func (w *wants) reader(key source.Key) access.Owner {
 	waiting := w.byKey[key]
-	if len(waiting) == 0 || slices.ContainsFunc(waiting, func(x *want) bool { return x.owner != waiting[0].owner }) {
+	if len(waiting) == 0 || slices.ContainsFunc(waiting, func(x *Want) bool { return x.Owner != waiting[0].Owner }) {
 		return access.Owner{}
 	}
-	return waiting[0].owner
+	return waiting[0].Owner
 }
 
 func (s *openFiles) isPrivate(key source.Key) bool { return len(s.private.Owners(key)) > 0 }
-
-// shownTo returns a file's progress as it may be shown to a reader of the given private repository, or to anyone if
-// that is zero. The bytes saved by coding say something about a private file's content and its base, so they are hidden
-// from others.
-func (s *openFiles) shownTo(reader access.Owner, f status.File) status.File {
-	if s.private.PrivateElsewhere(f.Key, reader) {
-		f.Received.Saved = 0
-	}
-	return f
-}

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"bytes"
@@ -76,10 +76,10 @@ func TestOneFailedReadDoesNotStopAFileFromBeingProven(t *testing.T) {
 }
 
 func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
-	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan grant, 1)
-	w := newWants(&coreLoop{Queue: loop.New().Queue}, new(counters))
+	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan Grant, 1)
+	w := newWants(&coreLoop{Queue: loop.New().Queue}, new(counters), nil)
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // It was open only for a neighbour.
-	w.byKey[key] = []*want{{route: &route{}, granted: granted}}
+	w.byKey[key] = []*Want{NewWant(Request{Granted: granted})}
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes"))
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // Each of its leases finds the same full disk.
 	if got := w.counters.counts.FailedFiles; got != 1 || len(granted) != 1 {

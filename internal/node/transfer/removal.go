@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -12,15 +12,18 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// collectorHost implements gc.Host. Its methods run on the collector's goroutines, and wait for the loop.
-type collectorHost struct{ node *Node }
+// CollectorHost supplies the methods of gc.Host that concern open and wanted files. Its methods run on the collector's goroutines, and wait for the loop.
+type CollectorHost struct {
+	loop  *loop.Loop
+	files *openFiles
+}
 
 // Uses implements gc.Host.
-func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
+func (h CollectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	uses := make([]gc.Use, len(keys))
-	err := h.node.loop.Call(func() {
+	err := h.loop.Call(func() {
 		for i, key := range keys {
-			uses[i].Wanted, uses[i].Traded = h.node.wants.use(key)
+			uses[i].Wanted, uses[i].Traded = h.files.wants.use(key)
 		}
 	})
 	if err != nil {
@@ -30,28 +33,25 @@ func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 }
 
 // Companions implements gc.Host.
-func (h collectorHost) Companions(key source.Key) ([]source.Key, []source.Key, error) {
+func (h CollectorHost) Companions(key source.Key) ([]source.Key, []source.Key, error) {
 	var now, later []source.Key
-	if err := h.node.loop.Call(func() { now, later = h.node.wants.companions(key) }); err != nil {
+	if err := h.loop.Call(func() { now, later = h.files.wants.companions(key) }); err != nil {
 		return nil, nil, err
 	}
 	return now, later, nil
 }
 
 // Ask implements gc.Host.
-func (h collectorHost) Ask(surplus *wire.Surplus) {
-	h.node.loop.Post(func() { h.node.core.Send(surplus) })
+func (h CollectorHost) Ask(surplus *wire.Surplus) {
+	h.loop.Post(func() { h.files.loop.core.Send(surplus) })
 }
-
-// AwaitListings implements gc.Host.
-func (h collectorHost) AwaitListings() error { return h.node.listings.AwaitSaves() }
 
 // CloseAbandoned closes the unfinished files that nobody is using. They keep
 // their pieces, and give back the space that was set aside for the rest.
-func (h collectorHost) CloseAbandoned(ctx context.Context) error {
-	s := h.node.openFiles
+func (h CollectorHost) CloseAbandoned(ctx context.Context) error {
+	s := h.files
 	var closing []chan struct{}
-	err := h.node.loop.Call(func() {
+	err := h.loop.Call(func() {
 		for key, sl := range s.slots {
 			wanted, traded := s.loop.core.Use(key)
 			if wanted || traded || s.wants.heldBack[key] != nil || !sl.loaded || sl.file.Held().All() {
@@ -83,8 +83,8 @@ func (h collectorHost) CloseAbandoned(ctx context.Context) error {
 
 // Remove implements gc.Host. Closing the file ends its uploads and tells the neighbours to ask elsewhere.
 // The site hears before the file is deleted, and a pull that comes a moment later waits for the removal.
-func (h collectorHost) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
-	s := h.node.openFiles
+func (h CollectorHost) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
+	s := h.files
 	done := make(chan error, 1)
 	s.loop.Post(func() {
 		if wanted, traded := s.wants.use(key); wanted || traded && !force || !s.loop.core.Close(key) {

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"cmp"
@@ -28,15 +28,15 @@ type route struct {
 	brought []int
 }
 
-func (x *want) sameRoute(other *want) bool {
-	a, b := x.location, other.location
-	return x.token == other.token && a.Confined == b.Confined &&
+func (x *Want) sameRoute(other *Want) bool {
+	a, b := x.Location, other.Location
+	return x.Token == other.Token && a.Confined == b.Confined &&
 		a.Repo == b.Repo && a.Commit == b.Commit && a.Path == b.Path && a.URL == b.URL
 }
 
 // best returns the want on whose behalf a file is fetched, or nil. Of equally good ones it returns the oldest, so a new
 // caller cannot take the place of one whose route works.
-func (w *wants) best(key source.Key) (best *want) {
+func (w *wants) best(key source.Key) (best *Want) {
 	for _, x := range w.byKey[key] {
 		if best == nil || w.compare(x, best) < 0 {
 			best = x
@@ -49,15 +49,15 @@ func (w *wants) best(key source.Key) (best *want) {
 // them, and nothing says which route that is. So the one that brought most first reads only the others' pieces, the
 // suspects: at most half the file if there are two routes. If the file is still wrong, the next audit passes that route
 // over. Each step happens once, or new callers could starve a route that works.
-func (w *wants) secondOpinion(key source.Key) (x *want, suspects []int) {
-	able := slices.DeleteFunc(slices.Clone(w.byKey[key]), func(x *want) bool {
+func (w *wants) secondOpinion(key source.Key) (x *Want, suspects []int) {
+	able := slices.DeleteFunc(slices.Clone(w.byKey[key]), func(x *Want) bool {
 		return x.done || !x.hasOrigin() || w.pause(x) != 0
 	})
 	if len(able) == 0 {
 		return w.best(key), nil
 	}
-	most := slices.MaxFunc(able, func(a, b *want) int { return len(a.route.brought) - len(b.route.brought) })
-	others := slices.DeleteFunc(able, func(x *want) bool { return x.route == most.route })
+	most := slices.MaxFunc(able, func(a, b *Want) int { return len(a.route.brought) - len(b.route.brought) })
+	others := slices.DeleteFunc(able, func(x *Want) bool { return x.route == most.route })
 	if len(others) == 0 || len(most.route.brought) == 0 {
 		return w.best(key), nil
 	}
@@ -72,7 +72,7 @@ func (w *wants) secondOpinion(key source.Key) (x *want, suspects []int) {
 }
 
 // compare puts the better of two wants first. Routes that all fail take turns.
-func (w *wants) compare(a, b *want) int {
+func (w *wants) compare(a, b *Want) int {
 	return cmp.Or(
 		trueFirst(!a.done, !b.done),
 		trueFirst(a.hasOrigin(), b.hasOrigin()),
@@ -93,7 +93,7 @@ func trueFirst(a, b bool) int {
 }
 
 // tried notes how a lease that took a want's route has ended. It returns the problem that the site should hear, if any.
-func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
+func (w *wants) tried(x *Want, why *errcode.Error, late bool) *errcode.Error {
 	switch {
 	case why == nil && late:
 		x.route.setBack = time.Now()
@@ -103,18 +103,18 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 		return nil
 	case why.Kind == errcode.Throttled: // The whole site must leave the token alone.
 		return x.anonymise(why)
-	case why.Kind == errcode.Denied && (x.pinned || source.IsPresigned(x.location.URL, x.token)):
+	case why.Kind == errcode.Denied && (x.Pinned || source.IsPresigned(x.Location.URL, x.Token)):
 		w.expire(x, why) // The coordinator would end this node's pull, and it says nothing about the origin.
 		return nil
 	}
 	x.route.problem, x.route.setBack = why, time.Now().Add(why.RetryAfter)
-	told, next := x.anonymise(why), w.best(x.location.Key)
-	if next == nil || next.done || !next.hasOrigin() || next.route == x.route || x.source == (access.Owner{}) {
+	told, next := x.anonymise(why), w.best(x.Location.Key)
+	if next == nil || next.done || !next.hasOrigin() || next.route == x.route || x.Source == (access.Owner{}) {
 		return told
 	}
 	// While all routes fail, the core keeps the want that it has. Each new one would start its backoff afresh.
 	if next.route.problem == nil && why.Kind != errcode.Corrupt {
-		w.retell(x.location.Key)
+		w.retell(x.Location.Key)
 		return nil
 	}
 	told.RetryAfter = 0 // The other routes have not been asked to pause.
@@ -122,16 +122,16 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 }
 
 // anonymise returns a want's problem as other callers may see it, since the site passes it on to all who wait.
-func (x *want) anonymise(why *errcode.Error) *errcode.Error {
+func (x *Want) anonymise(why *errcode.Error) *errcode.Error {
 	told := *why
 	told.Subject = ""
 	if why.Kind == errcode.Corrupt || why.Kind == errcode.Changed {
-		told.Source = x.source
+		told.Source = x.Source
 	}
 	if why.Subject != "" {
 		told.Message = strings.ReplaceAll(why.Message, why.Subject+": ", "")
 	}
-	if why.Subject != "" && x.private && x.location.Origin() != source.HubOrigin { // Its host may name a bucket.
+	if why.Subject != "" && x.Private && x.Location.Origin() != source.HubOrigin { // Its host may name a bucket.
 		told.Message = fmt.Sprintf("a request to a private origin has failed (%s)", why.Kind)
 	}
 	return &told
@@ -141,9 +141,9 @@ func (x *want) anonymise(why *errcode.Error) *errcode.Error {
 func personal(why *errcode.Error) bool { return why.Kind == errcode.Denied || why.Local }
 
 // share returns the error with which a file's failure ends a want, or nil if the failure is somebody else's.
-func (x *want) share(why *errcode.Error) *errcode.Error {
+func (x *Want) share(why *errcode.Error) *errcode.Error {
 	switch own := x.route.problem; {
-	case why.Source != (access.Owner{}) && why.Source != x.source && x.location.HasOrigin():
+	case why.Source != (access.Owner{}) && why.Source != x.Source && x.Location.HasOrigin():
 		return nil
 	case own != nil && own.Kind == why.Kind && own.Local == why.Local:
 		return own
@@ -154,7 +154,7 @@ func (x *want) share(why *errcode.Error) *errcode.Error {
 }
 
 // explain gives a caller its own problem in full, if that is the reason for which its file waits.
-func (x *want) explain(waiting string) string {
+func (x *Want) explain(waiting string) string {
 	own := x.route.problem
 	if own == nil {
 		return waiting

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -15,13 +15,13 @@ import (
 
 // Verify implements gc.Host. Bad pieces are given up, and the site is told. A check that could not be made is an error,
 // and no verdict.
-func (h collectorHost) Verify(ctx context.Context, key source.Key) (gc.Health, error) {
+func (h CollectorHost) Verify(ctx context.Context, key source.Key) (gc.Health, error) {
 	health := make(chan gc.Health, 1)
-	err := h.node.openFiles.use(ctx, key, func(ctx context.Context, file *storage.File) error {
+	err := h.files.use(ctx, key, func(ctx context.Context, file *storage.File) error {
 		if sealed, err := file.Mend(ctx); err != nil {
 			return err
 		} else if sealed { // The try tells the site.
-			h.node.loop.Post(func() { h.node.openFiles.retryLater(key, nil) })
+			h.loop.Post(func() { h.files.retryLater(key, nil) })
 		}
 		ok, err := file.Verify(ctx) // Opening may have given up the bad pieces already.
 		switch aside, _ := file.Aside(); {
@@ -44,8 +44,8 @@ func (h collectorHost) Verify(ctx context.Context, key source.Key) (gc.Health, e
 }
 
 // Unshare implements gc.Host.
-func (h collectorHost) Unshare(ctx context.Context, key source.Key) error {
-	err := h.node.openFiles.use(ctx, key, func(ctx context.Context, file *storage.File) error {
+func (h CollectorHost) Unshare(ctx context.Context, key source.Key) error {
+	err := h.files.use(ctx, key, func(ctx context.Context, file *storage.File) error {
 		err := file.Unshare(ctx)
 		if errors.Is(err, storage.ErrChanged) {
 			_, _ = file.Verify(ctx) // That saves what is still good.

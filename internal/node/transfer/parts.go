@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -48,17 +48,17 @@ func (s *openFiles) askPartSizes(ctx context.Context, key source.Key) ([]int64, 
 
 // asker returns the best route of a file's callers, or nothing. It is for workers.
 func (s *openFiles) asker(ctx context.Context, key source.Key) (_ source.Location, token string) {
-	found := make(chan *want, 1)
+	found := make(chan *Want, 1)
 	s.loop.Post(func() {
-		route := &want{}
+		route := &Want{}
 		if x := s.wants.best(key); x != nil {
-			route.location, route.token = x.location, x.token
+			route.Location, route.Token = x.Location, x.Token
 		}
 		found <- route
 	})
 	select {
 	case route := <-found:
-		return route.location, route.token
+		return route.Location, route.Token
 	case <-ctx.Done():
 		return source.Location{}, ""
 	}

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -40,9 +40,6 @@ type openFiles struct {
 	turns  map[source.Key]*loop.Turns
 	loaded sync.Map // source.Key to *slot, for the links' goroutines
 
-	// These have an element for each file that is being added; see importPlan.each.
-	largeImporters, smallImporters chan struct{}
-
 	troubles diskTroubles
 	recovery recovery
 	// opens and uploads are what waits for the disk to open a file, and to read a piece for a peer.
@@ -77,12 +74,12 @@ type slot struct {
 	received   status.Bytes
 }
 
-func newOpenFiles(l *coreLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
+func newOpenFiles(l *coreLoop, w *wants, cfg Config) *openFiles {
 	return &openFiles{
-		loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
-		troubles:       diskTroubles{byKey: map[source.Key]*diskTrouble{}},
-		recovery:       recovery{loop: l, patience: diskPatience, keys: map[source.Key]bool{}},
-		largeImporters: make(chan struct{}, importsAtOnce()), smallImporters: make(chan struct{}, smallAtOnce()),
+		loop: l, store: cfg.Store, wants: w, log: cfg.Log, origin: cfg.Origin, private: cfg.Ledger,
+		slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
+		troubles: diskTroubles{byKey: map[source.Key]*diskTrouble{}},
+		recovery: recovery{loop: l, patience: diskPatience, keys: map[source.Key]bool{}},
 	}
 }
 
@@ -273,7 +270,7 @@ func (s *openFiles) load(sl *slot, proven bool) {
 
 // fetchedForWant reports whether any of a file has been fetched for a caller who still wants it.
 func (s *openFiles) fetchedForWant(sl *slot) bool {
-	return slices.ContainsFunc(s.wants.byKey[sl.key], func(x *want) bool { return !x.done && sl.received.Since(x.before).Total() > 0 })
+	return slices.ContainsFunc(s.wants.byKey[sl.key], func(x *Want) bool { return !x.done && sl.received.Since(x.before).Total() > 0 })
 }
 
 // broke fails the pulls of a file that cannot be written. Its pieces are still served, unless the failure has left them

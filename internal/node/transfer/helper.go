@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -48,7 +48,7 @@ func (s *openFiles) storeCached(cached *slot) {
 
 // fetchedInto passes on a piece that a lease has added to a slot. A lease that began on a cache goes on writing there
 // after the file has moved to the store, so its pieces are copied over. It runs on the lease's goroutine.
-func (l *leases) fetchedInto(sl *slot, piece int, by *want) {
+func (l *leases) fetchedInto(sl *slot, piece int, by *Want) {
 	claim, _ := sl.file.Claim(piece)
 	var err error
 	if file := sl.copyTo.Load(); file != nil {
@@ -66,7 +66,7 @@ func (l *leases) fetchedInto(sl *slot, piece int, by *want) {
 			l.openFiles.broke(current, err)
 		} else if _, held := current.file.Claim(piece); held {
 			by.route.brought = append(by.route.brought, piece)
-			current.provenance.note(piece, by.source, claim.Hash)
+			current.provenance.note(piece, by.Source, claim.Hash)
 			l.fetched(current, piece)
 		}
 	})

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -11,8 +11,8 @@ type roomSearch struct{ cancel context.CancelFunc }
 
 // want registers a want. No piece is requested until there is room for the whole file. Room for a closed file is made
 // when it is opened. For a file that is open already, the core is not told of the want until there is room.
-func (s *openFiles) want(x *want) {
-	key := x.location.Key
+func (s *openFiles) want(x *Want) {
+	key := x.Location.Key
 	x.before = s.progress(key).Received
 	if s.wants.best(key) == nil {
 		s.seekRoom(key)
