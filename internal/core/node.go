@@ -40,6 +40,8 @@ type Config struct {
 	// OriginRate applies to the whole site while this node coordinates.
 	OriginRate int64
 	Rand       *rand.Rand
+	// Founded reports whether the site descends from `kettle init`. Until then its coordinator denies no identifier. It is nil in a simulation.
+	Founded func() bool
 	// Roster is what Host.Remember last saved.
 	Roster membership.Record
 	// Receipts are what Host.KeepReceipts last saved.
@@ -301,7 +303,7 @@ func (n *Node) reconcile() {
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
 			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names, Carry: n.cfg.Carry,
-			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts,
+			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts, Founded: n.cfg.Founded,
 		}, roster, n.replica)
 	}
 	if session := n.election.Session(); session != n.reporter.session || n.sessions != n.election.Sessions() {

@@ -60,7 +60,7 @@ func TestAddedFilesServeTheSameSwarm(t *testing.T) {
 func TestPullByIdentifier(t *testing.T) {
 	t.Parallel()
 	empty := hub.File{Path: "sub/empty", Plain: true}
-	s := startSite(t, repo(weights, config, empty), 4)
+	s := startSite(t, repo(weights, config, empty), 4).found()
 	byName := s.nodes[1].pull(model, 3)
 	// Another machine names the release, so that only the pull is in this site's memory.
 	release := startSite(t, repo(weights, config, empty), 1).nodes[0].addModel(weights, config, empty)
@@ -229,4 +229,11 @@ func TestAnAdditionOfAURLStartsOverIfItsServerCannotResume(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	must(n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false))
+}
+
+// found runs `kettle init`, without which a site denies no identifier.
+func (s *testSite) found() *testSite {
+	s.t.Helper()
+	must(s.nodes[0].Init(s.t.Context(), func(string) {}))
+	return s
 }

@@ -215,7 +215,7 @@ func TestAnUnaskedPieceIsNotStored(t *testing.T) {
 
 func TestWrongListingsForAnIdentifier(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, repo(weights, config), 2)
+	s := startSite(t, repo(weights, config), 2).found()
 	release := s.nodes[1].addModel(weights, config)
 	truth := s.nodes[1].pull(model, 2)
 	s.nodes[1].stop()

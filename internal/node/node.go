@@ -354,7 +354,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
-		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
+		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending, Founded: n.names.Founded,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.openFiles.opens.stalled, ReadStalled: n.openFiles.uploads.stalledOn,
 		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),

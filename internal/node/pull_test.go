@@ -226,7 +226,7 @@ func TestAPrivateRepositoryNeedsAProvenToken(t *testing.T) {
 	t.Parallel()
 	content := repo(weights)
 	content.Repos[0].Access, content.Repos[0].Tokens = hub.Private, []string{"hf_one", "hf_two"}
-	s := startSite(t, content, 3)
+	s := startSite(t, content, 3).found()
 	try := func(n *testNode, target, token string) error {
 		_, err := n.tryPull(t.Context(), target, token)
 		return err

@@ -50,7 +50,7 @@ func TestAWholePinOutranksANewerPart(t *testing.T) {
 
 func TestAListingThatCannotBeReadIsNoAnswer(t *testing.T) {
 	t.Parallel()
-	n := startSite(t, repo(config), 1).nodes[0]
+	n := startSite(t, repo(config), 1).found().nodes[0]
 	id := must(n.Add(t.Context(), []node.Addition{{Path: "w", File: n.write("w", []byte("weights"))}}, true))
 	n.stop()
 	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "kept")); err != nil { // Only the catalog lists it now, as if it had been pulled.

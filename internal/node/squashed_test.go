@@ -15,6 +15,7 @@ import (
 func TestAPublicIdentifierOutlastsASquashIfTheBranchStillHasItsFiles(t *testing.T) {
 	t.Parallel()
 	n, old, now := pullAndSquash(t)
+	must(n.Init(t.Context(), func(string) {}))
 	if got, err := n.tryPull(t.Context(), old.ids["kept.json"].String(), ""); err != nil || got.listing.Commit != now || got.sums["kept.json"] != old.sums["kept.json"] {
 		t.Errorf("the file that is still there gave %+v, %v", got, err)
 	}

@@ -139,6 +139,8 @@ type Memory struct {
 	Leads []string `cbor:"11,keyasint,omitempty"`
 	// Partial is set in a reply to another site if some members did not answer, and by a member that could not read its records.
 	Partial bool `cbor:"4,keyasint,omitzero"`
+	// Unfounded is set in a reply to another site if the sender's site has had no `kettle init`, and so denies no identifier.
+	Unfounded bool `cbor:"130,keyasint,omitzero"`
 	// Lacks is set if the listing is for an identifier or a pin, and the sender does not have all its files whole.
 	Lacks bool `cbor:"9,keyasint,omitzero"`
 	// PinHeard is set in reply to a refusal, if the sender has ever heard that a release of that name was pinned.

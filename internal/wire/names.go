@@ -242,6 +242,8 @@ type NameReply struct {
 	News   bool       `cbor:"15,keyasint,omitzero"`
 	Orders OrderReply `cbor:"20,keyasint,omitzero"`
 	Part   PartReply  `cbor:"21,keyasint,omitzero"`
+	// Unfounded, in reply to a search, names a site that has answered and has had no `kettle init`.
+	Unfounded string `cbor:"130,keyasint,omitzero"`
 }
 
 // Keeper is what a node says of its copies of published releases.

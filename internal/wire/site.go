@@ -496,3 +496,9 @@ const InFlight = 4 << 20
 // MaxImport bounds the pieces of a lease from another site, which are all
 // requested at once.
 const MaxImport = 64
+
+// UnfoundedAdvice says why a site that has had no `kettle init` denies no identifier, and what to run.
+func UnfoundedAdvice(site string) string {
+	return site + " has not been founded, so it cannot tell whether it has more machines out of reach; " +
+		"check the identifier, and if the site is new, run `kettle init` once on any of its machines"
+}

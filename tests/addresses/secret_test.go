@@ -29,7 +29,9 @@ func TestAFileBehindASecretQueryIsOnlyForThoseWhoKnowIt(t *testing.T) {
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(strings.Repeat(r.URL.Path, 200_000)))
 	}))
 	t.Cleanup(server.Close)
-	nodes := cluster.New(t, 0).Serve(2)
+	c := cluster.New(t, 0)
+	nodes := c.Serve(2)
+	c.Found()
 	for _, url := range []string{server.URL + "/tagged.bin", server.URL + "/untagged.bin"} {
 		for _, n := range nodes {
 			file := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), url+"?ticket=right").Stdout

@@ -147,6 +147,7 @@ func TestGiveUpJustAfterAPauseGivesThatMachineUp(t *testing.T) {
 // A firewall refuses connections just as a machine without a daemon does, and a third of a site goes on behind it.
 func TestASiteThatHasLostAThirdDeniesNoIdentifierUntilGiveUp(t *testing.T) {
 	s := newSite(t, 3, []string{"--restart-grace", "100ms"}, repo("org/model", 1, 1000))
+	s.nodes[0].run(0, "init")
 	s.awaitReady(s.nodes...)
 	s.awaitRosters(s.nodes...)
 	s.check(s.nodes[2].daemon.cmd.Process.Kill())

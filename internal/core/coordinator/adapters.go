@@ -61,6 +61,8 @@ func (c lookupSite) Attendance() (quorum, all bool) {
 	return c.roster.Majority(), present == members
 }
 
+func (c lookupSite) Founded() bool { return c.cfg.Founded == nil || c.cfg.Founded() }
+
 func (c lookupSite) Split() bool {
 	for _, s := range c.sites {
 		if !s.Reachable() {

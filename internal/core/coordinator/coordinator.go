@@ -57,8 +57,9 @@ type Config struct {
 	// Directory is what earlier coordinators told this node of the machines' names.
 	Directory jobs.Directory
 
-	// Carry is as in core.Config.
-	Carry func(session wire.Link, m wire.Message)
+	// Founded and Carry are as in core.Config.
+	Founded func() bool
+	Carry   func(session wire.Link, m wire.Message)
 
 	// Replicated, if set, is given each update of the budget once the replicas have been sent it.
 	Replicated func(*wire.ReplicateBudget)

@@ -63,8 +63,6 @@ type Names interface {
 	Owns(repo string) bool
 	Resolve(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error)
 	Identified(ctx context.Context, id manifest.Hash, waiting func(reason string)) ([]source.Entry, error)
-	// Qualify makes the denial of an identifier a temporary failure, if the site may be a part of one that has lost its disks.
-	Qualify(err error) error
 	Titles(sum manifest.Hash) []inventory.Title
 }
 

@@ -27,7 +27,7 @@ func (s *Service) findID(ctx context.Context, target source.Target, token string
 		return source.Listing{}, false, errcode.New(errcode.Unavailable, "%s", why.Message)
 	}
 	listing, err := s.listingIn(answer)
-	return listing, answer.Stranger, s.names.Qualify(err)
+	return listing, answer.Stranger, err
 }
 
 // nobodyKnows takes an answer with Unknown set, and makes it the asker's last once that has gone on for too long.

@@ -3,7 +3,6 @@ package names
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -219,7 +218,6 @@ func TestWipedSeedsThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut(t *testing.
 // Without a namespace nobody runs init, so they cannot wait for that.
 func TestWipedSeedsOfAFleetWithoutANamespaceDenyNoIdentifier(t *testing.T) {
 	t.Parallel()
-	var bug error
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 7)
@@ -231,11 +229,10 @@ func TestWipedSeedsOfAFleetWithoutANamespaceDenyNoIdentifier(t *testing.T) {
 		f.wipe(site[:2]...)
 		f.move(1, site[:2]...)
 		f.boot(site[:2]...)
-		if _, err := site[0].Expand(t.Context(), "0123456789", [16]byte{}, ignore); errcode.Is(err, errcode.FileNotFound) {
-			bug = fmt.Errorf("five machines were not asked, and yet: %w", err)
+		if _, err := site[0].Expand(t.Context(), "0123456789", [16]byte{}, ignore); !errcode.Is(err, errcode.Unavailable) {
+			t.Errorf("five machines were not asked, and yet: %v", err)
 		}
 	})
-	knownissue.Expect(t, bug)
 }
 
 func TestAPublishInASiteThatIsNotFoundedLeavesNothingKept(t *testing.T) {

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,9 +37,13 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 	case ctx.Err() != nil:
 		return manifest.Hash{}, ctx.Err()
 	case len(found.IDs) == 0:
-		return manifest.Hash{}, s.Qualify(doubt{unanswered: found.Unanswered}.notFound(errcode.New(errcode.FileNotFound,
+		d := doubt{unanswered: found.Unanswered}
+		if len(found.Unanswered) == 0 && found.Unfounded != "" {
+			d.caveat = wire.UnfoundedAdvice("site " + found.Unfounded)
+		}
+		return manifest.Hash{}, d.notFound(errcode.New(errcode.FileNotFound,
 			"no node knows an identifier that starts with %s; `kettle ls` shows what a machine has, and a commit is "+
-				"named as ORG/NAME@COMMIT; a file that 0.2.0 pulled from a URL with a query takes twelve digits", prefix)))
+				"named as ORG/NAME@COMMIT; a file that 0.2.0 pulled from a URL with a query takes twelve digits", prefix))
 	case len(found.IDs) > 1:
 		return manifest.Hash{}, errcode.New(errcode.Invalid,
 			"both %s and %s start with %s; give more digits", found.IDs[0], found.IDs[1], prefix)
@@ -46,14 +51,9 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 	return found.IDs[0], nil
 }
 
-// Qualify makes the denial of an identifier a temporary failure in a site that has a namespace and has not been founded. Its
-// machines may have lost their disks, and be cut off from the rest.
-func (s *Service) Qualify(err error) error {
-	if !errcode.Is(err, errcode.FileNotFound) || !s.cfg.Self.IsValid() || !s.inUse() || s.replica.Status().Founded {
-		return err
-	}
-	return doubt{unanswered: []string{s.cfg.Site}, trouble: s.trouble()}.notFound(err)
-}
+// Founded reports whether the site descends from `kettle init`, as far as this node knows. A node without peers answers for
+// itself, and needs no founding.
+func (s *Service) Founded() bool { return !s.cfg.Self.IsValid() || s.replica.Status().Founded }
 
 // filesOf returns a binding's files, from this node or any other. It waits until one that has them answers.
 func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reason string)) ([]source.Entry, error) {
@@ -174,6 +174,9 @@ func (c *coordinator) canvass(query wire.NameSearch) wire.NameReply {
 	if !site.Majority || site.Away { // A machine that is not asked may yet come back, and know an identifier.
 		found.add(wire.NameReply{Unanswered: []string{c.cfg.Site}})
 	}
+	if !c.Founded() { // Its machines may have lost their disks, and be cut off from the rest.
+		found.add(wire.NameReply{Unfounded: c.cfg.Site})
+	}
 	sites.Wait()
 	return found.reply
 }
@@ -261,6 +264,7 @@ func (f *findings) add(reply wire.NameReply) (done bool) {
 		}
 	}
 	f.reply.Unanswered = slices.Compact(slices.Sorted(slices.Values(append(f.reply.Unanswered, reply.Unanswered...))))
+	f.reply.Unfounded = cmp.Or(f.reply.Unfounded, reply.Unfounded)
 	return f.reply.Files != nil
 }
 

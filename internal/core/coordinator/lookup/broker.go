@@ -57,6 +57,8 @@ type Site interface {
 	Unreached() []string
 	// Split reports whether the only machines that may know more are not worth waiting for: they have left, or kept nothing of their own.
 	Split() bool
+	// Founded reports whether the site descends from `kettle init`. If not, its members may be wiped machines that are cut off from the rest.
+	Founded() bool
 	// Attendance reports whether the members that are present are a majority of the site, and whether they are all of it.
 	Attendance() (quorum, all bool)
 	// SendToSites sends a message to the other sites that can be reached.
@@ -547,6 +549,13 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 		case found.PinHeard && !everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound, wire.PinAway+"%s", b.nameSilent())
 			answer.Problem.Inconclusive = true
+		case q.Kind == wire.FindListing && byID && everyone && r.unfounded(b.site) != "":
+			answer.Problem = errcode.New(errcode.Unavailable, "no node that answers knows %s, but %s", q.Target.ID, r.unfounded(b.site))
+			answer.Problem.Inconclusive, answer.Unknown = true, true
+			for _, addr := range q.waiting {
+				b.site.Send(addr, answer)
+			}
+			return
 		case byID && (everyone || q.Kind == wire.AnnouncePin):
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)

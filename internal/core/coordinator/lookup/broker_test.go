@@ -64,6 +64,8 @@ func (s *site) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 
 func (s *site) Unreached() []string { return nil }
 
+func (s *site) Founded() bool { return true }
+
 func (s *site) Split() bool { return false }
 
 func (s *site) Attendance() (quorum, all bool) { return !s.minority, s.away == 0 }

@@ -37,6 +37,8 @@ type recall struct {
 	owned     bool // The question's file is among those that are owned.
 	pinHeard  bool
 	aliases   []wire.Alias
+	// unfoundedSite is another site that has answered, and has not been founded.
+	unfoundedSite string
 	// files are those of the last listing that was hashed, and sum is their hash.
 	files []source.Entry
 	sum   manifest.Hash
@@ -51,7 +53,7 @@ func (b *Broker) Recall(now time.Time, site string, question wire.Question, repl
 		hub := b.hubs.usual()
 		b.recall(now, question, hub, false, func(_ time.Time, _ *recall, found *wire.Memory, everyone bool) {
 			found.Members, found.Hub = b.hubs.count[hub], hub
-			found.Partial = !everyone
+			found.Partial, found.Unfounded = !everyone, !b.site.Founded()
 			reply(found)
 		})
 	}
@@ -111,7 +113,23 @@ func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, 
 		m = new(*m)
 		m.Hub = b.hubs.usual()
 	}
+	for _, r := range b.recalls {
+		if m.Unfounded && r.remote && r.question == m.Question {
+			r.unfoundedSite = site
+		}
+	}
 	b.replied(now, from, m, true)
+}
+
+// unfounded says why a search that found nothing is no denial, or returns nothing if every site that answered is founded.
+func (r *recall) unfounded(own Site) string {
+	switch {
+	case !own.Founded():
+		return wire.UnfoundedAdvice("this site")
+	case r.unfoundedSite != "":
+		return wire.UnfoundedAdvice("site " + r.unfoundedSite)
+	}
+	return ""
 }
 
 func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
