@@ -32,6 +32,7 @@ func TestEachCallerProvesItsAccess(t *testing.T) {
 	s.addUsers("ann", "bob", "lister", "stranger")
 	s.allow(map[string]string{"ann": "*", "bob": "*", "lister": "*.json"})
 	nodes := s.Serve(2)
+	s.Found()
 	n := nodes[0]
 	s.pull(s.as(n.User, "ann"), n, checkpoint).ends(0, want)
 	first := s.pull(s.as(n.User, "bob"), n, checkpoint)

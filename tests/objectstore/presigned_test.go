@@ -22,6 +22,7 @@ func TestPresignedURLsShareASwarmAndStaySecret(t *testing.T) {
 	s := startStore(cluster.New(t, 0))
 	want := files{"a b+c.bin": s.put("run/a b+c.bin", 24*mib, compressed)}
 	nodes := s.Serve(4)
+	s.Found()
 	var urls []string
 	var pulls []pull
 	for i, n := range nodes {

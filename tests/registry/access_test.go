@@ -26,6 +26,7 @@ func TestEachCallerProvesItsAccess(t *testing.T) {
 	digest := g.push("lab/secret:v1", want)
 	g.allow("lab/secret", "ann", "bob")
 	nodes, name := g.Serve(2), g.name("lab/secret:v1")
+	g.Found()
 	n, ann, bob, eve := nodes[0], g.as("ann"), g.as("bob"), g.as("eve")
 	g.pull(ann, n, name)(0, want)
 	g.pull(bob, nodes[1], name)(0, want)

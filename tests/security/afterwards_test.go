@@ -20,6 +20,7 @@ import (
 func TestAnAdderKeepsItsOwnFilesWhenTheirPrivateBaseGoes(t *testing.T) {
 	c := cluster.New(t, 0, private)
 	n := c.Serve(1)[0]
+	c.Found()
 	alice := c.User(aliceUID).With("HF_TOKEN="+token, "KETTLE_DATA="+n.Data)
 	alice.Run(0, "kettle", "pull", private.Name, "--to", "got")
 	alice.Run(0, "sh", "-c", "head -c 2M /dev/urandom >got/adapter.bin")

@@ -69,6 +69,7 @@ func TestCachedPrivateFilesStayPrivate(t *testing.T) {
 		t.Run(repo.Name, func(t *testing.T) {
 			c := cluster.New(t, 0, repo)
 			nodes, owner, stranger := c.Serve(2), c.Me().With("HF_TOKEN="+token), c.Me()
+			c.Found()
 			owner.Run(0, "kettle", "pull", "--data", nodes[0].Data, repo.Name, "--to", "got")
 			release, file := owner.Run(0, "kettle", "hash", "got").Stdout, owner.Run(0, "kettle", "hash", "got/"+shard).Stdout
 			// Offering it to the swarm again does not make it public either.
@@ -113,6 +114,7 @@ func TestCachedPrivateFilesStayPrivate(t *testing.T) {
 func TestAPrivateAdditionServesOnlyThoseWithAccess(t *testing.T) {
 	c := cluster.New(t, 0, gated)
 	n, me := c.Serve(1)[0], c.Me()
+	c.Found()
 	content, _ := io.ReadAll(c.Hub.Open(digestOf(c, gated)))
 	c.Must(os.WriteFile(filepath.Join(me.Home, shard), content, 0o600))
 	id := me.Run(0, "kettle", "add", "--data", n.Data, "--private", shard).Stdout

@@ -36,6 +36,7 @@ func TestAnUpgradedSiteRemembersItsMembersAndAMachineThatHasLeft(t *testing.T) {
 		adder.Upgrade()
 		c.Gather()
 		kettle(c.Nodes[1], 0, "pull", id, "--to", "late", "--timeout", "1m")
+		c.Found()
 		kettle(c.Nodes[1], 3, "pull", strings.Repeat("ab", 32), "--to", "never", "--timeout", "1m")
 	})
 }
