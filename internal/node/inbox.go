@@ -19,8 +19,8 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 	if link.Purpose() == wire.ForParcels && in.courier.Received(link, m) {
 		return
 	}
-	if link.Purpose() == wire.ForNames {
-		in.names.Received(link, m)
+	if link.Purpose() == wire.ForCalls {
+		in.calls.Received(link, m)
 		return
 	}
 	if link.Purpose() == wire.ForTable {
@@ -42,7 +42,8 @@ func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	in.courier.Closed(link)
-	if link.Purpose() == wire.ForNames {
+	if link.Purpose() == wire.ForCalls {
+		in.calls.Closed(link)
 		in.names.Closed(link)
 		return
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/courier"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
@@ -141,6 +142,7 @@ type Node struct {
 	transfer  *transfer.Service
 	windows   windows
 	listings  *listings.Service
+	calls     *call.Calls
 	courier   *courier.Courier
 	tunnels   *tunnel.Tunnels
 	ranges    *ranges.Service
@@ -228,6 +230,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.store, n.largeImporters, n.smallImporters = files, make(chan struct{}, importsAtOnce()), make(chan struct{}, smallAtOnce())
 	n.reloaded.Store(&cfg)
+	n.calls = newCalls(n)
 	n.originPace = newOriginPace(n)
 	if err := n.openListings(files); err != nil {
 		return nil, err
@@ -367,6 +370,7 @@ func (m machine) Wake(now time.Time) {
 func (m machine) Flush() time.Time {
 	due := m.Node.Flush()
 	m.node.roster.tell(m.node.names, m.Node)
+	m.node.tellCalls(m.Node)
 	m.node.tellTable(m.Node)
 	m.node.tellOrders(m.Node)
 	return due
@@ -380,6 +384,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
 	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
+	n.loop.Work(n.calls.Run)
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
 	n.core.SetDrained(n.names.Drained())

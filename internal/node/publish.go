@@ -41,7 +41,7 @@ func openNames(n *Node) (*names.Service, error) {
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
 		BootstrapExpect: cfg.BootstrapExpect, DeadAfter: cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
-	}, namesHost{n}, table, n.table)
+	}, namesHost{n}, n.calls, table, n.table)
 }
 
 // OwnsName reports whether a repository's name is in one of the fleet's namespaces. The hub must not be asked about

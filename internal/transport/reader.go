@@ -84,7 +84,7 @@ func (p *paced) Read(b []byte) (int, error) {
 }
 
 func (r *reader) readMessage(from io.Reader, frame byte, length int) error {
-	if purpose := r.link.Purpose(); length > wire.SmallMessage && (purpose == wire.ForSite || purpose == wire.ForNames) {
+	if purpose := r.link.Purpose(); length > wire.SmallMessage && (purpose == wire.ForSite || purpose == wire.ForCalls) {
 		from = counted{from, &r.link.progress}
 	}
 	m, err := r.stream.readMessage(from, frame, length)

@@ -68,7 +68,7 @@ var frames = [...]Message{
 
 	140: TablePing{}, 141: TableRaft{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
 
-	115: NameRequest{}, 116: NameReply{},
+	146: Call{}, 147: Reply{},
 }
 
 // The options are constants that the library accepts, so neither call can fail.
@@ -141,21 +141,28 @@ func Decode(frame byte, body []byte) (Message, error) {
 	if !Known(frame) {
 		return nil, nil
 	}
-	kind := reflect.TypeOf(frames[frame])
-	if err := decoding.Wellformed(body); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrGarbled, err)
-	}
-	if footprint(body, kind) > MaxFootprint(len(body)) {
-		return nil, fmt.Errorf("%w: %s of empty items", ErrGarbled, kind)
-	}
 	m := New(frame)
-	if err := decoding.Unmarshal(body, m); err != nil {
+	if err := decodeInto(m, body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrGarbled, err)
-	}
-	if !valid(m) {
-		return nil, fmt.Errorf("%w: %T out of range", ErrGarbled, m)
 	}
 	return m, nil
+}
+
+// decodeInto parses and validates a message, or the body of a call.
+func decodeInto(m any, body []byte) error {
+	if err := decoding.Wellformed(body); err != nil {
+		return err
+	}
+	if footprint(body, reflect.TypeOf(m)) > MaxFootprint(len(body)) {
+		return fmt.Errorf("%T of empty items", m)
+	}
+	if err := decoding.Unmarshal(body, m); err != nil {
+		return err
+	}
+	if !valid(m) {
+		return fmt.Errorf("%T out of range", m)
+	}
+	return nil
 }
 
 // ReadBody reads a frame's body. Memory grows with what arrives, not with what

@@ -110,6 +110,9 @@ var fields = sync.OnceValue(func() map[reflect.Type][]field {
 			visit(reflect.TypeOf(m))
 		}
 	}
+	for _, kind := range bodies() {
+		visit(kind.Type)
+	}
 	return all
 })
 

@@ -30,7 +30,12 @@ func limit(frame byte) int {
 	if frame == DataFrame || frame == CodedFrame {
 		return MaxData
 	}
-	switch m := prototype(frame).(type) {
+	return limitOf(prototype(frame))
+}
+
+// limitOf is limit for a message, or for the body of a call.
+func limitOf(m any) int {
+	switch m := m.(type) {
 	case interface{ limit() int }:
 		return m.limit()
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, GiveUp, Lease, Revoke, Prove, Introduce, Notice,

@@ -4,7 +4,7 @@
 // The messages are grouped by conversation: between a member and its coordinator (site.go, and inventory.go, lookup.go,
 // access.go, help.go, evict.go, jobs.go, command.go and summary.go for one subject each), between neighbours that trade
 // pieces (swarm.go, coding.go), between the coordinators of two sites (remote.go), and about published names
-// (names.go).
+// (names.go). A request that gets one reply is a call (call.go).
 package wire
 
 import (
@@ -32,8 +32,8 @@ const (
 	ForPieces
 	// ForRemote links let one site's coordinator question another's.
 	ForRemote
-	// ForNames links carry calls about published names, between any two nodes of the fleet.
-	ForNames
+	// ForCalls links carry each [Call] that is not [InCore], between any two nodes of the fleet.
+	ForCalls
 	// ForTable links keep a site's table of names: between its voters, and from each member to the coordinator.
 	ForTable
 	// Between a member and its coordinator, these two kinds run inside the session; see [Tunnel].
@@ -56,7 +56,7 @@ type Link interface {
 	// Send queues a message, which the caller must not change afterwards.
 	Send(Message)
 	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding. On a ForSite or
-	// ForNames link it counts the bytes of large messages, behind which the peer seems silent.
+	// ForCalls link it counts the bytes of large messages, behind which the peer seems silent.
 	Progress() int64
 	// Queued counts the piece bytes that have yet to be written to the connection.
 	Queued() int64

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -58,31 +57,28 @@ func (b Binding) Commit() string {
 	return cmp.Or(b.Folder, b.ID).String()[:digits]
 }
 
-// NameRequest is a call on a ForNames link. It sets one of the fields after To, and gets one NameReply.
-type NameRequest struct {
-	ID uint64 `cbor:"1,keyasint"`
-	// To is the node that must answer, unless any of its site will do. The key shows only that a peer is of the fleet, and
-	// anyone on the path can forward a connection to another node, whose word would then count twice.
-	To Addr `cbor:"2,keyasint,omitzero"`
-	// Hops counts the nodes that have passed the request on towards their coordinator.
-	Hops   int         `cbor:"3,keyasint,omitzero"`
-	Sync   *NameSync   `cbor:"4,keyasint,omitzero"`
-	Search *NameSearch `cbor:"5,keyasint,omitzero"`
-	// Bind asks the receiver's site to bind a proposal.
-	Bind   *Binding    `cbor:"6,keyasint,omitzero"`
-	Keep   *KeepCopy   `cbor:"7,keyasint,omitzero"`
-	Trim   *TrimCopy   `cbor:"8,keyasint,omitzero"`
-	Place  *PlaceCopy  `cbor:"9,keyasint,omitzero"`
-	Report *NameReport `cbor:"10,keyasint,omitzero"`
-	Notice *NameNotice `cbor:"11,keyasint,omitzero"`
-	// Refer asks a coordinator to send a Bind to the first site that answers. If that is its own, the reply is empty.
-	Refer  *Binding   `cbor:"12,keyasint,omitzero"`
-	Orders *OrderCall `cbor:"20,keyasint,omitzero"`
-	Part   *PartCall  `cbor:"21,keyasint,omitzero"`
-	// Keepers asks a coordinator which lasting machines have promised a whole copy of the binding with this key.
-	Keepers uint64      `cbor:"22,keyasint,omitzero"`
-	Change  *NameChange `cbor:"30,keyasint,omitzero"`
+// BindTag asks the receiver's site to bind a proposal.
+type BindTag struct {
+	Proposal Binding `cbor:"1,keyasint"`
 }
+
+func (*BindTag) returns(BindReply) {}
+
+func (r *BindTag) valid() bool { return r.Proposal.Valid() }
+
+// ReferTag asks a coordinator to send a BindTag to the first site that answers. If that is its own, the reply is empty.
+type ReferTag BindTag
+
+func (*ReferTag) returns(BindReply) {}
+
+func (r *ReferTag) valid() bool { return r.Proposal.Valid() }
+
+// BindReply has the binding that a proposal has become.
+type BindReply struct {
+	Bound *Binding `cbor:"1,keyasint,omitzero"`
+}
+
+func (r *BindReply) valid() bool { return r.Bound == nil || r.Bound.Valid() }
 
 // NameChange asks the receiver to have its site's voters save a change. A reply without a problem says that most of them have.
 type NameChange struct {
@@ -91,6 +87,17 @@ type NameChange struct {
 	Relay  bool     `cbor:"2,keyasint,omitzero"`
 	Except []string `cbor:"3,keyasint,omitempty"`
 }
+
+func (*NameChange) returns(ChangeReply) {}
+
+func (r *NameChange) valid() bool { return len(r.Command) <= MaxTableCommand && validSites(r.Except) }
+
+// ChangeReply names the sites that have not saved a change that was to be relayed.
+type ChangeReply struct {
+	Unanswered []string `cbor:"1,keyasint,omitempty"`
+}
+
+func (r *ChangeReply) valid() bool { return validSites(r.Unanswered) }
 
 // Reach is how far a search goes before it is answered.
 type Reach uint8
@@ -117,6 +124,38 @@ type NameSync struct {
 	Position Position `cbor:"5,keyasint,omitzero"`
 }
 
+func (*NameSync) returns(SyncReply) {}
+
+func (r *NameSync) valid() bool { return r.State.valid() }
+
+// SyncReply answers a NameSync.
+type SyncReply struct {
+	State NameState `cbor:"1,keyasint,omitzero"`
+	// News is set if the request had records that the sender lacked.
+	News bool `cbor:"2,keyasint,omitzero"`
+	// Unanswered are the sites within the request's reach that were not heard from, or not all who could say otherwise.
+	Unanswered []string `cbor:"3,keyasint,omitempty"`
+	// Divided are the sites that have lost so many machines that those may be going on with another table.
+	Divided []string `cbor:"4,keyasint,omitempty"`
+	// LostSeeds are some seeds of the site Seedless, if so many are absent that they may be keeping orders as a new site.
+	LostSeeds []Addr   `cbor:"5,keyasint,omitempty"`
+	Seedless  string   `cbor:"6,keyasint,omitzero"`
+	Keepers   []Keeper `cbor:"7,keyasint,omitempty"`
+	// Full is set if the sender's site binds no tags, because its voters' disks are full.
+	Full bool `cbor:"8,keyasint,omitzero"`
+	// Heir says that the sender has saved its table as it was asked to, and is neither drained nor marked as spot.
+	Heir bool `cbor:"9,keyasint,omitzero"`
+	// Position is as in NameSync, and Recalled the latest that the sender has heard of the asker's site. It tells machines
+	// with empty disks that their site has had voters.
+	Position Position `cbor:"10,keyasint,omitzero"`
+	Recalled Position `cbor:"11,keyasint,omitzero"`
+}
+
+func (r *SyncReply) valid() bool {
+	return r.State.valid() && validSites(r.Unanswered) && validSites(r.Divided) &&
+		upTo(maxSites, r.LostSeeds, validAddr) && short(r.Seedless) && all(r.Keepers, Keeper.valid)
+}
+
 // NameState describes a node's table, and may carry a part of it.
 type NameState struct {
 	Digest uint64 `cbor:"1,keyasint,omitzero"`
@@ -136,6 +175,8 @@ type NameReport struct {
 	Notice uint64 `cbor:"4,keyasint,omitzero"`
 }
 
+func (*NameReport) returns(NameNotice) {}
+
 // NameNotice is what a coordinator tells its members, whenever that changes.
 type NameNotice struct {
 	// Version is a digest of the rest, and zero if that is empty. A reply to a report that has the same Version leaves
@@ -148,6 +189,8 @@ type NameNotice struct {
 	// Informed is as in NameReport.
 	Informed bool `cbor:"5,keyasint,omitzero"`
 }
+
+func (*NameNotice) returns(NameReport) {}
 
 // Namespace is one that some node has in its settings. Age is how long ago that node last said so.
 type Namespace struct {
@@ -164,6 +207,22 @@ type NameSearch struct {
 	Credential [16]byte `cbor:"4,keyasint,omitzero"`
 }
 
+func (*NameSearch) returns(SearchReply) {}
+
+func (r *NameSearch) valid() bool { return short(r.Prefix) }
+
+// SearchReply answers a NameSearch.
+type SearchReply struct {
+	Files []source.Entry  `cbor:"1,keyasint,omitempty"`
+	IDs   []manifest.Hash `cbor:"2,keyasint,omitempty"`
+	// Unanswered are the sites within the search's reach in which some machine was not heard from.
+	Unanswered []string `cbor:"3,keyasint,omitempty"`
+}
+
+func (r *SearchReply) valid() bool {
+	return validListing(&source.Listing{Files: r.Files}) && validSites(r.Unanswered)
+}
+
 // PlaceCopy asks a coordinator which machines have a binding's files, and which should be asked to keep them.
 type PlaceCopy struct {
 	Key uint64 `cbor:"1,keyasint"`
@@ -171,6 +230,41 @@ type PlaceCopy struct {
 	Beside Keeper `cbor:"2,keyasint"`
 	Except []Addr `cbor:"3,keyasint,omitempty"`
 }
+
+func (*PlaceCopy) returns(PlaceReply) {}
+
+func (r *PlaceCopy) valid() bool { return r.Beside.valid() }
+
+// PlaceReply answers a PlaceCopy.
+type PlaceReply struct {
+	Keepers []Keeper `cbor:"1,keyasint,omitempty"`
+	// Candidates has the best first. Those in the request's Except come only if there are no others.
+	Candidates []Keeper `cbor:"2,keyasint,omitempty"`
+	// Apart, if set, is a machine that is absent and not dead, in a rack that has no candidate and is not that of the request's Beside.
+	Apart Addr `cbor:"3,keyasint,omitzero"`
+	// Lasting says whether Beside counts as a lasting machine.
+	Lasting bool `cbor:"4,keyasint,omitzero"`
+	// Unanswered are the sites in which a silent machine might be a candidate.
+	Unanswered []string `cbor:"5,keyasint,omitempty"`
+}
+
+func (r *PlaceReply) valid() bool {
+	return all(r.Keepers, Keeper.valid) && all(r.Candidates, Keeper.valid) && unsetOrValid(r.Apart) && validSites(r.Unanswered)
+}
+
+// FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key.
+type FindKeepers struct {
+	Key uint64 `cbor:"1,keyasint"`
+}
+
+func (*FindKeepers) returns(KeeperList) {}
+
+// KeeperList answers a FindKeepers.
+type KeeperList struct {
+	Keepers []Keeper `cbor:"1,keyasint,omitempty"`
+}
+
+func (r *KeeperList) valid() bool { return all(r.Keepers, Keeper.valid) }
 
 // KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole, which means
 // that the node's disk also has the binding, or the proposal.
@@ -189,6 +283,21 @@ type KeepCopy struct {
 	Site string `cbor:"6,keyasint,omitzero"`
 }
 
+func (*KeepCopy) returns(KeepReply) {}
+
+func (r *KeepCopy) valid() bool {
+	return r.Binding.Valid() && short(r.Site) && validListing(&source.Listing{Files: r.Files})
+}
+
+// KeepReply answers a KeepCopy.
+type KeepReply struct {
+	Copy CopyState `cbor:"1,keyasint,omitzero"`
+	// Percent is how much of the files the keeper has.
+	Percent int64 `cbor:"2,keyasint,omitzero"`
+	// Crowded is set if the keeper holds room for another publish, which may yet fail.
+	Crowded bool `cbor:"3,keyasint,omitzero"`
+}
+
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.
 type TrimCopy struct {
 	Key    uint64   `cbor:"1,keyasint"`
@@ -199,50 +308,9 @@ type TrimCopy struct {
 	Spot bool `cbor:"4,keyasint,omitzero"`
 }
 
-// NameReply answers the NameRequest with the same ID.
-type NameReply struct {
-	ID      uint64         `cbor:"1,keyasint"`
-	Problem *errcode.Error `cbor:"2,keyasint,omitzero"`
-	State   NameState      `cbor:"3,keyasint,omitzero"`
-	// Unanswered are the sites within the request's reach that were not heard from, or not all who could say otherwise.
-	Unanswered []string `cbor:"4,keyasint,omitempty"`
-	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
-	// Divided are those that have lost so many machines that those may be going on with another table.
-	Divided []string `cbor:"23,keyasint,omitempty"`
-	// LostSeeds are some seeds of the site Seedless, if so many are absent that they may be keeping orders as a new site.
-	LostSeeds []Addr `cbor:"31,keyasint,omitempty"`
-	Seedless  string `cbor:"33,keyasint,omitzero"`
-	// Full is set if the sender's site binds no tags, because its voters' disks are full.
-	Full bool `cbor:"30,keyasint,omitzero"`
-	// Heir says that the sender has saved its table as it was asked to, and is neither drained nor marked as spot.
-	Heir bool `cbor:"35,keyasint,omitzero"`
-	// Candidates answers a PlaceCopy, the best first. Those in its Except come only if there are no others.
-	Candidates []Keeper `cbor:"6,keyasint,omitempty"`
-	// Apart, if set, is a machine that is absent and not dead, in a rack that has no candidate and is not that of its Beside.
-	Apart Addr `cbor:"32,keyasint,omitzero"`
-	// Lasting says whether its Beside counts as a lasting machine.
-	Lasting bool `cbor:"16,keyasint,omitzero"`
-	// Contacts are a few members of the sender's site, for when its seeds are down.
-	Contacts []Addr          `cbor:"7,keyasint,omitempty"`
-	Files    []source.Entry  `cbor:"8,keyasint,omitempty"`
-	IDs      []manifest.Hash `cbor:"9,keyasint,omitempty"`
-	Bound    *Binding        `cbor:"10,keyasint,omitzero"`
-	Copy     CopyState       `cbor:"11,keyasint,omitzero"`
-	// Percent is how much of the files a keeper has.
-	Percent int64 `cbor:"22,keyasint,omitzero"`
-	// Crowded is set if a keeper holds room for another publish, which may yet fail.
-	Crowded bool        `cbor:"12,keyasint,omitzero"`
-	Report  *NameReport `cbor:"13,keyasint,omitzero"`
-	Notice  *NameNotice `cbor:"14,keyasint,omitzero"`
-	// Position is as in NameSync, and Recalled the latest that the sender has heard of the asker's site. It tells machines
-	// with empty disks that their site has had voters.
-	Position Position `cbor:"17,keyasint,omitzero"`
-	Recalled Position `cbor:"18,keyasint,omitzero"`
-	// News is set if the request had records that the sender lacked.
-	News   bool       `cbor:"15,keyasint,omitzero"`
-	Orders OrderReply `cbor:"20,keyasint,omitzero"`
-	Part   PartReply  `cbor:"21,keyasint,omitzero"`
-}
+func (*TrimCopy) returns(NoResult) {}
+
+func (r *TrimCopy) valid() bool { return all(r.Others, Keeper.valid) }
 
 // Keeper is what a node says of its copies of published releases.
 type Keeper struct {
@@ -301,33 +369,9 @@ func (s NameState) valid() bool {
 func (k Keeper) valid() bool { return validAddr(k.Addr) && short(k.Site) && short(k.Rack) }
 
 func (r *NameReport) valid() bool {
-	return r == nil || r.Keeper.valid() && all(r.Namespaces, Namespace.valid)
+	return r.Keeper.valid() && all(r.Namespaces, Namespace.valid)
 }
 
-func (n *NameNotice) valid() bool { return n == nil || all(n.Namespaces, Namespace.valid) }
+func (n *NameNotice) valid() bool { return all(n.Namespaces, Namespace.valid) }
 
-func (r *NameRequest) valid() bool {
-	switch {
-	case r.Sync != nil && !r.Sync.State.valid(),
-		r.Search != nil && !short(r.Search.Prefix),
-		r.Change != nil && (len(r.Change.Command) > MaxTableCommand || !upTo(maxSites, r.Change.Except, short)),
-		r.Bind != nil && !r.Bind.Valid(),
-		r.Refer != nil && !r.Refer.Valid(),
-		r.Keep != nil && (!r.Keep.Binding.Valid() || !short(r.Keep.Site) || !validListing(&source.Listing{Files: r.Keep.Files})),
-		r.Trim != nil && !all(r.Trim.Others, Keeper.valid),
-		r.Place != nil && !r.Place.Beside.valid():
-		return false
-	}
-	return r.Hops >= 0 && r.Report.valid() && r.Notice.valid() && r.Orders.valid() && r.Part.valid()
-}
-
-func (r *NameReply) valid() bool {
-	switch {
-	case !validProblem(r.Problem), !r.State.valid(), !r.Report.valid(), !r.Notice.valid(), !r.Orders.valid(),
-		!upTo(maxSites, r.Unanswered, short), !upTo(maxSites, r.Divided, short), !upTo(maxSites, r.Contacts, validAddr),
-		!upTo(maxSites, r.LostSeeds, validAddr), !short(r.Seedless), !unsetOrValid(r.Apart),
-		!all(r.Keepers, Keeper.valid), !all(r.Candidates, Keeper.valid), !validListing(&source.Listing{Files: r.Part.Whole}):
-		return false
-	}
-	return validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.Valid())
-}
+func validSites(names []string) bool { return upTo(maxSites, names, short) }

@@ -96,7 +96,7 @@ func (o StandingOrder) Covers(site string) bool {
 	return len(o.Sites) == 0 || slices.Contains(o.Sites, site)
 }
 
-// OrderCall is a NameRequest about standing orders. It sets one of the fields after Reach.
+// OrderCall is a call about standing orders. It sets one of the fields after Reach.
 type OrderCall struct {
 	// Reach is ReachSite if the receiver's coordinator must answer, and ReachFleet if that of every site must.
 	Reach  Reach        `cbor:"1,keyasint,omitzero"`
@@ -112,6 +112,8 @@ type OrderCall struct {
 	Waited time.Duration `cbor:"7,keyasint,omitzero"`
 }
 
+func (*OrderCall) returns(OrderReply) {}
+
 // OrderReply answers an OrderCall.
 type OrderReply struct {
 	// Sightings are the origin's present versions, if they are new. Trouble says why some may be missing.
@@ -124,6 +126,8 @@ type OrderReply struct {
 	Holders  []Addr `cbor:"6,keyasint,omitempty"`
 	// Vouched is set if the copy is right, and its machine is not drained.
 	Vouched bool `cbor:"7,keyasint,omitzero"`
+	// Unanswered are the sites that a call with ReachFleet has not reached.
+	Unanswered []string `cbor:"8,keyasint,omitempty"`
 }
 
 // Snapshot is one version: what a branch, a published name or an s3:// prefix meant at some time.
@@ -190,10 +194,10 @@ type OrderTally struct {
 }
 
 func (c *OrderCall) valid() bool {
-	return c == nil || c.Report == nil || c.Report.Machine.valid() && all(slices.Collect(maps.Values(c.Report.States)), OrderState.valid)
+	return c.Report == nil || c.Report.Machine.valid() && all(slices.Collect(maps.Values(c.Report.States)), OrderState.valid)
 }
 
 func (r OrderReply) valid() bool {
-	return short(r.Trouble) && all(r.Sightings, func(v Snapshot) bool { return short(v.Commit) }) &&
+	return short(r.Trouble) && validSites(r.Unanswered) && all(r.Sightings, func(v Snapshot) bool { return short(v.Commit) }) &&
 		all(r.Tallies, func(t OrderTally) bool { return short(t.Site) && short(t.Trouble) && all(t.Behind, Machine.valid) })
 }

@@ -29,6 +29,8 @@ type PartCall struct {
 	Shards source.Shards `cbor:"11,keyasint,omitzero"`
 }
 
+func (*PartCall) returns(PartReply) {}
+
 // PartReply answers a PartCall.
 type PartReply struct {
 	NeedsFiles bool `cbor:"1,keyasint,omitzero"`
@@ -44,6 +46,8 @@ type PartReply struct {
 }
 
 func (c *PartCall) valid() bool {
-	return c == nil || short(c.Name) && short(c.Tag) && c.Part.Check() == nil && validProblem(c.Problem) &&
+	return short(c.Name) && short(c.Tag) && c.Part.Check() == nil && validProblem(c.Problem) &&
 		validListing(&source.Listing{Files: c.Files})
 }
+
+func (r *PartReply) valid() bool { return validListing(&source.Listing{Files: r.Whole}) }

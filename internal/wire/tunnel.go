@@ -27,9 +27,12 @@ func Enclose(m Message) (*Tunnel, error) {
 	case *TableRows:
 		rest := *whole
 		contents.Records, rest.Records, m = whole.Records, nil, &rest
-	case *NameReply:
-		rest := *whole
-		contents.Files, rest.Files, m = whole.Files, nil, &rest
+	case *Reply:
+		if found, ok := whole.Result.Value.(*SearchReply); ok {
+			reply, rest := *whole, *found
+			contents.Files, rest.Files = found.Files, nil
+			reply.Result, m = Body{&rest}, &reply
+		}
 	}
 	var frame bytes.Buffer
 	if err := Encode(&frame, m); err != nil {
@@ -68,8 +71,10 @@ func (t *Tunnel) Message() (Message, error) {
 	switch m := m.(type) {
 	case *TableRows:
 		m.Records = contents.Records
-	case *NameReply:
-		m.Files = contents.Files
+	case *Reply:
+		if found, ok := m.Result.Value.(*SearchReply); ok {
+			found.Files = contents.Files
+		}
 	}
 	return m, err
 }

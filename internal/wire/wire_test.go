@@ -40,6 +40,9 @@ var examples = []Message{
 	&Hello{Version: Version, From: addr, Site: "a", Purpose: ForPieces},
 	&CoordinatorInfo{Ask: true, Coordinator: addr, Members: 3, Roster: 9},
 	&Relay{},
+	&Call{ID: 1, To: addr, Hops: 1, Request: Body{&NameSearch{Prefix: "ab"}}},
+	&Reply{ID: 1, Problem: trouble, Result: Body{&SearchReply{Files: listing.Files}}},
+	&Reply{ID: 1, Again: true},
 	&Join{Member: addr, Rack: "r1"},
 	&Remind{Roster: []Addr{addr}},
 	&Goodbye{},
@@ -152,6 +155,11 @@ func TestEveryMessageIsDocumented(t *testing.T) {
 			t.Errorf("docs/reference has no row that starts %s", row)
 		}
 	}
+	for _, c := range calls() {
+		if row := fmt.Sprintf("| `%s` | `%s` |", c.request.Name(), c.reply.Name()); !bytes.Contains(doc, []byte(row)) {
+			t.Errorf("docs/reference has no row that starts %s", row)
+		}
+	}
 }
 
 // A change that fails this test needs a new Version.
@@ -192,6 +200,7 @@ func TestValuesOutOfRangeAreGarbled(t *testing.T) {
 	for name, m := range map[string]Message{
 		"offset inside a block":      &Request{Key: key, Offset: 1},
 		"offset past the piece":      &Piece{Key: key, Offset: key.Size},
+		"request out of range":       &Call{Request: Body{&BindTag{}}},
 		"negative rate":              &Request{Key: key, Usual: -1},
 		"piece past the end":         &Request{Key: key, Index: 2},
 		"negative piece":             &Have{Key: key, Pieces: []int{-1}},
@@ -230,6 +239,9 @@ func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
 	if m, err := Decode(200, []byte("anything")); m != nil || err != nil {
 		t.Errorf("an unknown frame gave %v, %v", m, err)
 	}
+	if m, err := Decode(146, []byte("\xa2\x01\x05\x04\x45New\x00\xa0")); !reflect.DeepEqual(m, &Call{ID: 5}) {
+		t.Errorf("an unknown request gave %v, %v", m, err)
+	}
 	m, err := Decode(44, []byte("\xa2\x01\x05\x18\x63\x82\x01\x02")) // {1: 5, 99: [1, 2]}
 	if !reflect.DeepEqual(m, &Cancel{ID: 5}) {
 		t.Errorf("an unknown field gave %v, %v", m, err)
@@ -256,6 +268,7 @@ func TestEmptyItemsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 		"holdings":         {15, "\xa1\x01" + array(maxPieces, "\xa0")},
 		"numbers for them": {15, "\xa1\x01" + array(maxPieces, "\x00")},
 		"null addresses":   {14, "\xa1\x04" + array(maxPieces, "\xf6")},
+		"files of a call":  {146, "\xa1\x04\x5a\x00\x04\x00\x10KeepCopy\x00\xa1\x02" + array(maxPieces, "\xa0")},
 		"entries":          {31, "\xa1\x02\xa1\x65files" + array(maxPieces, "\xa0")},
 		"nested suppliers": {51, "\xa1\x03" + array(16, "\xa1\x02"+array(maxPieces, "\xa0"))},
 	} {

@@ -10,6 +10,6 @@ Found by: an independent test of several sites.
 
 **Other places checked.** Searches, binds and commands go by the same two paths.
 
-**The tests.** `TestAStrayCoordinatorDoesNotHideItsSite` and `TestANodeThatCannotSpeakForItsSiteIsCalledLast`.
+**The tests.** `TestAStrayCoordinatorDoesNotHideItsSite` and `TestANodeThatIsSilentOrCannotSpeakForItsSiteIsCalledLast`.
 
 **Considered.** Simply dropping the stray would interrupt imports from a site that has really lost its majority, so the search uses a second link.

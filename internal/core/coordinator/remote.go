@@ -60,6 +60,9 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	}
 }
 
+// SiteContacts is [federation.Sites.Contacts].
+func (c *Coordinator) SiteContacts(site string) []wire.Addr { return c.sites.Contacts(site) }
+
 // ClosedRemote takes the end of a ForRemote link.
 func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
 	delete(c.shunned, link.Site())

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason stri
 	d.unanswered = s.otherSites(d.unanswered)
 	for i := 0; err == nil && i < len(changes); i++ {
 		relay := wire.NameChange{Command: changes[i].Encode(), Relay: true, Except: d.unanswered}
-		reply, err := s.askCoordinator(ctx, wire.NameRequest{Change: &relay})
+		reply, err := call.Coordinator(ctx, s.calls, &relay)
 		for site := range s.cfg.Remotes() {
 			if err != nil {
 				reply.Unanswered = append(reply.Unanswered, site)
@@ -66,7 +67,7 @@ func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason stri
 }
 
 // serveChange answers a [wire.NameChange].
-func (s *Service) serveChange(ctx context.Context, request wire.NameChange) (reply wire.NameReply, _ error) {
+func (s *Service) serveChange(ctx context.Context, _ wire.Link, request *wire.NameChange) (reply wire.ChangeReply, _ error) {
 	change, err := registry.ReadChange(request.Command)
 	switch _, own, _ := s.findCoordinator(); {
 	case err != nil:
@@ -75,38 +76,18 @@ func (s *Service) serveChange(ctx context.Context, request wire.NameChange) (rep
 	case !request.Relay:
 		err = s.commit(ctx, func(string) {}, change)
 	case own == nil:
-		err = errNoCoordinator
+		err = call.ErrNoCoordinator
 	default:
-		reply.Unanswered = own.relay(ctx, request)
+		reply.Unanswered = own.relay(ctx, *request)
 	}
 	return reply, err
 }
 
 // relay has the other sites commit a change, and returns those that have not.
 func (c *coordinator) relay(ctx context.Context, request wire.NameChange) (unanswered []string) {
-	sites := slices.DeleteFunc(c.enlist(), func(p *poller) bool { return slices.Contains(request.Except, p.site) })
-	return c.callSites(ctx, sites, wire.NameRequest{Change: &wire.NameChange{Command: request.Command}}, func(wire.NameReply) {})
-}
-
-// callSites puts a request to some sites at once, and returns those that fail. The calls of answered do not overlap.
-func (c *coordinator) callSites(ctx context.Context, sites []*poller, request wire.NameRequest, answered func(wire.NameReply),
-) (failed []string) {
-	var asking sync.WaitGroup
-	var adding sync.Mutex
-	for _, p := range sites {
-		asking.Go(func() {
-			reply, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
-				return c.calls.call(ctx, to, request)
-			})
-			adding.Lock()
-			defer adding.Unlock()
-			if answered(reply); err != nil {
-				failed = append(failed, p.site)
-			}
-		})
-	}
-	asking.Wait()
-	return failed
+	sites := slices.DeleteFunc(c.siteNames(), func(site string) bool { return slices.Contains(request.Except, site) })
+	_, unanswered = call.Sites(ctx, c.calls, sites, &wire.NameChange{Command: request.Command})
+	return unanswered
 }
 
 // otherSites leaves this node's own out of a list.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -74,7 +75,7 @@ func (c *coordinator) run() {
 func (c *coordinator) countMembers(ctx context.Context) error {
 	machines, absent, err := c.host.Lasting(ctx)
 	if err != nil || len(machines) == 0 { // The role is ending.
-		return errNoCoordinator
+		return call.ErrNoCoordinator
 	}
 	lasting := make(map[wire.Addr]wire.Keeper, len(machines))
 	allSpot := !c.replica.Status().Lasting // The membership forgets a lasting machine that has stopped.
@@ -174,7 +175,7 @@ func (c *coordinator) keepersForOtherSites() []wire.Keeper {
 }
 
 // place says who has a release, and who should be asked to keep it.
-func (c *coordinator) place(ctx context.Context, query wire.PlaceCopy) (reply wire.NameReply, _ error) {
+func (c *coordinator) place(ctx context.Context, _ wire.Link, query *wire.PlaceCopy) (reply wire.PlaceReply, _ error) {
 	pause(ctx, retryPatience-time.Since(c.began), nil) // The keepers report meanwhile.
 	if err := c.countMembers(ctx); err != nil {
 		return reply, err

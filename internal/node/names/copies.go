@@ -514,7 +514,7 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 	since := c.spareSince(order.Key)
 	confirmed := map[wire.Addr]wire.Keeper{}
 	for _, other := range order.Others {
-		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: relyOn(b, since)}, memberTimeout)
+		reply, err := ask(ctx, s, peerOf(other), relyOn(b, since), memberTimeout)
 		if err != nil {
 			return err
 		}

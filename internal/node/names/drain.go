@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -82,10 +83,10 @@ func (s *Service) saveInAnotherSite(ctx context.Context) error {
 	}
 	_, own, _ := s.findCoordinator()
 	if own == nil {
-		return errNoCoordinator
+		return call.ErrNoCoordinator
 	}
 	own.pollSites(ctx)
-	for _, heir := range own.reachedContacts() {
+	for _, heir := range own.reachedContacts(ctx) {
 		if s.saveOn(ctx, heir) {
 			return nil
 		}
@@ -97,27 +98,25 @@ func (s *Service) saveInAnotherSite(ctx context.Context) error {
 }
 
 // reachedContacts returns the known machines of the other sites that the last poll reached, even if their voters did not answer.
-func (c *coordinator) reachedContacts() (contacts []peer) {
-	pollers := c.enlist()
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	for _, p := range pollers {
-		for _, addr := range distinct(p.contacts, p.seeds, p.caller) {
-			if p.reached {
-				contacts = append(contacts, peer{addr: addr, site: p.site, anyNode: true})
-			}
+func (c *coordinator) reachedContacts(ctx context.Context) (contacts []call.Peer) {
+	for _, p := range c.enlist() {
+		c.guard.Lock()
+		reached := p.reached
+		c.guard.Unlock()
+		if reached {
+			contacts = append(contacts, c.calls.Contacts(ctx, p.site)...)
 		}
 	}
 	return contacts
 }
 
 // saveOn reports whether a machine that stays has saved all that the table has now. In a founded site it must be in touch with the voters.
-func (s *Service) saveOn(ctx context.Context, heir peer) bool {
-	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+func (s *Service) saveOn(ctx context.Context, heir call.Peer) bool {
+	ctx, cancel := call.WithPatience(ctx, siteTimeout)
 	defer cancel()
-	reply, err := s.exchange(ctx, heir, wire.NameSync{}, 0) // Records that reach it by a poll could otherwise follow the save.
+	reply, err := s.exchange(ctx, heir, wire.NameSync{}) // Records that reach it by a poll could otherwise follow the save.
 	if err == nil {
-		reply, err = s.exchange(ctx, heir, wire.NameSync{Agree: reply.Position.Epoch.Founded(), Save: true}, 0)
+		reply, err = s.exchange(ctx, heir, wire.NameSync{Agree: reply.Position.Epoch.Founded(), Save: true})
 	}
 	return err == nil && reply.Heir
 }

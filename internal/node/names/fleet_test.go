@@ -13,6 +13,7 @@ import (
 	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -41,7 +42,7 @@ type machine struct {
 	hidden bool
 	// roster and side are what it was last told: the members, and those of them that are present.
 	roster, side []*machine
-	// sent counts its messages on ForNames links.
+	// sent counts its messages on ForCalls links.
 	sent atomic.Int64
 	// onKeep, if set, sees each request of its to keep a copy.
 	onKeep func(wire.KeepCopy)
@@ -163,16 +164,18 @@ func (f *fleet) start(machines ...*machine) {
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		s, err := Open(c, m, table, watchedReplica{voter, m})
+		ctx, cancel := context.WithCancel(context.Background())
+		calls := call.New(ctx, call.Config{Self: c.Self, Site: c.Site, Dialer: m, Contacts: m.siteContacts})
+		s, err := Open(c, m, calls, table, watchedReplica{voter, m})
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		f.mu.Lock()
 		m.Service, m.voter, m.met, m.off = s, voter, nil, func() { cancel(); running.Wait() }
 		f.mu.Unlock()
 		m.staying = true
+		running.Go(calls.Run)
 		running.Go(func() { s.Run(ctx) })
 		running.Go(func() { voter.Run(ctx) })
 	}
@@ -401,14 +404,14 @@ func (e *wireEnd) Peer() wire.Addr { return e.peer }
 func (e *wireEnd) Site() string    { return e.other.at.config.Site }
 
 func (e *wireEnd) Send(m wire.Message) {
-	if e.purpose == wire.ForNames {
+	if e.purpose == wire.ForCalls {
 		e.at.sent.Add(1)
 		beforeSend, onKeep := get(e.at, &e.at.beforeSend), get(e.at, &e.at.onKeep)
 		if beforeSend != nil {
 			beforeSend()
 		}
-		if r, ok := m.(*wire.NameRequest); ok && r.Keep != nil && onKeep != nil {
-			onKeep(*r.Keep)
+		if keep, ok := bodyOf(m).(*wire.KeepCopy); ok && onKeep != nil {
+			onKeep(*keep)
 		}
 	}
 	e.at.fleet.mu.Lock()
@@ -417,8 +420,8 @@ func (e *wireEnd) Send(m wire.Message) {
 	case e.ended:
 	case e.broken || e.at.zone != far.at.zone:
 		e.breakOff()
-	case far.service != nil && far.service == far.at.Service && e.purpose == wire.ForNames:
-		if r, ok := m.(*wire.NameRequest); ok && r.Bind != nil {
+	case far.service != nil && far.service == far.at.Service && e.purpose == wire.ForCalls:
+		if _, ok := bodyOf(m).(*wire.BindTag); ok {
 			far.post(func() { time.Sleep(e.at.lag) })
 		}
 		far.deliver(m)
@@ -450,8 +453,8 @@ func (e *wireEnd) Close() {
 func (e *wireEnd) end(cause wire.Cause) {
 	switch {
 	case e.ended || e.service == nil:
-	case e.purpose == wire.ForNames:
-		e.post(func() { e.service.Closed(e) })
+	case e.purpose == wire.ForCalls:
+		e.post(func() { e.service.calls.Closed(e); e.service.Closed(e) })
 	default:
 		e.post(func() { e.voter.Closed(e, cause) })
 	}

@@ -26,12 +26,19 @@ func (e *wireEnd) Delivery() wire.Delivery {
 // deliver has a message arrive, unless it is long and the link ends first. The caller holds the fleet's mu.
 func (e *wireEnd) deliver(m wire.Message) {
 	var long, listed bool
-	switch m := m.(type) {
-	case *wire.NameReply:
-		long, listed = len(m.Files)+len(m.State.Records) > 0, m.Part.Whole != nil
-	case *wire.NameRequest:
-		long = m.Sync != nil && len(m.Sync.State.Records) > 0
-		listed = m.Keep != nil && m.Keep.Files != nil || m.Part != nil && m.Part.Files != nil
+	switch m := bodyOf(m).(type) {
+	case *wire.SearchReply:
+		long = len(m.Files) > 0
+	case *wire.SyncReply:
+		long = len(m.State.Records) > 0
+	case *wire.NameSync:
+		long = len(m.State.Records) > 0
+	case *wire.KeepCopy:
+		listed = m.Files != nil
+	case *wire.PartCall:
+		listed = m.Files != nil
+	case *wire.PartReply:
+		listed = m.Whole != nil
 	}
 	var takes time.Duration
 	if long && e.Site() != e.at.config.Site {
@@ -48,7 +55,7 @@ func (e *wireEnd) deliver(m wire.Message) {
 				e.arrived.Add(2 * wire.SmallMessage)
 			}
 		}
-		e.service.Received(e, m)
+		e.service.calls.Received(e, m)
 	})
 }
 
@@ -109,7 +116,7 @@ func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {
 			site[2].config.Rack, site[2].longList, site[2].tunnelled = "apart", 2*partLife, tunnelled
 			f.boot(site...)
 			var many []source.Entry // So the whole is long for its keeper too.
-			for i := range fewFiles {
+			for i := range 512 {
 				many = append(many, shard(fmt.Sprintf("b%04d", i), 'b'))
 			}
 			whole := append([]source.Entry{shard("a", 'a')}, many...)
@@ -128,14 +135,13 @@ func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {
 
 func TestAWholeThatTakesLongerThanACallStillReachesAnotherSite(t *testing.T) {
 	t.Parallel()
-	var bug error
 	onTwoSites(t, func(f *fleet, _, there []*machine, _ *moodyDisk) {
 		set(there[0], &there[0].longList, 2*callTimeout)
 		f.startPart(there[0], 2, 2, shard("b", 'b'))
 		first := f.startPart(there[1], 1, 2, shard("a", 'a'))
 		defer time.AfterFunc(time.Minute, first.stop).Stop()
-		<-first.done
-		bug = first.err
+		if <-first.done; first.err != nil {
+			t.Error(first.err)
+		}
 	})
-	knownissue.Expect(t, bug)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -148,11 +149,11 @@ func (s *Service) follow() {
 			continue
 		}
 		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
-		reply, err := s.askCoordinator(brief, wire.NameRequest{Report: report})
+		notice, err := call.Coordinator(brief, s.calls, report)
 		cancel()
 		taken := false
-		if err == nil && reply.Notice != nil {
-			taken = s.takeNotice(*reply.Notice, report)
+		if err == nil {
+			taken = s.takeNotice(notice, report)
 			said = report.Keeper.Copies
 		}
 		switch {

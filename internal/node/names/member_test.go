@@ -134,7 +134,7 @@ func TestAKeeperThatHasHungUpIsNotRevivedByItsAnswerToANotice(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		keepers := slices.DeleteFunc(keepersOf(site), func(m *machine) bool { return m == site[0] })
 		keepers[0].Observe(Site{})
-		keepers[0].calls.close()
+		keepers[0].calls.HangUp()
 		time.Sleep(retryPatience)
 		_, own, _ := site[0].findCoordinator()
 		own.tell(f.t.Context(), keepers[0].config.Self)

@@ -6,7 +6,7 @@
 //
 //	table.go        this node's table, and asking the voters
 //	sync.go         making two nodes' tables equal
-//	calls.go        requests and replies over links
+//	calls.go        the handlers of calls
 //	member.go       namespaces, and what a member tells its coordinator
 //	coordinator.go  the keepers' reports, and placing a copy
 //	notice.go       what a coordinator tells its members
@@ -42,6 +42,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -89,7 +90,6 @@ type Site struct {
 
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.
 type Host interface {
-	wire.Dialer
 	// Lasting returns the addresses and racks of the lasting members that are present, and whether any member is absent.
 	// Only a coordinator knows them.
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
@@ -124,7 +124,7 @@ type Service struct {
 	table   *Table
 	replica Replica
 	folder  *published.Folder
-	calls   *caller
+	calls   *call.Calls
 	copies  *copies
 	finds   finds
 	orders  OrderHandler
@@ -167,9 +167,9 @@ type Service struct {
 }
 
 // Open reads what the disk says. The replica must have loaded the table. From then on Kept protects the node's copies. Run must follow.
-func Open(cfg Config, host Host, table *Table, replica Replica) (*Service, error) {
+func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replica) (*Service, error) {
 	s := &Service{
-		cfg: cfg, host: host, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
+		cfg: cfg, host: host, calls: calls, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
 		table: table, replica: replica, recalled: map[string]wire.Position{}, listed: map[string]time.Time{},
 		finds: finds{wake: make(chan struct{}, 1)},
 	}
@@ -188,7 +188,6 @@ func Open(cfg Config, host Host, table *Table, replica Replica) (*Service, error
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
 	s.greet = sync.OnceFunc(func() { close(s.greeted) })
-	s.calls = newCaller(host)
 	s.copies = newCopies(s, promises, drained)
 	s.copies.inheritProposals(proposed)
 	for _, p := range promises {
@@ -203,6 +202,7 @@ func Open(cfg Config, host Host, table *Table, replica Replica) (*Service, error
 	if !cfg.Self.IsValid() {
 		s.greet()
 	}
+	s.handleCalls()
 	return s, nil
 }
 
@@ -220,7 +220,6 @@ func (s *Service) Run(ctx context.Context) {
 	s.endTerm()
 	s.mu.Unlock()
 	s.workers.Wait()
-	s.calls.close()
 }
 
 // spawn starts a worker, unless the service has stopped.

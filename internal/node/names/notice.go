@@ -14,8 +14,8 @@ import (
 )
 
 // serveReport takes a member's report, and returns the notice for it. It first waits a while to learn the namespaces.
-func (c *coordinator) serveReport(ctx context.Context, from wire.NameReport, link wire.Link) *wire.NameNotice {
-	c.hear(from, link)
+func (c *coordinator) serveReport(ctx context.Context, link wire.Link, from *wire.NameReport) (wire.NameNotice, error) {
+	c.hear(*from, link)
 	pause(ctx, siteTimeout, c.greeted)
 	notice := c.noticeNow()
 	if notice.Version == from.Notice {
@@ -24,7 +24,7 @@ func (c *coordinator) serveReport(ctx context.Context, from wire.NameReport, lin
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	c.told[from.Keeper.Addr] = notice.Version
-	return notice
+	return *notice, nil
 }
 
 // inform learns the namespaces as a site starts, from a few members and the other sites. Only a site that has formed can
@@ -121,12 +121,12 @@ func (c *coordinator) needsNotice(addr wire.Addr) bool {
 
 // tell gives a member the notice, and takes its namespaces.
 func (c *coordinator) tell(ctx context.Context, addr wire.Addr) {
-	to, notice := peer{addr: addr, site: c.cfg.Site}, c.noticeNow()
-	reply, err := c.ask(ctx, to, wire.NameRequest{Notice: notice}, memberTimeout)
-	if err != nil || reply.Report == nil {
+	notice := c.noticeNow()
+	report, err := ask(ctx, c.Service, c.member(addr), notice, memberTimeout)
+	if err != nil {
 		return
 	}
-	c.hearNamespaces(*reply.Report) // Its copies count only while it reports by itself, on a link whose end is noticed.
+	c.hearNamespaces(report) // Its copies count only while it reports by itself, on a link whose end is noticed.
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	c.told[addr] = notice.Version

@@ -200,7 +200,7 @@ func TestAnUnpublishSparesAPublishThatCameAfterItWhenASiteAnswersLate(t *testing
 		setClosed(true)
 		s, later := here[0].Service, here[0].tagged("v1")[0]
 		later.Nonce++
-		s.calls.close()
+		s.calls.HangUp()
 		set(here[0], &here[0].beforeSend, func() {
 			if !s.Published(release.ID) {
 				setClosed(false)

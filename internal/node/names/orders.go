@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -55,14 +56,14 @@ func (s *Service) doubtOrders(ctx context.Context, waiting func(reason string)) 
 
 // askSeeds is for a site that has never used its table. Its coordinator awaits no member's, though seeds may have just rejoined with orders.
 func (s *Service) askSeeds(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	ctx, cancel := call.WithPatience(ctx, memberTimeout)
 	defer cancel()
 	site := s.observed()
 	var asking sync.WaitGroup
 	for _, seed := range s.cfg.Seeds() {
 		if seed != s.cfg.Self && (slices.Contains(site.Members, seed) || len(site.Members) < site.Size) {
 			// If it is absent, the coordinator says whether that matters.
-			asking.Go(func() { _, _ = s.exchange(ctx, peer{addr: seed, site: s.cfg.Site}, wire.NameSync{}, 0) })
+			asking.Go(func() { _, _ = s.exchange(ctx, s.member(seed), wire.NameSync{}) })
 		}
 	}
 	asking.Wait()
@@ -116,31 +117,31 @@ func (s *Service) chooseOrders(ctx context.Context, waiting func(reason string),
 }
 
 // CallOrders calls a member of this site, or starts from this node if the call has a reach.
-func (s *Service) CallOrders(ctx context.Context, member wire.Addr, call wire.OrderCall) (_ wire.OrderReply, unanswered []string, _ error) {
-	reply, err := s.ask(ctx, peer{addr: member, site: s.cfg.Site}, wire.NameRequest{Orders: &call}, callTimeout)
-	return reply.Orders, reply.Unanswered, err
+func (s *Service) CallOrders(ctx context.Context, member wire.Addr, request wire.OrderCall) (_ wire.OrderReply, unanswered []string, _ error) {
+	reply, err := call.Node(ctx, s.calls, s.member(member), &request)
+	return reply, reply.Unanswered, err
 }
 
 // routeOrders takes a call to those within its reach.
-func (s *Service) routeOrders(ctx context.Context, call wire.OrderCall, hops int) (wire.NameReply, error) {
-	answer := func(c *coordinator) (reply wire.NameReply, err error) {
-		if reply.Orders, err = s.orders(ctx, call); err == nil && call.Reach == wire.ReachFleet {
-			c.addOtherSites(ctx, call, &reply)
+func (s *Service) routeOrders(ctx context.Context, _ wire.Link, request *wire.OrderCall) (wire.OrderReply, error) {
+	answer := func(c *coordinator) (reply wire.OrderReply, err error) {
+		if reply, err = s.orders(ctx, *request); err == nil && request.Reach == wire.ReachFleet {
+			c.addOtherSites(ctx, *request, &reply)
 		}
 		return reply, err
 	}
-	if call.Reach == wire.ReachNode {
+	if request.Reach == wire.ReachNode {
 		return answer(nil)
 	}
-	return s.viaCoordinator(ctx, hops, answer, func(ctx context.Context, to peer) (wire.NameReply, error) {
-		return s.calls.call(ctx, to, wire.NameRequest{Orders: &call, Hops: hops + 1})
-	})
+	return viaCoordinator(ctx, s, answer, passOn(s, request))
 }
 
 // addOtherSites puts a call to every other site, and adds their tallies to a reply.
-func (c *coordinator) addOtherSites(ctx context.Context, call wire.OrderCall, reply *wire.NameReply) {
-	call.Reach = wire.ReachSite
-	reply.Unanswered = c.callSites(ctx, c.enlist(), wire.NameRequest{Orders: &call}, func(theirs wire.NameReply) {
-		reply.Orders.Tallies = append(reply.Orders.Tallies, theirs.Orders.Tallies...)
-	})
+func (c *coordinator) addOtherSites(ctx context.Context, request wire.OrderCall, reply *wire.OrderReply) {
+	request.Reach = wire.ReachSite
+	var theirs []wire.OrderReply
+	theirs, reply.Unanswered = call.Sites(ctx, c.calls, c.siteNames(), &request)
+	for _, site := range theirs {
+		reply.Tallies = append(reply.Tallies, site.Tallies...)
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -110,7 +111,7 @@ func (p *participant) advance(ctx context.Context) (Outcome, error) {
 	ours := slices.IndexFunc(later, wire.Binding.Live)
 	var keepers []wire.Keeper
 	if b.Sequence > 0 {
-		reply, _ := p.askCoordinator(ctx, wire.NameRequest{Keepers: registry.Key(b)}) // Without an answer there are none.
+		reply, _ := call.Coordinator(ctx, p.calls, &wire.FindKeepers{Key: registry.Key(b)}) // Without an answer there are none.
 		keepers = reply.Keepers
 	}
 	switch {
@@ -224,20 +225,20 @@ func (p *participant) noteMeeting(ctx context.Context) error {
 
 // attend makes a call. It repeats that with the files if the coordinator lacks them, and, after calling met, to answer a new company.
 func (p *participant) attend(ctx context.Context, call *wire.PartCall, met func(context.Context) error) (wire.PartReply, error) {
-	reply, err := p.routePart(ctx, *call, 0)
-	if err == nil && reply.Part.NeedsFiles {
+	reply, err := p.routePart(ctx, *call)
+	if err == nil && reply.NeedsFiles {
 		full := *call
 		full.Files, full.Shards, full.Waited = p.files, p.shards, max(time.Since(p.began), 1)
-		reply, err = p.routePart(ctx, full, 0)
+		reply, err = p.routePart(ctx, full)
 	}
-	if err == nil && reply.Part.Company != 0 {
+	if err == nil && reply.Company != 0 {
 		err = met(ctx)
 	}
-	if err == nil && reply.Part.Company != call.Company {
-		call.Company = reply.Part.Company
-		reply, err = p.routePart(ctx, *call, 0)
+	if err == nil && reply.Company != call.Company {
+		call.Company = reply.Company
+		reply, err = p.routePart(ctx, *call)
 	}
-	return reply.Part, err
+	return reply, err
 }
 
 // join publishes the whole, for as long as its parts are waiting.
@@ -276,21 +277,15 @@ func (p *participant) withdraw() {
 	ctx, cancel := context.WithTimeout(p.ctx, memberTimeout)
 	defer cancel()
 	p.call.Withdrawn = true
-	_, _ = p.routePart(ctx, p.call, 0)
+	_, _ = p.routePart(ctx, p.call)
 }
 
 // routePart takes a call to the coordinator of the first site, in order of name, that answers. So parts in any sites meet.
-func (s *Service) routePart(ctx context.Context, call wire.PartCall, hops int) (wire.NameReply, error) {
-	send := func(hops int) func(context.Context, peer) (wire.NameReply, error) {
-		return func(ctx context.Context, to peer) (wire.NameReply, error) {
-			return s.calls.callWhileMoving(ctx, to, wire.NameRequest{Part: &call, Hops: hops})
-		}
-	}
-	return s.viaCoordinatorWithin(ctx, listTimeout, hops, func(c *coordinator) (reply wire.NameReply, err error) {
+func (s *Service) routePart(ctx context.Context, request wire.PartCall) (wire.PartReply, error) {
+	return viaCoordinator(ctx, s, func(c *coordinator) (wire.PartReply, error) {
 		if first := c.firstSite(); first != nil {
-			return c.callFirstSite(ctx, first, send(0))
+			return callFirstSite(ctx, c, first, &request)
 		}
-		reply.Part, err = c.meetings.attend(call, time.Now())
-		return reply, err
-	}, send(hops+1))
+		return c.meetings.attend(request, time.Now())
+	}, passOn(s, &request))
 }

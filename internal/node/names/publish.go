@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -42,7 +43,7 @@ func (s *Service) Admit(ctx context.Context, name string, waiting func(reason st
 			return errcode.New(errcode.Invalid, "%[1]s is not one of the fleet's namespaces; check the name, "+
 				"or have the operator run `kettle serve` with --namespace %[1]s", source.Namespace(name))
 		}
-		waiting(errNoCoordinator.Message)
+		waiting(call.ErrNoCoordinator.Message)
 		if !pause(ctx, retryPatience, s.greeted) {
 			return ctx.Err()
 		}
@@ -124,8 +125,8 @@ func (s *Service) saveElsewhere(ctx context.Context) error {
 		return nil
 	}
 	for _, addr := range others {
-		brief, cancel := context.WithTimeout(ctx, memberTimeout)
-		reply, err := s.exchange(brief, peer{addr: addr, site: s.cfg.Site}, wire.NameSync{Save: true}, 0)
+		brief, cancel := call.WithPatience(ctx, memberTimeout)
+		reply, err := s.exchange(brief, s.member(addr), wire.NameSync{Save: true})
 		if cancel(); err == nil && len(reply.Unanswered) == 0 {
 			return nil
 		}
@@ -209,11 +210,11 @@ func (p *publication) release() {
 	if p.read(func(t *registry.Table) { own, _ = t.Publish(registry.IDOf(p.binding)) }); own.Tentative {
 		p.learn(registry.Unpublished(own)) // It has lost its tag.
 	}
-	request := wire.NameRequest{Keep: p.request()}
-	request.Keep.Withdrawn = true
-	_, _ = p.serve(p.ctx, request, nil)
+	request := p.request()
+	request.Withdrawn = true
+	_, _ = p.serveKeep(p.ctx, nil, request)
 	for _, node := range p.asked {
-		p.spawn(func() { _, _ = p.ask(p.ctx, peerOf(node), request, memberTimeout) })
+		p.spawn(func() { _, _ = ask(p.ctx, p.Service, peerOf(node), request, memberTimeout) })
 	}
 }
 
@@ -312,7 +313,7 @@ func (s *Service) bind(ctx context.Context, waiting func(reason string), proposa
 		return bound, true, nil
 	}
 	proposal.Secured = time.Now().UnixMilli()
-	reply, err := s.askCoordinator(ctx, wire.NameRequest{Refer: &proposal})
+	reply, err := call.Coordinator(ctx, s.calls, &wire.ReferTag{Proposal: proposal})
 	switch {
 	case err != nil:
 		return bound, false, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -162,13 +163,7 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 		request.Files = r.files
 	}
 	request.Measure = time.Since(r.measured[node.Addr]) >= time.Second
-	var reply wire.NameReply
-	var err error
-	if request.Files != nil && node.Addr != r.cfg.Self {
-		reply, err = r.calls.callWhileMoving(ctx, peerOf(node), wire.NameRequest{Keep: request})
-	} else {
-		reply, err = r.ask(ctx, peerOf(node), wire.NameRequest{Keep: request}, callTimeout)
-	}
+	reply, err := call.Node(ctx, r.calls, peerOf(node), request)
 	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
 	if request.Measure {
 		r.percents[node.Addr], r.measured[node.Addr] = reply.Percent, time.Now()
@@ -182,7 +177,7 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 			err = errCrowded
 		}
 	}
-	if err == nil && errors.Is(r.failed[node.Addr].err, errSilent) { // It is back, and may restart again.
+	if err == nil && errors.Is(r.failed[node.Addr].err, call.ErrSilent) { // It is back, and may restart again.
 		delete(r.askedAgain, node.Addr)
 	}
 	return err == nil && reply.Copy == wire.CopyWhole, err
@@ -297,7 +292,7 @@ func (f failure) over() bool {
 	switch {
 	case f.err == nil:
 		return true
-	case errors.Is(f.err, errSilent), errors.Is(f.err, errCrowded), errcode.Is(f.err, errcode.Invalid): // The last is drained.
+	case errors.Is(f.err, call.ErrSilent), errors.Is(f.err, errCrowded), errcode.Is(f.err, errcode.Invalid): // The last is drained.
 		return time.Since(f.at) > beatPause
 	}
 	return time.Since(f.at) > refusalTime
@@ -334,9 +329,9 @@ func (r *recruiter) explain(where string, candidates []wire.Keeper, everyoneAnsw
 }
 
 // place asks the coordinator where a copy should go, and waits for as long as there is none.
-func (s *Service) place(ctx context.Context, query wire.PlaceCopy, waiting func(reason string)) (reply wire.NameReply, err error) {
+func (s *Service) place(ctx context.Context, query wire.PlaceCopy, waiting func(reason string)) (reply wire.PlaceReply, err error) {
 	err = retry(ctx, waiting, func() (err error) {
-		reply, err = s.askCoordinator(ctx, wire.NameRequest{Place: &query})
+		reply, err = call.Coordinator(ctx, s.calls, &query)
 		return err
 	})
 	return reply, err

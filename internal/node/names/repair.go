@@ -14,10 +14,11 @@ import (
 // maxWarnings is how many releases are named as short of copies.
 const maxWarnings = 5
 
-// order is a request that a coordinator has for a keeper.
+// order is a request that a coordinator has for a keeper. It has either keep or trim.
 type order struct {
-	to      wire.Keeper
-	request wire.NameRequest
+	to   wire.Keeper
+	keep *wire.KeepCopy
+	trim *wire.TrimCopy
 }
 
 // lack is a binding that has too few whole copies, or has them in the wrong places.
@@ -42,7 +43,7 @@ func (l *lack) keepOrder(index *registry.CopyIndex, b wire.Binding, node wire.Ke
 	l.asked[node.Addr], l.ordered = l.orders, time.Now()
 	delete(l.yielded, node.Addr)
 	index.Note(registry.Key(b), node, wire.CopyFilling)
-	return order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}}
+	return order{to: node, keep: &wire.KeepCopy{Binding: b}}
 }
 
 // repair makes one round of keeping every published release at two copies. It counts only the nodes that answer. It
@@ -108,7 +109,7 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 			orders = append(orders, short.keepOrder(index, b, node))
 		} else if node, ok := index.Obstacle(key, c.cfg.Site, short.asked, short.yielded); ok {
 			short.yielded[node.Addr]++
-			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Stalled: true}}})
+			orders = append(orders, order{to: node, trim: &wire.TrimCopy{Key: key, Stalled: true}})
 		}
 	}
 	c.lacking, c.fresh = lacking, fresh
@@ -153,7 +154,7 @@ func (c *coordinator) spread(index *registry.CopyIndex, b wire.Binding, l *lack,
 func (c *coordinator) trimOrders(index *registry.CopyIndex, key uint64, homes []string) (orders []order) {
 	surplus, enough := index.Surplus(key, c.cfg.Site, homes)
 	for _, node := range surplus {
-		orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough, Spot: node.Spot}}})
+		orders = append(orders, order{to: node, trim: &wire.TrimCopy{Key: key, Others: enough, Spot: node.Spot}})
 	}
 	return orders
 }
@@ -183,7 +184,13 @@ func (c *coordinator) give(orders []order) {
 	var sending sync.WaitGroup
 	for _, o := range orders {
 		sending.Go(func() {
-			if _, err := c.ask(c.ctx, peerOf(o.to), o.request, siteTimeout); err != nil {
+			var err error
+			if o.keep != nil {
+				_, err = ask(c.ctx, c.Service, peerOf(o.to), o.keep, siteTimeout)
+			} else {
+				_, err = ask(c.ctx, c.Service, peerOf(o.to), o.trim, siteTimeout)
+			}
+			if err != nil {
 				c.cfg.Log.Debug("a keeper did not follow an order", "keeper", o.to.Addr, "error", err)
 			}
 			if o.to.Site == c.cfg.Site {

@@ -172,7 +172,7 @@ type doubt struct {
 	// caveat is set if there may be a second site under one name, and says how to rule that out.
 	caveat  string
 	divided []string // the sites of which that is so
-	// seedless and lostSeeds are as in [wire.NameReply]. They matter only for orders, since names need a founding.
+	// seedless and lostSeeds are as in [wire.SyncReply]. They matter only for orders, since names need a founding.
 	seedless  string
 	lostSeeds []wire.Addr
 }

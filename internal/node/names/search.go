@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -28,9 +29,9 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 			return manifest.Hash{}, err
 		}
 	}
-	found := s.search(ctx, query, 0)
+	found := s.search(ctx, query)
 	if len(found.IDs) == 0 { // It may have shared a search that began before the content was added.
-		found = s.search(ctx, query, 0)
+		found = s.search(ctx, query)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -59,11 +60,11 @@ func (s *Service) Qualify(err error) error {
 func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reason string)) ([]source.Entry, error) {
 	for {
 		found := &findings{service: s, query: wire.NameSearch{Sum: b.Sum}}
-		if found.add(s.search(ctx, wire.NameSearch{Sum: b.Sum, Reach: wire.ReachFleet}, 0)) {
+		if found.add(s.search(ctx, wire.NameSearch{Sum: b.Sum, Reach: wire.ReachFleet})) {
 			return found.reply.Files, nil
 		}
 		// A firewall may keep the coordinator from the keepers, and not this node.
-		placed, _ := s.askCoordinator(ctx, wire.NameRequest{Place: &wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper()}})
+		placed, _ := call.Coordinator(ctx, s.calls, &wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper()})
 		if found.askAll(ctx, peersOf(placed.Keepers)) {
 			return found.reply.Files, nil
 		}
@@ -79,28 +80,28 @@ func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reas
 }
 
 // search answers a query from this node, and from all within its reach.
-func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) wire.NameReply {
+func (s *Service) search(ctx context.Context, query wire.NameSearch) wire.SearchReply {
 	found := &findings{service: s, query: query}
 	if query.Prefix != "" {
 		ids := s.host.Complete(query.Prefix, query.Credential)
 		for _, b := range s.startingWith(query.Prefix) {
 			ids = append(ids, b.ID)
 		}
-		found.add(wire.NameReply{IDs: ids})
+		found.add(wire.SearchReply{IDs: ids})
 	} else {
-		found.add(wire.NameReply{Files: s.localFiles(query.Sum)})
+		found.add(wire.SearchReply{Files: s.localFiles(query.Sum)})
 	}
 	if query.Reach == wire.ReachNode || found.done() {
 		return found.reply
 	}
-	reply, err := s.viaCoordinator(ctx, hops,
-		func(c *coordinator) (wire.NameReply, error) {
-			shared, _, _ := s.searches.Do(fmt.Sprint(query), func() (any, error) { return c.canvass(query), nil })
-			return shared.(wire.NameReply), nil
-		},
-		func(ctx context.Context, to peer) (wire.NameReply, error) {
-			return s.calls.call(ctx, to, wire.NameRequest{Search: &query, Hops: hops + 1})
-		})
+	reply, err := viaCoordinator(ctx, s, func(c *coordinator) (wire.SearchReply, error) {
+		select { // The search goes on for those who ask again, since a long list may be on its way.
+		case shared := <-s.searches.DoChan(fmt.Sprint(query), func() (any, error) { return c.canvass(query), nil }):
+			return shared.Val.(wire.SearchReply), nil
+		case <-ctx.Done():
+			return wire.SearchReply{}, ctx.Err()
+		}
+	}, passOn(s, &query))
 	if err != nil {
 		reply.Unanswered = []string{s.cfg.Site}
 	}
@@ -146,8 +147,8 @@ func (s *Service) checkList(sum manifest.Hash, files []source.Entry) []source.En
 
 // canvass puts a query to the members and, if it reaches that far, the other sites. For a list of files it tries the
 // keepers first, which spares the rest.
-func (c *coordinator) canvass(query wire.NameSearch) wire.NameReply {
-	ctx, cancel := context.WithTimeout(c.ctx, siteTimeout)
+func (c *coordinator) canvass(query wire.NameSearch) wire.SearchReply {
+	ctx, cancel := call.WithPatience(c.ctx, siteTimeout)
 	defer cancel()
 	found := &findings{service: c.Service, query: query}
 	if found.askAll(ctx, c.keepersOf(query.Sum)) {
@@ -164,33 +165,31 @@ func (c *coordinator) canvass(query wire.NameSearch) wire.NameReply {
 		}
 	}
 	site := c.observed()
-	var members []peer
+	var members []call.Peer
 	for _, addr := range site.Members {
-		members = append(members, peer{addr: addr, site: c.cfg.Site})
+		members = append(members, c.member(addr))
 	}
 	if found.askAll(ctx, members) {
 		cancel()
 	}
 	if !site.Majority || site.Away { // A machine that is not asked may yet come back, and know an identifier.
-		found.add(wire.NameReply{Unanswered: []string{c.cfg.Site}})
+		found.add(wire.SearchReply{Unanswered: []string{c.cfg.Site}})
 	}
 	sites.Wait()
 	return found.reply
 }
 
-func (c *coordinator) searchSite(ctx context.Context, p *poller, query wire.NameSearch) wire.NameReply {
+func (c *coordinator) searchSite(ctx context.Context, p *poller, query wire.NameSearch) wire.SearchReply {
 	query.Reach = wire.ReachSite
-	reply, err := c.callSite(ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
-		return c.calls.call(ctx, to, wire.NameRequest{Search: &query})
-	})
+	reply, err := call.Site(ctx, c.calls, p.site, &query)
 	if err != nil {
-		return wire.NameReply{Unanswered: []string{p.site}}
+		return wire.SearchReply{Unanswered: []string{p.site}}
 	}
 	return reply
 }
 
 // keepersOf returns the nodes that are known to keep the files with a sum.
-func (c *coordinator) keepersOf(sum manifest.Hash) (nodes []peer) {
+func (c *coordinator) keepersOf(sum manifest.Hash) (nodes []call.Peer) {
 	var bindings []wire.Binding
 	c.read(func(t *registry.Table) { bindings = t.Listing(sum) })
 	if len(bindings) == 0 {
@@ -203,7 +202,7 @@ func (c *coordinator) keepersOf(sum manifest.Hash) (nodes []peer) {
 	return nodes
 }
 
-func peersOf(nodes []wire.Keeper) (peers []peer) {
+func peersOf(nodes []wire.Keeper) (peers []call.Peer) {
 	for _, node := range nodes {
 		peers = append(peers, peerOf(node))
 	}
@@ -216,11 +215,11 @@ type findings struct {
 	query   wire.NameSearch
 
 	mu    sync.Mutex
-	reply wire.NameReply
+	reply wire.SearchReply
 }
 
 // askAll puts the query to some nodes, and reports whether there is no need for more.
-func (f *findings) askAll(ctx context.Context, nodes []peer) (done bool) {
+func (f *findings) askAll(ctx context.Context, nodes []call.Peer) (done bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	query := f.query
@@ -229,9 +228,9 @@ func (f *findings) askAll(ctx context.Context, nodes []peer) (done bool) {
 	asking.SetLimit(maxFanOut)
 	for _, node := range nodes {
 		asking.Go(func() error {
-			heard := wire.NameReply{Unanswered: []string{node.site}} // Any one node may be the only one that knows.
+			heard := wire.SearchReply{Unanswered: []string{node.Site}} // Any one node may be the only one that knows.
 			if ctx.Err() == nil {
-				if reply, err := f.service.ask(ctx, node, wire.NameRequest{Search: &query}, memberTimeout); err == nil {
+				if reply, err := ask(ctx, f.service, node, &query, memberTimeout); err == nil {
 					heard = reply
 				}
 			}
@@ -246,7 +245,7 @@ func (f *findings) askAll(ctx context.Context, nodes []peer) (done bool) {
 }
 
 // add takes a reply, and reports whether there is no need for more.
-func (f *findings) add(reply wire.NameReply) (done bool) {
+func (f *findings) add(reply wire.SearchReply) (done bool) {
 	files := f.service.checkList(f.query.Sum, reply.Files)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -264,4 +263,4 @@ func (f *findings) add(reply wire.NameReply) (done bool) {
 	return f.reply.Files != nil
 }
 
-func (f *findings) done() bool { return f.add(wire.NameReply{}) }
+func (f *findings) done() bool { return f.add(wire.SearchReply{}) }

@@ -9,18 +9,15 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// poller keeps in touch with one other site, through any of its nodes. A site is polled even while this one has no
+// poller keeps this site's table equal to that of one other site. A site is polled even while this one has no
 // namespace, because its --remote need not name this one.
 type poller struct {
 	site string
-	// seeds are where to call, and contacts where the other site has said to.
-	seeds, contacts []wire.Addr
-	// caller is the node of that site which last polled this one.
-	caller []wire.Addr
-	wake   chan struct{}
+	wake chan struct{}
 	// next is closed when the poll that starts next has ended.
 	next chan struct{}
 	// introduced is set once the site has been asked what it knows of this one, and reached once it has said.
@@ -39,16 +36,14 @@ type poller struct {
 func (c *coordinator) enlist() (sites []*poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
-	for site, seeds := range c.cfg.Remotes() {
+	for site := range c.cfg.Remotes() {
 		if p := c.sites[site]; p == nil { // One whose seeds' names do not resolve is a site that does not answer.
-			p = &poller{site: site, seeds: seeds, wake: make(chan struct{}, 1), next: make(chan struct{})}
+			p = &poller{site: site, wake: make(chan struct{}, 1), next: make(chan struct{})}
 			c.sites[site] = p
 			c.spawn(func() {
 				_, _ = c.syncSite(p, wire.NameSync{}) // It asks no voters, since those of a new site wait for its outcome.
 				c.keepPolling(p)
 			})
-		} else if len(seeds) > 0 {
-			p.seeds = seeds
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(c.sites)) {
@@ -57,13 +52,12 @@ func (c *coordinator) enlist() (sites []*poller) {
 	return sites
 }
 
-// polledBy notes where another site can be found, even if all its seeds are gone.
-func (c *coordinator) polledBy(link wire.Link) {
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	if p := c.sites[link.Site()]; p != nil && link.Peer().IsValid() {
-		p.caller = []wire.Addr{link.Peer()}
+// siteNames is enlist for the names alone.
+func (c *coordinator) siteNames() (names []string) {
+	for _, p := range c.enlist() {
+		names = append(names, p.site)
 	}
+	return names
 }
 
 // keepPolling polls a site now and then, and at once when the table has changed. It ends with the role.
@@ -81,10 +75,14 @@ func (c *coordinator) keepPolling(p *poller) {
 }
 
 // syncSite is exchange for another site.
-func (c *coordinator) syncSite(p *poller, ask wire.NameSync) (wire.NameReply, error) {
+func (c *coordinator) syncSite(p *poller, ask wire.NameSync) (wire.SyncReply, error) {
 	ask.Position = c.replica.Position()
-	reply, err := c.callSite(c.ctx, p, func(ctx context.Context, to peer) (wire.NameReply, error) {
-		return c.exchange(ctx, to, ask, 0)
+	reply, err := call.WithSite(c.ctx, c.calls, p.site, func(ctx context.Context, to call.Peer) (wire.SyncReply, error) {
+		reply, err := c.exchange(ctx, to, ask)
+		if slices.Contains(reply.Unanswered, p.site) { // It may be cut off from the rest of its site.
+			c.calls.Demote(to)
+		}
+		return reply, err
 	})
 	c.recall(p.site, reply.Position)
 	c.guard.Lock()
@@ -130,7 +128,7 @@ func (c *coordinator) poll(p *poller) {
 	p.divided, p.overdue = len(reply.Divided) > 0, false
 }
 
-// seedlessSite returns any other site that has reported [wire.NameReply.LostSeeds].
+// seedlessSite returns any other site that has reported [wire.SyncReply.LostSeeds].
 func (c *coordinator) seedlessSite() (site string, lostSeeds []wire.Addr) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
@@ -198,18 +196,15 @@ func (c *coordinator) silentSites() (sites []string) {
 }
 
 // refer has a proposal bound by the first site that answers, if that comes before this one in order of name.
-func (c *coordinator) refer(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
+func (c *coordinator) refer(ctx context.Context, _ wire.Link, request *wire.ReferTag) (wire.BindReply, error) {
 	if c.replica.Status().Full {
-		return wire.NameReply{}, c.errFull()
+		return wire.BindReply{}, c.errFull()
 	}
 	first := c.firstSite()
 	if first == nil {
-		return wire.NameReply{}, nil
+		return wire.BindReply{}, nil
 	}
-	reply, err := c.callFirstSite(ctx, first, func(ctx context.Context, to peer) (wire.NameReply, error) {
-		return c.calls.call(ctx, to, wire.NameRequest{Bind: &proposal})
-	})
-	return wire.NameReply{Bound: reply.Bound}, err
+	return callFirstSite(ctx, c, first, &wire.BindTag{Proposal: request.Proposal})
 }
 
 func (s *Service) errFull() error {
@@ -230,49 +225,12 @@ func (c *coordinator) firstSite() *poller {
 	return nil
 }
 
-// callFirstSite is callSite for a request that may have taken effect even if the site falls silent. The next attempt either
+// callFirstSite is [call.Site] for a request that may have taken effect even if the site falls silent. The next attempt either
 // hears so, or finds that another site is the first.
-func (c *coordinator) callFirstSite(ctx context.Context, p *poller, call func(context.Context, peer) (wire.NameReply, error),
-) (wire.NameReply, error) {
-	reply, err := c.callSite(ctx, p, call)
-	if errors.Is(err, errSilent) {
+func callFirstSite[R any](ctx context.Context, c *coordinator, p *poller, request wire.Callable[R]) (R, error) {
+	reply, err := call.Site(ctx, c.calls, p.site, request)
+	if errors.Is(err, call.ErrSilent) {
 		err = errcode.New(errcode.Unavailable, "site %s has stopped answering", p.site)
 	}
 	return reply, err
-}
-
-// callSite calls the nodes of another site in turn, until one answers. The one that answered is tried first next time,
-// and one that did not, or could not speak for its site, is tried last.
-func (c *coordinator) callSite(ctx context.Context, p *poller, call func(context.Context, peer) (wire.NameReply, error),
-) (reply wire.NameReply, err error) {
-	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
-	defer cancel()
-	c.guard.Lock()
-	order := distinct(p.contacts, p.seeds, p.caller)
-	c.guard.Unlock()
-	err = errSilent
-	for tries := len(order); tries > 0 && ctx.Err() == nil; tries-- {
-		if reply, err = call(ctx, peer{addr: order[0], site: p.site, anyNode: true}); !errors.Is(err, errSilent) {
-			break
-		}
-		order = append(order[1:], order[0])
-	}
-	if err == nil && slices.Contains(reply.Unanswered, p.site) { // It may be cut off from the rest of its site.
-		order = append(slices.DeleteFunc(distinct(order, reply.Contacts), func(addr wire.Addr) bool { return addr == order[0] }), order[0])
-	} else if err == nil && len(reply.Contacts) > 0 {
-		order = reply.Contacts
-	}
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	p.contacts = order
-	return reply, err
-}
-
-func distinct(lists ...[]wire.Addr) (addrs []wire.Addr) {
-	for _, addr := range slices.Concat(lists...) {
-		if !slices.Contains(addrs, addr) {
-			addrs = append(addrs, addr)
-		}
-	}
-	return addrs
 }

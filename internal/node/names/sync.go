@@ -8,6 +8,7 @@ import (
 	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 		d.unanswered, d.trouble = []string{s.cfg.Site}, s.trouble()
 		d.slow = d.trouble == "" || d.trouble == corenames.NoLeader
 	}
-	heard, err := s.consult(ctx, wire.NameSync{Sites: true}, 0)
+	heard, err := s.consult(ctx, wire.NameSync{Sites: true})
 	if err != nil {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
@@ -70,15 +71,15 @@ func (s *Service) withVoters(ctx context.Context, waiting func(reason string)) e
 		if (s.hasVoters() || s.replica.Position().Index > 0) && s.replica.Sync(ctx) != nil {
 			return s.errNoMajority()
 		}
-		_, err := s.consult(ctx, wire.NameSync{Sites: true}, 0)
+		_, err := s.consult(ctx, wire.NameSync{Sites: true})
 		return err
 	})
 }
 
 // consult makes this node's table and its coordinator's equal, and has that do what ask says.
-func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wire.NameReply, error) {
-	return s.viaCoordinator(ctx, hops,
-		func(c *coordinator) (reply wire.NameReply, _ error) {
+func (s *Service) consult(ctx context.Context, ask wire.NameSync) (wire.SyncReply, error) {
+	return viaCoordinator(ctx, s,
+		func(c *coordinator) (reply wire.SyncReply, _ error) {
 			if ask.Sites {
 				reply.Unanswered, reply.Divided = c.pollSites(ctx)
 				reply.Seedless, reply.LostSeeds = c.seedlessSite()
@@ -95,14 +96,14 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync, hops int) (wir
 			}
 			return reply, nil
 		},
-		func(ctx context.Context, to peer) (wire.NameReply, error) { return s.exchange(ctx, to, ask, hops+1) })
+		func(ctx context.Context, to call.Peer) (wire.SyncReply, error) { return s.exchange(ctx, to, ask) })
 }
 
 // exchange gives each of two nodes what the other knows, and returns the reply to ask. That takes one round if their
 // tables are equal already. If the peer turns out to have lacked something, it is asked again, so its reply covers that.
-func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, hops int) (wire.NameReply, error) {
-	round := func(ask wire.NameSync) (wire.NameReply, error) {
-		reply, err := s.calls.call(ctx, with, wire.NameRequest{Sync: &ask, Hops: hops})
+func (s *Service) exchange(ctx context.Context, with call.Peer, ask wire.NameSync) (wire.SyncReply, error) {
+	round := func(ask wire.NameSync) (wire.SyncReply, error) {
+		reply, err := call.Node(ctx, s.calls, with, &ask)
 		s.absorb(reply.State)
 		return reply, err
 	}
@@ -126,38 +127,28 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 	}
 }
 
-func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, site string, hops int) (reply wire.NameReply, err error) {
+func (s *Service) serveSync(ctx context.Context, from wire.Link, ask *wire.NameSync) (reply wire.SyncReply, err error) {
 	news := s.absorb(ask.State)
 	agreed := !ask.Agree || s.agree(ctx) == nil
 	if agreed && ask.Save {
 		agreed = s.save(ctx) == nil
 	}
 	if ask.Sites {
-		reply, err = s.consult(ctx, wire.NameSync{Sites: true}, hops)
+		reply, err = s.consult(ctx, wire.NameSync{Sites: true})
 	} else if ask.Keepers {
 		brief, cancel := context.WithTimeout(ctx, memberTimeout/2)
 		defer cancel()
-		reply, _ = s.consult(brief, wire.NameSync{Keepers: true}, hops) // Names need no coordinator.
-		reply.Contacts = s.contacts()
+		reply, _ = s.consult(brief, wire.NameSync{Keepers: true}) // Names need no coordinator.
 	}
 	if !agreed {
 		reply.Unanswered = []string{s.cfg.Site}
 	}
-	if site != s.cfg.Site {
-		reply.Position, reply.Recalled = s.replica.Position(), s.recall(site, ask.Position)
+	if from != nil && from.Site() != s.cfg.Site {
+		reply.Position, reply.Recalled = s.replica.Position(), s.recall(from.Site(), ask.Position)
 		reply.Heir = ask.Save && agreed && !s.Drained() && !s.cfg.Spot
 	}
 	reply.State, reply.News = s.describe(&ask.State), news
 	return reply, err
-}
-
-// contacts returns a few members for another site to call, the coordinator first.
-func (s *Service) contacts() []wire.Addr {
-	site := s.observed()
-	if !site.Coordinator.IsValid() {
-		return nil
-	}
-	return distinct([]wire.Addr{site.Coordinator}, site.Members[:min(len(site.Members), maxSample)])
 }
 
 // absorb merges what another node has said of its table, and reports whether the table has changed.

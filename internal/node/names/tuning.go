@@ -3,7 +3,7 @@ package names
 import (
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 )
 
 const (
@@ -18,19 +18,13 @@ const (
 	// Each of these timeouts is longer than the one before: a member answers at once, a site after asking its voters,
 	// and a coordinator after asking the sites.
 	memberTimeout = 2 * time.Second
-	siteTimeout   = memberTimeout + 2*time.Second
-	callTimeout   = siteTimeout + 2*time.Second
-	// listTimeout is for a call whose list of files is still arriving. The longest takes that at 500 kbit/s.
-	listTimeout = 10 * time.Minute
+	siteTimeout   = call.SitePatience
+	callTimeout   = call.DefaultPatience
 	// slowVotersTime is how long a lookup that would otherwise fail waits for voters that are in reach, as on busy machines.
 	slowVotersTime = 20 * time.Second
 	// retryPatience is how long a request waits for a peer that failed to answer the last time. It is enough for one
 	// that is back, and keeps a dead one from slowing every pull.
 	retryPatience = 500 * time.Millisecond
-	// maxHops ends a request that goes round between nodes which disagree on the coordinator.
-	maxHops = 3
-	// linkLife is how long a link is kept without a call.
-	linkLife = 5 * beatPause
 	// listLife is how long a list of files that has been found is kept in memory. It outlasts the time between two searches.
 	listLife = 3 * callTimeout
 	// retryPause spaces the attempts of a command that is waiting.
@@ -60,12 +54,8 @@ const (
 	// scrubPause spaces a keeper's hashes of each copy, which find the decay that a look does not.
 	scrubPause = 7 * 24 * time.Hour
 
-	// fewFiles make a list of about wire.SmallMessage.
-	fewFiles = 512
 	// maxSynced is about how many bindings go into one message.
 	maxSynced = 4096
-	// maxServing bounds the requests that other nodes can have this one work on. Every member may call its coordinator at once.
-	maxServing = 2 * membership.LargestSite
 	// maxFanOut bounds the calls of one search that are under way.
 	maxFanOut = 512
 	// maxOrders bounds the copies that a coordinator has made or trimmed in one round.
@@ -74,6 +64,6 @@ const (
 	maxDiscards, maxDiscardedFiles = 256, 2048
 	// maxRechecks is how many releases a keeper hashes at once of its own accord.
 	maxRechecks = 2
-	// maxSample is how many nodes stand for a site: as contacts, as spare keepers, and to ask for its namespaces.
+	// maxSample is how many nodes stand for a site: as spare keepers, and to ask for its namespaces.
 	maxSample = 4
 )

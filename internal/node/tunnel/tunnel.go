@@ -61,7 +61,7 @@ func New(cfg Config) *Tunnels {
 }
 
 // carries reports whether links of some purpose run inside sessions.
-func carries(purpose wire.Purpose) bool { return purpose == wire.ForNames || purpose == wire.ForTable }
+func carries(purpose wire.Purpose) bool { return purpose == wire.ForCalls || purpose == wire.ForTable }
 
 // SetSession ends the session with a peer, and starts the next unless its link is nil. It returns the former's link, or nil.
 func (t *Tunnels) SetSession(peer wire.Addr, next wire.Link) (ended wire.Link) {

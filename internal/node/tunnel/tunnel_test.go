@@ -46,7 +46,7 @@ func newEnd(ctx context.Context, peer int) *end {
 	return e
 }
 
-func (e *end) dial() wire.Link { return e.Dial(e.session.Peer(), wire.ForNames) }
+func (e *end) dial() wire.Link { return e.Dial(e.session.Peer(), wire.ForCalls) }
 
 // sent runs the loop, and returns what that has put on the session.
 func (e *end) sent() (events []wire.Message) {
@@ -81,9 +81,9 @@ func TestMessagesKeepTheirOrderThoughLongOnesAreOvertaken(t *testing.T) {
 	long := [][]byte{bytes.Repeat([]byte("r"), 2*wire.LongContents)}
 	messages := []wire.Message{
 		&wire.TableRows{Serial: 1, Records: long},
-		&wire.NameRequest{ID: 2, Sync: &wire.NameSync{State: wire.NameState{Records: long}}},
-		&wire.NameReply{ID: 3, Files: []source.Entry{{Path: "a", Key: source.Key{Kind: source.SHA256, Size: 1}}}},
-		&wire.NameReply{ID: 4},
+		&wire.Call{ID: 2, Request: wire.Body{Value: &wire.NameSync{State: wire.NameState{Records: long}}}},
+		(&wire.Call{ID: 3}).Answer(&wire.SearchReply{Files: []source.Entry{{Path: "a", Key: source.Key{Kind: source.SHA256, Size: 1}}}}),
+		&wire.Reply{ID: 4},
 	}
 	inSession(t, func(t *testing.T, a, b *end) {
 		link := a.dial()
@@ -107,15 +107,15 @@ func TestMessagesKeepTheirOrderThoughLongOnesAreOvertaken(t *testing.T) {
 func TestALinkEndsWithItsSessionAndSendsNothingInTheNext(t *testing.T) {
 	inSession(t, func(t *testing.T, a, b *end) {
 		link := a.dial()
-		link.Send(&wire.NameRequest{ID: 1})
+		link.Send(&wire.Call{ID: 1})
 		b.take(a.sent()...)
-		b.last.Send(&wire.NameReply{ID: 1})
+		b.last.Send(&wire.Reply{ID: 1})
 		a.take(b.sent()...)
-		link.Send(&wire.NameRequest{ID: 2})
-		b.last.Send(&wire.NameReply{ID: 2})
+		link.Send(&wire.Call{ID: 2})
+		b.last.Send(&wire.Reply{ID: 2})
 		a.SetSession(a.session.Peer(), a.session)
 		a.take(b.sent()...)
-		a.want(t, []wire.Message{&wire.NameReply{ID: 1}}, wire.Broken)
+		a.want(t, []wire.Message{&wire.Reply{ID: 1}}, wire.Broken)
 		if sent := a.sent(); len(sent) > 0 {
 			t.Errorf("the next session has carried %v", sent)
 		}
@@ -128,8 +128,8 @@ func TestALinkEndsWithItsSessionAndSendsNothingInTheNext(t *testing.T) {
 func TestAGarbledMessageEndsItsLinkAtBothEnds(t *testing.T) {
 	inSession(t, func(t *testing.T, a, b *end) {
 		link := a.dial()
-		link.Send(&wire.NameRequest{Hops: -1})
-		link.Send(&wire.NameRequest{})
+		link.Send(&wire.Call{Request: wire.Body{Value: &wire.BindTag{}}})
+		link.Send(&wire.Call{})
 		b.take(a.sent()...)
 		b.want(t, nil, wire.Garbled)
 		a.take(b.sent()...)

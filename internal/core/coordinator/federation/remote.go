@@ -120,6 +120,21 @@ func (sites Sites) PolledBy(link wire.Link) {
 	}
 }
 
+// Contacts returns the known nodes of a site, the most promising first: the one that answers the polls, the successors that it has
+// named, the nodes that have polled this site, and the seeds. An address may come twice.
+func (sites Sites) Contacts(name string) (addrs []wire.Addr) {
+	for _, s := range sites {
+		if s.Name != name {
+			continue
+		}
+		if s.reachable {
+			addrs = append(addrs, s.link.Peer())
+		}
+		addrs = slices.Concat(addrs, s.learnt, s.callers[:], s.seeds)
+	}
+	return slices.DeleteFunc(addrs, func(addr wire.Addr) bool { return !addr.IsValid() })
+}
+
 // Reachable reports whether the site answers.
 func (s *Site) Reachable() bool { return s.reachable }
 

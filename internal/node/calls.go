@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/node/call"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file connects the node to package call.
+
+func newCalls(n *Node) *call.Calls {
+	return call.New(n.loop.Context(), call.Config{Self: n.cfg.Listen, Site: n.cfg.Site, Dialer: namesHost{n}, Contacts: n.siteContacts})
+}
+
+// siteContacts returns the nodes of another site that the coordinator's polls have found, and then the seeds.
+func (n *Node) siteContacts(ctx context.Context, site string) []wire.Addr {
+	var found []wire.Addr
+	if n.loop.CallWithin(ctx, func() { found = n.core.SiteContacts(site) }) != nil {
+		return nil
+	}
+	return slices.Concat(found, n.reloaded.Load().Remotes[site])
+}
+
+// tellCalls passes on a change of coordinator. It runs on the loop.
+func (n *Node) tellCalls(node *core.Node) {
+	coordinator, _ := node.Coordinator()
+	n.calls.Observe(coordinator, 0)
+}
