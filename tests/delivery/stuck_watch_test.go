@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/web"
 )
 
 func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) {
 	lines := bufio.NewScanner(output)
 	lines.Scan()
 	isReady := func() bool {
-		response, err := http.Get(m.node.URL + "/readyz")
+		response, err := web.Client.Get(m.node.URL + "/readyz")
 		m.Must(err)
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusOK

@@ -91,7 +91,10 @@ func TestWithoutSkipOnlyAWithdrawnLineIsTakenBack(t *testing.T) {
 
 func TestAReaderIsStuckOnlyOnceItsWatcherHasNothingToRelease(t *testing.T) {
 	p := newPiped(t, Options{JSON: true})
-	failsTwice := func(began time.Time) bool { return p.Stuck(began) || p.Stuck(began) }
+	failsTwice := func(began time.Time) bool {
+		p.Stuck(began)
+		return p.Stuck(began)
+	}
 	p.print("a")
 	p.reads(`{"version":"","tag":"a","path":"/a"}`)
 	p.print("b")
