@@ -42,7 +42,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 	}
 	governor := cpu.NewGovernor(s.Background)
 	return node.Config{
-		Data: s.Data, Site: s.Site, Rack: s.RackAt(addresses.Listen.Addr()), Labels: s.Labels, Hub: s.Hub, Origins: origins,
+		Data: s.Data, Site: s.Site, Rack: s.RackAt(addresses.Listen.Addr()), Labels: s.Labels, Hub: s.Hub, HubName: s.HubName, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Contacts: addresses.Contacts,
 		Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,

@@ -59,8 +59,8 @@ type Config struct {
 	Checkpointed func(id uint64)
 	// Compared, if set, is given each CompareReply, and each Compare that this node is to make for another. It must not call back.
 	Compared func(wire.Message)
-	// Hub is the address of the hub that this node asks.
-	Hub string
+	// Hub and HubName are this node's Route and Name in [wire.UsesHub].
+	Hub, HubName string
 	// Correct, if set, is called when the coordinator passes on what that hub has just told another member about a
 	// revision, so that this node can drop a remembered listing that disagrees.
 	Correct func(*wire.Correction)

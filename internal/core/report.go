@@ -88,7 +88,7 @@ func (n *Node) report() {
 	}
 	r.session.Send(report)
 	if r.first {
-		r.session.Send(&wire.UsesHub{Address: n.cfg.Hub, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
+		r.session.Send(&wire.UsesHub{Route: n.cfg.Hub, Name: n.cfg.HubName, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
 		for _, q := range n.questions {
 			r.session.Send(n.stamp(q))
 		}

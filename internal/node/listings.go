@@ -51,3 +51,5 @@ func (h listingsHost) Downloaded(records []storage.Record) {
 	}
 	h.transfer.Imported(records)
 }
+
+func (n *Node) hubName() string { return source.HubName(n.cfg.HubName, n.Hub()) }

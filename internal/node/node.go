@@ -72,6 +72,8 @@ type Config struct {
 	Key            auth.Key
 	OldKeys        []auth.Key
 	Hub            string
+	// HubName is the name under which the node shares the hub's listings. Empty means the host and port of Hub.
+	HubName string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
 	// AccessGrace is as in listings.Config. Nil means the default.
@@ -266,7 +268,7 @@ func Open(cfg Config) (_ *Node, err error) {
 func (n *Node) openListings(files *storage.Store) (err error) {
 	cfg := n.cfg
 	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
+		Data: cfg.Data, Hub: n.Hub(), HubName: n.hubName(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
 		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
 		Origin:      n.origin, Store: files, Catalog: n.catalog, Loop: n.loop, Log: cfg.Log,
 	}, listingsHost{n})
@@ -338,7 +340,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
-		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
+		Hub: n.origin.Hub.Address(), HubName: n.hubName(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.transfer.OpenStalled, ReadStalled: n.transfer.ReadStalled,
 		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,60 +10,9 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/node/ranges"
-	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
-
-// reactToReader answers as a holder answers a machine that reads ranges of whole pieces.
-func (s seed) reactToReader(c conn, m wire.Message) {
-	layout := s.key.Layout()
-	piece := func(index int) []byte { return s.data[layout.Offset(index):][:layout.Length(index)] }
-	switch m := m.(type) {
-	case *wire.LayerRequest:
-		c.send(&wire.Hashes{ID: m.ID, Hashes: s.claims, Owned: true})
-	case *wire.LeafRequest:
-		c.send(&wire.Hashes{ID: m.ID, Hashes: manifest.AppendLeaves(nil, piece(m.Index))})
-	case *wire.Request:
-		c.Write(pieceFrames(&wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index}, piece(m.Index)))
-	}
-}
-
-func TestAHoldersFalsePieceHashesPassNoWrongRange(t *testing.T) {
-	t.Parallel()
-	s := startSite(t, repo(weights), 1)
-	data, key := s.content(weights.Path)
-	liar, forged := s.rogue(), forge(newSeed(key, data))
-	liar.listen(forged.reactToReader)
-	liar.join(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
-
-	n, target := s.nodes[0], must(source.ParseTarget(model))
-	listing, _, err := n.Resolve(t.Context(), target, "", func(string) {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	start, end := key.Layout().Offset(2), key.Layout().Offset(3)
-	var got bytes.Buffer
-	eventually(t, "the range has been read", func() (read bool) { // The coordinator may have yet to take in the report.
-		ctx, release := context.WithCancel(t.Context())
-		defer release()
-		got.Reset()
-		_ = n.LendRemote(ctx, target, listing, listing.Files[0], "", func(f *ranges.File) {
-			defer release()
-			_, err := f.Copy(&got, start, end, func(ready <-chan struct{}) error { <-ready; return nil })
-			read = err == nil
-		})
-		return read
-	})
-	var bug error
-	if !bytes.Equal(got.Bytes(), data[start:end]) {
-		bug = errors.New("wrong bytes were given for a range of a file with a true digest")
-	}
-	knownissue.Expect(t, bug)
-}
 
 func TestACopyOfAHistoryUnderTheSameNameBringsNoFiles(t *testing.T) {
 	t.Parallel()

@@ -20,6 +20,8 @@ type Question struct {
 	Grace time.Duration `cbor:"4,keyasint,omitzero"`
 	// Realm is set for an object store, as in its listings. Other stores may have a bucket of the same name.
 	Realm string `cbor:"5,keyasint,omitzero"`
+	// Hub is the asker's --hub-name, if the target is on the hub. A node with another hub name knows nothing of the question.
+	Hub string `cbor:"8,keyasint,omitzero"`
 	// Refusal may be set for FindPin. Every node takes note of it.
 	Refusal Refusal `cbor:"20,keyasint,omitzero"`
 	// Key and Owner are set for FindOwners.
@@ -131,12 +133,6 @@ type Recall struct {
 type Memory struct {
 	Question Question        `cbor:"1,keyasint"`
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
-	// Members is set in a reply to another site. It is how many members use the hub that the listing came from.
-	Members int `cbor:"3,keyasint,omitzero"`
-	// Hub is set with Members. It is that hub's address, as in UsesHub.
-	Hub string `cbor:"10,keyasint,omitzero"`
-	// Leads are the addresses to which the name of the sender's hub leads, if no certificate vouches for that.
-	Leads []string `cbor:"11,keyasint,omitempty"`
 	// Partial is set in a reply to another site if some members did not answer, and by a member that could not read its records.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Lacks is set if the listing is for an identifier or a pin, and the sender does not have all its files whole.
@@ -154,9 +150,6 @@ type Memory struct {
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.
 	Pinned bool `cbor:"61,keyasint,omitzero"`
 }
-
-// MaxLeads bounds Memory.Leads.
-const MaxLeads = 16
 
 // Alias says that a branch or a tag named a commit at some time. The node that has pinned the commit may not know that.
 type Alias struct {
@@ -184,8 +177,10 @@ type Probe struct{}
 
 // UsesHub tells the coordinator which hub a member asks. It comes before the session's first Lookup.
 type UsesHub struct {
-	// Address is the hub's URL, with the proxy through which the member reaches it, if any.
-	Address string `cbor:"1,keyasint"`
+	// Route is the hub's URL, with the proxy through which the member reaches it, if any.
+	Route string `cbor:"1,keyasint"`
+	// Name is the member's --hub-name.
+	Name string `cbor:"2,keyasint"`
 	// Cache is how many bytes the member will hold for others. If it is zero, the member is never a helper.
 	Cache int64 `cbor:"40,keyasint,omitzero"`
 	// Lends is set if it will also be a helper for other sites.

@@ -17,6 +17,8 @@ type SiteStatus struct {
 	// Successors are where to ask should this coordinator vanish.
 	Successors []Addr         `cbor:"2,keyasint,omitempty"`
 	Files      []Availability `cbor:"3,keyasint,omitempty"`
+	// Hub is the hub name that most of the site's members use, if there is such a name.
+	Hub string `cbor:"20,keyasint,omitzero"`
 }
 
 // Availability is what a site has of one file.

@@ -53,7 +53,7 @@ func valid(m Message) bool {
 	case *Recall:
 		return m.Question.Valid()
 	case *UsesHub:
-		return len(m.Address) <= maxString && m.Cache >= 0
+		return short(m.Route) && short(m.Name) && m.Cache >= 0
 	case *Help:
 		return m.Key.Valid()
 	case *Locate:
@@ -68,8 +68,7 @@ func valid(m Message) bool {
 		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil && m.Ownership == nil) != (m.Problem == nil) &&
 			validOwnership(m.Ownership) && validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
-		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants &&
-			len(m.Leads) <= MaxLeads && all(m.Leads, short)
+		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:
@@ -128,7 +127,7 @@ func (s Availability) valid() bool {
 
 // Valid reports whether the question is short enough to be asked.
 func (q Question) Valid() bool {
-	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL)+len(q.Realm) <= maxString
+	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL)+len(q.Realm) <= maxString && short(q.Hub)
 }
 
 func validStore(address *string) bool { return address == nil || len(*address) <= maxString }

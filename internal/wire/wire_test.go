@@ -74,7 +74,7 @@ var examples = []Message{
 	&Recall{Question: asked},
 	&Memory{Question: asked, Listing: listing},
 	&Probe{},
-	&UsesHub{Address: "https://hub.example"},
+	&UsesHub{Route: "https://hub.example", Name: "hub.example"},
 	&LookupProgress{Question: asked},
 	&Correction{Target: asked.Target, Commit: "c0ffee", Sum: manifest.Hash{5}, Taken: listing.Taken},
 	&Bitfield{Key: key, Held: Bits{1}, Wants: true},

@@ -95,6 +95,7 @@ func (m *Machine) command(args []string) *exec.Cmd {
 	cmd := exec.Command(args[0], args[1:]...)
 	// A pull that starts before its daemon must know that it is in a site, or it would go to the public hub alone.
 	cmd.Env = append([]string{"HOME=" + string(m.Disk), "KETTLE_SITE=" + m.Node.Site, "KETTLE_HUB=" + m.Node.Hub}, m.lab.Env...)
+	cmd.Env = append(cmd.Env, "KETTLE_HUB_NAME=lab") // Each site has an address of its own for the one hub.
 	return cmd
 }
 

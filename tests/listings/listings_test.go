@@ -227,31 +227,32 @@ func TestAMemberWithAnotherHubChangesNothingForTheRest(t *testing.T) {
 	}
 }
 
-func TestAnotherSitesMemoryIsUsedUnlessItsHubDiffers(t *testing.T) {
-	for name, differs := range map[string]bool{"the same hub by another URL": false, "another hub": true} {
+func TestAnotherSitesMemoryIsUsedOnlyUnderOneHubName(t *testing.T) {
+	for name, differs := range map[string]bool{"one hub by two URLs and one name": false, "another hub": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
 			commit, _ := s.head()
-			address := s.Hub.URL(cluster.Site)
+			address, hubName := s.Hub.URL(cluster.Site), "KETTLE_HUB_NAME=models.example"
 			if differs {
-				address = s.otherHub(commit)
+				address, hubName = s.otherHub(commit), "KETTLE_HUB_NAME="
 			}
-			far := s.Me().Serve("--site", "far", "--hub", address)
+			far := s.Me().With(hubName).Serve("--site", "far", "--hub", address)
 			s.Nodes = nil // The next node founds a site of its own.
-			near := s.Me().Serve("--hub", s.front.URL, "--remote", "far="+far.Listen)
+			near := s.Me().With(hubName).Serve("--hub", s.front.URL, "--remote", "far="+far.Listen)
 			s.pull(far, repo)
-			if differs {
-				s.Await("status names the other site", func() bool {
-					s.pull(near, repo+"@"+commit)
-					return strings.Contains(near.Status(), "hub of site far ("+far.Listen)
-				})
-			}
 			s.fail()
+			named := "hub of site far (" + far.Listen
 			if !differs {
-				s.delivers(near, repo, true)
+				if s.delivers(near, repo, true); strings.Contains(near.Status(), named) {
+					t.Error("status warns of a site with the same hub name")
+				}
 				return
 			}
-			r := near.Start("kettle", "pull", "--data", near.Data, "--to", "to", "--timeout", "8s", repo)()
+			s.Await("status names the other site", func() bool { return strings.Contains(near.Status(), named) })
+			if r := near.Start("kettle", "doctor", "--data", near.Data, "--hub", s.front.URL)(); !strings.Contains(r.Stdout, named) {
+				t.Errorf("doctor does not name the other site:\n%s", r.Stdout)
+			}
+			r := near.Start("kettle", "pull", "--data", near.Data, "--to", "to", "--timeout", "15s", repo)()
 			if r.Code == 0 {
 				t.Errorf("the other site's listing was used:\n%s", r.Stderr)
 			}

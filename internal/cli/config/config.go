@@ -47,6 +47,8 @@ type Settings struct {
 	Discover []string
 	KeyFile  string
 	Hub      string
+	// HubName is empty unless someone chose one.
+	HubName string
 	// Endpoint is empty unless someone chose one.
 	Endpoint string
 	// EndpointNames are host names by which callers may address the endpoint.
@@ -109,6 +111,9 @@ func (s *Settings) flags() *pflag.FlagSet {
 		"fewest `NODES` with which the site may start, so that a seed that has lost its disk cannot start a second one")
 	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
+	// Lets machines that reach one hub by different URLs use each other's listings in an outage; there is no gain to measure. Off
+	// because only the operator knows that two URLs are one hub. Set it if they are. See journal/one-name-for-a-hub.md.
+	f.StringVar(&s.HubName, "hub-name", "", "machines share the hub's listings only if they give it the same `NAME` (default the host and port of --hub)")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+")")
 	// Lets clients call the endpoint by a host name; there is no gain to measure. Off because a web page can reach the endpoint
 	// under any name that it accepts. Set it for a Service or a scraper that uses a name. See

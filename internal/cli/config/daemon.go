@@ -101,6 +101,9 @@ func (s Settings) checkPlain() error {
 	if s.Site == "" {
 		errs[0] = errors.New("--site is required; give one name, such as paris, to the machines that share a link to the origin")
 	}
+	if ok, _ := regexp.MatchString(`^[!-~]{0,255}$`, s.HubName); !ok {
+		errs = append(errs, fmt.Errorf("--hub-name needs up to 255 ASCII characters and no spaces, such as models.example, not %q", s.HubName))
+	}
 	if s.KeyFile == "" {
 		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
 	}

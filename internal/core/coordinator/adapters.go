@@ -22,12 +22,6 @@ func (c lookupSite) Send(to wire.Addr, m wire.Message) {
 	}
 }
 
-func (c lookupSite) SendToSites(m wire.Message) {
-	for _, s := range c.sites {
-		s.Send(m)
-	}
-}
-
 func (c lookupSite) WallTime(now time.Time) time.Time {
 	if c.cfg.WallTime == nil {
 		return now

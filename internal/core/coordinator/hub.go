@@ -12,11 +12,11 @@ import (
 
 // usesHub records which hub a member uses, and whether it is willing to fetch and look up for others.
 func (c *Coordinator) usesHub(member wire.Addr, m *wire.UsesHub) {
-	c.lookups.UsesHub(member, m.Address)
+	c.lookups.UsesHub(member, m.Name, m.Route)
 	if m.Cache > 0 {
 		c.lookups.Helps(member)
 	}
-	c.table.Offered(c.tracker.Member(member), lease.Offer{Hub: m.Address, Cache: m.Cache, Lends: m.Lends})
+	c.table.Offered(c.tracker.Member(member), lease.Offer{Hub: m.Name, Cache: m.Cache, Lends: m.Lends})
 }
 
 // probe has some members try the hub when it is unclear who can reach it, so that one machine's bad route is not

@@ -33,14 +33,9 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 			polled.Stray(now)
 		}
 	case *wire.Recall:
-		c.lookups.Recall(now, link.Site(), m.Question, func(memory *wire.Memory) { link.Send(memory) })
+		c.lookups.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
-		c.lookups.RememberedRemotely(now, link.Site(), link.Peer(), m)
-	case *wire.Correction:
-		// On a link that this site opened, the message is itself a reply.
-		if ours := c.lookups.Compare(now, link.Site(), link.Peer(), m); ours != nil && polled == nil {
-			link.Send(ours)
-		}
+		c.lookups.RememberedRemotely(now, link.Peer(), m)
 	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary,
 		*wire.MachineQuery, *wire.MachineList, *wire.Command, *wire.CommandResult:
 		c.board.Receive(now, link, m)
@@ -55,6 +50,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.SiteStatus:
 		if polled != nil {
 			polled.Read(m)
+			c.lookups.SiteUsesHub(now, polled.Name, link.Peer(), m.Hub)
 			c.urgent = c.urgent || len(m.Files) > 0
 		}
 	}
@@ -75,7 +71,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll, shunned []wire.Addr) *wire.Sit
 		failed[addr] = true
 	}
 	c.applyRosterChanges()
-	b := &wire.SiteStatus{Rate: c.table.Throughput()}
+	b := &wire.SiteStatus{Rate: c.table.Throughput(), Hub: c.lookups.HubName()}
 	for _, m := range c.replicas.candidates() {
 		b.Successors = append(b.Successors, m.Addr)
 	}

@@ -29,6 +29,8 @@ type gate struct {
 	// served is [Host.Served].
 	served func(by access.Owner, key source.Key) bool
 	log    *slog.Logger
+	// hub is the name of the hub that gave the listings, grants and refusals.
+	hub string
 	// settling is held while an addition is opened or closed, so that two of the same files cannot do both.
 	settling sync.Mutex
 
@@ -54,7 +56,7 @@ func openGate(cfg Config) (*gate, error) {
 		return nil, err
 	}
 	g := &gate{
-		ledger: ledger, catalog: cfg.Catalog, store: cfg.Store, log: cfg.Log,
+		ledger: ledger, catalog: cfg.Catalog, store: cfg.Store, log: cfg.Log, hub: cfg.HubName,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
 		announced: ttlcache.New(ttlcache.WithCapacity[access.Owner, time.Time](maxAnnounced)),
 		commits:   ttlcache.New(ttlcache.WithCapacity[access.Owner, source.Target](maxCommits)),

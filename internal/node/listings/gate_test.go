@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,17 +13,29 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
 var asked = wire.Question{Target: source.Target{Repo: "org/model", Revision: "main"}, Credential: CredentialOf("token")}
+
+var weights = []source.Entry{{Path: "model.bin", Key: wiretest.Key(1, 2)}}
 
 func gateIn(t *testing.T, data string) *gate {
 	ledger, err := access.Open(access.Config{Data: data, Remembers: func() bool { return false }})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &gate{ledger: ledger, refusals: newRecent()}
+	listings, err := catalog.Open(filepath.Join(data, "catalog"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &gate{
+		ledger: ledger, catalog: listings, log: slog.Default(), permissions: newRecent(), refusals: newRecent(),
+		pins: func() ([]inventory.Release, error) { return nil, nil },
+	}
 }
 
 // rebooted returns the gate of a data folder whose machine has been started again.
@@ -88,5 +101,22 @@ func TestOnlyARefusalUnderItsNameKeepsATokenFromWhatIsPublic(t *testing.T) {
 	g.warn(g.ledger.Refuse(callerOf(asked.Target, asked.Credential), time.Now().Add(-time.Minute), false))
 	if word := g.access(asked).Named; word == nil || !word.Refused {
 		t.Errorf("for one that was refused here, it is %+v", word)
+	}
+}
+
+func TestANodeKnowsNothingOfAnotherHubsQuestions(t *testing.T) {
+	data := t.TempDir()
+	g, own, other := gateIn(t, data), asked, asked
+	g.hub, own.Hub, other.Hub = "own", "own", "other"
+	l := source.Listing{Repo: asked.Target.Repo, Commit: "one", Private: true, Allowed: time.Now(), Files: weights}
+	g.warn(g.catalog.Save(asked.Target, l, nil))
+	g.allowed(l, asked.Credential, false)
+	if m := g.recall(other); m.Listing != nil || len(m.Access.Grants) > 0 || m.Access.Caller != nil {
+		t.Errorf("another hub's user was told %+v", m)
+	}
+	other.Kind, other.Refusal = wire.FindPin, wire.RepoRefused
+	g.recall(other)
+	if m := g.recall(own); m.Listing == nil || len(m.Access.Grants) != 1 {
+		t.Errorf("after a refusal by another hub, this hub's user was told %+v", m)
 	}
 }

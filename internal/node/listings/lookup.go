@@ -304,7 +304,7 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 		return
 	}
 	r.lookups++
-	anonymous := wire.Question{Target: q.Target}
+	anonymous := wire.Question{Target: q.Target, Hub: q.Hub}
 	known, paused := r.known(anonymous), r.core.WatchPauses()
 	r.loop.Work(func() {
 		defer r.loop.Post(func() { r.lookups-- })

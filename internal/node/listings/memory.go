@@ -18,6 +18,9 @@ const passOverTime = 10 * time.Second
 // it to a caller by name only with a grant, and the asking node checks one for an identifier with the origin.
 func (g *gate) recall(q wire.Question) *wire.Memory {
 	memory := &wire.Memory{Question: q}
+	if q.Hub != "" && q.Hub != g.hub { // Another hub may have other files, and other readers, under the same name.
+		return memory
+	}
 	failures := g.catalog.Failures()
 	switch q.Kind {
 	case wire.FindListing:
@@ -37,8 +40,6 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		return memory
 	case wire.FindOwners:
 		memory.Ownership = g.ownership(q)
-		return memory
-	default: // A later release has asked.
 		return memory
 	}
 	if pinned, ok := g.pinned(q.Target); ok && (memory.Listing == nil || sameVersion(*memory.Listing, pinned)) {

@@ -78,6 +78,9 @@ func (s *Service) ask(ctx context.Context, q wire.Question, token string, need f
 	if err := s.checkAllowed(q.Target, token); err != nil {
 		return nil, err
 	}
+	if q.Target.Origin() == source.HubOrigin && q.Kind != wire.FindOwners { // Files are shared by digest, whatever their hub.
+		q.Hub = s.cfg.HubName
+	}
 	if !q.Valid() {
 		return nil, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}

@@ -32,7 +32,6 @@ type resolver struct {
 	core    Core
 	host    Host
 	log     *slog.Logger
-	leads   *leads // or nil
 	// unheard takes an answer of the hub's that came after its askers had left. It may wait.
 	unheard func(answer *wire.Answer, token string)
 	// saved is told of each target whose listing has been saved. It may read the disk.
@@ -153,21 +152,8 @@ func (r *resolver) Recall(q wire.Question) {
 			r.core.Send(memory)
 		})
 	}
-	var leads []string
-	search := func() {
-		r.turns.Take(r.loop, func() {
-			memory := r.gate.recall(q)
-			memory.Leads = leads
-			reply(memory)
-		})
-	}
-	if r.leads != nil && q.Kind == wire.FindListing && q.Target.Origin() == source.HubOrigin {
-		r.loop.Work(func() {
-			leads = r.leads.get(r.loop.Context())
-			r.loop.Post(search)
-		})
-		return
-	} else if q.Target.ID.IsZero() {
+	search := func() { r.turns.Take(r.loop, func() { reply(r.gate.recall(q)) }) }
+	if q.Target.ID.IsZero() {
 		search()
 		return
 	}

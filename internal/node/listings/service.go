@@ -33,6 +33,8 @@ const progressPause = 500 * time.Millisecond
 // Config is what a Service works with.
 type Config struct {
 	Data, Hub string
+	// HubName is as in [wire.Question].
+	HubName string
 	// Listen is unset for an embedded node.
 	Listen wire.Addr
 	// Origins are the servers whose URLs any user may pull.
@@ -121,7 +123,6 @@ func Open(cfg Config, host Host) (*Service, error) {
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
 		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
 	}
-	s.resolver.leads = leadsOf(cfg.Origin.Hub.Address())
 	s.saves = newSaveQueue(s.resolver)
 	return s, nil
 }

@@ -37,7 +37,7 @@ const (
 
 // Offer is what a member is ready to do for others.
 type Offer struct {
-	// Hub is the address of the hub that it asks.
+	// Hub is the name of the hub that it asks.
 	Hub string
 	// Cache is how many bytes it will hold for others. Zero means that it never helps.
 	Cache int64

@@ -106,7 +106,7 @@ func (o *offers) add(m memory) {
 	if m.outranks(*best) {
 		*best, m = m, *best
 	}
-	if m.listing != nil && m.trusted == best.trusted {
+	if m.listing != nil {
 		best.listing = withRoots(best.listing, m.listing)
 	}
 }
@@ -154,20 +154,6 @@ func (o *offers) best(a *access) memory {
 		}
 	}
 	return cmp.Or(best, ungranted)
-}
-
-// weigh adds what a reply says of access to a recall. Only the askers' own hub and the site's usual one have a say in that,
-// and only their own hub can let them in.
-func (b *Broker) weigh(now time.Time, r *recall, from wire.Addr, m wire.Access, remote bool) {
-	if hub := b.hubs.of[from].address; !remote && r.question.Target.Origin() == source.HubOrigin && !sameHub(hub, r.hub) {
-		if hub != b.hubs.usual() {
-			return
-		}
-		if b.history.heardFrom(r.hub) {
-			m.Grants = nil
-		}
-	}
-	r.access.add(m, r.asked, b.site.WallTime(now))
 }
 
 // explainRefusal tells the askers if it is a refusal that keeps a public listing from them.

@@ -23,7 +23,7 @@ func (b *Broker) blockedAlone(q *query, member wire.Addr) bool {
 
 // blockedByProxy reports whether an asker's own refusal is a blanket one, by way of a proxy that most of the site does not use.
 func (b *Broker) blockedByProxy(q *query, agent wire.Addr, why *errcode.Error) bool {
-	return why.Blanket && b.blockedAlone(q, agent) && strings.Contains(q.hub, " ") && q.hub != b.hubs.usual()
+	return why.Blanket && b.blockedAlone(q, agent) && strings.Contains(q.route, " ") && !b.hubs.isUsualRoute(q.route)
 }
 
 // judgeBlanket returns what an answer counts as. A blanket refusal of a lookup for others is either its member's failure,

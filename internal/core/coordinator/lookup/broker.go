@@ -3,11 +3,11 @@
 // own token, and sends the answer, a listing, to all of them (broker.go). If none of them can reach the hub, another
 // member asks instead (helper.go).
 //
-// Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
-// sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
+// Different hubs may give different listings, so a question names its hub, and only members of that hub share an answer
+// (hubs.go, sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go) that the caller still has access to (access.go). The real lookup goes on meanwhile, and
 // its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
-// nor is its refusal or its listing (doubt.go, blocked.go, second.go, stray.go). Every answer says how old it is (age.go).
+// nor is its refusal or its listing (doubt.go, blocked.go, second.go). Every answer says how old it is (age.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -59,8 +59,6 @@ type Site interface {
 	Split() bool
 	// Attendance reports whether the members that are present are a majority of the site, and whether they are all of it.
 	Attendance() (quorum, all bool)
-	// SendToSites sends a message to the other sites that can be reached.
-	SendToSites(m wire.Message)
 	// WallTime converts the broker's time, which stops while the process is paused, to the time of day.
 	WallTime(now time.Time) time.Time
 }
@@ -71,12 +69,10 @@ type Broker struct {
 	hub      *uplink.Contact
 	hubs     hubs
 	history  history
-	disputes disputes
-	// alike are the sites whose hubs have listed some commit just as this site's has.
-	alike   map[string]bool
-	queries []*query
-	recalls []*recall
-	silent  map[wire.Addr]bool // the members that are not heard from
+	siteHubs map[string]siteHub // by the name of a --remote site
+	queries  []*query
+	recalls  []*recall
+	silent   map[wire.Addr]bool // the members that are not heard from
 	// served is when the hub last gave any member a listing or a refusal.
 	served   time.Time
 	servedTo []wire.Addr // the last few such members
@@ -92,7 +88,7 @@ type Broker struct {
 // query is one question to one hub, and the members that wait for its answer.
 type query struct {
 	wire.Question
-	hub     string // the address that the askers use, if the question is about a repository
+	route   string // as in user: the askers' own, if the question is for the hub
 	waiting []wire.Addr
 	askings map[wire.Addr]asking // of those who are waiting
 	touched time.Time
@@ -157,32 +153,32 @@ type query struct {
 
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
-	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, alike: map[string]bool{}}
+	b := &Broker{site: site, hub: hub, hubs: newHubs(), siteHubs: map[string]siteHub{}}
 	b.silent, b.storeUsers = map[wire.Addr]bool{}, map[string][]wire.Addr{}
 	hub.Foreign = b.hubs.foreign
 	return b
 }
 
-// UsesHub takes the address of a member's hub.
-func (b *Broker) UsesHub(member wire.Addr, address string) { b.hubs.set(member, address) }
+// UsesHub takes the name of a member's hub, and the member's route to the hub, as [wire.UsesHub] has them.
+func (b *Broker) UsesHub(member wire.Addr, name, route string) { b.hubs.set(member, name, route) }
 
 // Warnings names the members and sites whose hub may give different answers from that of the others.
 func (b *Broker) Warnings(now time.Time) []string {
-	return slices.Concat(b.hubs.warnings(), b.hubs.strayWarnings(), b.history.warnings(now), b.disputes.warnings())
+	return slices.Concat(b.hubs.warnings(), b.siteWarnings(now), b.history.warnings(now))
 }
 
-// hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
-func (b *Broker) hubFor(member wire.Addr, question wire.Question) string {
+// routeFor returns the route by which a member would put a question to the hub, or nothing if the question is not for a hub.
+func (b *Broker) routeFor(member wire.Addr, question wire.Question) string {
 	if question.Target.Origin() != source.HubOrigin {
 		return ""
 	}
-	return b.hubs.of[member].address
+	return b.hubs.of[member].route
 }
 
 func (b *Broker) find(member wire.Addr, question wire.Question) *query {
-	hub := b.hubFor(member, question)
+	route := b.routeFor(member, question)
 	for _, q := range b.queries {
-		if q.Question == question && q.hub == hub {
+		if q.Question == question && q.route == route {
 			return q
 		}
 	}
@@ -198,7 +194,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 			b.turnAway(from, question)
 			return
 		}
-		q = &query{Question: question, hub: b.hubFor(from, question), askings: map[wire.Addr]asking{}}
+		q = &query{Question: question, route: b.routeFor(from, question), askings: map[wire.Addr]asking{}}
 		b.queries = append(b.queries, q)
 	}
 	q.touched = now
@@ -259,7 +255,7 @@ func (b *Broker) Forget(addr wire.Addr) {
 			q.hedgeAt = b.ticked.Add(sessionPatience)
 		}
 	}
-	b.hubs.set(addr, "")
+	b.hubs.forget(addr)
 	delete(b.silent, addr)
 }
 
@@ -333,7 +329,6 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 func (b *Broker) Tick(now time.Time) {
 	b.ticked = now
 	b.tickRecalls(now)
-	b.disputes.expire(now)
 	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool {
 		b.pursue(now, q)
 		return len(q.waiting) == 0 && now.Sub(q.touched) > forgetAfter
@@ -473,12 +468,9 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
-		informed := b.history.record(now, q.hub, agent, correction, answer.Listing.Private && !answer.Listing.Unsure, b.hubs.arrivals)
-		for _, member := range b.hubs.users(q.hub, informed) {
+		informed := b.history.record(now, q.Hub, agent, correction, answer.Listing.Private && !answer.Listing.Unsure, b.hubs.arrivals)
+		for _, member := range b.hubs.users(q.Hub, informed) {
 			b.site.Send(member, correction)
-		}
-		if informed == 0 && q.hub != "" && q.hub == b.hubs.usual() {
-			b.site.SendToSites(correction)
 		}
 	}
 	q.unseconded = b.lacksSecond(now, q, agent, answer)
@@ -520,7 +512,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 	}
 	q.recalling = true
 	began, asked := now, b.site.WallTime(now)
-	b.recall(now, q.Question, q.hub, true, func(now time.Time, r *recall, found *wire.Memory, everyone bool) {
+	b.recall(now, q.Question, true, func(now time.Time, r *recall, found *wire.Memory, everyone bool) {
 		l := found.Listing
 		q.recalling = false
 		q.nextRecall = now.Add(recallTimeout)

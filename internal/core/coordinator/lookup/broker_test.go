@@ -18,7 +18,7 @@ import (
 const members = 4
 
 var (
-	branch = wire.Question{Target: source.Target{Repo: "org/model", Revision: "main"}}
+	branch = wire.Question{Target: source.Target{Repo: "org/model", Revision: "main"}, Hub: "hub"}
 	down   = errcode.New(errcode.Unavailable, "the hub is down")
 )
 
@@ -67,8 +67,6 @@ func (s *site) Unreached() []string { return nil }
 func (s *site) Split() bool { return false }
 
 func (s *site) Attendance() (quorum, all bool) { return !s.minority, s.away == 0 }
-
-func (s *site) SendToSites(wire.Message) {}
 
 func (s *site) WallTime(now time.Time) time.Time { return now }
 
@@ -319,7 +317,7 @@ func TestTheHubsRefusalOfAHelperIsNoReasonToUseMemory(t *testing.T) {
 	question.Credential[0] = 1
 	asker, helper := wiretest.Addr(0), wiretest.Addr(1)
 	for _, member := range []wire.Addr{asker, helper} {
-		s.UsesHub(member, "hub")
+		s.UsesHub(member, "hub", "hub")
 		s.Helps(member)
 	}
 	s.ask(question, 0)
@@ -354,15 +352,15 @@ func TestASiteSaysWhenSomeOfItsMembersDidNotAnswer(t *testing.T) {
 	question := wire.Question{Target: source.Target{ID: manifest.FileID(1, manifest.Hash{1}, manifest.Hash{2})}}
 	there := newSite()
 	var reply *wire.Memory
-	there.Recall(there.now, "here", question, func(m *wire.Memory) { reply = m })
+	there.Recall(there.now, question, func(m *wire.Memory) { reply = m })
 	there.remember(question, make([]*source.Listing, members-1)...)
 	// This answers a search of the site's own, and does not stand for the last member.
-	there.RememberedRemotely(there.now, "here", wiretest.Addr(99), &wire.Memory{Question: question})
+	there.RememberedRemotely(there.now, wiretest.Addr(99), &wire.Memory{Question: question})
 	there.passUntil(time.Minute, func() bool { return reply != nil })
 
 	here := newSite()
 	here.ask(question, 0)
-	here.RememberedRemotely(here.now, "there", wiretest.Addr(98), reply)
+	here.RememberedRemotely(here.now, wiretest.Addr(98), reply)
 	here.remember(question, make([]*source.Listing, members-1)...)
 	if a := here.answer(0); a.Problem == nil || a.Problem.Kind != errcode.Unavailable {
 		t.Errorf("got %+v, want to go on waiting", a.Problem)

@@ -54,7 +54,7 @@ func (b *Broker) handed(now time.Time, q *query) *source.Listing {
 
 // confirmed returns the listing that two members have read, or nil.
 func (q *query) confirmed(now time.Time) *source.Listing {
-	if q.hub == "" || q.answer == nil || q.answer.Listing == nil || q.answer.Remembered ||
+	if q.route == "" || q.answer == nil || q.answer.Listing == nil || q.answer.Remembered ||
 		now.Sub(q.witnesses.confirmed) >= confirmedFor || q.answer.Listing.Sum() != q.witnesses.sum {
 		return nil
 	}

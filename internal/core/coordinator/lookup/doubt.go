@@ -49,15 +49,15 @@ func (b *Broker) doubt(now time.Time, q *query, agent wire.Addr, answer *wire.An
 	const others = 2
 	d := &doubt{evidence: evidence{refused: true}, agent: agent, answer: *answer, asked: now}
 	q.doubts = append(q.doubts, d)
-	if q.hub == "" || q.Credential != [16]byte{} || answer.Problem.Kind == errcode.Invalid {
+	if q.route == "" || q.Credential != [16]byte{} || answer.Problem.Kind == errcode.Invalid {
 		return
 	}
 	d.stamp, d.refused = b.newErrand(now, q, true), !b.blockedByProxy(q, agent, answer.Problem)
 	for _, sameWay := range []bool{false, true} {
 		for _, member := range slices.Concat(b.servedTo, b.hubs.members) {
-			address := b.hubs.of[member].address
-			if len(d.pending) < others && sameHub(address, q.hub) && sameWay == (address == q.hub) && member != agent &&
-				!b.silent[member] && !slices.Contains(d.pending, member) {
+			fits := b.hubs.uses(member, q.Hub) && sameWay == (b.hubs.of[member].route == q.route)
+			free := member != agent && !b.silent[member] && !slices.Contains(d.pending, member)
+			if fits && free && len(d.pending) < others {
 				d.pending = append(d.pending, member)
 				b.site.Send(member, &wire.Lookup{Question: q.Question, ForOthers: true, Stamp: d.stamp})
 			}
@@ -112,6 +112,6 @@ func (b *Broker) hidden(now time.Time, q *query) bool {
 
 // announceRefusal tells every node of a refusal that no member will report.
 func (b *Broker) announceRefusal(now time.Time, q *query) {
-	refusal := wire.Question{Target: q.Target, Kind: wire.FindPin, Refusal: wire.RepoRefused}
-	b.recall(now, refusal, q.hub, true, func(time.Time, *recall, *wire.Memory, bool) {})
+	refusal := wire.Question{Target: q.Target, Hub: q.Hub, Kind: wire.FindPin, Refusal: wire.RepoRefused}
+	b.recall(now, refusal, true, func(time.Time, *recall, *wire.Memory, bool) {})
 }

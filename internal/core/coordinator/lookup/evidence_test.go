@@ -119,42 +119,6 @@ func TestARefusalOverrulesAListingThatAFasterClockHasDated(t *testing.T) {
 	}
 }
 
-// rememberAt has two members remember the true commit in an outage, and a third, on which the hub's name has some addresses, a later one.
-func rememberAt(t *testing.T, leads ...string) *site {
-	s := newSite()
-	s.use("http://hub", "http://hub", "http://hub", "http://hub")
-	s.outage(t)
-	s.passUntil(3*time.Second, func() bool {
-		for ; s.recalls > 0; s.recalls-- {
-			for n, l := range []*source.Listing{commit("true", 1), commit("true", 1), commit("odd", 2), nil} {
-				m := &wire.Memory{Question: branch, Listing: l, Leads: []string{"10.0.0.1"}}
-				if n == 2 {
-					m.Leads = leads
-				}
-				s.Remembered(s.now, wiretest.Addr(n), m)
-			}
-		}
-		return false
-	})
-	return s
-}
-
-func TestAMemberWhoseHubsNameLeadsElsewhereIsRememberedForNobodyElse(t *testing.T) {
-	s := rememberAt(t, "10.0.0.2")
-	wantCommit(t, s.answer(0), "true", true)
-	if w := s.Warnings(s.now); len(w) != 1 || !strings.Contains(w[0], wiretest.Addr(2).String()) {
-		t.Errorf("the warnings are %q", w)
-	}
-}
-
-func TestAPushThatOneMemberHasSeenAtAPlainHubIsRemembered(t *testing.T) {
-	wantCommit(t, rememberAt(t, "10.0.0.1", "10.0.0.2").answer(0), "odd", true)
-}
-
-func TestAMemberWhoseHubsAddressLeadsElsewhereIsRememberedForNobodyElse(t *testing.T) {
-	knownissue.Expect(t, falseCommit(rememberAt(t, "10.0.0.1").answer(0)))
-}
-
 // served returns a site whose hub has answered member 1.
 func served(hubs ...string) *site {
 	s := newSite()
@@ -241,11 +205,4 @@ func TestARefusedTokenGetsNoPublicMemoryUntilEveryoneIsLetInAgain(t *testing.T) 
 			t.Errorf("public %v ago: got %+v", publicAgo, got)
 		}
 	}
-}
-
-func TestAStraysMemoryIsUsedIfThereIsNoOther(t *testing.T) {
-	s := rememberAt(t, "127.0.1.1")
-	s.outage(t)
-	s.remember(branch, nil, nil, commit("only", 1), nil)
-	wantCommit(t, s.answer(0), "only", true)
 }

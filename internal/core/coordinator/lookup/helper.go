@@ -23,7 +23,7 @@ func (b *Broker) Helps(member wire.Addr) {
 
 // HelperFor returns another member that reaches a member's hub, and is ready to ask it for others. They take turns.
 func (b *Broker) HelperFor(member wire.Addr) (helper wire.Addr, found bool) {
-	able := b.helpersAt(b.hubs.of[member].address, []wire.Addr{member})
+	able := b.helpersAt(b.hubs.of[member].name, []wire.Addr{member})
 	if len(able) == 0 {
 		return helper, false
 	}
@@ -34,7 +34,7 @@ func (b *Broker) HelperFor(member wire.Addr) (helper wire.Addr, found bool) {
 func (b *Broker) helpersAt(hub string, except []wire.Addr) []wire.Addr {
 	return slices.DeleteFunc(b.hub.Reaching(), func(member wire.Addr) bool {
 		u := b.hubs.of[member]
-		return !u.helps || u.address != hub || slices.Contains(except, member)
+		return !u.helps || u.name != hub || slices.Contains(except, member)
 	})
 }
 
@@ -53,7 +53,7 @@ func (b *Broker) askHelper(now time.Time, q *query) bool {
 	if (q.helped && now.Before(q.retryAt)) || (asking && now.Before(q.hedgeAt)) {
 		return asking
 	}
-	able := b.helpersAt(q.hub, q.agents)
+	able := b.helpersAt(q.Hub, q.agents)
 	if len(able) == 0 {
 		return asking
 	}

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -29,7 +28,7 @@ type history struct {
 type observation struct {
 	wire.Correction
 	private   bool
-	hub       string
+	hub       string // its name
 	agent     wire.Addr
 	announced time.Time
 	informed  int // the value of hubs.arrivals when the members were last told
@@ -43,21 +42,6 @@ func (h *history) last(hub string, target source.Target) *observation {
 		}
 	}
 	return nil
-}
-
-// ofCommit returns something that a hub has said of a commit, or nil.
-func (h *history) ofCommit(hub, repo, commit string) *observation {
-	for _, s := range slices.Backward(h.observations) {
-		if s.hub == hub && s.Target.Repo == repo && s.Commit == commit {
-			return s
-		}
-	}
-	return nil
-}
-
-// heardFrom reports whether a hub has given any listing.
-func (h *history) heardFrom(hub string) bool {
-	return slices.ContainsFunc(h.observations, func(s *observation) bool { return s.hub == hub })
 }
 
 // record notes what a hub told an agent. Arrivals is the present value of hubs.arrivals. It returns the number up to

@@ -1,7 +1,6 @@
 package lookup_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,13 +9,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-// use gives each member in turn a hub. The empty address stands for a member that has yet to name its hub.
-func (s *site) use(hubs ...string) {
-	for n, hub := range hubs {
-		s.UsesHub(wiretest.Addr(n), hub)
+// use gives each member in turn a route to a hub, which is named by its host.
+func (s *site) use(routes ...string) {
+	for n, route := range routes {
+		name, _, _ := strings.Cut(strings.TrimPrefix(route, "http://"), " ")
+		s.UsesHub(wiretest.Addr(n), name, route)
 	}
 }
 
@@ -39,11 +38,6 @@ func (s *site) outageOf(t *testing.T, q wire.Question) {
 // withFile returns a listing with one file, so that two listings of a commit can differ.
 func withFile(l *source.Listing, path string) *source.Listing {
 	l.Files = []source.Entry{{Path: path, Key: wiretest.Key(1, 2)}}
-	return l
-}
-
-func identified(l *source.Listing) *source.Listing {
-	l.Realm = source.RealmOf("id")
 	return l
 }
 
@@ -112,8 +106,9 @@ func TestALateAnswerReplacesMemory(t *testing.T) {
 func TestOnlyTheUsersOfAHubShareItsAnswers(t *testing.T) {
 	s := newSite()
 	s.use("hub", "hub", "other", "hub")
-	s.ask(branch, 2)
-	s.origin(branch, commit("odd", 1), nil)
+	odd := wire.Question{Target: branch.Target, Hub: "other"}
+	s.ask(odd, 2)
+	s.origin(odd, commit("odd", 1), nil)
 	s.ask(branch, 0, 1, 3)
 	if lookups := s.origin(branch, commit("true", 1), nil); lookups != 1 {
 		t.Errorf("three members with one hub made %d lookups", lookups)
@@ -128,14 +123,6 @@ func TestOnlyTheUsersOfAHubShareItsAnswers(t *testing.T) {
 	if w := s.Warnings(s.now); len(w) != 0 {
 		t.Errorf("after the odd member has left, the warnings are %q", w)
 	}
-}
-
-// falseCommit returns an error if an answer has the commit of a hub that is not the asker's.
-func falseCommit(a *wire.Answer) error {
-	if a.Listing != nil && a.Listing.Commit == "odd" {
-		return errors.New("a member was given the commit of another hub")
-	}
-	return nil
 }
 
 func TestAMemberWhoseHubsNameLeadsElsewhereAnswersForNobodyElse(t *testing.T) {
@@ -154,26 +141,6 @@ func TestAMemberWhoseHubsNameLeadsElsewhereAnswersForNobodyElse(t *testing.T) {
 	for n, want := range []string{"true", "true", "odd", "true"} {
 		wantCommit(t, s.answer(n), want, false)
 	}
-}
-
-func TestASiteWithAnotherHubDoesNotStandInForThisOne(t *testing.T) {
-	s := newSite()
-	s.use("hub", "hub", "hub", "hub")
-	s.outage(t)
-	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2, Hub: "other"})
-	s.remember(branch, commit("true", 1), nil, nil, nil)
-	s.passUntil(3*time.Second, func() bool { return false })
-	wantCommit(t, s.answer(0), "true", true)
-}
-
-func TestASiteWithAnotherHubGivesNoNameThatThisOneHasNeverAsked(t *testing.T) {
-	s := newSite()
-	s.use("hub", "hub", "hub", "hub")
-	s.outage(t)
-	s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &wire.Memory{Question: branch, Listing: commit("odd", 2), Members: 2, Hub: "other"})
-	s.remember(branch, nil, nil, nil, nil)
-	s.passUntil(3*time.Second, func() bool { return false })
-	knownissue.Expect(t, falseCommit(s.answer(0)))
 }
 
 func TestAFileListIsHandedOnOnlyWhileTwoMembersConfirmIt(t *testing.T) {
@@ -229,47 +196,19 @@ func TestAnAnswerToAnotherQuestionIsNotPassedOn(t *testing.T) {
 func TestWhoseMemoryStandsIn(t *testing.T) {
 	const future = 2e9
 	type listings = []*source.Listing
-	usual := []string{"hub", "hub", "hub", "other"}
 	for name, c := range map[string]struct {
-		hubs    []string
 		earlier *source.Listing // what the hub said before it failed
 		local   listings
 		remote  wire.Memory
 		want    *source.Listing
 	}{
-		"not an odd member's": {
-			local: listings{nil, commit("true", 1), nil, commit("odd", 2)}, want: commit("true", 1),
-		},
-		"not even if it is the only one": {local: listings{nil, nil, nil, commit("odd", 2)}},
-		"not the only other member's":    {hubs: []string{"hub", "other"}, local: listings{nil, commit("odd", 2)}},
-		"the site's, for a member whose hub never answers": {
-			hubs: []string{"dead", "hub", "hub"}, local: listings{nil, commit("true", 1)}, want: commit("true", 1),
-		},
-		"not the site's, for a member whose hub works": {
-			hubs: []string{"other", "hub", "hub"}, earlier: commit("own", 1), local: listings{nil, commit("theirs", 2)},
-		},
-		"that of a member whose hub is not known, for want of better": {
-			hubs: []string{"hub", ""}, local: listings{nil, commit("true", 1)}, want: commit("true", 1),
-		},
 		"another site's, if it is newer": {
-			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2, Hub: "hub"},
+			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2)},
 			want: commit("new", 2),
-		},
-		"another site's, if it is newer, from a release that names no hub": {
-			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2},
-			want: commit("new", 2),
-		},
-		"another site's by another address, if the repository has the same identifier": {
-			local: listings{identified(commit("old", 1))}, remote: wire.Memory{Listing: identified(commit("new", 2)), Members: 2, Hub: "alias"},
-			want: commit("new", 2),
-		},
-		"not a lone remote member's over this site's": {
-			local: listings{commit("true", 1)}, remote: wire.Memory{Listing: commit("odd", 2), Members: 1},
-			want: commit("true", 1),
 		},
 		"this site's files for a commit that both know": {
 			local:  listings{withFile(commit("one", 1), "true")},
-			remote: wire.Memory{Listing: withFile(commit("one", 2), "false"), Members: 9},
+			remote: wire.Memory{Listing: withFile(commit("one", 2), "false")},
 			want:   withFile(commit("one", 1), "true"),
 		},
 		"not files that the hub has contradicted": {
@@ -283,10 +222,7 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 		},
 	} {
 		s := newSite()
-		if c.hubs == nil {
-			c.hubs = usual
-		}
-		s.use(c.hubs...)
+		s.use("hub", "hub", "hub", "hub")
 		if c.earlier != nil {
 			s.ask(branch, 0)
 			s.origin(branch, c.earlier, nil)
@@ -294,7 +230,7 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 		s.outage(t)
 		if c.remote.Listing != nil {
 			c.remote.Question = branch
-			s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &c.remote)
+			s.RememberedRemotely(s.now, wiretest.Addr(9), &c.remote)
 		}
 		s.remember(branch, c.local...)
 		s.passUntil(3*time.Second, func() bool { return false })
@@ -320,11 +256,9 @@ func TestWhichRefusalsOverruleMemory(t *testing.T) {
 		"a revision that is gone":    {access: byMember{1: {Revision: refused(listed / 2)}}},
 		"not one before the listing": {access: byMember{1: {Anyone: refused(2 * listed), Revision: refused(2 * listed)}}, standsIn: true},
 		"not a pin":                  {access: byMember{1: {Anyone: refused(listed / 2)}}, pinned: true, standsIn: true},
-		"not an odd member's":        {access: byMember{3: {Anyone: refused(listed / 2)}}, standsIn: true},
 		"one that the holder missed": {access: byMember{1: yes("one", 3*listed), 2: {Caller: refused(2 * listed)}}, private: true},
 		"the lack of any grant":      {private: true},
 		"a grant for another source": {access: byMember{1: yes("two", listed)}, private: true},
-		"a grant of an odd hub":      {access: byMember{3: yes("one", listed)}, private: true},
 		"not one that was taken back": {
 			access: byMember{1: yes("one", listed), 2: {Caller: refused(2 * listed)}}, private: true, standsIn: true,
 		},
@@ -345,27 +279,15 @@ func TestWhichRefusalsOverruleMemory(t *testing.T) {
 	}
 }
 
-func TestAnotherSiteHearsOnlyTheUsualHub(t *testing.T) {
+func TestASiteWithAnotherHubNameIsNamedWhileItSaysSo(t *testing.T) {
 	s := newSite()
-	s.use("other", "hub", "hub", "hub")
-	var reply *wire.Memory
-	s.Recall(s.now, "far", branch, func(m *wire.Memory) { reply = m })
-	s.remember(branch, commit("odd", 2), commit("true", 1), nil, nil)
-	if reply == nil || reply.Listing == nil || reply.Listing.Commit != "true" || reply.Members != 3 {
-		t.Errorf("the other site was told %+v", reply)
+	s.use("hub", "hub through proxy", "http://hub")
+	s.SiteUsesHub(s.now, "near", wiretest.Addr(8), "hub")
+	s.SiteUsesHub(s.now, "far", wiretest.Addr(9), "other")
+	if w := s.Warnings(s.now); len(w) != 1 || !strings.Contains(w[0], "site far") || !strings.Contains(w[0], "--hub-name") {
+		t.Errorf("the warnings are %q", w)
 	}
-}
-
-func TestARefusalByAnOddHubReachesOnlyItsUsers(t *testing.T) {
-	s, refused := newSite(), branch
-	refused.Kind, refused.Refusal = wire.FindPin, wire.RepoRefused
-	s.use("hub", "hub", "hub", "other")
-	s.ask(refused, 3)
-	if own := wiretest.Take[wire.Recall](s.links[wiretest.Addr(3)]); s.recalls != 0 || len(own) != 1 {
-		t.Errorf("the whole site was told %d times, and the odd member %d", s.recalls, len(own))
-	}
-	s.ask(refused, 0)
-	if s.recalls != 1 {
-		t.Error("a refusal by the site's own hub was not passed on")
+	if w := s.Warnings(s.now.Add(time.Hour)); len(w) != 0 {
+		t.Errorf("long after that site has gone, the warnings are %q", w)
 	}
 }

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
@@ -57,7 +56,7 @@ func (b *Broker) noteServed(now time.Time, member wire.Addr) {
 
 // seekOpinions has other members put a question that is failing, unless they have lately.
 func (b *Broker) seekOpinions(now time.Time, q *query) {
-	if q.OfMemory() || q.hub == "" || !q.troubled(now) || now.Sub(q.opinions.asked) < opinionLife {
+	if q.OfMemory() || q.route == "" || !q.troubled(now) || now.Sub(q.opinions.asked) < opinionLife {
 		return
 	}
 	if q.opinions = (opinions{}); b.hub.Lost(now) {
@@ -65,7 +64,7 @@ func (b *Broker) seekOpinions(now time.Time, q *query) {
 	}
 	q.opinions.asked = now
 	consider := func(member wire.Addr) {
-		if sameHub(b.hubs.of[member].address, q.hub) && !b.hub.CutOff(member) && !b.silent[member] && !q.sent(member) &&
+		if b.hubs.uses(member, q.Hub) && !b.hub.CutOff(member) && !b.silent[member] && !q.sent(member) &&
 			!q.waits(member) && !slices.Contains(q.opinions.pending, member) {
 			q.opinions.pending = append(q.opinions.pending, member)
 		}
@@ -86,13 +85,6 @@ func (b *Broker) seekOpinions(now time.Time, q *query) {
 	for _, member := range q.opinions.pending {
 		b.site.Send(member, &wire.Lookup{Question: q.Question, ForOthers: true, Stamp: q.opinions.stamp})
 	}
-}
-
-// sameHub reports whether two addresses name one hub, whatever proxies they go through.
-func sameHub(a, b string) bool {
-	a, _, _ = strings.Cut(a, " ")
-	b, _, _ = strings.Cut(b, " ")
-	return a == b
 }
 
 // takeOpinion reports whether an answer is an opinion, and if so takes it. A public listing is an answer for everyone
@@ -116,7 +108,7 @@ func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wi
 	b.noteServed(now, from)
 	o.answered = true
 	l, u := answer.Listing, b.hubs.of[from]
-	if answer = q.dated(answer); l != nil && !l.Private && u.helps && u.address == q.hub && l.Answers(q.Target) &&
+	if answer = q.dated(answer); l != nil && !l.Private && u.helps && u.route == q.route && l.Answers(q.Target) &&
 		answer != nil && !q.overtaken(answer) {
 		b.accept(now, q, from, answer)
 	}

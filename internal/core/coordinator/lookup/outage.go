@@ -62,7 +62,7 @@ func (b *Broker) forgetYesTo(q *query, why *errcode.Error) {
 		return
 	}
 	for _, other := range b.queries {
-		if other.hub == q.hub && other.Credential == q.Credential {
+		if other.Hub == q.Hub && other.Credential == q.Credential {
 			other.fresh = 0
 		}
 	}

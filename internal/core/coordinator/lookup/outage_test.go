@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
-var withToken = wire.Question{Target: branch.Target, Credential: [16]byte{1}, Grace: source.DefaultAccessGrace}
+var withToken = wire.Question{Target: branch.Target, Hub: branch.Hub, Credential: [16]byte{1}, Grace: source.DefaultAccessGrace}
 
 func private(name string) *source.Listing {
 	l := commit(name, 1)

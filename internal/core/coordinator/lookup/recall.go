@@ -20,15 +20,13 @@ const replyTime = 200 * time.Microsecond
 // recall is a search of the nodes' saved listings for the best answer to a question.
 type recall struct {
 	question  wire.Question
-	hub       string // the hub that the askers use
-	remote    bool   // other sites are asked too
+	remote    bool // other sites are asked too
 	pending   int
 	replied   map[wire.Addr]bool
 	everyone  bool
 	asked     time.Time // by the wall clock
 	deadline  time.Time
 	offers    offers
-	plain     []wire.Addr // the members whose offers are from a hub on plain HTTP
 	access    access
 	match     source.Match // of the one offer, if the question is an identifier
 	lacking   bool         // its sender lacks some of the files
@@ -43,44 +41,27 @@ type recall struct {
 	done  func(now time.Time, r *recall, found *wire.Memory, everyone bool)
 }
 
-// Recall searches this site's memory on behalf of another site. Each site answers for the hub that most of its members use.
-func (b *Broker) Recall(now time.Time, site string, question wire.Question, reply func(*wire.Memory)) {
-	if _, disputed := b.disputes[site]; disputed && question.Target.Origin() == source.HubOrigin {
-		reply(&wire.Memory{Question: question})
-	} else if len(b.recalls) < maxQuestions {
-		hub := b.hubs.usual()
-		b.recall(now, question, hub, false, func(_ time.Time, _ *recall, found *wire.Memory, everyone bool) {
-			found.Members, found.Hub = b.hubs.count[hub], hub
+// Recall searches this site's memory on behalf of another site.
+func (b *Broker) Recall(now time.Time, question wire.Question, reply func(*wire.Memory)) {
+	if len(b.recalls) < maxQuestions {
+		b.recall(now, question, false, func(_ time.Time, _ *recall, found *wire.Memory, everyone bool) {
 			found.Partial = !everyone
 			reply(found)
 		})
 	}
 }
 
-func (b *Broker) recall(now time.Time, question wire.Question, hub string, remote bool,
-	done func(time.Time, *recall, *wire.Memory, bool),
-) {
+func (b *Broker) recall(now time.Time, question wire.Question, remote bool, done func(time.Time, *recall, *wire.Memory, bool)) {
 	r := &recall{
-		question: question, hub: hub, remote: remote, deadline: now.Add(recallTimeout), done: done,
+		question: question, remote: remote, deadline: now.Add(recallTimeout), done: done,
 		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}},
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
 	b.recalls = append(b.recalls, r)
-	request := &wire.Recall{Question: question}
-	if !question.OfPins() || hub == "" || hub == b.hubs.usual() {
-		r.pending, r.everyone = b.site.Broadcast(request, remote)
-		r.deadline = r.deadline.Add(time.Duration(r.pending) * replyTime)
-		return
-	}
-	// Nodes stop offering a listing once they hear that the hub has refused it. So a refusal by a hub that is not the
-	// site's usual one is sent only to the members that use that hub.
-	r.everyone = true
-	for _, member := range b.hubs.users(hub, 0) {
-		b.site.Send(member, request)
-		r.pending++
-	}
+	r.pending, r.everyone = b.site.Broadcast(&wire.Recall{Question: question}, remote)
+	r.deadline = r.deadline.Add(time.Duration(r.pending) * replyTime)
 }
 
 // sumOf returns a listing's Sum. Most members offer the same files, and comparing them is far quicker than hashing them.
@@ -103,20 +84,12 @@ func (b *Broker) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
 }
 
 // RememberedRemotely takes another site's reply to a recall.
-func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
-	if _, disputed := b.disputes[site]; disputed && m.Question.Target.Origin() == source.HubOrigin {
-		m = &wire.Memory{Question: m.Question}
-	}
-	if b.alike[site] {
-		m = new(*m)
-		m.Hub = b.hubs.usual()
-	}
+func (b *Broker) RememberedRemotely(now time.Time, from wire.Addr, m *wire.Memory) {
 	b.replied(now, from, m, true)
 }
 
 func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
 	counted := false
-	b.hubs.noteLeads(from, m.Leads)
 	for _, r := range b.recalls {
 		if r.question != m.Question || r.replied[from] || (remote && !r.remote) {
 			continue
@@ -124,15 +97,13 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		r.everyone = r.everyone && !m.Partial
 		r.pinHeard = r.pinHeard || m.PinHeard
 		r.aliases = wire.MergeAliases(r.aliases, m.Aliases)
-		b.weigh(now, r, from, m.Access, remote)
+		r.access.add(m.Access, r.asked, b.site.WallTime(now))
 		if m.Ownership != nil {
 			r.addOwnership(m.Ownership)
 		} else if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			r.identify(m, m.Listing.Match(id))
-		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
-			if r.offers.add(offered); len(m.Leads) > 0 && offered.trusted {
-				r.plain = append(r.plain, from)
-			}
+		} else if offered, ok := b.judge(now, r, m, remote); ok {
+			r.offers.add(offered)
 		}
 		if !counted && r.pending > 0 {
 			r.pending--
@@ -167,7 +138,6 @@ func (b *Broker) tickRecalls(now time.Time) {
 		return false
 	})
 	for _, r := range over {
-		b.dropStrays(r)
 		best := r.offers.best(&r.access)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Pinned: best.pinned, Stranger: r.stranger}
 		found.Access = r.access.message(b.site.WallTime(now))

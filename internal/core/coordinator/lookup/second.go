@@ -31,7 +31,7 @@ type sighting struct {
 // lacksSecond notes an agent's answer, and reports whether it may not be given to others.
 func (b *Broker) lacksSecond(now time.Time, q *query, agent wire.Addr, answer *wire.Answer) bool {
 	order := q.errand(answer.Stamp)
-	if !strings.HasPrefix(q.hub, "http://") || order.anonymous { // A helper asks for members that cannot.
+	if !strings.HasPrefix(q.route, "http://") || order.anonymous { // A helper asks for members that cannot.
 		return false
 	}
 	var said gist

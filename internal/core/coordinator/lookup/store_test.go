@@ -22,7 +22,7 @@ func storeSite() *site {
 	s := newSite()
 	for n := range 20 {
 		s.links[wiretest.Addr(n)] = new(wiretest.Link)
-		s.UsesHub(wiretest.Addr(n), "hub")
+		s.UsesHub(wiretest.Addr(n), "hub", "hub")
 	}
 	return s
 }

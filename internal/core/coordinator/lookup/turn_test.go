@@ -25,7 +25,7 @@ func TestHealthyAskersGetATurnAfterARoutelessAndADeafOne(t *testing.T) {
 	for n := range 6 {
 		all = append(all, wiretest.Addr(n))
 		s.links[all[n]] = new(wiretest.Link)
-		s.UsesHub(all[n], "hub")
+		s.UsesHub(all[n], "hub", "hub")
 		s.hub.Reached(s.now, all[n])
 	}
 	s.ask(branch, deaf)
@@ -94,7 +94,7 @@ func play(faults []fault, asks []time.Duration, well bool) (got *wire.Answer, to
 	for n := range faults {
 		all = append(all, wiretest.Addr(n))
 		s.links[all[n]] = new(wiretest.Link)
-		s.UsesHub(all[n], "hub")
+		s.UsesHub(all[n], "hub", "hub")
 		s.hub.Reached(s.now, all[n])
 	}
 	s.now = s.now.Add(time.Minute)
