@@ -20,7 +20,7 @@ func twoSites(t *testing.T, r hub.Repo, limaFlags ...string) (oslo, lima *cluste
 	lima = oslo.NewSite()
 	serve := func(c *cluster.Cluster, site string, flags ...string) {
 		for range 2 {
-			c.Me().Serve(append([]string{"--site", site, "--hub", c.Hub.URL(site), "--wan-rate", "32MiB"}, flags...)...)
+			c.Me().Serve(append([]string{"--site", site, "--hub", c.Hub.URL(site), "--hub-name", "lab", "--wan-rate", "32MiB"}, flags...)...)
 		}
 	}
 	serve(lima, "lima", limaFlags...)
