@@ -217,6 +217,8 @@ type SearchReply struct {
 	IDs   []manifest.Hash `cbor:"2,keyasint,omitempty"`
 	// Unanswered are the sites within the search's reach in which some machine was not heard from.
 	Unanswered []string `cbor:"3,keyasint,omitempty"`
+	// Unfounded names a site that has answered and has had no `kettle init`, and so denies no identifier.
+	Unfounded string `cbor:"130,keyasint,omitzero"`
 }
 
 func (r *SearchReply) valid() bool {

@@ -35,7 +35,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Recall:
 		c.lookups.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
-		c.lookups.RememberedRemotely(now, link.Peer(), m)
+		c.lookups.RememberedRemotely(now, link.Site(), link.Peer(), m)
 	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary,
 		*wire.MachineQuery, *wire.MachineList, *wire.Command, *wire.CommandResult:
 		c.board.Receive(now, link, m)

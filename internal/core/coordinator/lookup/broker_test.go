@@ -64,6 +64,8 @@ func (s *site) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 
 func (s *site) Unreached() []string { return nil }
 
+func (s *site) Founded() bool { return true }
+
 func (s *site) Split() bool { return false }
 
 func (s *site) Attendance() (quorum, all bool) { return !s.minority, s.away == 0 }
@@ -355,12 +357,12 @@ func TestASiteSaysWhenSomeOfItsMembersDidNotAnswer(t *testing.T) {
 	there.Recall(there.now, question, func(m *wire.Memory) { reply = m })
 	there.remember(question, make([]*source.Listing, members-1)...)
 	// This answers a search of the site's own, and does not stand for the last member.
-	there.RememberedRemotely(there.now, wiretest.Addr(99), &wire.Memory{Question: question})
+	there.RememberedRemotely(there.now, "far", wiretest.Addr(99), &wire.Memory{Question: question})
 	there.passUntil(time.Minute, func() bool { return reply != nil })
 
 	here := newSite()
 	here.ask(question, 0)
-	here.RememberedRemotely(here.now, wiretest.Addr(98), reply)
+	here.RememberedRemotely(here.now, "far", wiretest.Addr(98), reply)
 	here.remember(question, make([]*source.Listing, members-1)...)
 	if a := here.answer(0); a.Problem == nil || a.Problem.Kind != errcode.Unavailable {
 		t.Errorf("got %+v, want to go on waiting", a.Problem)

@@ -35,6 +35,8 @@ type recall struct {
 	owned     bool // The question's file is among those that are owned.
 	pinHeard  bool
 	aliases   []wire.Alias
+	// unfoundedSite is another site that has answered, and has not been founded.
+	unfoundedSite string
 	// files are those of the last listing that was hashed, and sum is their hash.
 	files []source.Entry
 	sum   manifest.Hash
@@ -45,7 +47,7 @@ type recall struct {
 func (b *Broker) Recall(now time.Time, question wire.Question, reply func(*wire.Memory)) {
 	if len(b.recalls) < maxQuestions {
 		b.recall(now, question, false, func(_ time.Time, _ *recall, found *wire.Memory, everyone bool) {
-			found.Partial = !everyone
+			found.Partial, found.Unfounded = !everyone, !b.site.Founded()
 			reply(found)
 		})
 	}
@@ -84,8 +86,24 @@ func (b *Broker) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
 }
 
 // RememberedRemotely takes another site's reply to a recall.
-func (b *Broker) RememberedRemotely(now time.Time, from wire.Addr, m *wire.Memory) {
+func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
+	for _, r := range b.recalls {
+		if m.Unfounded && r.remote && r.question == m.Question {
+			r.unfoundedSite = site
+		}
+	}
 	b.replied(now, from, m, true)
+}
+
+// unfounded says why a search that found nothing is no denial, or returns nothing if every site that answered is founded.
+func (r *recall) unfounded(own Site) string {
+	switch {
+	case !own.Founded():
+		return wire.UnfoundedAdvice("this site")
+	case r.unfoundedSite != "":
+		return wire.UnfoundedAdvice("site " + r.unfoundedSite)
+	}
+	return ""
 }
 
 func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
