@@ -42,9 +42,6 @@ func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to
 	return n.store.Share(key, data, verified, to, link)
 }
 
-// Spare is the disk space that users' copies can take with nothing evicted.
-func (n *Node) Spare() int64 { return n.collector.Spare() }
-
 // Doubt makes the node hash a piece of an open file again, before it serves any later Fetch of the file.
 func (n *Node) Doubt(key source.Key, piece int) { n.transfer.Doubt(key, piece) }
 

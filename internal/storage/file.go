@@ -58,6 +58,9 @@ type File struct {
 	// frozen is set while data has the sealed name, and must not be written. It changes with changing and mu held.
 	frozen bool
 
+	// redated identifies the data as [Store.redate] last left it, or is nil.
+	redated atomic.Pointer[mark]
+
 	// Guarded by changing.
 	stamp  vfs.Info  // data, as it was before it was last proven
 	proven time.Time // when that was; zero if sealed data has yet to be hashed
@@ -206,7 +209,7 @@ func (f *File) holds(from, to int64) bool {
 // changed reports whether someone else may have removed, replaced or written to the data. The caller holds changing.
 func (f *File) changed() bool {
 	info, same, _ := f.look()
-	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)
+	return !same || f.spoilt || f.frozen && !f.isAsProven(info)
 }
 
 // look reports whether the data's path still names our inode, with the right size. The caller holds changing.
@@ -284,8 +287,9 @@ func (f *File) markClean() {
 	if !sealed {
 		return
 	}
-	if record.Proven = errors.Is(f.Err(), ErrClosed) && !f.changed(); record.Proven {
-		record.closed = markOf(f.stamp)
+	info, _, _ := f.look()
+	if record.Proven = errors.Is(f.Err(), ErrClosed) && !f.changed() && f.isAsProven(info); record.Proven {
+		record.closed = markOf(info)
 		_ = f.ledger.putHeader(header{record.SHA256, record.Root, record.Used, record.closed})
 	}
 	f.store.remember(record)

@@ -70,6 +70,7 @@ func (r Recipient) audience() string {
 
 // Share gives data, which is open on the sealed file of key, the permissions that a recipient needs, and then
 // calls link to make the recipient's hard link. If it fails, the recipient must get a reflink or a copy.
+// The first link of a delivery also gives the file a new date.
 func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipient, link func() error) error {
 	// The new link must exist before the next caller counts the links.
 	s.sharing.Lock()
@@ -87,10 +88,10 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	switch {
 	case s.keptFrom(to, key):
 		err = ErrKept
-	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || vfs.HasWriter(data)):
+	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || !info.Modified.Equal(verified.Modified) || vfs.HasWriter(data)):
 		err = ErrShared // by a link that has been deleted
 	case info.Links <= len(names):
-		err = s.chooseAudience(names, record, data, to)
+		err = s.chooseAudience(names, info, data, to)
 	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):
 		err = ErrShared
 	case !to.ReadOnlyMount && info.Links == len(names)+1:
@@ -136,10 +137,16 @@ func (s *Store) namesOf(key source.Key, inode vfs.Info) (names []source.Key) {
 }
 
 // chooseAudience prepares an inode that has no outside links for a new audience.
-func (s *Store) chooseAudience(names []source.Key, record string, data *os.File, to Recipient) error {
+func (s *Store) chooseAudience(names []source.Key, inode vfs.Info, data *os.File, to Recipient) (err error) {
 	if err := vfs.ResetAccess(data, to.Private); err != nil {
 		return err
 	}
+	if !to.Hold && !to.ReadOnlyMount { // A hold's paths never have other content.
+		if inode, err = s.redate(names, data); err != nil {
+			return err
+		}
+	}
+	record := to.record(inode)
 	if s.hasAudience(names, record) {
 		return nil
 	}

@@ -29,9 +29,9 @@ func TestWeightsThatReplaceOthersAreDatedByTheirPull(t *testing.T) {
 		return strings.Contains(r.Stderr, "Copying")
 	}
 	n.Run(0, "kettle", "prefetch", "org/two", "--all", "--data", n.Data)
-	pull("org/one")
-	pull("org/two")
-	if pull("org/three") {
-		t.Error("weights that came during the pull were copied")
+	for _, name := range []string{"org/one", "org/two", "org/three", "org/one"} {
+		if pull(name) {
+			t.Errorf("%s was copied", name)
+		}
 	}
 }

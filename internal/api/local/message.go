@@ -158,8 +158,6 @@ type Sealed struct {
 	// place until it hangs up. The node sends it relative to the data folder.
 	// The caller must make no other hard link to the file.
 	Handoff string `json:"handoff,omitempty"`
-	// Spare comes with a Handoff. It is the disk space that a caller may take, if it would rather make copies.
-	Spare int64 `json:"spare,omitempty"`
 	// Ticket, if set, is what the caller sends back as a receipt once it has closed the file.
 	Ticket int64 `json:"ticket,omitempty"`
 	// Layer has the hashes of its pieces, if it is held for a job.

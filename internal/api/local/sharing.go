@@ -33,8 +33,12 @@ func IsWeights(e source.Entry) bool {
 func (x *exchange) offerLink(ctx context.Context, s *Sealed, file *os.File, links *handoff, private bool) {
 	uid, err := x.user()
 	if err == nil {
-		err = x.node.Share(s.Entry.Key, file, s.Version, storage.Recipient{UID: uid, Private: private}, func() (err error) {
-			s.Handoff, err = links.link(s.Entry.Key, file)
+		err = x.node.Share(s.Entry.Key, file, s.Version, storage.Recipient{UID: uid, Private: private}, func() error {
+			dated, err := file.Stat() // before the caller can reach it
+			if err == nil {
+				s.Modified = dated.ModTime()
+				s.Handoff, err = links.link(s.Entry.Key, file)
+			}
 			return err
 		})
 	}
@@ -43,7 +47,5 @@ func (x *exchange) offerLink(ctx context.Context, s *Sealed, file *os.File, link
 	}
 	if err != nil {
 		s.NoHandoff, s.Taken = err.Error(), errors.Is(err, storage.ErrTaken)
-	} else if node, ok := x.node.(interface{ Spare() int64 }); ok {
-		s.Spare = node.Spare()
 	}
 }

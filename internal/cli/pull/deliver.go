@@ -73,9 +73,6 @@ type Source struct {
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
 
-	// asked is when the pull began. copiesForDate is called if a link would hide a change, and reports whether to do without it.
-	asked         time.Time
-	copiesForDate func() bool
 	// beforeChange, if set, is called before the path gets other content than it has.
 	beforeChange func() error
 	// readers are the other users whom a new private inode must let in.
@@ -111,10 +108,11 @@ func (s Source) mayKeepLink(info fs.FileInfo) bool {
 // hasOtherReaders reports whether a private file is another user's, or has been opened to some.
 func hasOtherReaders(info fs.FileInfo) bool { return !vfs.Ours(info) || info.Mode()&0o077 != 0 }
 
-// check fails unless the file still fits its description.
+// check fails unless the file still fits its description. Its date counts only for a handoff, which is placed without a hash. Anything
+// else is hashed, and the node may meanwhile date the file for another caller's link.
 func (s Source) check() (fs.FileInfo, error) {
 	info, err := s.File.Stat()
-	if err == nil && (info.Size() != s.Size || !info.ModTime().Equal(s.Modified)) {
+	if err == nil && (info.Size() != s.Size || s.Handoff != "" && !info.ModTime().Equal(s.Modified)) {
 		err = ErrChanged
 	}
 	return info, err
@@ -237,16 +235,6 @@ func (f parent) keepLink(ctx context.Context, src Source, name string) error {
 	return err
 }
 
-// wouldHideChange reports whether a hard link would replace other content and be dated before the pull. Tools that go by
-// dates would then take the path to be unchanged. Private weights are linked all the same, since no second user could be let into a copy.
-func (f parent) wouldHideChange(ctx context.Context, src Source, name string, info fs.FileInfo) bool {
-	if src.Private || !info.ModTime().Add(vfs.Backdate).Before(src.asked) {
-		return false
-	}
-	existing, _ := f.find(name)
-	return existing != nil && !os.SameFile(existing, info) && !f.holds(ctx, src, name)
-}
-
 // put gives src's content a name. A large file that is right but has blocks of its own is replaced if they can be
 // shared, which gives their space back, unless other users would then lose it.
 func (f parent) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
@@ -270,7 +258,7 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if !errors.Is(err, errNoReflink) {
 		return Reflink, err
 	}
-	if src.mayLink(info) && len(readers) == 0 && (!f.wouldHideChange(ctx, src, name, info) || !src.copiesForDate()) && f.take(src, info, name) {
+	if src.mayLink(info) && len(readers) == 0 && f.take(src, info, name) {
 		err := src.File.Sync() // for its link count and permissions
 		if err == nil {
 			f.stampNew(src, name, info)

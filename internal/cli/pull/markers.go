@@ -33,7 +33,6 @@ func (e *emptyFiles) add(s local.Sealed, file *os.File) {
 		e.content = file
 	} else {
 		_ = file.Close()
-		s.Version = e.sealed[0].Version
 	}
 	e.sealed = append(e.sealed, s)
 }

@@ -74,8 +74,6 @@ type Pull struct {
 	request      Request
 	observer     Observer
 	node         local.Client
-	asked        time.Time // as in Source
-	dates        dating
 	restarts     int  // of this commit
 	drops        int  // of commits by the hub
 	outdated     bool // It is starting over, and needs a new listing.
@@ -109,7 +107,7 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders(), asked: time.Now()}
+	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders()}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -523,7 +521,6 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size > 0 {
 		src.beforeChange = f.removeMarkers
 	}
-	src.asked, src.copiesForDate = p.asked, func() bool { return p.copiesForDate(s) }
 	src.Waiting = func() {
 		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })
 	}

@@ -108,15 +108,6 @@ func (g *Collector) SetLimits(quota, keepFree int64) {
 	}
 }
 
-// Spare returns the disk's free space beyond Config.KeepFree.
-func (g *Collector) Spare() int64 {
-	free, err := g.cfg.Store.Free()
-	if err != nil {
-		return 0
-	}
-	return max(free-g.keepFree.Load(), 0)
-}
-
 func (g *Collector) storeLimits(quota, keepFree int64) {
 	g.cfg.Store.SetQuota(quota)
 	g.cfg.Store.SetMargin(keepFree)

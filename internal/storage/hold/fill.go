@@ -199,6 +199,9 @@ func (p placing) checkOpen(ctx context.Context, file *os.File) error {
 	case err != nil:
 		return vfs.Problem(err)
 	case placed.Inode == stored.Inode: // The store has just checked its own inode, and answers for a link to it.
+		if !stored.Modified.Equal(p.verified.Modified) {
+			return p.errChanged()
+		}
 		return nil
 	case placed == p.checked && p.checker != p.Draft && p.checkedAt.After(p.began): // Callers who come together share a check.
 		return nil
@@ -213,10 +216,10 @@ func (p placing) checkOpen(ctx context.Context, file *os.File) error {
 	return nil
 }
 
-// describeStored fails if the store's file is no longer the version that was verified.
+// describeStored fails if the store's file no longer has its size. Its date may move for a delivery, and a copy is hashed anyway.
 func (p placing) describeStored() (vfs.Info, error) {
 	info, err := vfs.Describe(p.data)
-	if err == nil && (info.Size != p.entry.Key.Size || !info.Modified.Equal(p.verified.Modified)) {
+	if err == nil && info.Size != p.entry.Key.Size {
 		return info, p.errChanged()
 	}
 	return info, vfs.Problem(err)

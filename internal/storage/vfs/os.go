@@ -234,11 +234,19 @@ func SyncAll(files ...File) (err error) {
 func (f osFile) Stat() (Info, error) { return describe(f.File.Stat()) }
 
 func (f osFile) Freeze() error {
+	if err := Redate(f.File); err != nil {
+		return err
+	}
+	return f.Chmod(0o444)
+}
+
+// Redate dates a file [Backdate] ago, so that even a write that follows at once changes its date.
+func Redate(f *os.File) error {
 	past := unix.NsecToTimeval(time.Now().Add(-Backdate).UnixNano())
 	if err := unix.Futimes(int(f.Fd()), []unix.Timeval{past, past}); err != nil {
 		return &fs.PathError{Op: "futimes", Path: f.Name(), Err: err}
 	}
-	return f.Chmod(0o444)
+	return nil
 }
 
 func (f osFile) Unfreeze() error { return f.Chmod(0o600) }
