@@ -22,7 +22,7 @@ A reader who wrote none of them compared both versions and their helper function
 | `TestARebuildWaitsForMachinesThatHaveLeftOnlyIfTheWholeSiteHasStopped` | A goodbye does not weaken what is kept | `TestARebuildWaitsForMachinesThatHaveLeft` | As strict: loud. The half about a stopped site is now `TestTheLossOfBothDisksOfTheLastTwoMachinesIsNotPassedOver` and `TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp` |
 | `TestAStampFromBeforeARestartIsNoProof` | Exit 0 is about the bytes there now | `TestAFileIsReadWhateverItsStampSays` | Stricter: needs no restart |
 | `TestAfterAPowerCutOnlyTheVotersMatter` (two packages) | Restarted voters hear the register | `TestAfterAPowerCutEveryLastingMachineMatters`; `TestAfterAPowerCutOneMachineOfEightIsWaitedForUntilItIsGivenUp` | As strict: both loud |
-| `TestAnEarlierCopyOfAnotherMachinesAdditionStaysCache` | All that may have been added is kept | `TestWhatWasOnlyPulledByIdentifierStaysCacheAfterAnUpgrade`; `TestWhatMayHaveBeenAddedIsKept` | **Weaker**: the puller's half is now an expected failure, for format 2 only. The adder's half holds. The two look alike on disk, and keeping is safe for both |
+| `TestAnEarlierCopyOfAnotherMachinesAdditionStaysCache` | All that may have been added is kept | `TestWhatWasOnlyPulledByIdentifierStaysCacheIfTheFolderShowsThat`; `TestWhatMayHaveBeenAddedIsKept` | As strict for formats 3 and 4, and for the adder. Reversed for the puller of formats 1 and 2, where [no test can demand both](converting-what-can-be-checked.md#why-one-old-test-cannot-come-back) |
 | `TestAnEarlierFormatIsRaisedAtOnceAndRememberedUntilItIsConverted` | Raised only once there is room | `TestAnEarlierFormatIsRememberedUntilItIsConverted` | As strict: also checks that opening changes nothing |
 | `TestAnUpgradeStartsFromAMajoritysTablesAndLaterOnesMergeIn` | Waits for enough of its old roster | `TestAnUpgradeStartsFromAllTablesButOneAndThatMergesIn` | As strict: loud, and the last merges in |
 | `TestGoodbyesLeaveTheLastMachineInCharge` | A goodbye does not weaken what is kept | `TestGoodbyesLeaveTheLastTwoMachinesInCharge` | As strict: loud |
@@ -85,3 +85,13 @@ The testers of the last fixes each judged the tests that those had changed, and 
 | `TestATagOf64DigitsLeadsNoClientToAnEmptyFolder` | Stricter, but it no longer tries a client that does not name itself |
 | `TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery` | An ordinary test now, with the 8 s that it had before it was an expected failure |
 | `TestAServerOfOneConnectionThatIgnoresRangeShowsProgress` | An ordinary test now. It stops short of the coordinator, which `TestPiecesThatWaitForTheirVersionCheckAreProgress` covers. |
+
+## Relaxed under their own names
+
+An audit of the round found three more. None of them appeared to hide a bug.
+
+| Test | It demanded | At 0.3.0 |
+|---|---|---|
+| `TestASiteRecoversByItself` | Recovery with no operator after 11 of 12 machines stop, after a clean restart that follows a loss, and after a shrunken site changes every address | **Weaker**: 10 of 12 stop. The other two cases became loud waits |
+| `TestMissingSeedsRaiseNoDoubtIfTheyCannotBeASecondSite` | No doubt if half of the seeds answer, or if too few machines are missing for `--bootstrap-expect` | **Other cases**: one seed has vanished, or both have said goodbye. Two vanished seeds are no longer tried |
+| `TestAFullDiskStillTakesChanges` | That every write to the table's log succeeds until the reserve is used up | **Weaker**: a write may return `ErrFull`. It still demands every entry after a crash |

@@ -408,14 +408,12 @@ func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
 	return machines, absent, nil
 }
 
-// Complete implements names.Host. A URL's query may be a secret, also in a listing that 0.2.0 saved as public, and the full
-// identifier would be enough to pull that. So unless it has been checked, it takes more digits than can be guessed.
+// Complete implements names.Host. A file behind a secret query has no pull by identifier, so its digits name nothing.
 func (n namesHost) Complete(prefix string, credential listings.Credential) []manifest.Hash {
 	if n.listings.AwaitSaves() != nil {
 		return nil
 	}
 	return n.catalog.Complete(prefix, func(item catalog.Item) bool {
-		const unguessable = 12
-		return n.listings.HasHad(item.Listing, credential) && (!item.HasQuery() || !item.Private && (item.OpenQuery || len(prefix) >= unguessable))
+		return n.listings.HasHad(item.Listing, credential) && (!item.HasQuery() || !item.Private)
 	})
 }

@@ -9,10 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAURLWithASecretQueryHasTheAccessGrace(t *testing.T) {
@@ -73,17 +70,4 @@ func TestMachinesWithDifferentGracesShareADownloadOfAURLWithAQuery(t *testing.T)
 	if copies.Load() > 1 {
 		t.Error("each machine has downloaded the file")
 	}
-}
-
-func TestSevenDigitsNameAFileWhoseQueryAnEarlierReleaseHasNotChecked(t *testing.T) {
-	t.Parallel()
-	n := startSite(t, repo(config), 1).nodes[0]
-	file := source.Entry{Path: "w.bin", Key: source.Key{Kind: source.SHA256, Digest: manifest.Hash{1}, Size: 7}, Root: manifest.Hash{2}}
-	if err := n.Remember(source.Listing{URL: "http://server.invalid/w.bin?from=docs", Files: []source.Entry{file}}); err != nil {
-		t.Fatal(err)
-	}
-	id := manifest.FileID(file.Key.Size, file.Key.Digest, file.Root).String()
-	must(n.Expand(t.Context(), id[:12], "", func(string) {}))
-	_, err := n.Expand(t.Context(), id[:7], "", func(string) {})
-	knownissue.Expect(t, err)
 }

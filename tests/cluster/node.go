@@ -127,7 +127,7 @@ func (c *Cluster) Settle() {
 		return
 	}
 	c.founded = true
-	if n := c.Nodes[0]; n.program == "" { // The earlier releases need no founding.
+	if n := c.Nodes[0]; n.needsFounding() {
 		n.Run(0, "kettle", "init", "--data", n.Data)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 )
 
@@ -13,12 +14,14 @@ const (
 	Format1 = "068da50"
 	Format2 = "1e4ae05"
 	Format3 = "dca18298"
+	Format4 = "408d52db"
 )
 
 var released = map[string]func() (string, error){
 	Format1: sync.OnceValues(func() (string, error) { return buildAt(Format1) }),
 	Format2: sync.OnceValues(func() (string, error) { return buildAt(Format2) }),
 	Format3: sync.OnceValues(func() (string, error) { return buildAt(Format3) }),
+	Format4: sync.OnceValues(func() (string, error) { return buildAt(Format4) }),
 }
 
 // buildAt builds kettle from the repository's history. With -trimpath, Go's cache makes every build but the first quick.
@@ -57,4 +60,9 @@ func (n *Node) Upgrade() {
 func (n *Node) UpgradeTo(program string) {
 	n.program = program
 	n.Boot()
+}
+
+// needsFounding reports whether the user's kettle has `kettle init`, which came with format 4.
+func (u User) needsFounding() bool {
+	return !slices.Contains([]string{Format1, Format2, Format3}, filepath.Base(filepath.Dir(u.program)))
 }

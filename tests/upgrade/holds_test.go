@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheHoldsOfAnEarlierReleaseEndWhenTheyWouldHave(t *testing.T) {
-	eachFormat(t, func(t *testing.T, commit string) {
+	everyFormat(t, func(t *testing.T, commit string) {
 		c := cluster.New(t, 0, model("org/timed"), model("org/job"))
 		n := c.Me().Running(commit).Serve()
 		timed := kettle(n, 0, "path", "org/timed", "--hold", "1h").Stdout

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -120,22 +121,40 @@ func runOnce(n *cluster.Node, commit string) {
 	n.Stop()
 }
 
+// copyWithoutTimes dates a stopped node's folder as `cp -r` would, if the content took longest.
+func copyWithoutTimes(n *cluster.Node) {
+	n.Run(0, "sh", "-c", `find "$0" -type f -exec touch {} + && touch "$0"/store/content/*`, n.Data)
+}
+
 func TestAnAdditionThatAnEarlierConversionLeftAsCacheIsKept(t *testing.T) {
-	c := cluster.New(t, 0)
-	n, id := disguisedAddition(c, cluster.Format2)
-	time.Sleep(vfs.Backdate) // A sealed file is dated that long before it is stored.
-	boot(n, cluster.Format3)
-	other := c.Me().Running(cluster.Format3).Serve()
-	c.Settle()
-	other.Run(0, "sh", "-c", "head -c 1M /dev/urandom >later.bin")
-	kettle(n, 0, "pull", kettle(other, 0, "add", "later.bin").Stdout, "--to", "later") // This is surely cache.
-	if list := kettle(n, 0, "ls").Stdout; strings.Contains(list, "added by") {
-		t.Fatalf("the earlier conversion has kept it: %s", list)
+	t.Parallel()
+	for _, last := range []string{cluster.Format3, cluster.Format4} {
+		for _, copied := range []bool{false, true} {
+			t.Run(fmt.Sprint(last, " copied ", copied), func(t *testing.T) {
+				c := cluster.New(t, 0)
+				n, id := disguisedAddition(c, cluster.Format2)
+				time.Sleep(vfs.Backdate) // A sealed file is dated that long before it is stored.
+				runOnce(n, cluster.Format3)
+				if copied {
+					copyWithoutTimes(n)
+				}
+				boot(n, last)
+				other := c.Me().Running(last).Serve()
+				c.Settle()
+				other.Run(0, "sh", "-c", "head -c 1M /dev/urandom >later.bin")
+				kettle(n, 0, "pull", kettle(other, 0, "add", "later.bin").Stdout, "--to", "later") // This is surely cache.
+				missed := copied || last == cluster.Format3
+				if list := kettle(n, 0, "ls").Stdout; missed && strings.Contains(list, "added by") {
+					t.Fatalf("the earlier conversion has kept it: %s", list)
+				}
+				other.Stop()
+				n.Stop()
+				n.Upgrade()
+				wantKept(c, n, "2.0 MiB added")
+				kettle(n, 0, "verify", id)
+			})
+		}
 	}
-	n.Stop()
-	n.Upgrade()
-	wantKept(c, n, "2.0 MiB added")
-	kettle(n, 0, "verify", id)
 }
 
 func TestASecondUpgradeKeepsWhatWasPinnedInBetween(t *testing.T) {
@@ -252,13 +271,25 @@ func TestAnAdditionThatWasAlsoPublishedIsKept(t *testing.T) {
 	}
 }
 
-func TestAFolderOfFormat3ServesFromADiskThatTakesNoWrites(t *testing.T) {
+func TestAFolderOnADiskThatTakesNoWritesIsLeftToItsRelease(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(dir string) error{
-		"read-only": func(dir string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT|unix.MS_RDONLY, "") },
-		"full": func(dir string) error {
-			_ = os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 16<<20), 0o600)
-			return nil
+	const noSpace, badDisk = 6, 7
+	for name, fault := range map[string]struct {
+		code        int
+		spoil, mend func(dir string) error
+	}{
+		"read-only": {
+			badDisk,
+			func(dir string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT|unix.MS_RDONLY, "") },
+			func(dir string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT, "") },
+		},
+		"full": {
+			noSpace,
+			func(dir string) error {
+				_ = os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 16<<20), 0o600)
+				return nil
+			},
+			func(dir string) error { return os.Remove(filepath.Join(dir, "filler")) },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -272,13 +303,24 @@ func TestAFolderOfFormat3ServesFromADiskThatTakesNoWrites(t *testing.T) {
 			t.Cleanup(func() { _ = unix.Unmount(n.Data, unix.MNT_DETACH) })
 			n.Run(0, "cp", "-a", "before/.", n.Data)
 			runOnce(n, cluster.Format3)
-			c.Must(spoil(n.Data))
+			c.Must(fault.spoil(n.Data))
+			if said := serveOnce(c, c.Me(), n, fault.code); !strings.Contains(said, "nothing is lost") {
+				t.Errorf("the refusal is %s", said)
+			}
+			c.Must(fault.mend(n.Data))
+			runOnce(n, cluster.Format3)
 			n.Upgrade()
 			wantKept(c, n, "2.0 MiB added")
 			kettle(n, 0, "pull", id, "--to", "got")
 			n.Run(0, "cmp", "folder/w.bin", "got/w.bin")
 		})
 	}
+}
+
+// serveOnce starts a user's kettle on a stopped node's folder, expects it to exit, and returns what it said.
+func serveOnce(c *cluster.Cluster, u cluster.User, n *cluster.Node, code int) string {
+	return u.Run(code, "timeout", "60", u.Command("kettle").Path, "serve", "--data", n.Data, "--hub", c.Hub.URL(cluster.Site),
+		"--site", cluster.Site, "--listen", n.Listen, "--join", n.Listen, "--key-file", filepath.Join(n.Home, "key")).Stderr
 }
 
 func TestAnUpgradeWithoutTheStoresDiskLosesNoAddition(t *testing.T) {
@@ -291,8 +333,7 @@ func TestAnUpgradeWithoutTheStoresDiskLosesNoAddition(t *testing.T) {
 		store := filepath.Join(n.Data, "store")
 		c.Must(os.Rename(store, store+".disk"))
 		const badDisk = 7
-		c.Me().Run(badDisk, "timeout", "20", c.Me().Command("kettle").Path, "serve", "--data", n.Data, "--hub", c.Hub.URL(cluster.Site),
-			"--site", cluster.Site, "--listen", n.Listen, "--join", n.Listen, "--key-file", filepath.Join(n.Home, "key"))
+		serveOnce(c, c.Me(), n, badDisk)
 		c.Must(os.Rename(store+".disk", store))
 		n.Upgrade()
 		wantKept(c, n, "2.0 MiB added")
@@ -300,7 +341,7 @@ func TestAnUpgradeWithoutTheStoresDiskLosesNoAddition(t *testing.T) {
 }
 
 func TestAnAdditionOutlastsAnUpgradeWithoutTheMarkOfItsFormat(t *testing.T) {
-	eachFormat(t, func(t *testing.T, commit string) {
+	everyFormat(t, func(t *testing.T, commit string) {
 		n, id := disguisedAddition(cluster.New(t, 0), commit)
 		n.Run(0, "rm", filepath.Join(n.Data, "store", "format"))
 		n.Upgrade()

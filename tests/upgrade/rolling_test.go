@@ -121,9 +121,16 @@ func TestALaterReleaseRollsThroughABusySiteAndNoPullNotices(t *testing.T) {
 }
 
 func TestARolloutThatWaitsForReadinessCrossesABreakInTheProtocol(t *testing.T) {
+	t.Parallel()
+	for commit, protocol := range map[string]string{cluster.Format2: "protocol 3", cluster.Format4: "protocol 4"} {
+		t.Run(commit, func(t *testing.T) { rollAcrossABreak(t, commit, protocol) })
+	}
+}
+
+func rollAcrossABreak(t *testing.T, commit, protocol string) {
 	c := cluster.New(t, 0, model("org/model"))
 	for range 3 {
-		c.Me().Running(cluster.Format2).Serve()
+		c.Me().Running(commit).Serve()
 	}
 	c.Settle()
 	first, last := c.Nodes[2], c.Nodes[0]
@@ -153,8 +160,8 @@ func TestARolloutThatWaitsForReadinessCrossesABreakInTheProtocol(t *testing.T) {
 		nodes := n.Start("kettle", "nodes", "--data", n.Data)().Stdout
 		for text, want := range map[string][]string{
 			metrics: {"kettle_other_protocol_machines 2\n", fmt.Sprintf(`protocol="%d"`, wire.Version)},
-			doctor:  {"warn  version", "with protocol 3"},
-			nodes:   {", protocol 3"},
+			doctor:  {"warn  version", "with " + protocol},
+			nodes:   {", " + protocol},
 		} {
 			for _, part := range want {
 				if !strings.Contains(text, part) {

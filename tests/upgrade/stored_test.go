@@ -21,6 +21,14 @@ func eachFormat(t *testing.T, test func(t *testing.T, commit string)) {
 	}
 }
 
+// everyFormat runs a test for each earlier release.
+func everyFormat(t *testing.T, test func(t *testing.T, commit string)) {
+	t.Parallel()
+	for _, commit := range []string{cluster.Format1, cluster.Format2, cluster.Format3, cluster.Format4} {
+		t.Run(commit, func(t *testing.T) { test(t, commit) })
+	}
+}
+
 func kettle(n *cluster.Node, code int, command string, args ...string) cluster.Result {
 	return n.Run(code, "kettle", append([]string{command, "--data", n.Data}, args...)...)
 }
@@ -29,10 +37,7 @@ func model(name string) hub.Repo {
 	return hub.Repo{Name: name, Files: []hub.File{{Path: "config.json", Size: 100, Plain: true}, {Path: "weights.bin", Size: 3 << 20}}}
 }
 
-func TestWhatAnEarlierReleaseStoredOpensWhole(t *testing.T) {
-	eachFormat(t, opensWhole)
-	t.Run(cluster.Format3, func(t *testing.T) { opensWhole(t, cluster.Format3) })
-}
+func TestWhatAnEarlierReleaseStoredOpensWhole(t *testing.T) { everyFormat(t, opensWhole) }
 
 func opensWhole(t *testing.T, commit string) {
 	c := cluster.New(t, 0, model("org/cached"), model("org/pinned"), model("org/held"))

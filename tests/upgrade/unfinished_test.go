@@ -22,7 +22,7 @@ func interrupt(c *cluster.Cluster, n *cluster.Node, sent int64, args ...string) 
 }
 
 func TestAnUnfinishedDownloadGoesOnAfterAnUpgrade(t *testing.T) {
-	eachFormat(t, func(t *testing.T, commit string) {
+	everyFormat(t, func(t *testing.T, commit string) {
 		const shard = 24 << 20
 		repo := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "1.bin", Size: shard}, {Path: "2.bin", Size: shard}}}
 		c := cluster.New(t, shard, repo)

@@ -17,30 +17,49 @@ func mustPublish(c *cluster.Cluster, n *cluster.Node, tag string) {
 	}
 }
 
-func TestASiteWithVotersPublishesThroughoutItsUpgradeAndNeedsNoFounding(t *testing.T) {
-	for _, size := range []int{2, 4} {
-		t.Run(fmt.Sprint(size, " machines"), func(t *testing.T) {
-			c := cluster.New(t, 0)
-			for range size {
-				c.Me().Running(cluster.Format3).Serve("--namespace", "team")
-			}
-			c.Settle()
-			mustPublish(c, c.Nodes[0], "old")
-			for i, n := range c.Nodes {
-				n.Stop()
-				n.Upgrade()
+// Names wait while the voters speak different protocols, and never answer wrongly.
+func TestASiteWithVotersKeepsItsTagsThroughItsUpgradeAndNeedsNoFounding(t *testing.T) {
+	t.Parallel()
+	const waited = 5
+	for _, commit := range []string{cluster.Format3, cluster.Format4} {
+		for _, size := range []int{2, 4} {
+			t.Run(fmt.Sprint(commit, ", ", size, " machines"), func(t *testing.T) {
+				c := cluster.New(t, 0)
+				for range size {
+					c.Me().Running(commit).Serve("--namespace", "team")
+				}
+				c.Settle()
+				mustPublish(c, c.Nodes[0], "old")
+				for _, n := range c.Nodes[:size-1] {
+					n.Stop()
+					n.Upgrade()
+					n.Run(0, "sh", "-c", "mkdir -p other; echo other >other/word")
+					if r := n.Start("kettle", "publish", "--data", n.Data, "other", "team/policy@old", "--timeout", "2s")(); r.Code != 2 && r.Code != waited {
+						t.Errorf("publishing other files under the old tag: %+v", r)
+					}
+					if r := n.Start("kettle", "pull", "--data", n.Data, "team/policy@old", "--timeout", "2s")(); r.Code != 0 && r.Code != waited {
+						t.Errorf("pulling the old tag: %+v", r)
+					}
+				}
+				c.Nodes[size-1].Stop()
+				c.Nodes[size-1].Upgrade()
 				c.Gather()
-				mustPublish(c, c.Nodes[size-1-i], fmt.Sprint("new", i))
-			}
-			for _, n := range c.Nodes {
-				n.Kill()
-			}
-			for _, n := range c.Nodes {
-				n.Boot()
-			}
-			mustPublish(c, c.Nodes[1], "last")
-			kettle(c.Nodes[0], 3, "pull", "team/policy@none")
-		})
+				for i, n := range c.Nodes {
+					mustPublish(c, n, fmt.Sprint("new", i))
+				}
+				for _, n := range c.Nodes {
+					n.Kill()
+				}
+				for _, n := range c.Nodes {
+					n.Boot()
+				}
+				mustPublish(c, c.Nodes[1], "last")
+				kettle(c.Nodes[0], 3, "pull", "team/policy@none")
+				if word, _ := pulled(c, c.Nodes[0], "team/policy@old"); word != "old" {
+					t.Errorf("the old tag gives %q", word)
+				}
+			})
+		}
 	}
 }
 

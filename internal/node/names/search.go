@@ -44,7 +44,7 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 		}
 		return manifest.Hash{}, d.notFound(errcode.New(errcode.FileNotFound,
 			"no node knows an identifier that starts with %s; `kettle ls` shows what a machine has, and a commit is "+
-				"named as ORG/NAME@COMMIT; a file that 0.2.0 pulled from a URL with a query takes twelve digits", prefix))
+				"named as ORG/NAME@COMMIT", prefix))
 	case len(found.IDs) > 1:
 		return manifest.Hash{}, errcode.New(errcode.Invalid,
 			"both %s and %s start with %s; give more digits", found.IDs[0], found.IDs[1], prefix)

@@ -35,10 +35,13 @@ var plainQuery = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^(` + flag + `&)*((id|v|version|rev)=\d{1,3}|` + flag + `)(&` + flag + `)*$`)
 })
 
+// IsPlainQuery reports whether anyone could guess a query, so that it is no secret whatever the server says.
+func IsPlainQuery(query string) bool { return plainQuery().MatchString(query) }
+
 // withoutQuery returns whether a URL's file is public although the URL has a query. Nothing tells a parameter that names a
 // file from one that is a secret, so it is only if the server offers that very file without any, or if anyone could guess the query.
 func (c *Client) withoutQuery(ctx context.Context, r httpclient.Request, file likeness) httpclient.Verdict {
-	if plainQuery().MatchString(r.URL.RawQuery) {
+	if IsPlainQuery(r.URL.RawQuery) {
 		return httpclient.Yes
 	} else if file == "" {
 		return httpclient.No

@@ -36,7 +36,7 @@ type step struct {
 var preparations = []step{
 	{"its additions", 3, markAdditions},
 	{"its published names", 3, convertBindings},
-	{"its pins and additions", 4, keepPinsAndAdditions},
+	{"its pins and additions", 5, keepPinsAndAdditions},
 	{"its marks of public files", 2, markPublicFiles},
 	{"its holds", 3, convertHolds},
 	{"its format", storage.Format, func(f Folder) error { return f.Store.RaiseFormat() }},
@@ -51,6 +51,7 @@ var replacements = []step{
 	// From here on the folder is at least as format 4 left it.
 
 	// The store:
+	{"its URLs with a query", 5, closeSecretQueries},
 
 	// Access and listings:
 

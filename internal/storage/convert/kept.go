@@ -23,30 +23,21 @@ import (
 // kept. An addition that is only a link to its original gets a copy of its own once the node runs, as a pin does.
 //
 // Those formats do not show whether a machine made an addition or pulled it, so all that may be one is kept. The conversion
-// to format 3 guessed, and what it left as cache is kept now if it is still there.
+// to format 3 guessed, and the conversion to format 4 went by the times of files. What either left as cache is kept now.
 
 func keepPinsAndAdditions(f Folder) error {
-	table, missing, err := missingEntries(f)
-	for i := 0; i < len(missing) && err == nil; i++ {
-		err = table.Put(missing[i])
-	}
-	return err
-}
-
-// missingEntries returns the table, and what it lacks.
-func missingEntries(f Folder) (_ *kept.Table, missing []kept.Entry, _ error) {
 	items, err := readCatalog(f)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	table := kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}})
+	table := openKept(f)
 	made, err := table.Entries()
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	entries, err := earlierEntries(f, items, made)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	for _, e := range entries {
 		var had []source.Key // by a conversion after which the earlier release has run again
@@ -56,10 +47,16 @@ func missingEntries(f Folder) (_ *kept.Table, missing []kept.Entry, _ error) {
 			}
 		}
 		if e.Files = union(had, e.Files); len(e.Files) > len(had) {
-			missing = append(missing, e)
+			if err := table.Put(e); err != nil {
+				return err
+			}
 		}
 	}
-	return table, missing, nil
+	return nil
+}
+
+func openKept(f Folder) *kept.Table {
+	return kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}})
 }
 
 func union(a, b []source.Key) []source.Key {
@@ -137,10 +134,10 @@ func earlierPins(f Folder, items []catalog.Item) (entries []kept.Entry, _ error)
 
 // listedAdditions keeps what is left of each addition. Nothing says who made it, so it is the operator's.
 func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
-	isEarly := storedEarly(f)
+	isLate := addedLate(f)
 	for _, item := range items {
 		stored := slices.DeleteFunc(source.Keys(item.Files), func(key source.Key) bool { return !f.Store.Has(key) })
-		if !item.Added() || len(stored) == 0 || !isEarly(slices.MaxFunc(stored, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })) {
+		if !item.Added() || len(stored) == 0 || isLate(item, stored) {
 			continue
 		}
 		r := inventory.NewRelease(item.Listing, nil, item.ID)
@@ -153,27 +150,36 @@ func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
 	return entries
 }
 
-// storedEarly returns a test of whether a file may have been stored under format 1 or 2. The format file of format 3 was written
-// as the folder was made or converted.
-func storedEarly(f Folder) func(source.Key) bool {
-	raised, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
-	if f.Store.ConvertFrom() < 3 || err != nil {
-		return func(source.Key) bool { return true }
-	}
-	return func(key source.Key) bool {
-		stored, err := f.FS.Stat(f.Store.Path(key))
-		return !errors.Is(err, fs.ErrNotExist) && !stored.Modified.Add(vfs.Backdate).After(raised.Modified)
+// addedLate returns a test of whether an addition is known to be later than the folder's format 2. If this machine had made such an
+// addition, it would have an entry already.
+//
+// The format file was written at the last conversion, or when the folder was made. A copy without times only makes that seem
+// later, and leaves the date inside a listing alone. A listing's date moves if the same files are added again, so the date of
+// the largest file must agree.
+func addedLate(f Folder) func(catalog.Item, []source.Key) bool {
+	mark, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
+	return func(item catalog.Item, stored []source.Key) bool {
+		if f.Store.ConvertFrom() < 3 || err != nil || !item.Taken.After(mark.Modified) {
+			return false
+		}
+		largest := slices.MaxFunc(stored, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })
+		file, err := f.FS.Stat(f.Store.Path(largest))
+		unfinished := errors.Is(err, fs.ErrNotExist)
+		return unfinished || file.Modified.Add(vfs.Backdate).After(mark.Modified)
 	}
 }
 
 // privateAdditions keeps the files of every `add --private` as one addition, unless some other has them. They had no listing, only
 // a line in the log of what is private.
 func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
+	if f.Store.ConvertFrom() > 3 { // The earlier conversions left only the files that an origin lists.
+		return nil, nil
+	}
 	log, err := os.ReadFile(filepath.Join(f.Data, "access"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	accounted, isEarly := map[source.Key]bool{}, storedEarly(f)
+	accounted := map[source.Key]bool{}
 	for _, e := range others {
 		for _, key := range e.Files {
 			accounted[key] = accounted[key] || e.Reason == inventory.Added
@@ -182,7 +188,7 @@ func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
 	owner := sha256.Sum256([]byte("(added)"))
 	var files source.Listing
 	for _, line := range regexp.MustCompile(fmt.Sprintf(`(?m)^private %x (sha256-\S+)`, owner[:16])).FindAllSubmatch(log, -1) {
-		if key, err := source.ParseKey(string(line[1])); err == nil && f.Store.Has(key) && !accounted[key] && isEarly(key) {
+		if key, err := source.ParseKey(string(line[1])); err == nil && f.Store.Has(key) && !accounted[key] {
 			files.Files, accounted[key] = append(files.Files, source.Entry{Path: key.String(), Key: key}), true
 		}
 	}

@@ -10,8 +10,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
-	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -70,7 +68,7 @@ func surelyCache(f Folder) (map[source.Key]bool, error) {
 			}
 		}
 	}
-	today, err := kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}}).Entries()
+	today, err := openKept(f).Entries()
 	if err != nil {
 		return nil, err
 	}
