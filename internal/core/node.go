@@ -49,14 +49,8 @@ type Config struct {
 	// KeepPaused, if set, saves for the next start what paused members hold, which may be nil. Paused is what it last saved.
 	KeepPaused func(*wire.ReplicateBudget)
 	Paused     *wire.ReplicateBudget
-	// Kept, if set, is given the answer to each Surplus that was sent.
-	Kept func(*wire.Keep)
-	// Found, if set, is given the answer to each FindHolders and Crossing.
-	Found func(wire.Message)
-	// Drawn, if set, is given the answer to each Draw.
-	Drawn func(*wire.Draw)
-	// Checkpointed, if set, is given the ID of each call of Node.Checkpoint that the coordinator has answered.
-	Checkpointed func(id uint64)
+	// Replied, if set, is given the reply to each call of Node.Call. It must not call back.
+	Replied func(*wire.Reply)
 	// Compared, if set, is given each CompareReply, and each Compare that this node is to make for another. It must not call back.
 	Compared func(wire.Message)
 	// Hub is the address of the hub that this node asks.
@@ -332,8 +326,6 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.hearReceipt(msg)
 	case *wire.Introduce:
 		n.swarm.Meet(msg)
-	case *wire.Draw:
-		tell(n.cfg.Drawn, msg)
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
 	case *wire.Help:
@@ -344,14 +336,8 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.requestInventory(msg)
 	case *wire.Notice:
 		n.notice(msg)
-	case *wire.Holders, *wire.CrossingReply:
-		if n.cfg.Found != nil {
-			n.cfg.Found(msg)
-		}
-	case *wire.Keep:
-		tell(n.cfg.Kept, msg)
-	case *wire.Checkpoint:
-		tell(n.cfg.Checkpointed, msg.ID)
+	case *wire.Reply:
+		tell(n.cfg.Replied, msg)
 	case *wire.CompareReply, *wire.Compare:
 		if n.cfg.Compared != nil {
 			n.cfg.Compared(msg)

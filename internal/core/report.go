@@ -183,15 +183,6 @@ func (n *Node) SetDrained(drained bool) {
 	n.drained = drained
 }
 
-// Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.
-// The answer may never come, so call it again from time to time.
-func (n *Node) Checkpoint(request wire.Checkpoint) {
-	if !n.election.Seeking() { // Or else no report would go first.
-		n.reporter.urgent = true
-		n.Send(&request)
-	}
-}
-
 // Send sends the coordinator a message. Without a session the message is dropped, which is safe because a new
 // coordinator asks again for whatever it needs.
 //

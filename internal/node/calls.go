@@ -12,7 +12,10 @@ import (
 // This file connects the node to package call.
 
 func newCalls(n *Node) *call.Calls {
-	return call.New(n.loop.Context(), call.Config{Self: n.cfg.Listen, Site: n.cfg.Site, Dialer: namesHost{n}, Contacts: n.siteContacts})
+	return call.New(n.loop.Context(), call.Config{
+		Self: n.cfg.Listen, Site: n.cfg.Site, Dialer: namesHost{n}, Contacts: n.siteContacts,
+		SendOnSession: func(request *wire.Call) { n.loop.Post(func() { n.core.Call(request) }) },
+	})
 }
 
 // siteContacts returns the nodes of another site that the coordinator's polls have found, and then the seeds.
@@ -24,8 +27,13 @@ func (n *Node) siteContacts(ctx context.Context, site string) []wire.Addr {
 	return slices.Concat(found, n.reloaded.Load().Remotes[site])
 }
 
-// tellCalls passes on a change of coordinator. It runs on the loop.
+// tellCalls passes on a change of coordinator, or of session. It runs on the loop.
 func (n *Node) tellCalls(node *core.Node) {
 	coordinator, _ := node.Coordinator()
-	n.calls.Observe(coordinator, 0)
+	n.calls.Observe(coordinator, node.Sessions())
+}
+
+// Ask implements gc.Host.
+func (h collectorHost) Ask(ctx context.Context, surplus *wire.Surplus) (wire.Keep, error) {
+	return call.Coordinator(ctx, h.calls, surplus)
 }

@@ -167,8 +167,6 @@ type Node struct {
 	largeImporters, smallImporters chan struct{}
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
-
-	checkpoints checkpoints
 }
 
 // host implements core.Host. Each embedded part supplies some of the methods.
@@ -316,13 +314,14 @@ func (n *Node) openCollector(files *storage.Store) {
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
-	}, collectorHost{n.transfer.ForCollector(), n.listings})
+	}, collectorHost{n.transfer.ForCollector(), n.listings, n.calls})
 }
 
 // collectorHost implements gc.Host.
 type collectorHost struct {
 	transfer.CollectorHost
 	listings *listings.Service
+	calls    *call.Calls
 }
 
 // AwaitListings implements gc.Host.
@@ -340,13 +339,13 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			MaxMembers: descriptors.Members(), Session: n.setSession,
 			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster,
 		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.transfer.OpenStalled, ReadStalled: n.transfer.ReadStalled,
-		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,
+		Compared: n.listings.Compared, Replied: n.calls.Replied,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered, Drawn: n.originPace.answered,
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}

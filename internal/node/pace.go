@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -15,15 +16,13 @@ const drawsPerSecond = 4
 // originPace applies --origin-rate to the reads that no lease has paid for, which are audits and comparisons.
 type originPace struct {
 	node *Node
-	// turn is taken by one reader at a time, and guards owed and draw.
-	turn    chan struct{}
-	owed    int64
-	draw    uint32
-	replies chan *wire.Draw
+	// turn is taken by one reader at a time, and guards owed.
+	turn chan struct{}
+	owed int64
 }
 
 func newOriginPace(n *Node) *originPace {
-	return &originPace{node: n, turn: make(chan struct{}, 1), replies: make(chan *wire.Draw, 1)}
+	return &originPace{node: n, turn: make(chan struct{}, 1)}
 }
 
 // await counts bytes that have come from the origin. It returns when the site's rate allows for more, or ctx ends. If
@@ -42,27 +41,13 @@ func (p *originPace) await(ctx context.Context, bytes int) {
 	if p.owed += int64(bytes); p.owed < rate/drawsPerSecond {
 		return
 	}
-	p.draw++
-	draw, began := &wire.Draw{ID: p.draw, Bytes: p.owed}, time.Now()
+	draw, began := &wire.Draw{Bytes: p.owed}, time.Now()
 	p.owed = 0
-	p.node.loop.Post(func() { p.node.core.Send(draw) })
-	_ = loop.Sleep(ctx, time.Duration(float64(draw.Bytes)/float64(rate)*float64(time.Second)))
-	select {
-	case reply := <-p.replies:
-		if reply.ID == draw.ID {
-			_ = loop.Sleep(ctx, reply.Wait-time.Since(began))
-		}
-	default:
-	}
-}
-
-// answered takes the coordinator's reply, in place of any earlier one. It runs on the loop.
-func (p *originPace) answered(reply *wire.Draw) {
-	select {
-	case <-p.replies:
-	default:
-	}
-	p.replies <- reply
+	alone := time.Duration(float64(draw.Bytes) / float64(rate) * float64(time.Second))
+	asking, cancel := context.WithTimeout(ctx, alone)
+	defer cancel()
+	reply, _ := call.Coordinator(asking, p.node.calls, draw)
+	_ = loop.Sleep(ctx, max(alone, reply.Wait)-time.Since(began))
 }
 
 // paced is a body whose reads are followed by a wait for the bytes that they brought.

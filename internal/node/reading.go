@@ -20,7 +20,7 @@ func newRanges(n *Node) *ranges.Service {
 		Dial: func(holder wire.Addr, site string) wire.Link {
 			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
 		},
-		Ask: func(m wire.Message) { n.loop.Post(func() { n.core.Send(m) }) },
+		Calls: n.calls,
 		Verify: func(ctx context.Context, key source.Key) {
 			n.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
 			_, _ = n.transfer.ForCollector().Verify(ctx, key) // The next reader complains again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -16,9 +17,18 @@ func (n *Node) undrain(ctx context.Context, waiting func(reason string)) (names.
 	defer n.undraining.Add(-1)
 	n.tellKept()
 	await := func(ctx context.Context) error {
-		return n.checkpoint(ctx, wire.Checkpoint{Keeps: true, Saved: true}, func(answered bool) bool {
-			return answered && n.core.Majority() && !n.core.Seceded()
-		})
+		for {
+			if err := n.checkpoint(ctx, wire.Checkpoint{Keeps: true, Saved: true}); err != nil {
+				return err
+			}
+			var speaksForSite bool
+			if err := n.loop.CallWithin(ctx, func() { speaksForSite = n.core.Majority() && !n.core.Seceded() }); err != nil || speaksForSite {
+				return err
+			}
+			if err := loop.Sleep(ctx, lookPause); err != nil {
+				return err
+			}
+		}
 	}
 	quietly, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

@@ -18,8 +18,7 @@ type Traits uint8
 
 // The traits of a call.
 const (
-	// Repeatable marks a request that has the same effect however often it arrives. Only such a request is sent again after
-	// it may have arrived.
+	// Repeatable marks a request that does no harm if it arrives twice. Only such a request is sent again after it may have arrived.
 	Repeatable Traits = 1 << iota
 	// InCore marks a request that the coordinator's state machine answers. It travels on the member's session, after the
 	// member's reports, so the coordinator knows all that the member held when it asked.
@@ -29,6 +28,12 @@ const (
 // calls returns every call. The names of the request's and the reply's types identify them on the wire, so they are part of the protocol.
 func calls() []callKind {
 	return []callKind{
+		defineCall(&Checkpoint{}, InCore|Repeatable),
+		defineCall(&Surplus{}, InCore|Repeatable),
+		defineCall(&Draw{}, InCore|Repeatable),
+		defineCall(&FindHolders{}, InCore|Repeatable),
+		defineCall(&Crossing{}, InCore|Repeatable),
+
 		defineCall(&NameSync{}, Repeatable),
 		defineCall(&NameChange{}, Repeatable),
 		defineCall(&BindTag{}, Repeatable),

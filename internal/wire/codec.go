@@ -53,12 +53,11 @@ var frames = [...]Message{
 
 	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 
-	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{}, 83: Checkpoint{},
+	82: InventoryRequest{},
 
 	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: DemandReply{},
-	197: Crossing{}, 198: CrossingReply{},
 
-	170: Compare{}, 171: CompareReply{}, 175: Draw{},
+	170: Compare{}, 171: CompareReply{},
 
 	95: Help{}, 96: Locate{}, 97: Source{},
 

@@ -41,7 +41,7 @@ func limitOf(m any) int {
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, GiveUp, Lease, Revoke, Prove, Introduce, Notice,
 		ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink, Bringing, Exported,
-		Survey, Surplus, Keep, Checkpoint:
+		Survey:
 		return SmallMessage
 	case UsesHub, LookupProgress, Correction, InventoryRequest:
 		return SmallMessage

@@ -7,7 +7,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// FindHolders asks a coordinator which machines have all of a file. Holders answers it.
+// FindHolders asks a coordinator which machines have all of a file. A member sends it as a call. Between coordinators it is a
+// plain message, and so is its answer.
 type FindHolders struct {
 	Key source.Key `cbor:"1,keyasint"`
 	// NoOrigin is set if only peers can supply the file.
@@ -15,6 +16,8 @@ type FindHolders struct {
 	// Failed are holders that have failed the sender. They are named only if there are no others.
 	Failed []Addr `cbor:"3,keyasint,omitempty"`
 }
+
+func (*FindHolders) returns(Holders) {}
 
 func (FindHolders) limit() int { return SmallMessage }
 
@@ -41,13 +44,14 @@ func (m Holders) valid() bool {
 // MaxCrossing bounds Crossing.Bytes.
 const MaxCrossing = 2 << 20
 
-// Crossing asks the coordinator for leave to read some bytes of a file from another site. CrossingReply answers it.
+// Crossing asks the coordinator for permission to read some bytes of a file from another site.
 type Crossing struct {
-	ID    uint32     `cbor:"1,keyasint"`
 	Key   source.Key `cbor:"2,keyasint"`
 	Site  string     `cbor:"3,keyasint"`
 	Bytes int64      `cbor:"4,keyasint"`
 }
+
+func (*Crossing) returns(CrossingReply) {}
 
 func (Crossing) limit() int { return SmallMessage }
 
@@ -55,9 +59,8 @@ func (m Crossing) valid() bool {
 	return m.Key.Valid() && short(m.Site) && m.Bytes >= 0 && m.Bytes <= MaxCrossing
 }
 
-// CrossingReply gives that leave.
+// CrossingReply gives that permission.
 type CrossingReply struct {
-	ID uint32 `cbor:"1,keyasint"`
 	// Wait is how long it takes until the rate between the sites allows for the bytes.
 	Wait time.Duration `cbor:"2,keyasint,omitzero"`
 	// Crowded is set once the site's ranges have cost more than the file would.

@@ -46,8 +46,6 @@ func valid(m Message) bool {
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *InventoryRequest:
 		return len(m.Keys) <= MaxInventoryKeys
-	case *Surplus:
-		return len(m.Keys) <= MaxSurplus
 	case *Lookup:
 		return m.Question.Valid() && validListing(m.Confirmed) && validStore(m.Store)
 	case *Recall:

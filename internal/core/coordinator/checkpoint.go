@@ -15,19 +15,18 @@ const maxCheckpoints = 1 << 12
 
 // checkpoint is a member's request, which is answered once the replicas have confirmed a round.
 type checkpoint struct {
-	link  wire.Link
-	id    uint64
+	asker caller
 	round uint64
 }
 
-func (c *Coordinator) startCheckpoint(from *membership.Entry, m *wire.Checkpoint) {
-	if m.Keeps && !c.roster.Announce(from) || m.Saved && !c.roster.Saved(from) || m.Enrolled && !c.roster.Enrolled(from) {
-		return // The member asks again.
+func (c *Coordinator) startCheckpoint(asker caller, from *membership.Entry, m *wire.Checkpoint) {
+	early := m.Keeps && !c.roster.Announce(from) || m.Saved && !c.roster.Saved(from) || m.Enrolled && !c.roster.Enrolled(from)
+	if early || len(c.checkpoints) == maxCheckpoints {
+		asker.postpone()
+		return
 	}
-	if len(c.checkpoints) < maxCheckpoints {
-		c.checkpoints = append(c.checkpoints, checkpoint{from.Link, m.ID, c.table.NewRound()})
-		c.urgent = true
-	}
+	c.checkpoints = append(c.checkpoints, checkpoint{asker, c.table.NewRound()})
+	c.urgent = true
 }
 
 // awaitedRound returns the latest round that a lease or a checkpoint is waiting for, or zero.
@@ -43,7 +42,7 @@ func (c *Coordinator) answerCheckpoints() {
 	confirmed := c.replicas.confirmed()
 	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(p checkpoint) bool {
 		if p.round <= confirmed {
-			p.link.Send(&wire.Checkpoint{ID: p.id})
+			p.asker.answer(&wire.NoResult{})
 		}
 		return p.round <= confirmed
 	})

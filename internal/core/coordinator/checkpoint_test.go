@@ -25,9 +25,9 @@ func TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved(t *testing.T) {
 	}
 
 	o.report(holder, wire.Holding{Key: key, State: wire.Gone})
-	o.Receive(o.now, holder.Link, &wire.Checkpoint{ID: 7})
+	o.Receive(o.now, holder.Link, wiretest.Call(&wire.Checkpoint{}))
 	for _, replica := range replicas {
-		if o.Flush(o.now); len(wiretest.Take[wire.Checkpoint](holder.Link)) > 0 {
+		if o.Flush(o.now); len(wiretest.TakeResults[wire.NoResult](holder.Link)) > 0 {
 			t.Fatal("the removal is confirmed before every replica has recorded it")
 		}
 		if o.listen(replica); credited(replica) {
@@ -35,7 +35,7 @@ func TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved(t *testing.T) {
 		}
 	}
 	o.Flush(o.now)
-	if answers := wiretest.Take[wire.Checkpoint](holder.Link); len(answers) != 1 || answers[0].ID != 7 {
+	if answers := wiretest.TakeResults[wire.NoResult](holder.Link); len(answers) != 1 {
 		t.Errorf("the removal is answered with %v", answers)
 	}
 }
@@ -68,13 +68,13 @@ func TestAnAdditionIsConfirmedOnlyOnceTheSiteHasItInItsRoster(t *testing.T) {
 		adder := o.members[0]
 		confirmed := func() bool {
 			o.Receive(o.now, adder.Link, &wire.Report{Term: adder.term, Keeps: 1})
-			o.Receive(o.now, adder.Link, &wire.Checkpoint{ID: 7, Keeps: true})
+			o.Receive(o.now, adder.Link, wiretest.Call(&wire.Checkpoint{Keeps: true}))
 			o.Flush(o.now)
 			for _, m := range o.members {
 				o.listen(m)
 			}
 			o.Flush(o.now)
-			return len(wiretest.Take[wire.Checkpoint](adder.Link)) > 0
+			return len(wiretest.TakeResults[wire.NoResult](adder.Link)) > 0
 		}
 		for _, m := range o.members[1:min(size, 4)] {
 			if confirmed() {

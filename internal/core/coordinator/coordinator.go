@@ -13,7 +13,7 @@
 //
 // This package introduces peers to each other (mesh.go), has stored files hashed again (prover.go), says who must keep
 // a file (keeper.go), compares the copies of files that have no digest (identifier.go), tells the site what
-// paused members hold (paused.go), and probes the hub (hub.go).
+// paused members hold (paused.go), probes the hub (hub.go), and answers the members' calls (calls.go).
 //
 // A new coordinator rebuilds most of this from reports. The budget cannot be rebuilt, so it is copied to the next
 // members in the line of succession before any lease is sent (replicate.go). Package membership elects the coordinator,
@@ -88,6 +88,7 @@ type Coordinator struct {
 	prover      prover
 	finder      holderFinder
 	distant     distantFiles
+	searches    []*distantFile // those that have askers
 	lookups     *lookup.Broker
 	comparisons compare.Table
 	downloads   []download
@@ -172,11 +173,15 @@ func (c *Coordinator) send(to wire.Addr, m wire.Message) {
 
 // Receive takes a message from a member's session.
 func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
+	c.now = now
+	if call, ok := m.(*wire.Call); ok {
+		c.serve(link, call)
+		return
+	}
 	from := c.roster.Sender(link)
 	if from == nil {
 		return
 	}
-	c.now = now
 	if from.Leaving() {
 		c.receiveFromLeaver(from, m)
 		return
@@ -209,16 +214,6 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		}
 	case *wire.Lookup:
 		c.lookups.Ask(now, from.Addr, m)
-	case *wire.FindHolders:
-		c.findHolders(from.Addr, m)
-	case *wire.Crossing:
-		c.cross(from.Addr, m)
-	case *wire.Draw:
-		link.Send(&wire.Draw{ID: m.ID, Wait: c.table.Draw(now, m.Bytes)})
-	case *wire.Surplus:
-		c.keep(from.Addr, m)
-	case *wire.Checkpoint:
-		c.startCheckpoint(from, m)
 	case *wire.Compare:
 		if reply := c.comparisons.Receive(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
 			link.Send(reply)
@@ -249,6 +244,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.probe(now)
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.answerDownloads(now)
+	c.reviewSearches()
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)

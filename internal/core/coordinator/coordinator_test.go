@@ -35,8 +35,8 @@ func TestAFileHasOneKeeperWhoIsPresent(t *testing.T) {
 	holders := o.members[1:]
 	keepers := func() (found []*member) {
 		for _, m := range holders {
-			o.Receive(o.now, m.Link, &wire.Surplus{ID: 1, Keys: []source.Key{key}})
-			if keep := wiretest.Take[wire.Keep](m.Link); !m.silent && len(keep[0].Keys) > 0 {
+			o.Receive(o.now, m.Link, wiretest.Call(&wire.Surplus{Keys: []source.Key{key}}))
+			if keep := wiretest.TakeResults[wire.Keep](m.Link); !m.silent && len(keep[0].Keys) > 0 {
 				found = append(found, m)
 			}
 		}

@@ -14,11 +14,13 @@ import (
 // file has no origin. They count against the same rate as leases, and go ahead of them.
 
 const (
-	// distantPatience is how long the other sites have to name holders. A member repeats its question meanwhile.
+	// distantPatience is how long the other sites have to name holders.
 	distantPatience = time.Second
 	// distantLife is how long it is remembered what the ranges of a file have cost, and maxDistant for how many files.
 	distantLife = time.Minute
 	maxDistant  = 1 << 12
+	// maxAskers bounds the calls that wait for one search.
+	maxAskers = 1 << 14
 )
 
 // distantFiles are those that members have lately looked for in other sites.
@@ -27,7 +29,7 @@ type distantFiles map[source.Key]*distantFile
 type distantFile struct {
 	// The latest search began at asked. Its askers wait for the pending sites, or for the first that has holders.
 	asked   time.Time
-	askers  []wire.Addr
+	askers  []caller
 	pending []string
 	found   wire.Holders
 
@@ -51,20 +53,25 @@ func (c *Coordinator) distantFile(key source.Key) *distantFile {
 }
 
 // findHolders answers a member, at once or when the other sites have.
-func (c *Coordinator) findHolders(asker wire.Addr, m *wire.FindHolders) {
-	member := c.tracker.Member(asker)
+func (c *Coordinator) findHolders(asker caller, from wire.Addr, m *wire.FindHolders) {
+	member := c.tracker.Member(from)
 	here := c.finder.answer(c.now, c.tracker, member.Rack, member.Rank, m)
 	if len(here.Addrs) == 0 && c.regrouping(c.now) && (here.Unsure || c.coverage.Awaited() > 0) {
-		return // A holder may be about to report, and the member asks again.
+		asker.postpone() // A holder may be about to report.
+		return
 	}
 	if len(here.Addrs) > 0 || len(c.sites) == 0 || !c.table.Pools() && !m.NoOrigin {
-		c.send(asker, here)
+		asker.answer(here)
 		return
 	}
 	f := c.distantFile(m.Key)
+	if len(f.askers) == maxAskers {
+		asker.postpone()
+		return
+	}
 	life := holdersLife
 	if len(f.pending) > 0 {
-		life = 2 * distantPatience // The second half is for the askers to come back.
+		life = 2 * distantPatience // In the second half, askers do not wait for a site that has been silent.
 	}
 	if c.now.Sub(f.asked) > life {
 		f.asked, f.pending, f.found = c.now, nil, wire.Holders{Key: m.Key}
@@ -74,10 +81,10 @@ func (c *Coordinator) findHolders(asker wire.Addr, m *wire.FindHolders) {
 			}
 		}
 	}
-	if f.found.Unsure = here.Unsure; !slices.Contains(f.askers, asker) {
-		f.askers = append(f.askers, asker)
+	f.found.Unsure, f.askers = here.Unsure, append(f.askers, asker)
+	if c.answerAskers(f); len(f.askers) == 1 {
+		c.searches = append(c.searches, f)
 	}
-	c.answerAskers(f)
 }
 
 // foundElsewhere takes another site's answer.
@@ -93,23 +100,41 @@ func (c *Coordinator) foundElsewhere(site string, m *wire.Holders) {
 	c.answerAskers(f)
 }
 
+// reviewSearches answers the members for whom other sites have taken too long.
+func (c *Coordinator) reviewSearches() {
+	c.searches = slices.DeleteFunc(c.searches, func(f *distantFile) bool {
+		c.answerAskers(f)
+		return len(f.askers) == 0
+	})
+}
+
 func (c *Coordinator) answerAskers(f *distantFile) {
-	dialling := c.now.Sub(c.began) < 2*distantPatience && slices.ContainsFunc(c.sites, (*federation.Site).Unknown)
-	if f.found.Site == "" && (dialling || len(f.pending) > 0 && c.now.Sub(f.asked) < distantPatience) {
+	found := f.found.Site != ""
+	if !found && len(f.pending) > 0 && c.now.Sub(f.asked) < distantPatience {
 		return
 	}
+	// A site that is still being dialled has not been asked. A later search asks it.
+	dialling := c.now.Sub(c.began) < 2*distantPatience && slices.ContainsFunc(c.sites, (*federation.Site).Unknown)
+	if dialling && !found {
+		f.asked = time.Time{}
+	}
 	for _, asker := range f.askers {
-		c.send(asker, new(f.found))
+		if dialling && !found {
+			asker.postpone()
+		} else {
+			asker.answer(new(f.found))
+		}
 	}
 	f.askers = nil
 }
 
 // cross lets a member read some bytes from another site.
-func (c *Coordinator) cross(reader wire.Addr, m *wire.Crossing) {
+func (c *Coordinator) cross(asker caller, m *wire.Crossing) {
 	if !slices.ContainsFunc(c.sites, func(s *federation.Site) bool { return s.Name == m.Site }) {
+		asker.postpone() // The member had its holders from an earlier coordinator, and gives them up in the end.
 		return
 	}
 	f := c.distantFile(m.Key)
 	f.crossed += m.Bytes
-	c.send(reader, &wire.CrossingReply{ID: m.ID, Wait: c.table.Reserve(c.now, m.Site, m.Bytes), Crowded: f.crossed > m.Key.Size})
+	asker.answer(&wire.CrossingReply{Wait: c.table.Reserve(c.now, m.Site, m.Bytes), Crowded: f.crossed > m.Key.Size})
 }

@@ -14,8 +14,8 @@ func TestANewCoordinatorWaitsForAHolderBeforeItNamesNone(t *testing.T) {
 	o := joinedSite(3)
 	reader, holder := o.members[1], o.members[2]
 	find := func() []*wire.Holders {
-		o.Receive(o.now, reader.Link, &wire.FindHolders{Key: key})
-		return wiretest.Take[wire.Holders](reader.Link)
+		o.Receive(o.now, reader.Link, wiretest.Call(&wire.FindHolders{Key: key}))
+		return wiretest.TakeResults[wire.Holders](reader.Link)
 	}
 	holder.silent = true
 	o.pass(time.Second / 2)
@@ -38,8 +38,8 @@ func TestAReaderIsToldOfOtherHoldersOnceSomeHaveFailed(t *testing.T) {
 	o.pass(time.Second / 2)
 	var failed []wire.Addr
 	for _, want := range []int{4, 4, 1, 4} {
-		o.Receive(o.now, o.members[0].Link, &wire.FindHolders{Key: key, Failed: failed})
-		got := wiretest.Take[wire.Holders](o.members[0].Link)[0].Addrs
+		o.Receive(o.now, o.members[0].Link, wiretest.Call(&wire.FindHolders{Key: key, Failed: failed}))
+		got := wiretest.TakeResults[wire.Holders](o.members[0].Link)[0].Addrs
 		if len(got) != want {
 			t.Fatalf("after %v had failed, it was given %v", failed, got)
 		}

@@ -9,15 +9,15 @@ import (
 
 // keep answers a member that is about to evict files, with those of them that it should evict last because it is the
 // site's keeper of them. See package evict.
-func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
+func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) *wire.Keep {
 	m := c.tracker.Member(addr)
-	keep := &wire.Keep{ID: surplus.ID}
+	keep := &wire.Keep{}
 	for _, key := range surplus.Keys {
 		if c.keeps(m, key) {
 			keep.Keys = append(keep.Keys, key)
 		}
 	}
-	c.send(addr, keep)
+	return keep
 }
 
 // keeps reports whether a member is the keeper of a file: no usable member comes before it. Sealed copies come before

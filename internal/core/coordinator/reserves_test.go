@@ -49,8 +49,8 @@ func TestAllMembersDrawOnOneOriginRate(t *testing.T) {
 	o := newSite(3)
 	o.Reconfigure(nil, 1000, 0)
 	for i, m := range o.members {
-		o.Receive(o.now, m.Link, &wire.Draw{ID: 1, Bytes: 1000})
-		if wait := wiretest.Take[wire.Draw](m.Link)[0].Wait; wait.Round(time.Second) != time.Duration(i)*time.Second {
+		o.Receive(o.now, m.Link, wiretest.Call(&wire.Draw{Bytes: 1000}))
+		if wait := wiretest.TakeResults[wire.DrawReply](m.Link)[0].Wait; wait.Round(time.Second) != time.Duration(i)*time.Second {
 			t.Errorf("member %d has to wait %s", i, wait)
 		}
 	}

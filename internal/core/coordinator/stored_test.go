@@ -126,8 +126,8 @@ func TestAFileThatIsEvictedLeavesTheIndexAndItsCopies(t *testing.T) {
 func TestAStoredFileHasOneKeeper(t *testing.T) {
 	o, keepers := storingSite(20, fingerprints(key)), 0
 	for _, m := range o.members[1:] {
-		o.Receive(o.now, m.Link, &wire.Surplus{ID: 1, Keys: []source.Key{key}})
-		keepers += len(wiretest.Take[wire.Keep](m.Link)[0].Keys)
+		o.Receive(o.now, m.Link, wiretest.Call(&wire.Surplus{Keys: []source.Key{key}}))
+		keepers += len(wiretest.TakeResults[wire.Keep](m.Link)[0].Keys)
 	}
 	if keepers != 1 {
 		t.Errorf("%d keepers", keepers)

@@ -225,3 +225,25 @@ func TestTooManyRequestsWaitTheirTurnAndTakeEffectOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestToTheCoreIsSentAgainOnlyIfPostponedOrInANewSession(t *testing.T) {
+	simulate(t, func(t *testing.T, w *network) {
+		member := w.add("here")
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			if reply, err := call.Coordinator(t.Context(), member.Calls, &wire.Draw{}); reply.Wait != time.Hour {
+				t.Errorf("got %v, %v", reply, err)
+			}
+		})
+		member.Replied((<-member.onSession).Postpone())
+		lost := <-member.onSession
+		if time.Sleep(3 * time.Second); len(member.onSession) > 0 {
+			t.Error("a slow coordinator is asked again")
+		}
+		member.Observe(wiretest.Addr(9), 1)
+		again := <-member.onSession
+		member.Replied(lost.Answer(&wire.DrawReply{Wait: time.Second}))
+		member.Replied(again.Answer(&wire.DrawReply{Wait: time.Hour}))
+		calls.Wait()
+	})
+}

@@ -1,13 +1,14 @@
 package ranges
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -57,36 +58,12 @@ func (f *File) awaitLeave(ctx context.Context, site string, bytes int64) error {
 }
 
 // cross puts a question to the coordinator, for as long as it may take to replace that.
-func (s *Service) cross(ctx context.Context, q wire.Crossing) (*wire.CrossingReply, error) {
-	answers := make(chan *wire.CrossingReply, 1)
-	s.mu.Lock()
-	s.lastID++
-	q.ID, s.crossings[s.lastID] = s.lastID, answers
-	s.mu.Unlock()
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.crossings, q.ID)
-	}()
-	for range searchPatience / searchPause {
-		s.cfg.Ask(&q)
-		select {
-		case answer := <-answers:
-			return answer, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(searchPause):
-		}
+func (s *Service) cross(ctx context.Context, q wire.Crossing) (wire.CrossingReply, error) {
+	asking, cancel := call.WithPatience(ctx, searchPatience)
+	defer cancel()
+	reply, err := call.Coordinator(asking, s.cfg.Calls, &q)
+	if err != nil {
+		return reply, cmp.Or(ctx.Err(), fmt.Errorf("%w: the coordinator does not answer", ErrHolderAway))
 	}
-	return nil, fmt.Errorf("%w: the coordinator does not answer", ErrHolderAway)
-}
-
-// allowed passes the coordinator's answer to the call of cross that waits for it.
-func (s *Service) allowed(answer *wire.CrossingReply) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if answers := s.crossings[answer.ID]; answers != nil {
-		delete(s.crossings, answer.ID)
-		answers <- answer
-	}
+	return reply, nil
 }

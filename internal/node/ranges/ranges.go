@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -29,9 +31,8 @@ type Config struct {
 	Self  wire.Addr
 	Store *storage.Store
 	// Dial opens a link to a machine. The site is empty for this one.
-	Dial func(holder wire.Addr, site string) wire.Link
-	// Ask sends a question to the coordinator, if there is one. It must not block.
-	Ask func(wire.Message)
+	Dial  func(holder wire.Addr, site string) wire.Link
+	Calls *call.Calls
 	// Owns reports whether the readers of a source may have a file that is stored here.
 	Owns func(source.Owner, source.Key) bool
 	// Verify checks a stored file that has a bad piece, and tells the site.
@@ -55,21 +56,18 @@ type Service struct {
 	checking sync.Map
 	crowds   crowds
 	demands  demands
+	searches singleflight.Group
 
-	mu       sync.Mutex // guards what follows, and the fields of each peer
-	peers    map[wire.Addr]*peer
-	searches map[source.Key]*search
-	// crossings has those that wait for the coordinator, by ID.
-	crossings map[uint32]chan<- *wire.CrossingReply
-	lastID    uint32
+	mu     sync.Mutex // guards what follows, and the fields of each peer
+	peers  map[wire.Addr]*peer
+	lastID uint32
 }
 
 // New returns a service that works until ctx ends. The caller must then call Run.
 func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
-		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, searches: map[source.Key]*search{},
-		crossings: map[uint32]chan<- *wire.CrossingReply{}, demands: newDemands(),
+		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, demands: newDemands(),
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	return s
@@ -97,16 +95,6 @@ func (s *Service) work(job func()) bool {
 	}
 	s.workers.Go(job)
 	return true
-}
-
-// Answered takes the coordinator's answer to a question. It does not block.
-func (s *Service) Answered(m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Holders:
-		s.found(m)
-	case *wire.CrossingReply:
-		s.allowed(m)
-	}
 }
 
 // Received takes a message from a ForRanges link, on the link's goroutine.

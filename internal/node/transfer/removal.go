@@ -41,11 +41,6 @@ func (h CollectorHost) Companions(key source.Key) ([]source.Key, []source.Key, e
 	return now, later, nil
 }
 
-// Ask implements gc.Host.
-func (h CollectorHost) Ask(surplus *wire.Surplus) {
-	h.loop.Post(func() { h.files.loop.core.Send(surplus) })
-}
-
 // CloseAbandoned closes the unfinished files that nobody is using. They keep
 // their pieces, and give back the space that was set aside for the rest.
 func (h CollectorHost) CloseAbandoned(ctx context.Context) error {

@@ -18,16 +18,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
-	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
 	sweepPause = 30 * time.Second
 	// freeingTime is how long a filesystem gets to count a removed file's blocks as free.
 	freeingTime = 2 * time.Second
-	// A Surplus is sent again after keepPause, keepTries times: enough for a failover.
-	keepPause = 250 * time.Millisecond
-	keepTries = 12
+	// keepPatience is how long the coordinator has to answer a Surplus: enough for a failover.
+	keepPatience = 3 * time.Second
 )
 
 // Config is a collector's settings.
@@ -56,9 +54,8 @@ type Collector struct {
 
 	// duty is a mutex in the form of a channel, so that waiting for it can be cancelled. It is held while files are
 	// chosen and removed, so that two pulls that need room do not count on evicting the same file.
-	duty  chan struct{}
-	kept  *kept.Table // It is changed only on duty.
-	asked uint64      // guarded by duty; the last Surplus's ID
+	duty chan struct{}
+	kept *kept.Table // It is changed only on duty.
 	// awaitingReaders is since when room has been waiting for neighbours. It is guarded by duty.
 	awaitingReaders time.Time
 	imports         imports
@@ -75,7 +72,6 @@ type Collector struct {
 	damagedHolds sync.Map // has the ID of each hold whose last check found a bad file
 	deliveries   deliveryNotes
 
-	keeps                    chan *wire.Keep
 	nudge, evictedSome       chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
 	quota, keepFree          atomic.Int64 // the limits in force
@@ -87,7 +83,7 @@ func New(cfg Config, host Host) *Collector {
 	g := &Collector{
 		cfg: cfg, host: host, imports: imports{byUser: map[*storage.Need]bool{}},
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
-		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
+		duty:       make(chan struct{}, 1), nudge: make(chan struct{}, 1),
 		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
 	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})

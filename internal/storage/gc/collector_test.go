@@ -12,7 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -177,8 +176,7 @@ func TestAFileThatIsWantedAtTheLastMomentStays(t *testing.T) {
 func TestTheLastCopyGoesLast(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
 		m.store("kept", "young")
-		m.keeps, m.unheard = []string{"kept"}, 3                           // The coordinator is changing.
-		m.Answered(&wire.Keep{ID: 99, Keys: []source.Key{m.key("young")}}) // It answers another question.
+		m.keeps, m.unheard = []string{"kept"}, 3 // The coordinator is changing.
 		check(m.pull("x"))
 		m.wantFiles("kept")
 

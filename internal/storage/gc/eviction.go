@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,36 +32,21 @@ func (g *Collector) choose(ctx context.Context, files []evict.File, need evict.R
 }
 
 func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) error {
-	g.asked++
-	surplus := &wire.Surplus{ID: g.asked}
+	surplus := &wire.Surplus{}
 	for _, f := range files {
 		surplus.Keys = append(surplus.Keys, f.Key)
 	}
-	for range keepTries {
-		g.host.Ask(surplus)
-		for timeout := time.After(keepPause); timeout != nil; {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-timeout:
-				timeout = nil
-			case keep := <-g.keeps:
-				if keep.ID != surplus.ID {
-					continue
-				}
-				for i, f := range files {
-					files[i].LastCopy = !f.Unpublished && slices.Contains(keep.Keys, f.Key)
-				}
-				return nil
-			}
-		}
+	asking, cancel := context.WithTimeout(ctx, keepPatience)
+	defer cancel()
+	keep, err := g.host.Ask(asking, surplus)
+	if err != nil {
+		return cmp.Or(ctx.Err(), error(errNoCoordinator))
 	}
-	return errNoCoordinator
+	for i, f := range files {
+		files[i].LastCopy = slices.Contains(keep.Keys, f.Key)
+	}
+	return nil
 }
-
-// Answered delivers the coordinator's answer, and never blocks. If the channel is full, it holds only late answers, which
-// the next question discards.
-func (g *Collector) Answered(keep *wire.Keep) { offer(g.keeps, keep) }
 
 func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room, forced map[source.Key]bool) error {
 	before, _ := g.cfg.Store.Free()

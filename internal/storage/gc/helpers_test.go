@@ -37,7 +37,7 @@ type machine struct {
 	later   []source.Key // what the pull will ask for after those
 
 	keeps     []string // the files that this machine is the keeper of
-	unheard   int      // how many more questions the coordinator misses
+	unheard   int      // for how many more quarters of a second the coordinator is silent
 	damaged   []string
 	lastWord  func(name string) // runs just before a removal
 	asking    func()            // runs when the uses of files are asked for
@@ -185,11 +185,16 @@ func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
 	return uses, nil
 }
 
-func (m *machine) Ask(surplus *wire.Surplus) {
-	if m.unheard--; m.unheard < 0 {
-		kept := slices.DeleteFunc(slices.Clone(surplus.Keys), func(key source.Key) bool { return !slices.Contains(m.keeps, m.names[key]) })
-		m.Answered(&wire.Keep{ID: surplus.ID, Keys: kept})
+func (m *machine) Ask(ctx context.Context, surplus *wire.Surplus) (wire.Keep, error) {
+	for ; m.unheard > 0; m.unheard-- {
+		select {
+		case <-ctx.Done():
+			return wire.Keep{}, ctx.Err()
+		case <-time.After(time.Second / 4):
+		}
 	}
+	kept := slices.DeleteFunc(slices.Clone(surplus.Keys), func(key source.Key) bool { return !slices.Contains(m.keeps, m.names[key]) })
+	return wire.Keep{Keys: kept}, nil
 }
 
 func (m *machine) Remove(_ context.Context, key source.Key, force bool) (bool, error) {

@@ -17,8 +17,8 @@ type Host interface {
 	// Companions returns a key, and those that its pull asked for at the same time, or
 	// nothing if no pull wants it any more. Later are those that the pull has yet to ask for, in order.
 	Companions(key source.Key) (now, later []source.Key, _ error)
-	// Ask sends the coordinator a question, whose answer goes to Collector.Answered.
-	Ask(surplus *wire.Surplus)
+	// Ask asks the coordinator which of some files this machine should evict last.
+	Ask(ctx context.Context, surplus *wire.Surplus) (wire.Keep, error)
 	// AwaitListings returns once the catalog has every listing pulled so far.
 	AwaitListings() error
 	// CloseAbandoned closes the unfinished files that nobody is using.
