@@ -56,7 +56,9 @@ func newSite(members int) *testSite {
 }
 
 // joinedSite returns a site whose members have joined, and have yet to report.
-func joinedSite(members int) *testSite {
+func joinedSite(members int) *testSite { return joinedSiteOfFleet(members, nil) }
+
+func joinedSiteOfFleet(members int, remotes map[string][]wire.Addr) *testSite {
 	o := &testSite{now: time.Unix(1e9, 0)}
 	var addrs []wire.Addr
 	for n := range members {
@@ -71,7 +73,7 @@ func joinedSite(members int) *testSite {
 		GiveUpAfter: membership.DefaultGiveUpAfter,
 	}, dialer, membership.Record{})
 	o.Coordinator = coordinator.New(o.now, coordinator.Config{
-		Self: addrs[0], Site: "a", Dialer: dialer, Rand: rand.New(rand.NewPCG(1, 1)),
+		Self: addrs[0], Site: "a", Remotes: remotes, Dialer: dialer, Rand: rand.New(rand.NewPCG(1, 1)),
 	}, o.election.Roster(), budget.Copy{})
 	for _, addr := range addrs {
 		m := &member{Link: wiretest.NewLink(addr, "a", wire.ForSite)}
