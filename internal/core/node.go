@@ -40,6 +40,8 @@ type Config struct {
 	// OriginRate applies to the whole site while this node coordinates.
 	OriginRate int64
 	Rand       *rand.Rand
+	// Founded reports whether the site descends from `kettle init`. Until then its coordinator denies no identifier. It is nil in a simulation.
+	Founded func() bool
 	// Roster is what Host.Remember last saved.
 	Roster membership.Record
 	// Receipts are what Host.KeepReceipts last saved.
@@ -53,8 +55,8 @@ type Config struct {
 	Replied func(*wire.Reply)
 	// Compared, if set, is given each CompareReply, and each Compare that this node is to make for another. It must not call back.
 	Compared func(wire.Message)
-	// Hub is the address of the hub that this node asks.
-	Hub string
+	// Hub and HubName are this node's Route and Name in [wire.UsesHub].
+	Hub, HubName string
 	// Correct, if set, is called when the coordinator passes on what that hub has just told another member about a
 	// revision, so that this node can drop a remembered listing that disagrees.
 	Correct func(*wire.Correction)
@@ -295,7 +297,7 @@ func (n *Node) reconcile() {
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
 			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names, Carry: n.cfg.Carry,
-			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts,
+			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts, Founded: n.cfg.Founded,
 		}, roster, n.replica)
 	}
 	if session := n.election.Session(); session != n.reporter.session || n.sessions != n.election.Sessions() {

@@ -22,12 +22,6 @@ func (c lookupSite) Send(to wire.Addr, m wire.Message) {
 	}
 }
 
-func (c lookupSite) SendToSites(m wire.Message) {
-	for _, s := range c.sites {
-		s.Send(m)
-	}
-}
-
 func (c lookupSite) WallTime(now time.Time) time.Time {
 	if c.cfg.WallTime == nil {
 		return now
@@ -60,6 +54,8 @@ func (c lookupSite) Attendance() (quorum, all bool) {
 	present, members := c.roster.Size()
 	return c.roster.Majority(), present == members
 }
+
+func (c lookupSite) Founded() bool { return c.cfg.Founded == nil || c.cfg.Founded() }
 
 func (c lookupSite) Split() bool {
 	for _, s := range c.sites {
