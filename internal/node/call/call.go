@@ -16,6 +16,7 @@
 //	serve.go        handlers
 //	connection.go   links, and matching replies to requests
 //	patience.go     deadlines
+//	inboxes.go      requests that have many replies
 package call
 
 import (

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -26,34 +26,25 @@ const (
 
 // Issuer sends requests to the fleet. It is safe for concurrent use.
 type Issuer struct {
-	home string
-	send func(wire.Message)
-
-	mu      sync.Mutex
-	inboxes map[uint64]chan wire.Message
+	home    string
+	send    func(wire.Message)
+	inboxes call.Inboxes[wire.Message]
 }
 
 // NewIssuer returns the issuer of a node in the site named home. Send passes a message to the coordinator, or drops it.
 func NewIssuer(home string, send func(wire.Message)) *Issuer {
-	return &Issuer{home: home, send: send, inboxes: map[uint64]chan wire.Message{}}
+	return &Issuer{home: home, send: send}
 }
 
 // Heard takes a MachineList or a CommandResult for the request of that ID. It does not block.
-func (i *Issuer) Heard(id uint64, m wire.Message) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	select {
-	case i.inboxes[id] <- m:
-	default:
-	}
-}
+func (i *Issuer) Heard(id uint64, m wire.Message) { i.inboxes.Deliver(id, m) }
 
 // exchange is one request under way. It belongs to the goroutine that called Do.
 type exchange struct {
 	*Issuer
 	Request
 	id    uint64
-	inbox chan wire.Message
+	inbox <-chan wire.Message
 }
 
 // Do carries a request out. If it fails with a mistake in the selection, no machine has been sent anything.
@@ -65,15 +56,10 @@ func (i *Issuer) Do(ctx context.Context, r Request) (Report, error) {
 	if err != nil || len(body) > wire.MaxCommand-(wire.MaxRecipients+1)*maxStampText {
 		return Report{}, errcode.New(errcode.Invalid, "that is too many names for one command; give fewer at a time")
 	}
-	x := &exchange{Issuer: i, Request: r, id: rand.Uint64() | 1, inbox: make(chan wire.Message, backlog)}
-	i.mu.Lock()
-	i.inboxes[x.id] = x.inbox
-	i.mu.Unlock()
-	defer func() {
-		i.mu.Lock()
-		defer i.mu.Unlock()
-		delete(i.inboxes, x.id)
-	}()
+	id := rand.Uint64() | 1
+	inbox, done := i.inboxes.Open(id, backlog)
+	defer done()
+	x := &exchange{Issuer: i, Request: r, id: id, inbox: inbox}
 	lists, err := x.gatherLists(ctx)
 	if err != nil {
 		return Report{}, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -24,15 +25,15 @@ const (
 	maxStatuses = 64
 )
 
-// Console sends a node's orders and surveys. The loop owns its maps.
+// Console sends a node's orders and surveys. The loop owns its summaries.
 type Console struct {
 	loop    *loop.Loop
 	send    func(wire.Message)
 	home    string
 	remotes []string
 
-	statuses  map[uint64]chan wire.JobStatus // by order
-	summaries map[string]*wire.Summary       // by site
+	statuses  call.Inboxes[wire.JobStatus] // by order
+	summaries map[string]*wire.Summary     // by site
 	surveyed  time.Time
 }
 
@@ -41,7 +42,7 @@ type Console struct {
 func NewConsole(l *loop.Loop, send func(wire.Message), home string, remotes []string) *Console {
 	return &Console{
 		loop: l, send: send, home: home, remotes: remotes,
-		statuses: map[uint64]chan wire.JobStatus{}, summaries: map[string]*wire.Summary{},
+		summaries: map[string]*wire.Summary{},
 	}
 }
 
@@ -49,10 +50,7 @@ func NewConsole(l *loop.Loop, send func(wire.Message), home string, remotes []st
 func (c *Console) Heard(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.JobStatus:
-		select {
-		case c.statuses[m.Order] <- *m:
-		default:
-		}
+		c.statuses.Deliver(m.Order, *m)
 	case *wire.Summary:
 		if time.Since(c.surveyed) > summaryLife {
 			return
@@ -103,14 +101,9 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 	if consoleOrder.Withdrawn {
 		return c.loop.Call(renew)
 	}
-	statuses := make(chan wire.JobStatus, maxStatuses)
-	c.loop.Post(func() {
-		c.statuses[consoleOrder.ID] = statuses
-		renew()
-	})
-	defer c.loop.Post(func() {
-		maps.DeleteFunc(c.statuses, func(_ uint64, other chan wire.JobStatus) bool { return other == statuses })
-	})
+	statuses, done := c.statuses.Open(consoleOrder.ID, maxStatuses)
+	defer done()
+	c.loop.Post(renew)
 	ticker := time.NewTicker(renewPause)
 	defer ticker.Stop()
 	for {
