@@ -47,7 +47,7 @@ var frames = [...]Message{
 	40: Bitfield{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},
 
-	50: Poll{}, 51: SiteStatus{}, 60: Shun{}, 61: Stray{}, 62: Forward{},
+	50: Poll{}, 51: SiteStatus{}, 62: Forward{},
 
 	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Uplink{}, 56: Bringing{}, 57: Exported{},
 

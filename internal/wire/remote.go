@@ -8,7 +8,12 @@ type Poll struct {
 	Keys []source.Key `cbor:"1,keyasint,omitempty"`
 	// Borrows ask the site to fetch some of those files, if it does not want them itself.
 	Borrows []Borrow `cbor:"40,keyasint,omitempty"`
+	// Shunned are the site's suppliers that have lately failed the sender's site.
+	Shunned []Addr `cbor:"2,keyasint,omitempty"`
 }
+
+// MaxShunned bounds Poll.Shunned.
+const MaxShunned = 1024
 
 // SiteStatus replies to a Poll.
 type SiteStatus struct {
@@ -17,6 +22,8 @@ type SiteStatus struct {
 	// Successors are where to ask should this coordinator vanish.
 	Successors []Addr         `cbor:"2,keyasint,omitempty"`
 	Files      []Availability `cbor:"3,keyasint,omitempty"`
+	// Stray is set if the sender has no majority. The rest of its site may have another coordinator.
+	Stray bool `cbor:"4,keyasint,omitzero"`
 	// Hub is the hub name that most of the site's members use, if there is such a name.
 	Hub string `cbor:"20,keyasint,omitzero"`
 }
@@ -48,23 +55,6 @@ type Supplier struct {
 	Held   Bits `cbor:"2,keyasint,omitempty"`
 	Sealed bool `cbor:"3,keyasint,omitzero"`
 }
-
-// MaxShunned bounds a Shun.
-const MaxShunned = 1024
-
-// Shun goes before a Poll, and names the site's suppliers that have lately failed the sender's.
-type Shun struct {
-	Suppliers []Addr `cbor:"1,keyasint,omitempty"`
-}
-
-func (Shun) limit() int { return SmallMessage }
-
-func (m Shun) valid() bool { return len(m.Suppliers) <= MaxShunned }
-
-// Stray follows the SiteStatus of a coordinator that has no majority. The rest of its site may have another.
-type Stray struct{}
-
-func (Stray) limit() int { return SmallMessage }
 
 // Forward is the first message of a link. It asks a member of another site to pass the rest to its coordinator, and
 // back. The member sends it on with the fields set to the caller's.

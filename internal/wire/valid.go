@@ -59,7 +59,7 @@ func valid(m Message) bool {
 	case *Source:
 		return m.Valid()
 	case *Poll:
-		return len(m.Borrows) <= MaxBorrows && all(m.Borrows, Borrow.valid)
+		return len(m.Borrows) <= MaxBorrows && all(m.Borrows, Borrow.valid) && len(m.Shunned) <= MaxShunned
 	case *Correction:
 		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:

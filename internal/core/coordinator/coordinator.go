@@ -95,8 +95,6 @@ type Coordinator struct {
 	downloads   []download
 	board       *jobs.Board
 	alarms      []string // warnings about files whose copies have different identifiers
-	// shunned has, by site, the suppliers that its next poll wants others for.
-	shunned map[string][]wire.Addr
 	// checkpoints are waiting for the replicas, oldest first.
 	checkpoints []checkpoint
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
@@ -123,7 +121,6 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		c.inherit(handover)
 	}
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
-	c.shunned = map[string][]wire.Addr{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)

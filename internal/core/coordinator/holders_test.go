@@ -53,8 +53,7 @@ func TestAnotherSiteIsToldOfAnotherDoubtedCopyOnceOneHasFailed(t *testing.T) {
 		o.report(m, wire.Holding{Key: key, State: wire.Doubted})
 	}
 	named := func(failed ...wire.Addr) wire.Addr {
-		o.ReceiveRemote(o.now, other, &wire.Shun{Suppliers: failed})
-		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}})
+		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}, Shunned: failed})
 		return wiretest.Take[wire.SiteStatus](other)[0].Files[0].Doubted
 	}
 	if first := named(); !first.IsValid() || named(first) == first || !named(first).IsValid() {

@@ -21,17 +21,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		c.sites.PolledBy(link)
 		c.table.Lend(now, link.Site(), m.Borrows)
 		c.urgent = c.urgent || len(m.Borrows) > 0
-		link.Send(c.siteStatus(m, c.shunned[link.Site()]))
-		delete(c.shunned, link.Site())
-		if !c.roster.Majority() && now.Sub(c.began) > warnBlockedAfter {
-			link.Send(&wire.Stray{})
-		}
-	case *wire.Shun:
-		c.shunned[link.Site()] = m.Suppliers
-	case *wire.Stray:
-		if polled != nil {
-			polled.Stray(now)
-		}
+		link.Send(c.siteStatus(m))
 	case *wire.Recall:
 		c.lookups.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
@@ -49,7 +39,9 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		}
 	case *wire.SiteStatus:
 		if polled != nil {
-			polled.Read(m)
+			if polled.Read(m); m.Stray {
+				polled.Stray(now)
+			}
 			c.lookups.SiteUsesHub(now, polled.Name, link.Peer(), m.Hub)
 			c.urgent = c.urgent || len(m.Files) > 0
 		}
@@ -61,20 +53,20 @@ func (c *Coordinator) SiteContacts(site string) []wire.Addr { return c.sites.Con
 
 // ClosedRemote takes the end of a ForRemote link.
 func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
-	delete(c.shunned, link.Site())
 	if polled := c.sites.On(link); polled != nil {
 		polled.Closed(cause)
 	}
 }
 
 // siteStatus answers another site's poll.
-func (c *Coordinator) siteStatus(poll *wire.Poll, shunned []wire.Addr) *wire.SiteStatus {
+func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 	failed := map[wire.Addr]bool{}
-	for _, addr := range shunned {
+	for _, addr := range poll.Shunned {
 		failed[addr] = true
 	}
 	c.applyRosterChanges()
 	b := &wire.SiteStatus{Rate: c.table.Throughput(), Hub: c.lookups.HubName()}
+	b.Stray = !c.roster.Majority() && c.now.Sub(c.began) > warnBlockedAfter
 	for _, m := range c.replicas.candidates() {
 		b.Successors = append(b.Successors, m.Addr)
 	}

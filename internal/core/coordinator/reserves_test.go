@@ -32,8 +32,7 @@ func TestAnotherSiteIsToldOfOtherSuppliersOnceSomeHaveFailed(t *testing.T) {
 	other := wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
 	var failed []wire.Addr
 	for range 10 {
-		o.ReceiveRemote(o.now, other, &wire.Shun{Suppliers: failed})
-		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}})
+		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}, Shunned: failed})
 		for _, s := range wiretest.Take[wire.SiteStatus](other)[0].Files[0].Suppliers {
 			if !slices.Contains(failed, s.Addr) && s.Held.Unpack(pieces).All() {
 				failed = append(failed, s.Addr)

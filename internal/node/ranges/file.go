@@ -85,7 +85,7 @@ func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Ent
 // Layer returns the hashes of the file's pieces, which the caller must not change.
 func (f *File) Layer() []manifest.Hash { return f.layer }
 
-// Digest returns the SHA-256 of the whole file, or zero if its holder has not said.
+// Digest returns the SHA-256 of the whole file, as its holder has recorded that.
 func (f *File) Digest() manifest.Hash { return f.digest }
 
 // ask puts a question to one holder after another, until check accepts a reply. Bytes is how much of the file that carries.

@@ -204,9 +204,8 @@ func (s *Site) ask(now time.Time, keys []source.Key) {
 		poll.Borrows = s.Borrows()
 	}
 	if s.Failing != nil && len(keys) > 0 {
-		if failing := s.Failing(); len(failing) > 0 {
-			s.link.Send(&wire.Shun{Suppliers: failing[:min(len(failing), wire.MaxShunned)]})
-		}
+		failing := s.Failing()
+		poll.Shunned = failing[:min(len(failing), wire.MaxShunned)]
 	}
 	s.link.Send(poll)
 	s.asked = now
