@@ -23,3 +23,11 @@ func (b *Inboxes[M]) Deliver(id uint64, reply M) {
 		}
 	}
 }
+
+// Len counts the inboxes that are open.
+func (b *Inboxes[M]) Len() (count int) {
+	for range b.open.Range {
+		count++
+	}
+	return count
+}

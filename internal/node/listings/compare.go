@@ -82,7 +82,7 @@ func (s *Service) CompareWithOrigin(ctx context.Context, loc source.Location, to
 func (s *Service) compare(ctx context.Context, c comparison) error {
 	root := manifest.Root(c.loc.Key.Layout(), c.layer)
 	r := s.newReader(wire.Compare{ID: rand.Uint64(), Key: c.loc.Key, Subject: source.OwnerOf(fmt.Sprint(c.source, root))}, c, root)
-	defer s.comparisons.Delete(r.about.ID)
+	defer r.done()
 	defer r.tell(wire.CompareAbandoned) // A turn may be on its way.
 	if file := (&wire.PublicFile{Repo: c.loc.Repo, Commit: c.loc.Commit, Path: c.loc.Path, Root: root}); c.public && file.Valid() {
 		r.about.Public = file
@@ -123,7 +123,8 @@ type reader struct {
 	comparison
 	service  *Service
 	about    wire.Compare
-	replies  chan *wire.CompareReply
+	replies  <-chan *wire.CompareReply
+	done     func() // closes that inbox
 	unranged bool
 	hadTurn  bool
 	looked   time.Time // when spared last returned
@@ -140,10 +141,10 @@ type reader struct {
 
 func (s *Service) newReader(about wire.Compare, c comparison, root manifest.Hash) *reader {
 	r := &reader{
-		comparison: c, service: s, about: about, replies: make(chan *wire.CompareReply, 1), looked: time.Now(),
+		comparison: c, service: s, about: about, looked: time.Now(),
 		read: bitset.New(uint(c.loc.Key.Layout().Pieces())), unranged: c.loc.Unranged, root: root,
 	}
-	s.comparisons.Store(about.ID, r.replies)
+	r.replies, r.done = s.comparisons.Open(about.ID, 1)
 	return r
 }
 
@@ -332,12 +333,7 @@ func (r *reader) note(piece int, hash manifest.Hash) {
 func (s *Service) Compared(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.CompareReply:
-		if replies, ok := s.comparisons.Load(m.ID); ok {
-			select {
-			case replies.(chan *wire.CompareReply) <- m:
-			default:
-			}
-		}
+		s.comparisons.Deliver(m.ID, m)
 	case *wire.Compare:
 		if m.State == wire.CompareWitnessed {
 			s.witness(*m)
@@ -372,7 +368,7 @@ func (s *Service) compareForOthers(m wire.Compare) {
 	r.got = make([]manifest.Hash, m.Key.Layout().Pieces())
 	s.loop.Work(func() {
 		_ = r.takeTurn(s.loop.Context()) // The coordinator has been told.
-		s.comparisons.Delete(m.ID)
+		r.done()
 		s.loop.Post(func() { s.helping = slices.DeleteFunc(s.helping, func(of [16]byte) bool { return of == m.Subject }) })
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -102,8 +103,8 @@ type Service struct {
 	saves    *saveQueue
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
-	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
-	comparisons sync.Map
+	// comparisons has the coordinator's replies to each that is under way, by its ID.
+	comparisons call.Inboxes[*wire.CompareReply]
 	// helping has the subjects of those that are made for others, and witnessed the latest that it has been told of. The loop owns both.
 	helping   [][16]byte
 	witnessed []wire.Compare
@@ -187,9 +188,5 @@ type Work struct {
 
 // Busy returns what is under way. It runs on the loop.
 func (s *Service) Busy() Work {
-	work := Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots)}
-	for range s.comparisons.Range {
-		work.Comparisons++
-	}
-	return work
+	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots), Comparisons: s.comparisons.Len()}
 }
