@@ -59,7 +59,7 @@ A pin keeps the files that have been pulled of the commits that NAME means now.
 It does not follow a branch, and it downloads nothing: it fails if files that
 were pulled have since gone.`+nameHelp+operatorHelp)
 	unpin, _ := newManageCommand(inventory.Unpin, "NAME...", "Let pinned releases be evicted again", "."+nameHelp+operatorHelp)
-	unhold, _ := newManageCommand(inventory.Unhold, "NAME...", "End holds that kettle path made, before their time", `.
+	unhold, _ := newManageCommand(inventory.Unhold, "NAME...", "End the holds of kettle path, and those of killed jobs", `.
 
 Their folders go, unless a running job or a mounted volume still has them. Root
 and the daemon's own user end everyone's holds, and other users their own.`+nameHelp)

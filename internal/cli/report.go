@@ -113,6 +113,9 @@ func describeHolds(holds []inventory.Hold) (notes []string) {
 		if h.Running {
 			terms = append(terms, "for a job")
 		}
+		if h.Unseen {
+			terms = append(terms, "for a killed job, until `kettle unhold`")
+		}
 		if h.Volumes > 0 {
 			terms = append(terms, "for "+count(h.Volumes, "volume", "volumes"))
 		}

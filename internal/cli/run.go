@@ -38,8 +38,8 @@ func newRunCommand() *cobra.Command {
 		Use:   "run TARGET... -- COMMAND...",
 		Short: "Hold releases while a command runs",
 		Long: `Get each target as "kettle path" does, run the command, and keep the files from
-being evicted until it and all that it started have ended. If a job in a
-container is killed whole, they may stay for an hour, or until "kettle unhold".
+being evicted until it and all that it started have ended. If a job is killed
+whole where the daemon cannot see that, they stay until "kettle unhold".
 
 KETTLE_PATH is the first target's read-only folder, and KETTLE_PATH_1,
 KETTLE_PATH_2 and so on are each one's. HF_ENDPOINT and HF_HUB_CACHE are the

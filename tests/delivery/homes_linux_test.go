@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -8,6 +10,7 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -75,4 +78,35 @@ func TestAFilterThatKillsForKeyringsKillsNeitherJobNorDaemon(t *testing.T) {
 	alice.Run(6, "kettle", "path", other.Name)
 	alice.Run(0, "kettle", "run", public.Name, "--", "true")
 	m.Holds(dir, public.Name)
+}
+
+func TestAContainersJobThatIsKilledWholeFreesItsRoom(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	alice := m.user(aliceUID)
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup2"))
+	if m.Must(err); len(mounts) == 0 {
+		t.Skip("this test needs control groups of version 2")
+	}
+	groups, err := os.ReadFile("/proc/self/cgroup")
+	m.Must(err)
+	_, own, _ := strings.Cut(string(groups), "0::/") // That line is the last.
+	group, err := os.MkdirTemp(filepath.Join(mounts[0].Mountpoint, strings.TrimSpace(own)), "kettle-test-")
+	if err != nil {
+		t.Skipf("this test needs the right to make a control group: %v", err)
+	}
+	defer m.Await("the group is removed", func() bool { return os.Remove(group) == nil })
+	m.Must(os.Chmod(group, 0o755))
+	entrance, err := os.Open(group)
+	m.Must(err)
+	defer entrance.Close()
+	job := alice.With("TMPDIR="+alice.Home).Command("kettle", "run", public.Name, "--", "sh", "-c", "echo $KETTLE_PATH; exec sleep 300")
+	job.SysProcAttr.Cloneflags, job.SysProcAttr.UseCgroupFD, job.SysProcAttr.CgroupFD = unix.CLONE_NEWPID, true, int(entrance.Fd())
+	output, err := job.StdoutPipe()
+	m.Must(errors.Join(err, job.Start()))
+	var dir string
+	_, err = fmt.Fscan(output, &dir)
+	_, _ = job.Process.Kill(), job.Wait() // The kernel kills the rest of its namespace.
+	m.Must(err)
+	m.awaitGone(dir)
+	alice.Run(0, "kettle", "run", other.Name, "--", "true")
 }

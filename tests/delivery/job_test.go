@@ -141,7 +141,7 @@ func TestAJobKeepsItsFilesThoughItsLockIsDeleted(t *testing.T) {
 	m.node.Kill()
 	m.Me().Run(0, "sh", "-c", `rm "$0"/../.lock*`, dir)
 	m.node.Boot()
-	alice.Run(6, "kettle", "path", other.Name)
+	m.contains(alice.Run(6, "kettle", "path", other.Name).Stderr, "kettle unhold")
 	m.Holds(dir, public.Name)
 }
 

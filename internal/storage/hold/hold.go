@@ -5,7 +5,7 @@
 // while the hold lasts. It lasts while any of these is true:
 //
 //   - its time has not run out;
-//   - one of its jobs has its lock, or has left a process behind;
+//   - one of its jobs has its lock, or may have left a process behind;
 //   - it is mounted as a volume, by a driver that will say when it is not.
 //
 // None of them needs a running node, so holds outlive restarts.
@@ -52,6 +52,8 @@ type hold struct {
 	// unread is set while the record cannot be read, saved while the disk is known to have one for good, and stale while
 	// that one should be written again.
 	unread, saved, stale bool
+	// unseen is what the last survey of its jobs said, so that the log says that once.
+	unseen bool
 	// spentLocks are the lock files of jobs that are no longer counted.
 	spentLocks []string
 	// drafts counts the callers who are filling the folder.
@@ -141,7 +143,12 @@ func (s *Set) List() (holds []inventory.Held) {
 		if h.unread {
 			_ = s.load(h) // likewise
 		}
-		state := inventory.Hold{UID: h.UID, Running: s.surveyJobs(h) || h.drafts > 0, Volumes: len(h.Volumes)}
+		running, unseen := h.surveyJobs()
+		if unseen && !h.unseen {
+			s.log.Warn("cannot tell whether a job has left processes behind; keeping its folder until `kettle unhold`", "folder", h.dir)
+		}
+		h.unseen = unseen
+		state := inventory.Hold{UID: h.UID, Running: running || h.drafts > 0, Unseen: unseen, Volumes: len(h.Volumes)}
 		if term, changed := h.remeasured(); changed {
 			h.term, h.stale = term, true
 		}
@@ -149,7 +156,7 @@ func (s *Set) List() (holds []inventory.Held) {
 			state.Until = h.Until
 		}
 		inDoubt := h.unread || h.VolumesLost && h.forVolumes()
-		if !state.Running && state.Volumes == 0 && state.Until.IsZero() && !inDoubt {
+		if !state.Running && !state.Unseen && state.Volumes == 0 && state.Until.IsZero() && !inDoubt {
 			s.remove(id)
 			continue
 		}
@@ -179,7 +186,8 @@ func (s *Set) Expire(ctx context.Context) {
 	}
 }
 
-// EndTime makes a hold's time run out now. Volumes, and jobs that have their locks, still keep it.
+// EndTime makes a hold's time run out now. It also ends the jobs that have lost their guards. Volumes, and jobs that have their
+// locks, still keep it.
 func (s *Set) EndTime(id string) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()

@@ -3,14 +3,12 @@ package hold
 import (
 	"crypto/rand"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,13 +20,11 @@ import (
 // Each job has a lock file of its own, which the hold's record names. The job runs while that is locked. But a process can close
 // the lock and outlive those who have it, so a free lock proves nothing. The file is therefore not empty from just before the
 // job's first process until just after its last. If it is left so, the job's guard was killed, and its note decides.
+//
+// A job counts until it is seen to have ended, the machine restarts, or somebody runs `kettle unhold`. No clock ends it.
 
 // lockPrefix starts the name of a lock file, .lock_RANDOM_BOOT.
 const lockPrefix = ".lock"
-
-// OrphanLife is how long a hold outlasts a job whose guard was killed, if nothing shows whether a worker lives on. That lets one load
-// its model. It is no longer because a scheduler's last resort kills a job whole, and the next job may need the room.
-const OrphanLife = time.Hour
 
 // newLock makes a lock file, and returns it locked. Only the node can open it.
 func (h *hold) newLock() (*os.File, error) {
@@ -53,77 +49,76 @@ func (h *hold) lock(name string, flag, how int) (*os.File, error) {
 	return file, nil
 }
 
-// judgeJob says by the name of its lock file whether a job runs, or may for all that a failed call says. If not, doubt is how
-// long its hold should last nevertheless.
-func (h *hold) judgeJob(name string) (running bool, doubt time.Duration) {
-	parts := strings.Split(name, "_")
-	text, err := h.readLock(name)
-	switch {
+// judgeJob judges a job by the name of its lock file.
+func (h *hold) judgeJob(name string) jobState {
+	lock, err := h.lock(name, os.O_RDWR, unix.LOCK_EX)
+	if errors.Is(err, unix.EROFS) {
+		lock, err = h.lock(name, os.O_RDONLY, unix.LOCK_EX)
+	}
+	if err == nil {
+		defer func() { _ = lock.Close() }()
+	}
+	switch parts := strings.Split(name, "_"); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return true, 0
+		return jobRuns
 	case len(parts) == 3 && isOtherBoot(parts[2]): // No worker outlives its machine.
-		return false, 0
+		return jobEnded
 	case err != nil: // Somebody has deleted it, and the whole job may still be running.
-		return false, doubtLife
+		return jobUnknown
 	}
-	if state := judgeNote(text); state != jobUnknown {
-		return state == jobRuns, 0
-	}
-	return false, OrphanLife
+	return judgeNote(lock)
 }
 
-// readLock fails unless the lock is free.
-func (h *hold) readLock(name string) ([]byte, error) {
-	file, err := h.lock(name, os.O_RDONLY, unix.LOCK_EX)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	return io.ReadAll(io.LimitReader(file, maxNote))
-}
-
-// endOrphans stops counting the jobs that have lost their guards. Besides a process, a file or a mount can keep a keyring alive.
+// endOrphans stops counting the jobs that have lost their guards or their lock files. Besides a process, a file or a mount can keep
+// a keyring alive.
 func (h *hold) endOrphans() {
-	for _, name := range h.Jobs {
+	names, _ := h.jobNames()
+	for _, name := range names {
 		if file, err := h.lock(name, os.O_RDWR, unix.LOCK_EX); err == nil {
 			EndJob([]*os.File{file})
 			_ = file.Close()
+		} else if errors.Is(err, fs.ErrNotExist) {
+			h.dropJob(name)
 		}
 	}
 }
 
 func isOtherBoot(boot string) bool { return boot != "" && thisBoot() != "" && boot != thisBoot() }
 
-// surveyJobs reports whether a hold has a job that runs, and takes the others out of its record. One whose fate cannot be
-// known leaves the hold some time, which its user can end.
-func (s *Set) surveyJobs(h *hold) (running bool) {
+// jobNames returns the lock files of the jobs that count. On a full disk, the record may lack some.
+func (h *hold) jobNames() ([]string, error) {
 	entries, err := os.ReadDir(h.dir)
-	if err != nil {
-		return !errors.Is(err, fs.ErrNotExist)
-	}
 	names := slices.Clone(h.Jobs)
 	for _, e := range entries {
 		if strings.HasPrefix(e.Name(), lockPrefix) && !slices.Contains(h.Jobs, e.Name()) && !slices.Contains(h.spentLocks, e.Name()) {
 			names = append(names, e.Name())
 		}
 	}
-	for _, name := range names {
-		runs, doubt := h.judgeJob(name)
-		if runs {
-			running = true
-			continue
-		} else if h.unread { // The record cannot be changed yet.
-			continue
-		}
-		if doubt > 0 {
-			h.term = h.atLeast(doubt)
-			s.log.Warn("cannot tell whether a job has left processes behind; keeping its folder for a while, or until `kettle unhold`",
-				"folder", h.dir, "until", h.Until)
-		}
-		h.Jobs = slices.DeleteFunc(slices.Clone(h.Jobs), func(job string) bool { return job == name })
-		h.spentLocks, h.stale = append(h.spentLocks, name), true
+	return names, err
+}
+
+// surveyJobs reports whether a hold has a job that runs, and one whose fate is unknown. It takes those that have ended out of its record.
+func (h *hold) surveyJobs() (running, unseen bool) {
+	names, err := h.jobNames()
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist), false
 	}
-	return running
+	for _, name := range names {
+		switch state := h.judgeJob(name); {
+		case state == jobRuns:
+			running = true
+		case state == jobUnknown:
+			unseen = true
+		case !h.unread: // Otherwise the record cannot be changed yet.
+			h.dropJob(name)
+		}
+	}
+	return running, unseen
+}
+
+func (h *hold) dropJob(name string) {
+	h.Jobs = slices.DeleteFunc(slices.Clone(h.Jobs), func(job string) bool { return job == name })
+	h.spentLocks, h.stale = append(h.spentLocks, name), true
 }
 
 // removeSpentLocks may be called once the record on the disk no longer names them.

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 )
 
 // jobsHold makes a hold for a job, and returns its lock and the path of its file.
@@ -23,18 +22,23 @@ func jobsHold(t *testing.T, data string) (d *Draft, lock *os.File, file string) 
 // leaveNote is BeginJob where the kernel gives no keyring.
 func leaveNote(lock *os.File) error { return (&Notes{locks: []*os.File{lock}}).write() }
 
-func TestAJobWhoseGuardWasKilledLeavesAHoldForAFixedTime(t *testing.T) {
-	data := t.TempDir()
-	d, lock, file := jobsHold(t, data)
-	check(t, errors.Join(leaveNote(lock), lock.Close()))
-	d.set.List()
-	s := open(data, slog.DiscardHandler)
-	if holds := s.List(); len(holds) != 1 || time.Until(holds[0].Until).Round(OrphanLife/2) != OrphanLife {
-		t.Fatalf("the holds are %+v", holds)
-	}
-	check(t, s.EndTime(filepath.Base(d.hold.dir)))
-	if s.List(); exists(file) {
-		t.Error("the hold cannot be ended")
+func TestAJobWhoseEndNobodySawIsHeldUntilUnhold(t *testing.T) {
+	for _, lockDeleted := range []bool{false, true} {
+		data := t.TempDir()
+		d, lock, file := jobsHold(t, data)
+		check(t, errors.Join(leaveNote(lock), lock.Close()))
+		if lockDeleted {
+			check(t, os.Remove(lock.Name()))
+		}
+		d.set.List()
+		s := open(data, slog.DiscardHandler)
+		if holds := s.List(); len(holds) != 1 || !holds[0].Unseen || !holds[0].Until.IsZero() {
+			t.Fatalf("the holds are %+v", holds)
+		}
+		check(t, s.EndTime(filepath.Base(d.hold.dir)))
+		if s.List(); exists(file) {
+			t.Error("the hold cannot be ended")
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package hold
 
 import (
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 //
 // It names a keyring that every process of the job inherits. Asking the kernel about that needs no sight of those processes, which
 // the node's sandbox hides. A process leaves the keyring when it begins a login, as under `su -`, so the note also has the IDs of those last seen.
+// A job in a container usually has no keyring, and IDs that mean nothing outside. So the note names its control group too.
 
 // ProbeCommand is the argument with which a node starts the program again, to have it call [CallKeyctl].
 const ProbeCommand = "probe-keyring"
@@ -31,6 +33,8 @@ type note struct {
 	// Processes are IDs in the PID namespace Space.
 	Processes []int  `json:"processes,omitempty"`
 	Space     string `json:"space,omitempty"`
+	// Cgroup is the inode number of the control group in which the job began, or 0.
+	Cgroup uint64 `json:"cgroup,omitempty"`
 }
 
 // pidSpace names the namespace in which this process reads IDs of processes. It is empty if the system does not say.
@@ -39,9 +43,9 @@ func pidSpace() string {
 	return name
 }
 
-// mayHaveSurvivor reports whether one of the noted IDs may be in use. A signal of 0 tells that even of a hidden process.
-func (n note) mayHaveSurvivor() bool {
-	return n.Space != pidSpace() || slices.ContainsFunc(n.Processes, func(pid int) bool {
+// hasSurvivor reports whether one of the noted IDs is seen to be in use. A signal of 0 tells that even of a hidden process.
+func (n note) hasSurvivor() bool {
+	return n.Space == pidSpace() && slices.ContainsFunc(n.Processes, func(pid int) bool {
 		return pid > 0 && !errors.Is(unix.Kill(pid, 0), unix.ESRCH)
 	})
 }
@@ -55,7 +59,7 @@ type Notes struct {
 
 // BeginJob notes in a job's locks that it has processes. The caller must be locked to its thread, and start them from that.
 func BeginJob(locks []*os.File) (*Notes, error) {
-	n := &Notes{locks: locks, note: note{Keyring: joinNewKeyring(), Space: pidSpace()}}
+	n := &Notes{locks: locks, note: note{Keyring: joinNewKeyring(), Space: pidSpace(), Cgroup: ownCgroup()}}
 	return n, n.write()
 }
 
@@ -93,20 +97,33 @@ type jobState int
 const (
 	jobRuns    jobState = iota // or may, for all that a failed call says
 	jobEnded                   // with all its processes
-	jobUnknown                 // and will stay so
+	jobUnknown                 // since nothing of it can be seen
 )
 
-// judgeNote judges a job by what is left in its lock, once that is free.
-func judgeNote(text []byte) jobState {
-	n, _ := vfs.DecodeLine[note](text)
-	if len(text) == 0 {
+// judgeNote judges a job by what is left in its lock. The caller has locked that.
+func judgeNote(lock *os.File) jobState {
+	text, err := io.ReadAll(io.LimitReader(lock, maxNote))
+	if err != nil {
+		return jobRuns
+	} else if len(text) == 0 {
 		return jobEnded
-	} else if n.Keyring <= 0 {
-		return jobUnknown
 	}
-	state := keyringState(n.Keyring)
-	if state == jobEnded && n.mayHaveSurvivor() { // It may start others, or its ID may be another's by now.
-		return jobUnknown
+	n, _ := vfs.DecodeLine[note](text)
+	keyring := jobUnknown
+	if n.Keyring > 0 {
+		keyring = keyringState(n.Keyring)
 	}
-	return state
+	switch {
+	case keyring == jobRuns:
+		return jobRuns
+	case n.hasSurvivor():
+		if keyring == jobEnded { // The survivor has left the keyring, and may start processes that nobody notes.
+			n.Keyring = 0
+			_ = (&Notes{locks: []*os.File{lock}, note: n, length: len(text)}).write() // The next look tries again.
+		}
+		return jobRuns
+	case keyring == jobEnded && n.Space == pidSpace(), cgroupHasEnded(n.Cgroup):
+		return jobEnded
+	}
+	return jobUnknown
 }

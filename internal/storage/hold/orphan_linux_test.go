@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/tests/keyrings"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
@@ -68,8 +67,9 @@ func eventually(t *testing.T, so func() bool) {
 	}
 }
 
-func afterOrphanLife(d *Draft, file string) error {
-	d.hold.Uptime, d.hold.Until = d.hold.Uptime-OrphanLife, d.hold.Until.Add(-OrphanLife)
+// afterAnyTime fails unless a hold is kept by something other than its time.
+func afterAnyTime(d *Draft, file string) error {
+	d.hold.term = term{}
 	d.set.List()
 	_, err := os.Stat(file)
 	return err
@@ -77,7 +77,7 @@ func afterOrphanLife(d *Draft, file string) error {
 
 func TestAWorkerThatOutlivesItsGuardKeepsItsFolder(t *testing.T) {
 	d, file, _ := orphaned(t, false)
-	check(t, afterOrphanLife(d, file))
+	check(t, afterAnyTime(d, file))
 	check(t, d.set.EndTime(filepath.Base(d.hold.dir)))
 	if d.set.List(); exists(file) {
 		t.Error("the hold cannot be ended")
@@ -91,35 +91,44 @@ func TestAJobThatIsKilledWholeFreesItsRoom(t *testing.T) {
 }
 
 func TestAWorkerThatHasLeftItsJobsKeyringKeepsItsFiles(t *testing.T) {
-	if _, file, _ := orphaned(t, true); !exists(file) {
-		t.Error("the folder has been removed")
-	}
+	pretendCgroups(t, true)
+	d, file, worker := orphaned(t, true)
+	check(t, afterAnyTime(d, file))
+	_, _ = worker.Process.Kill(), worker.Wait()
+	check(t, afterAnyTime(d, file)) // It may have started others.
 }
 
 func TestAJobInAnotherPIDNamespaceMayHaveASurvivor(t *testing.T) {
-	if judgeNote(vfs.EncodeLine(note{Keyring: 1, Space: "another"})) != jobUnknown {
-		t.Error("its fate counts as known")
-	}
-}
-
-// withoutAKeyring is orphaned where the kernel gives none. The lock is then the same whether or not a worker lives on.
-func withoutAKeyring(t *testing.T) (d *Draft, file string) {
 	d, lock, file := jobsHold(t, t.TempDir())
-	check(t, errors.Join(leaveNote(lock), lock.Close()))
-	d.set.List()
-	return d, file
+	notes := &Notes{locks: []*os.File{lock}, note: note{Keyring: 1, Space: "another"}}
+	check(t, errors.Join(notes.write(), lock.Close(), afterAnyTime(d, file)))
 }
 
 func TestAWorkerWithoutAKeyringKeepsItsFolder(t *testing.T) {
-	knownissue.Expect(t, afterOrphanLife(withoutAKeyring(t)))
+	d, lock, file := jobsHold(t, t.TempDir())
+	check(t, errors.Join(leaveNote(lock), lock.Close()))
+	d.set.List()
+	check(t, afterAnyTime(d, file))
 }
 
-func TestAJobWithoutAKeyringThatIsKilledWholeFreesItsRoom(t *testing.T) {
+// Its lock is the same as that of a job whose worker lives on.
+func TestAJobThatIsKilledWholeOutOfSightFreesItsRoom(t *testing.T) {
+	d, lock, _ := jobsHold(t, t.TempDir())
+	check(t, errors.Join(leaveNote(lock), lock.Close()))
 	var bug error
-	if _, file := withoutAKeyring(t); exists(file) {
+	if len(d.set.List()) > 0 {
 		bug = errors.New("the hold goes on")
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestAWorkerWhoseLoginNobodyNotedKeepsItsFiles(t *testing.T) {
+	keyrings.Need(t)
+	d, lock, file := jobsHold(t, t.TempDir())
+	const ended = 1 // No keyring has that number.
+	notes := &Notes{locks: []*os.File{lock}, note: note{Keyring: ended, Space: pidSpace()}}
+	check(t, errors.Join(notes.write(), lock.Close()))
+	knownissue.Expect(t, afterAnyTime(d, file))
 }
 
 func TestAJobFindsTheKeysOfItsSession(t *testing.T) {

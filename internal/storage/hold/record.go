@@ -20,8 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// doubtLife is how long a hold whose record is missing or beyond repair lasts from the node's start, and one whose job's
-// lock file has been deleted.
+// doubtLife stands in for the lost time of a hold whose record is missing or beyond repair. Its jobs are still known by their locks.
 const doubtLife = 7 * 24 * time.Hour
 
 // record is what the disk says about a hold. It is kept twice, so that a flipped bit loses nothing.

@@ -20,7 +20,9 @@ type Hold struct {
 	// Until is set if the hold has time left. Running is set while a job has it.
 	Until   time.Time `json:"until,omitzero"`
 	Running bool      `json:"running,omitempty"`
-	Volumes int       `json:"volumes,omitempty"`
+	// Unseen is set if a job was killed, and nothing shows whether a process of it lives on.
+	Unseen  bool `json:"unseen,omitempty"`
+	Volumes int  `json:"volumes,omitempty"`
 }
 
 // Held is a hold with its name and its files.
@@ -55,12 +57,14 @@ type Space struct {
 	Adders     []int `json:"adders,omitempty"`
 	Holders    []int `json:"holders,omitempty"`
 	Recipients []int `json:"recipients,omitempty"`
+	// Unseen is set if that is so for any of the holds.
+	Unseen bool `json:"unseen,omitempty"`
 }
 
 // DivideSpace sorts files into a Space. It leaves Reserved and Adders to the caller.
 func DivideSpace(files []File, holds []Held, deliveries []Delivery) (s Space) {
 	for _, h := range holds {
-		s.Holders = append(s.Holders, h.UID)
+		s.Holders, s.Unseen = append(s.Holders, h.UID), s.Unseen || h.Unseen
 	}
 	plain, reasons := make([]evict.File, len(files)), map[source.Key]Reason{}
 	for i, f := range files {
@@ -112,6 +116,9 @@ func (s Space) Obstacles(name func(uid int) string) string {
 	add(s.Added, "added", "by", s.Adders)
 	add(s.Ordered, "kept for standing orders", "", nil)
 	add(s.Held, "held", "by", s.Holders)
+	if s.Unseen && s.Held > 0 {
+		parts[len(parts)-1] += " (`kettle unhold` ends the holds of killed jobs)"
+	}
 	add(s.InUse, "in use", "", nil)
 	add(s.Reserved, "reserved for files under way", "", nil)
 	add(s.Delivered, "shared with delivered copies", "of", s.Recipients)
