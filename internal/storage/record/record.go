@@ -1,8 +1,10 @@
-// Package record keeps the small files that the daemon saves.
+// Package record keeps the small files that the daemon saves. Each line of each file is a CRC-32, a space and a text.
 //
-// A record is one value, written as a line of JSON behind its CRC-32. It is replaced whole, so a power cut leaves the
-// old value or the new one. A type may gain fields: unknown ones are ignored, and missing ones are zero. JSON cannot
-// carry a string that is not UTF-8, so use []byte for those.
+// A [File] has one record: a value, written as one line of JSON. It is replaced whole, so a power cut leaves the old value or
+// the new one. A type may gain fields: unknown ones are ignored, and missing ones are zero. JSON cannot carry a string that
+// is not UTF-8, so use []byte for those.
+//
+// A [Log] has many lines. It is for facts that come one at a time, or that should outlast damage to their neighbours.
 package record
 
 import (
@@ -11,10 +13,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -51,16 +51,16 @@ func (f File[T]) Load() (value T, _ error) {
 	var unreadable, damaged, absent error
 	for _, path := range f.paths {
 		line, err := vfs.ReadFile(f.fs, path)
-		text, intact := open(line)
+		parsed := ParseEntry(line)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			absent = cmp.Or(absent, err)
 		case err != nil:
 			unreadable = err
-		case !intact:
+		case !parsed.Intact:
 			damaged = cmp.Or(damaged, error(&fs.PathError{Op: "read", Path: path, Err: ErrDamaged}))
 		default:
-			if err := json.Unmarshal(text, &value); err != nil {
+			if err := json.Unmarshal(parsed.Text, &value); err != nil {
 				return *new(T), &fs.PathError{Op: "decode", Path: path, Err: err}
 			}
 			f.mend(path, line)
@@ -78,7 +78,7 @@ func (f File[T]) mend(believed string, line []byte) {
 			continue
 		}
 		if other, err := vfs.ReadFile(f.fs, path); err != nil || !bytes.Equal(other, line) {
-			_ = f.replace(path, line)
+			_ = replace(f.fs, path, line)
 		}
 	}
 	_ = f.fs.SyncDir(filepath.Dir(believed))
@@ -90,7 +90,7 @@ func (f File[T]) Save(value T) error {
 	// The encoder lends its own buffer, where Marshal would copy it. A release's record can have tens of megabytes.
 	err := json.NewEncoder(writerFunc(func(text []byte) {
 		for i := 0; i < len(f.paths) && saveErr == nil; i++ {
-			saveErr = f.replace(f.paths[i], checksum(bytes.TrimSuffix(text, newline)), text)
+			saveErr = replace(f.fs, f.paths[i], checksum(bytes.TrimSuffix(text, newline)), text)
 		}
 	})).Encode(value)
 	if err != nil {
@@ -119,41 +119,34 @@ func (f File[T]) Remove() error {
 	return vfs.Problem(f.fs.SyncDir(filepath.Dir(f.paths[0])))
 }
 
-// replace syncs the parts of a line under another name before it takes the place of path, so path is never seen half written.
-func (f File[T]) replace(path string, parts ...[]byte) error {
+// replace syncs some parts under another name before they take the place of path, so path is never seen half written.
+func replace(fsys vfs.FS, path string, parts ...[]byte) error {
 	draft := path + draftSuffix
-	file, err := f.fs.Open(draft, vfs.Update)
+	err := write(fsys, draft, parts)
+	if err == nil {
+		err = fsys.Rename(draft, path)
+	}
+	if err != nil {
+		_ = fsys.Remove(draft)
+	}
+	return err
+}
+
+// write makes some parts the content of a file, and syncs that.
+func write(fsys vfs.FS, path string, parts [][]byte) error {
+	file, err := fsys.Open(path, vfs.Update)
 	if err != nil {
 		return err
 	}
 	var length int64
 	for _, part := range parts {
-		if err == nil {
+		if err == nil && len(part) > 0 {
 			_, err = file.WriteAt(part, length)
 		}
 		length += int64(len(part))
 	}
 	if err == nil {
-		err = file.Truncate(length) // A crash may have left a longer draft.
+		err = file.Truncate(length) // The file may have been longer.
 	}
-	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
-		err = f.fs.Rename(draft, path)
-	}
-	if err != nil {
-		_ = f.fs.Remove(draft)
-	}
-	return err
-}
-
-var newline = []byte("\n")
-
-// checksum returns what comes before a text in its line.
-func checksum(text []byte) []byte { return fmt.Appendf(nil, "%08x ", crc32.ChecksumIEEE(text)) }
-
-func seal(text []byte) []byte { return slices.Concat(checksum(text), text, newline) }
-
-func open(line []byte) (text []byte, intact bool) {
-	line, ended := bytes.CutSuffix(line, newline)
-	_, text, _ = bytes.Cut(line, []byte(" "))
-	return text, ended && len(text) > 0 && bytes.HasPrefix(line, checksum(text))
+	return cmp.Or(err, file.Sync(), file.Close())
 }
