@@ -26,6 +26,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -177,7 +178,7 @@ func (s *testSite) excused(path string, copies int64) int64 {
 		var stored, charged int64
 		for _, n := range s.nodes {
 			stored += n.status().Received.Origin
-			charged = max(charged, state.ReadReceipts(n.cfg.Data)[key])
+			charged = max(charged, state.ReadReceipts(vfs.OS{}, n.cfg.Data)[key])
 		}
 		return stored <= s.hub.Sent(siteName)-extra+charged
 	})

@@ -101,7 +101,7 @@ type Config struct {
 	Spot            bool
 	BootstrapExpect int
 	Log             *slog.Logger
-	// Disk is the filesystem of the store. Nil means the machine's own.
+	// Disk is the filesystem of the data folder. Nil means the machine's own.
 	Disk vfs.FS
 	// Pulse, if set, is called at each turn of the node's loop, which is often under load and seldom when idle. It must
 	// not block.
@@ -112,6 +112,8 @@ type Config struct {
 	// its status warns. It must not block.
 	Fault func() error
 }
+
+func (c Config) disk() vfs.FS { return cmp.Or[vfs.FS](c.Disk, vfs.OS{}) }
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }
 
@@ -199,7 +201,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	disk := cmp.Or[vfs.FS](cfg.Disk, vfs.OS{})
+	disk := cfg.disk()
 	files, err := convert.OpenStore(disk, cfg.Data)
 	if err != nil {
 		return nil, err
@@ -331,6 +333,7 @@ func (h collectorHost) AwaitListings() error { return h.listings.AwaitSaves() }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
 	cfg := n.cfg
+	loans, _ := state.Loans(cfg.disk(), cfg.Data).Load() // If they are lost, other sites fetch those pieces again.
 	return core.Config{
 		Site: membership.Config{
 			Self: cfg.Listen, Machine: n.machine, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join, Contacts: cfg.Contacts, Spot: cfg.Spot,
@@ -346,9 +349,9 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending, Founded: n.names.Founded,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.transfer.OpenStalled, ReadStalled: n.transfer.ReadStalled,
 		Compared: n.listings.Compared, Replied: n.calls.Replied,
-		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
+		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.disk(), cfg.Data),
 		Operations: n.fleet.heard, Tunnel: n.tunnels.Received,
-		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
+		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.disk(), cfg.Data), Loans: loans,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }

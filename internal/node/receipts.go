@@ -21,7 +21,7 @@ type receiptFile struct {
 // KeepReceipts implements core.Host.
 func (r *receiptFile) KeepReceipts(receipts map[source.Key]int64) {
 	r.receipts.Save(r.loop, receipts,
-		func(latest map[source.Key]int64) error { return state.WriteReceipts(r.cfg.Data, latest) },
+		func(latest map[source.Key]int64) error { return state.WriteReceipts(r.cfg.disk(), r.cfg.Data, latest) },
 		func(err error) {
 			r.cfg.Log.Warn("cannot save the receipts; a restart of the whole site may cost origin bytes", "error", err)
 		})
@@ -30,7 +30,7 @@ func (r *receiptFile) KeepReceipts(receipts map[source.Key]int64) {
 // KeepLoans implements core.Host.
 func (r *receiptFile) KeepLoans(loans []core.Loan) {
 	r.loans.Save(r.loop, loans,
-		func(latest []core.Loan) error { return state.WriteLoans(r.cfg.Data, latest) },
+		state.Loans(r.cfg.disk(), r.cfg.Data).Save,
 		func(err error) {
 			r.cfg.Log.Warn("cannot save what was fetched for other sites; a restart may cost origin bytes", "error", err)
 		})
@@ -39,7 +39,7 @@ func (r *receiptFile) KeepLoans(loans []core.Loan) {
 // keepPaused is core.Config's KeepPaused.
 func (r *receiptFile) keepPaused(record *wire.ReplicateBudget) {
 	r.paused.Save(r.loop, record,
-		func(latest *wire.ReplicateBudget) error { return state.WritePaused(r.cfg.Data, latest) },
+		func(latest *wire.ReplicateBudget) error { return state.WritePaused(r.cfg.disk(), r.cfg.Data, latest) },
 		func(err error) {
 			r.cfg.Log.Warn("cannot save what paused members hold; a restart of the whole site may cost origin bytes", "error", err)
 		})

@@ -98,12 +98,12 @@ func (r *rosterFile) readAcquaintances(roster membership.Record) wire.PackedAddr
 	if len(roster.Members) == 0 {
 		return nil
 	}
-	addrs, _ := state.Acquaintances(r.cfg.Data).Load() // If they are lost, the coordinator sends them again.
+	addrs, _ := state.Acquaintances(r.cfg.disk(), r.cfg.Data).Load() // If they are lost, the coordinator sends them again.
 	return addrs
 }
 
 func (r *rosterFile) keepAcquaintances(addrs wire.PackedAddrs) {
-	r.acquaintances.Save(r.loop, addrs, state.Acquaintances(r.cfg.Data).Save, func(err error) {
+	r.acquaintances.Save(r.loop, addrs, state.Acquaintances(r.cfg.disk(), r.cfg.Data).Save, func(err error) {
 		r.cfg.Log.Warn("cannot save the addresses of the site's machines; they are needed only if most are lost", "error", err)
 	})
 }

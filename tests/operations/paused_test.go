@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 func (s *site) coordinatorAndOthers() (coordinator *node, others []*node) {
@@ -45,7 +46,7 @@ func TestWhatAPausedHolderHasIsKeptOnDiskUntilItIsBack(t *testing.T) {
 	for _, paused := range []bool{true, false} {
 		s.check(holder.daemon.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[paused]))
 		for _, n := range s.nodes[:2] {
-			s.await("the record follows the pause", func() bool { return (state.ReadPaused(n.data()) != nil) == paused })
+			s.await("the record follows the pause", func() bool { return (state.ReadPaused(vfs.OS{}, n.data()) != nil) == paused })
 		}
 	}
 }

@@ -2,8 +2,6 @@ package listings
 
 import (
 	"bytes"
-	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -42,9 +41,8 @@ func gateIn(t *testing.T, data string) *gate {
 func rebooted(t *testing.T, data string) *gate {
 	path := filepath.Join(data, "access")
 	text, _ := os.ReadFile(path)
-	text = regexp.MustCompile(`allowed .*`).ReplaceAllFunc(text, func(line []byte) []byte {
-		line = append(bytes.Join(bytes.Fields(line)[:4], []byte(" ")), " 1000"...)
-		return fmt.Appendf(line, " #%08x", crc32.ChecksumIEEE(line))
+	text = regexp.MustCompile(`\w{8} allowed .*\n`).ReplaceAllFunc(text, func(line []byte) []byte {
+		return record.AppendLine(nil, string(bytes.Join(bytes.Fields(line)[1:5], []byte(" ")))+" 1000")
 	})
 	if err := os.WriteFile(path, text, 0o600); err != nil {
 		t.Fatal(err)

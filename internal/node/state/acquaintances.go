@@ -9,6 +9,6 @@ import (
 )
 
 // Acquaintances returns the file of a data folder that has the addresses of a large site's members, as of soon after the node joined.
-func Acquaintances(data string) record.File[wire.PackedAddrs] {
-	return record.At[wire.PackedAddrs](vfs.OS{}, filepath.Join(data, "acquaintances"))
+func Acquaintances(fsys vfs.FS, data string) record.File[wire.PackedAddrs] {
+	return record.At[wire.PackedAddrs](fsys, filepath.Join(data, "acquaintances"))
 }

@@ -5,8 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	records "github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -18,6 +22,13 @@ func check(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func withChecksums(text string) (lines []byte) {
+	for line := range strings.SplitSeq(text, "\n") {
+		lines = records.AppendLine(lines, line)
+	}
+	return lines
 }
 
 // FuzzRoster checks that a node can start from any roster, and can pass it on. Its members would hang up on a
@@ -55,14 +66,14 @@ func FuzzReceipts(f *testing.F) {
 	f.Add(key + " 100\n" + key + " -1\n" + key + " 99999999999999999999\n")
 	data := f.TempDir()
 	f.Fuzz(func(t *testing.T, text string) {
-		check(t, os.WriteFile(filepath.Join(data, receiptsFile), []byte(receiptsHeading+"\n"+text), 0o600))
-		receipts := ReadReceipts(data)
+		check(t, os.WriteFile(filepath.Join(data, "receipts"), withChecksums(text), 0o600))
+		receipts := ReadReceipts(vfs.OS{}, data)
 		for key, spent := range receipts {
 			_, err := wiretest.RoundTrip(&wire.Report{Holdings: []wire.Holding{{Key: key, Spent: spent}}})
 			check(t, err)
 		}
-		check(t, WriteReceipts(data, receipts))
-		if again := ReadReceipts(data); !maps.Equal(again, receipts) {
+		check(t, WriteReceipts(vfs.OS{}, data, receipts))
+		if again := ReadReceipts(vfs.OS{}, data); !maps.Equal(again, receipts) {
 			t.Fatalf("%v was saved as %v", receipts, again)
 		}
 	})

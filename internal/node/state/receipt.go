@@ -3,39 +3,33 @@ package state
 import (
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // This file keeps on disk how much of each file's slack a node has seen
 // spent, so that a site which restarts as a whole does not spend it again.
 //
-// The file is a heading, then a source key and a number of bytes on each line. A
-// damaged line is one receipt fewer, as if its node had died.
+// Each line has a source key and a number of bytes. A damaged line is one receipt fewer, as if its node had died.
 
-const (
-	receiptsFile    = "receipts"
-	receiptsHeading = "kettle receipts 1"
-)
+func receiptsLog(fsys vfs.FS, data string) *record.Log {
+	return record.NewLog(fsys, filepath.Join(data, "receipts"), record.Reserve{})
+}
 
 // ReadReceipts returns the receipts in a data folder.
-func ReadReceipts(data string) map[source.Key]int64 {
-	text, _ := os.ReadFile(filepath.Join(data, receiptsFile))
-	lines := strings.Split(string(text), "\n")
-	if lines[0] != receiptsHeading {
-		return nil
-	}
+func ReadReceipts(fsys vfs.FS, data string) map[source.Key]int64 {
+	lines, _ := receiptsLog(fsys, data).Read()
 	receipts := map[source.Key]int64{}
-	for _, line := range lines[1:] {
-		file, bytes, _ := strings.Cut(line, " ")
+	for _, line := range lines {
+		file, bytes, _ := strings.Cut(string(line.Text), " ")
 		key, err := source.ParseKey(file)
-		if spent, _ := strconv.ParseInt(bytes, 10, 64); err == nil && spent > 0 {
+		if spent, _ := strconv.ParseInt(bytes, 10, 64); line.Intact && err == nil && spent > 0 {
 			receipts[key] = spent
 		}
 	}
@@ -43,11 +37,11 @@ func ReadReceipts(data string) map[source.Key]int64 {
 }
 
 // WriteReceipts replaces the receipts in a data folder.
-func WriteReceipts(data string, receipts map[source.Key]int64) error {
-	text := []byte(receiptsHeading + "\n")
+func WriteReceipts(fsys vfs.FS, data string, receipts map[source.Key]int64) error {
+	var lines []byte
 	for _, key := range slices.SortedFunc(maps.Keys(receipts), source.Key.Compare) {
-		text = fmt.Appendf(text, "%s %d\n", key, receipts[key])
+		lines = record.AppendLine(lines, fmt.Sprint(key, " ", receipts[key]))
 	}
-	path := filepath.Join(data, receiptsFile)
-	return vfs.Replace(path, path+".new", text)
+	_, err := receiptsLog(fsys, data).Replace(lines)
+	return err
 }

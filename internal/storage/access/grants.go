@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -244,17 +245,17 @@ func appendStanding(text []byte, caller Caller, s standing) []byte {
 		return fmt.Sprintf("%s %x %x %s", verb, caller.Name, caller.Credential, at.UTC().Format(time.RFC3339Nano))
 	}
 	if !s.Refused && !s.Overruled.IsZero() {
-		text = appendLine(text, line(heardLine, s.Overruled))
+		text = record.AppendLine(text, line(heardLine, s.Overruled))
 	}
 	for _, g := range s.Grants {
-		text = appendLine(text, fmt.Sprintf("%s %x", line(grantedLine, g.At), g.Scope))
+		text = record.AppendLine(text, fmt.Sprintf("%s %x", line(grantedLine, g.At), g.Scope))
 	}
 	switch {
 	case s.Kept:
-		return appendLine(text, line(refusedLine, s.At))
+		return record.AppendLine(text, line(refusedLine, s.At))
 	case s.Refused:
-		return appendLine(text, line(heardLine, s.At))
+		return record.AppendLine(text, line(heardLine, s.At))
 	default:
-		return appendLine(text, fmt.Sprint(line(allowedLine, s.At), " ", s.booted.UnixMilli()))
+		return record.AppendLine(text, fmt.Sprint(line(allowedLine, s.At), " ", s.booted.UnixMilli()))
 	}
 }

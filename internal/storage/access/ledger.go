@@ -9,12 +9,11 @@ package access
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -29,12 +28,12 @@ const compactAfter = 1 << 20
 type Ledger struct {
 	Commits Commits
 
-	path   string
 	marks  marks
 	stored func(source.Key) bool
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held across fsync.
 	writing   sync.Mutex
+	log       *record.Log
 	unwritten []byte
 	appended  int // since the file was last rewritten
 	// serial counts the writes of new refusals, and serialMark is the name of its mark. Advance is set if one is due.
@@ -59,9 +58,9 @@ type Ledger struct {
 
 func (l *Ledger) encode() (text []byte) {
 	if l.doubted {
-		text = appendLine(text, doubtLine)
+		text = record.AppendLine(text, doubtLine)
 	}
-	text = appendLine(text, fmt.Sprintf("%s %x", hubLine, l.hub))
+	text = record.AppendLine(text, fmt.Sprintf("%s %x", hubLine, l.hub))
 	for key, owners := range l.owners {
 		text = appendOwners(text, privateLine, key, owners...)
 		text = appendOwners(text, belongsLine, key, l.belongs[key]...)
@@ -77,7 +76,7 @@ func (l *Ledger) encode() (text []byte) {
 	for name := range l.pinned {
 		text = appendPinned(text, name)
 	}
-	return appendLine(text, serialName(l.serial))
+	return record.AppendLine(text, serialName(l.serial))
 }
 
 // MarkNew gives a file its mark, before any of it is stored. If that fails, the file is private after a restart.
@@ -122,7 +121,7 @@ func (l *Ledger) flush() error {
 
 func (l *Ledger) advanceSerial() {
 	l.serial++
-	l.unwritten = appendLine(l.unwritten, serialName(l.serial))
+	l.unwritten = record.AppendLine(l.unwritten, serialName(l.serial))
 	name := serialName(l.serial)
 	if l.serialMark != "" {
 		if _, err := l.marks.replace(l.serialMark, name); err != nil {
@@ -158,13 +157,10 @@ func (l *Ledger) writeLog() error {
 	if l.appended > compactAfter && l.rewrite() == nil {
 		return nil
 	}
-	f, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return vfs.Problem(err)
-	}
-	_, err = f.Write(l.unwritten)
-	if err := errors.Join(err, f.Sync(), f.Close(), vfs.OS{}.SyncDir(filepath.Dir(l.path))); err != nil {
-		return vfs.Problem(err)
+	if err := l.log.Append(l.unwritten); errors.Is(err, record.ErrShrunk) {
+		return l.rewrite()
+	} else if err != nil {
+		return err
 	}
 	l.appended += len(l.unwritten)
 	l.unwritten = nil
@@ -173,7 +169,7 @@ func (l *Ledger) writeLog() error {
 
 // rewrite replaces the file with what is in memory. l.writing is held, so that does not change.
 func (l *Ledger) rewrite() error {
-	if err := vfs.Replace(l.path, l.path+".new", l.encode()); err != nil {
+	if _, err := l.log.Replace(l.encode()); err != nil {
 		return err
 	}
 	l.unwritten = nil

@@ -51,7 +51,8 @@ func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 	path := filepath.Join(data, "access")
 	text, err := os.ReadFile(path)
 	must(t, err)
-	must(t, os.WriteFile(path, append(text, "\nprivate 00"...), 0o600))
+	must(t, os.WriteFile(path, append(text, "\n00000000 private 00"...), 0o600))
+	l = open(t, data)
 	must(t, l.MarkPrivate([]source.Key{kept, evicted}, owner))
 
 	for range 2 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -24,7 +23,10 @@ import (
 //
 // A missing mark opens nothing, but may cost a download, so that of a large file is synced. Only
 // a mark that says too little is a danger.
-type marks struct{ dir string }
+type marks struct {
+	fs  vfs.FS
+	dir string
+}
 
 const (
 	publicMark = "public"
@@ -71,7 +73,7 @@ func parseSerial(name string) (serial uint64, ok bool) {
 }
 
 func (m marks) list() ([]string, error) {
-	names, err := vfs.OS{}.List(m.dir)
+	names, err := m.fs.List(m.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -79,11 +81,9 @@ func (m marks) list() ([]string, error) {
 }
 
 func (m marks) create(name string) error {
-	open := func() (*os.File, error) {
-		return vfs.OpenFile(filepath.Join(m.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
-	}
+	open := func() (vfs.File, error) { return m.fs.Open(filepath.Join(m.dir, name), vfs.Update) }
 	f, err := open()
-	if errors.Is(err, fs.ErrNotExist) && os.Mkdir(m.dir, 0o700) == nil {
+	if errors.Is(err, fs.ErrNotExist) && m.fs.Mkdir(m.dir, 0o700) == nil {
 		f, err = open()
 	}
 	if err != nil {
@@ -94,14 +94,14 @@ func (m marks) create(name string) error {
 
 // createLike is create, but makes the mark another name of one that exists, if it can. That costs half as much as a new inode.
 func (m marks) createLike(other, name string) error {
-	if other != "" && os.Link(filepath.Join(m.dir, other), filepath.Join(m.dir, name)) == nil {
+	if other != "" && m.fs.Link(filepath.Join(m.dir, other), filepath.Join(m.dir, name)) == nil {
 		return nil
 	}
 	return m.create(name)
 }
 
 func (m marks) remove(name string) error {
-	if err := os.Remove(filepath.Join(m.dir, name)); !errors.Is(err, fs.ErrNotExist) {
+	if err := m.fs.Remove(filepath.Join(m.dir, name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -110,13 +110,13 @@ func (m marks) remove(name string) error {
 // replace renames a mark, or failing that removes it. It reports whether there was one, and fails only if it may still
 // be there.
 func (m marks) replace(old, name string) (found bool, err error) {
-	if _, err := os.Lstat(filepath.Join(m.dir, old)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := m.fs.Stat(filepath.Join(m.dir, old)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	if os.Rename(filepath.Join(m.dir, old), filepath.Join(m.dir, name)) != nil {
+	if m.fs.Rename(filepath.Join(m.dir, old), filepath.Join(m.dir, name)) != nil {
 		err = m.remove(old)
 	}
 	return true, err
 }
 
-func (m marks) sync() error { return vfs.OS{}.SyncDir(m.dir) }
+func (m marks) sync() error { return m.fs.SyncDir(m.dir) }

@@ -1,13 +1,10 @@
 package access
 
 import (
+	"cmp"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -15,13 +12,15 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Config says what a ledger has to account for.
 type Config struct {
-	// Data is the data folder.
+	// Data is the data folder, on FS. Nil means the machine's own filesystem.
 	Data string
+	FS   vfs.FS
 	// Files are those that are stored now, and Stored reports whether one is at any later time.
 	Files  []source.Key
 	Stored func(source.Key) bool
@@ -34,29 +33,33 @@ type Config struct {
 // Open reads the ledger of a data folder, and forgets the files that are no longer stored. It fails only if the disk does
 // not let it read.
 func Open(cfg Config) (*Ledger, error) {
+	fsys := cmp.Or[vfs.FS](cfg.FS, vfs.OS{})
 	l := &Ledger{
-		path: filepath.Join(cfg.Data, "access"), marks: marks{filepath.Join(cfg.Data, "marks")}, stored: cfg.Stored,
+		log: record.NewLog(fsys, filepath.Join(cfg.Data, "access"), record.Reserve{}), marks: marks{fsys, filepath.Join(cfg.Data, "marks")},
+		stored: cfg.Stored,
 		owners: map[source.Key][]Owner{}, belongs: map[source.Key][]Owner{}, stale: map[source.Key]string{},
 		standings: map[Caller]standing{}, pinned: map[Owner]bool{}, traces: traces{refused: map[uint64]uint32{}},
 	}
-	text, err := os.ReadFile(l.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, vfs.Problem(err)
+	lines, err := l.log.Read()
+	if err != nil {
+		return nil, err
 	}
 	names, err := l.marks.list()
 	if err != nil {
 		return nil, vfs.Problem(err)
 	}
-	for line := range strings.Lines(string(text)) {
-		l.replay(strings.TrimSpace(line))
+	var logged int
+	for _, line := range lines {
+		l.replay(string(line.Text), line.Intact)
+		logged += len(line.Text)
 	}
 	l.checkSerial(names, cfg.Remembers)
 	l.reconcile(cfg.Files, names)
 	if hub := source.OwnerOf(cfg.Hub); cfg.Hub != "" && hub != l.hub {
 		l.useHub(hub)
-		l.unwritten = appendLine(l.unwritten, fmt.Sprintf("%s %x", hubLine, hub))
+		l.unwritten = record.AppendLine(l.unwritten, fmt.Sprintf("%s %x", hubLine, hub))
 	}
-	if len(l.encode()) < len(text)/2 {
+	if len(l.encode()) < logged/2 {
 		l.appended = compactAfter + 1
 	}
 	_ = l.flush() // What made it necessary is found again if this is lost.
@@ -74,7 +77,7 @@ func (l *Ledger) checkSerial(names []string, remembers func() bool) {
 	l.serial = max(logged, marked)
 	if l.serial > logged || l.serialMark == "" && remembers() {
 		l.doubt()
-		l.unwritten = appendLine(l.unwritten, doubtLine)
+		l.unwritten = record.AppendLine(l.unwritten, doubtLine)
 	}
 	l.advance = marked != logged || l.serialMark == ""
 }
@@ -145,17 +148,9 @@ func (l *Ledger) Doubted() bool {
 	return l.doubted
 }
 
-// appendLine adds a line with its checksum. Lines begin with their separator, so that one that was cut short cannot
-// spoil the next.
-func appendLine(text []byte, line string) []byte {
-	return fmt.Appendf(text, "\n%s #%08x", line, crc32.ChecksumIEEE([]byte(line)))
-}
-
 // replay takes a line of the log. One that is damaged, or has no checksum, may still close something and never opens
 // anything.
-func (l *Ledger) replay(text string) {
-	line, _, _ := strings.Cut(text, " #")
-	intact := "\n"+text == string(appendLine(nil, line))
+func (l *Ledger) replay(line string, intact bool) {
 	if fields := strings.Fields(line); len(fields) >= 2 {
 		l.replayFact(fields[0], fields[1], append(fields[2:], "", "", ""), intact)
 		if intact {
@@ -165,7 +160,7 @@ func (l *Ledger) replay(text string) {
 	if serial, ok := parseSerial(line); ok && intact {
 		l.serial = serial
 	}
-	if text != "" && !intact || line == doubtLine {
+	if !intact || line == doubtLine {
 		l.doubt()
 	}
 }

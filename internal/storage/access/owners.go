@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 )
 
 // Two facts are kept about a private file. Its owners are the private sources that some of its bytes may have come from.
@@ -169,7 +170,7 @@ func (l *Ledger) removeBelongs(key source.Key, owner Owner) (removed bool) {
 func appendOwners(text []byte, verb string, key source.Key, owners ...Owner) []byte {
 	for _, owner := range owners {
 		if owner != Unsettled {
-			text = appendLine(text, fmt.Sprintf("%s %x %s", verb, owner, key))
+			text = record.AppendLine(text, fmt.Sprintf("%s %x %s", verb, owner, key))
 		}
 	}
 	return text

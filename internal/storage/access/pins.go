@@ -1,6 +1,10 @@
 package access
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/kettle-swarm/kettle/internal/storage/record"
+)
 
 // NotePin durably records that some node has pinned a release of a name, given as a hash.
 func (l *Ledger) NotePin(name Owner) error {
@@ -21,5 +25,5 @@ func (l *Ledger) HeardOfPin(name Owner) bool {
 }
 
 func appendPinned(text []byte, name Owner) []byte {
-	return appendLine(text, fmt.Sprintf("%s %x", pinnedLine, name))
+	return record.AppendLine(text, fmt.Sprintf("%s %x", pinnedLine, name))
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 )
 
 // Any caller can have the origin refuse it without end, so there is no room for every refusal. Yet none may be lost, since a node
@@ -66,14 +68,14 @@ func (t *traces) add(caller Caller, at time.Time) {
 
 func (t *traces) appendLines(text []byte) []byte {
 	if t.horizon > 0 {
-		text = appendLine(text, fmt.Sprint(horizonLine, " ", t.horizon))
+		text = record.AppendLine(text, fmt.Sprint(horizonLine, " ", t.horizon))
 	}
 	var packed []byte
 	for caller, at := range t.refused {
 		packed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(packed, caller), at)
 	}
 	for some := range slices.Chunk(packed, tracesInLine*traceSize) {
-		text = appendLine(text, tracesLine+" "+base64.StdEncoding.EncodeToString(some))
+		text = record.AppendLine(text, tracesLine+" "+base64.StdEncoding.EncodeToString(some))
 	}
 	return text
 }

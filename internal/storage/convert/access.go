@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,11 +111,8 @@ func cameFrom(l source.Listing, e source.Entry) bool {
 // convertPinNews finds the names that are known to have been pinned. Format 2 saved each as a lasting refusal of an anonymous
 // caller. True refusals cannot be told from them, but their hashes match no pin's.
 func convertPinNews(f Folder, ledger *access.Ledger) error {
-	text, err := os.ReadFile(filepath.Join(f.Data, "access"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for line := range strings.Lines(string(text)) {
+	lines, err := accessLines(f)
+	for _, line := range lines {
 		fields := strings.Fields(line)
 		if len(fields) < 3 || fields[0] != "refused" || strings.Trim(fields[2], "0") != "" {
 			continue

@@ -44,6 +44,7 @@ var preparations = []step{
 
 // replacements run once the format has been raised, in this order. A replacement may rewrite and delete records.
 var replacements = []step{
+	{"its log of access", 5, reframeAccess},
 	{"what has been replaced", 3, removeReplaced},
 	{"its roster", 3, convertRoster},
 	{"its records of access", 3, convertAccess},
@@ -51,6 +52,7 @@ var replacements = []step{
 	// From here on the folder is at least as format 4 left it.
 
 	// The store:
+	{"its receipts", 5, reframeReceipts},
 	{"its URLs with a query", 5, closeSecretQueries},
 
 	// Access and listings:

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/storage/record"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // convertHolds writes the second copy of each hold's record, from which the node mends the first. The fields are the same. So are
@@ -44,7 +43,7 @@ func oldHold(text []byte) (_ json.RawMessage, intact bool) {
 		return text, true
 	}
 	for line := range bytes.Lines(text) {
-		if value, intact := vfs.DecodeLine[json.RawMessage](line); intact {
+		if value, intact := record.ParseLine[json.RawMessage](line); intact {
 			return value, true
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -175,8 +175,8 @@ func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
 	if f.Store.ConvertFrom() > 3 { // The earlier conversions left only the files that an origin lists.
 		return nil, nil
 	}
-	log, err := os.ReadFile(filepath.Join(f.Data, "access"))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	log, err := accessLines(f)
+	if err != nil {
 		return nil, err
 	}
 	accounted := map[source.Key]bool{}
@@ -187,8 +187,10 @@ func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
 	}
 	owner := sha256.Sum256([]byte("(added)"))
 	var files source.Listing
-	for _, line := range regexp.MustCompile(fmt.Sprintf(`(?m)^private %x (sha256-\S+)`, owner[:16])).FindAllSubmatch(log, -1) {
-		if key, err := source.ParseKey(string(line[1])); err == nil && f.Store.Has(key) && !accounted[key] {
+	for _, line := range log {
+		rest, added := strings.CutPrefix(line, fmt.Sprintf("private %x ", owner[:16]))
+		name, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+		if key, err := source.ParseKey(name); added && err == nil && key.Kind == source.SHA256 && f.Store.Has(key) && !accounted[key] {
 			files.Files, accounted[key] = append(files.Files, source.Entry{Path: key.String(), Key: key}), true
 		}
 	}

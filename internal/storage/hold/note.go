@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -9,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	records "github.com/kettle-swarm/kettle/internal/storage/record"
 )
 
 // This file has the note in a job's lock, which tells whether anything has outlived a guard that was killed.
@@ -72,7 +73,7 @@ func (n *Notes) Saw(pids []int) {
 }
 
 func (n *Notes) write() error {
-	text := vfs.EncodeLine(n.note)
+	text := records.Line(n.note)
 	n.length = max(n.length, len(text)) // It never shrinks, so that one write replaces it.
 	text = append(text, strings.Repeat(" ", n.length-len(text))...)
 	for _, lock := range n.locks {
@@ -108,7 +109,7 @@ func judgeNote(lock *os.File) jobState {
 	} else if len(text) == 0 {
 		return jobEnded
 	}
-	n, _ := vfs.DecodeLine[note](text)
+	n, _ := records.ParseLine[note](bytes.TrimRight(text, " "))
 	keyring := jobUnknown
 	if n.Keyring > 0 {
 		keyring = keyringState(n.Keyring)
