@@ -25,7 +25,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -107,7 +106,6 @@ type Node struct {
 	election    *membership.Election
 	coordinator *coordinator.Coordinator // nil unless this node coordinates
 	replica     budget.Copy
-	names       jobs.Directory
 	swarm       *swarm.Swarm
 	forwards    forwards
 
@@ -302,7 +300,7 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Directory: n.names, Carry: n.cfg.Carry,
+			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Carry: n.cfg.Carry,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts, Founded: n.cfg.Founded,
 		}, roster, n.replica)
 	}
@@ -389,7 +387,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 			n.cfg.JobWorker.Heard(msg)
 		}
 	case *wire.Command, *wire.CommandResult, *wire.MachineList, *wire.Holdups:
-		n.operations(msg)
+		tell(n.cfg.Operations, msg)
 	}
 }
 
@@ -397,14 +395,6 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 func tell[T any](listener func(T), news T) {
 	if listener != nil {
 		listener(news)
-	}
-}
-
-func (n *Node) operations(msg wire.Message) {
-	if list, ok := msg.(*wire.MachineList); ok && list.ID == 0 {
-		n.names.Update(list)
-	} else if n.cfg.Operations != nil {
-		n.cfg.Operations(msg)
 	}
 }
 

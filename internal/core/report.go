@@ -93,7 +93,7 @@ func (n *Node) report() {
 			r.session.Send(n.stamp(q))
 		}
 	}
-	if r.first && n.cfg.JobWorker != nil { // The coordinator needs the labels even if this node falls silent.
+	if r.first && n.cfg.JobWorker != nil { // The coordinator polls only the members that have a status.
 		r.session.Send(n.cfg.JobWorker.Status(&wire.JobPoll{}))
 	}
 	*r = reporter{session: r.session, sent: now, term: term, stamp: stamp, saving: report.Saving, inventory: r.inventory}
@@ -171,16 +171,18 @@ func (n *Node) describe(h *holding) wire.Holding {
 	return d
 }
 
-// SetKeeps gives the value for [wire.Report.Keeps]. A node that keeps nothing is forgotten once it has left.
+// SetKeeps gives the value for [wire.Report.Keeps].
 func (n *Node) SetKeeps(keeps uint64) {
 	n.reporter.urgent = n.reporter.urgent || keeps != n.keeps
 	n.keeps = keeps
+	n.election.SetRetired(n.drained && n.keeps == 0)
 }
 
 // SetDrained gives the value for [wire.Report.Drained].
 func (n *Node) SetDrained(drained bool) {
 	n.reporter.urgent = n.reporter.urgent || drained != n.drained
 	n.drained = drained
+	n.election.SetRetired(n.drained && n.keeps == 0)
 }
 
 // Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.

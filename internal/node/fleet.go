@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,6 +58,12 @@ func (f *fleetEnds) currentHoldups() (holdups []status.Holdup) {
 		holdups = append(holdups, status.Holdup{Addr: h.Addr.String(), Name: h.Name, Why: h.Why, Waiting: h.Waiting})
 	}
 	return holdups
+}
+
+// description returns what the site lists this machine as.
+func (n *Node) description() wire.Description {
+	name, _ := os.Hostname() // Without one, the address will do.
+	return wire.Description{Name: coordjobs.Clip(name), Build: coordjobs.Clip(n.cfg.Version), Labels: n.cfg.Labels.Pack()}
 }
 
 // AskFleet is [fleet.Issuer.Do].

@@ -236,8 +236,8 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.jobWorker = jobs.NewWorker(jobs.Config{
-		Send:   func(m wire.Message) { n.core.Send(m) },
-		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
+		Send:        func(m wire.Message) { n.core.Send(m) },
+		Fingerprint: n.fingerprint, Log: cfg.Log,
 	}, n.loop.Queue, jobHost{n})
 	n.fleet = newFleetEnds(n)
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
@@ -337,7 +337,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
-			MaxMembers: descriptors.Members(), Session: n.setSession,
+			MaxMembers: descriptors.Members(), Description: n.description(), Session: n.setSession,
 			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,

@@ -25,7 +25,7 @@ import (
 // This file connects the node to package orders, which carries out standing orders.
 
 func openOrders(n *Node) *orders.Service {
-	self := wire.MachineInfo{Addr: n.cfg.Listen, Name: n.jobWorker.Name(), Labels: n.cfg.Labels}
+	self := n.description().Info(n.cfg.Listen)
 	service := orders.Open(orders.Config{Data: n.cfg.Data, Site: n.cfg.Site, Self: self, Log: n.cfg.Log}, n.names, ordersHost{n})
 	n.names.ServeOrders(service.Serve)
 	return service

@@ -26,6 +26,8 @@ type rosterFile struct {
 	// listed are the members that the roster names, the voters first, and dead those that it has dropped last.
 	listed, dead []wire.Addr
 	edition      wire.Edition
+	// left are the records of the machines that have left.
+	left []wire.MachineRecord
 	// told is set once the service for names has been given the fields from here on as they are now.
 	coordinator              wire.Addr
 	isolated, majority, told bool
@@ -38,8 +40,13 @@ func (r *rosterFile) read() (membership.Record, error) {
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
-	r.listed, r.dead, r.edition = slices.Concat(record.Members, record.Voteless), record.Dead, record.Edition
+	r.note(record)
 	return record, err
+}
+
+func (r *rosterFile) note(record membership.Record) {
+	r.listed, r.dead, r.edition = slices.Concat(record.Members, record.Voteless), record.Dead, record.Edition
+	r.left = record.Left()
 }
 
 // tell passes the roster and the coordinator on, if either has changed.
@@ -52,7 +59,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
 			Coordinator: coordinator, Isolated: isolated, Majority: majority, Members: r.listed, Size: node.SiteSize(),
-			Away: r.edition.Away.Any() || node.Seceded(),
+			Away: len(r.left) > 0 || r.edition.Unnamed || node.Seceded(),
 		})
 	}
 }
@@ -64,15 +71,17 @@ func (r *rosterFile) missing(present []wire.Addr) []wire.Addr {
 		here[addr] = true
 	}
 	missing := slices.Clone(r.listed)
-	for _, machine := range r.edition.Away.Keepers() {
-		missing = append(missing, machine.Addr)
+	for _, machine := range r.left {
+		if machine.Sole && machine.Absence == wire.Away {
+			missing = append(missing, machine.Addr)
+		}
 	}
 	return slices.DeleteFunc(missing, func(addr wire.Addr) bool { return here[addr] })
 }
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) (done bool) {
-	r.listed, r.dead, r.edition = slices.Concat(record.Members, record.Voteless), record.Dead, record.Edition
+	r.note(record)
 	r.told = false
 	if r.cfg.embedded() || record.Guess {
 		return true

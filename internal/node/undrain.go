@@ -8,8 +8,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// undrain ends a drain once most of the site knows of that. A site does not wait for a drained machine that falls silent,
-// and a coordinator of 0.2.0 would deny whatever that took on afterwards.
+// undrain ends a drain once most of the site knows of that. A site does not miss a drained machine that falls silent, so `pin --all`
+// and `rm --all` would otherwise succeed without this one.
 func (n *Node) undrain(ctx context.Context, waiting func(reason string)) (names.Outcome, error) {
 	n.undraining.Add(1)
 	defer n.tellKept()

@@ -31,8 +31,7 @@ type MachineQuery struct {
 
 // MachineList is the machines of one site.
 type MachineList struct {
-	// ID is the query's. Without one, the list is only a part, which a coordinator sends to its successors so that they
-	// can name a machine that is silent when they take over.
+	// ID is the query's.
 	ID          uint64 `cbor:"1,keyasint,omitzero"`
 	Site        string `cbor:"2,keyasint"`
 	Coordinator Addr   `cbor:"3,keyasint,omitzero"`
@@ -46,7 +45,7 @@ type MachineList struct {
 // MachineInfo is what a coordinator knows of a machine without asking it.
 type MachineInfo struct {
 	Addr Addr `cbor:"1,keyasint"`
-	// Name is empty if the machine has not described itself, and its labels are then unknown unless Labelled is set.
+	// Name is empty if the machine has not described itself.
 	Name   string `cbor:"2,keyasint,omitzero"`
 	Labels Labels `cbor:"3,keyasint,omitempty"`
 	// Build is its release of Kettle.
@@ -54,9 +53,9 @@ type MachineInfo struct {
 	// Silent is set if the machine cannot be reached, and Gone if it has also left the roster.
 	Silent bool `cbor:"5,keyasint,omitzero"`
 	Gone   bool `cbor:"6,keyasint,omitzero"`
-	// Lasting is as in Keeping, for a machine that has gone and has not been given up.
+	// Lasting is [MachineRecord.Lasting], for a machine that has gone and has not been given up.
 	Lasting bool `cbor:"7,keyasint,omitzero"`
-	// Labelled is set if only its labels are remembered.
+	// Labelled is set if its labels are known.
 	Labelled bool `cbor:"8,keyasint,omitzero"`
 }
 
@@ -130,8 +129,8 @@ func (h Hosts) Match(addr Addr, name string) bool {
 }
 
 // Selects reports whether the order is for a machine of a site that it covers.
-func (o Order) Selects(addr Addr, node *NodeStatus) bool {
-	return (len(o.Hosts) == 0 || o.Hosts.Match(addr, node.Name)) && o.Selector.Match(node.Labels)
+func (o Order) Selects(m MachineInfo) bool {
+	return (len(o.Hosts) == 0 || o.Hosts.Match(m.Addr, m.Name)) && o.Selector.Match(m.Labels)
 }
 
 // validCommand is the part of valid for the messages of this file.

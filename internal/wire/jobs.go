@@ -122,16 +122,12 @@ type JobPoll struct {
 
 // NodeStatus is what a member says about itself: as a session starts, to each JobPoll, and when a job ends.
 type NodeStatus struct {
-	Name   string `cbor:"1,keyasint,omitzero"`
-	Labels Labels `cbor:"2,keyasint,omitempty"`
 	// Received counts since the daemon started. Rates are recent, in bytes a second.
 	Received status.Bytes `cbor:"3,keyasint,omitzero"`
 	Rates    status.Bytes `cbor:"4,keyasint,omitzero"`
 	Jobs     []Job        `cbor:"5,keyasint,omitempty"`
 	Releases []Job        `cbor:"6,keyasint,omitempty"`
 	Outlines []Outline    `cbor:"7,keyasint,omitempty"`
-	// Build is the member's release of Kettle.
-	Build string `cbor:"110,keyasint,omitzero"`
 }
 
 // Job is a member's progress with the order, or the release, of that ID.
@@ -204,8 +200,7 @@ func (m *JobPoll) valid() bool {
 }
 
 func (c *NodeStatus) valid() bool {
-	return short(c.Name) && short(c.Build) && c.Labels.Check() == nil &&
-		validBytes(c.Received) && validBytes(c.Rates) &&
+	return validBytes(c.Received) && validBytes(c.Rates) &&
 		upTo(MaxOrders, c.Jobs, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)
 }

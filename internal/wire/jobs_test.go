@@ -26,7 +26,7 @@ func TestOrdersAndSummariesAreChecked(t *testing.T) {
 		"too many orders":           &JobPoll{Orders: slices.Repeat([]Order{order}, MaxOrders+1)},
 		"more held than wanted":     &NodeStatus{Jobs: []Job{{Progress: Progress{Held: 1}}}},
 		"a status that is silent":   &NodeStatus{Jobs: []Job{{Progress: Progress{Phase: Silent}}}},
-		"a long name":               &NodeStatus{Name: strings.Repeat("n", MaxText+1)},
+		"a long name":               &Join{Description: Description{Name: strings.Repeat("n", MaxText+1)}},
 		"a machine without a name":  &JobStatus{Machines: []Machine{{}}},
 		"levels of nobody":          &Summary{Releases: []Release{{Levels: []byte{1}}}},
 		"nobody silent":             &Summary{Machines: []string{"a"}, Silent: []int{1}},

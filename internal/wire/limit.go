@@ -51,7 +51,9 @@ func limitOf(m any) int {
 		return SmallMessage
 	case CommandResult:
 		return MaxResult + SmallMessage
-	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
+	case Remind, Heartbeat: // They may have a whole directory.
+		return MaxDirectoryText + 8<<20
+	case Have, Order, JobPoll, NodeStatus:
 		return 2 << 20
 	case Layer:
 		return SmallMessage + maxPieces*34

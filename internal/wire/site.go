@@ -18,7 +18,7 @@ type CoordinatorInfo struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Eligible is set if the sender would coordinate when its turn came, and not only as a last resort.
 	Eligible bool `cbor:"4,keyasint,omitzero"`
-	// Reserve is set if its turn comes only after that of every voter, because it is a spot machine.
+	// Reserve is set if its turn comes only after that of every voter, because it is a spot machine, or is drained.
 	Reserve bool `cbor:"9,keyasint,omitzero"`
 	// Syncing is set while the sender's roster may be old or empty. It then accepts a Remind.
 	Syncing bool `cbor:"5,keyasint,omitzero"`
@@ -40,10 +40,11 @@ type Remind struct {
 	Roster   []Addr  `cbor:"1,keyasint,omitempty"`
 	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
 	Edition  Edition `cbor:"3,keyasint,omitzero"`
-	// Abridged, Unconfirmed and Keepers are as in Heartbeat.
-	Abridged    bool      `cbor:"6,keyasint,omitzero"`
-	Unconfirmed []Addr    `cbor:"4,keyasint,omitempty"`
-	Keepers     []Keeping `cbor:"5,keyasint,omitempty"`
+	// Abridged and Unconfirmed are as in Heartbeat.
+	Abridged    bool   `cbor:"6,keyasint,omitzero"`
+	Unconfirmed []Addr `cbor:"4,keyasint,omitempty"`
+	// Machines is the sender's directory.
+	Machines []MachineRecord `cbor:"5,keyasint,omitempty"`
 }
 
 // Edition places a roster in its site's history.
@@ -51,8 +52,9 @@ type Edition struct {
 	// Number rises whenever a majority changes the roster. It is zero until one has agreed on it.
 	Number uint64 `cbor:"1,keyasint,omitzero"`
 	// Peak is the most members that the site has had.
-	Peak      int       `cbor:"2,keyasint,omitzero"`
-	Away      Away      `cbor:"3,keyasint,omitzero"`
+	Peak int `cbor:"2,keyasint,omitzero"`
+	// Unnamed is set if machines have left that the directory does not list. Nothing tells when those are back.
+	Unnamed   bool      `cbor:"3,keyasint,omitzero"`
 	Size      SiteSize  `cbor:"4,keyasint,omitzero"`
 	Secession Secession `cbor:"5,keyasint,omitzero"`
 	// PeakVoters is the most that Size.Voters has been since the operator last gave machines up, less those that have left drained.
@@ -96,6 +98,11 @@ type Relay struct{}
 type Join struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
+	// Machine is the member's own word, since the link may be that of its group's leader.
+	Machine     MachineID   `cbor:"15,keyasint,omitzero"`
+	Description Description `cbor:"16,keyasint,omitzero"`
+	// Directory is the digest of the member's copy of the directory.
+	Directory uint64 `cbor:"17,keyasint,omitzero"`
 	// Spot is set if the machine may be taken away at any time.
 	Spot   bool   `cbor:"4,keyasint,omitzero"`
 	Tenure Tenure `cbor:"12,keyasint,omitzero"`
@@ -182,8 +189,8 @@ type Heartbeat struct {
 	Stewards []Addr `cbor:"28,keyasint,omitempty"`
 	// Voteless are members that have been added without a vote, or have lost it.
 	Voteless []Addr `cbor:"13,keyasint,omitempty"`
-	// Keepers are those of Joined and Voteless that have kept files, as Report.Keeps says.
-	Keepers []Keeping `cbor:"23,keyasint,omitempty"`
+	// Directory is set for a steward whose copy lacks some changes. An abridged roster has no directory.
+	Directory *DirectoryChanges `cbor:"23,keyasint,omitzero"`
 	// Seed tells the receiver that it is one of SiteSize.Seeds. It means nothing while Doubtful is set.
 	Seed bool `cbor:"24,keyasint,omitzero"`
 	// Unconfirmed lists the changes of votes that the rest of the site may not have heard of yet, oldest first. Each is the
@@ -194,8 +201,6 @@ type Heartbeat struct {
 	Unsaved int `cbor:"22,keyasint,omitzero"`
 	// Edition is sent when it has changed.
 	Edition *Edition `cbor:"14,keyasint,omitzero"`
-	// SameAway says that Edition leaves out the machines that are away, since they are those of the session's last.
-	SameAway bool `cbor:"41,keyasint,omitzero"`
 	// Doubtful is set until the coordinator has a majority of the last agreed roster, and has finished starting.
 	Doubtful bool `cbor:"15,keyasint,omitzero"`
 	// Absent is how many members the coordinator does not hear from.
@@ -242,7 +247,7 @@ type Report struct {
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
-	// Keeps is [Keeping.Digest], or zero if the member keeps no files.
+	// Keeps is a digest of the member's kept files, such as additions and pins, or zero if it has none. Machines with one digest keep the same.
 	Keeps uint64 `cbor:"46,keyasint,omitzero"`
 	// Drained is set if the member is being retired.
 	Drained bool `cbor:"61,keyasint,omitzero"`

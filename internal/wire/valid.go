@@ -25,13 +25,13 @@ func valid(m Message) bool {
 	case *CoordinatorInfo:
 		return (m.Coordinator == Addr{} || validAddr(m.Coordinator)) && (m.Via == Addr{} || validAddr(m.Via))
 	case *Join:
-		return len(m.Rack) <= maxString && (m.Member == Addr{} || validAddr(m.Member))
+		return len(m.Rack) <= maxString && m.Description.valid() && (m.Member == Addr{} || validAddr(m.Member))
 	case *Remind:
-		return all(m.Roster, validAddr) && all(m.Voteless, validAddr) && all(m.Keepers, Keeping.valid) && m.Edition.Away.valid()
+		return all(m.Roster, validAddr) && all(m.Voteless, validAddr) && all(m.Machines, MachineRecord.Valid)
 	case *Heartbeat:
 		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) && all(m.Voteless, validAddr) &&
 			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow && all(m.Stewards, validAddr) &&
-			all(m.Keepers, Keeping.valid) && (m.Edition == nil || m.Edition.Away.valid())
+			m.Directory.valid()
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
 			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) && all(m.Suspects, validAddr) &&

@@ -22,6 +22,7 @@ const (
 
 // disk is a machine's data folder.
 type disk struct {
+	machine  wire.MachineID // or zero until its first start
 	files    []*file
 	roster   membership.Record
 	receipts map[source.Key]int64

@@ -150,11 +150,14 @@ func (m *machine) boot() {
 		r := m.site.openRift(w.now)
 		r.long, r.amnesia = true, true
 	}
+	if m.disk.machine == 0 { // Drawing it would change what every seed means.
+		m.disk.machine = wire.MachineID(membership.Rank(m.addr) + uint64(w.now))
+	}
 	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
 	m.process, m.off = p, false
 	cfg := core.Config{
 		Site: membership.Config{
-			Self: m.addr, Name: m.site.name, Seeds: m.joinList(), Spot: m.spot,
+			Self: m.addr, Machine: m.disk.machine, Name: m.site.name, Seeds: m.joinList(), Spot: m.spot,
 			DeadAfter: w.DeadAfter, SplitWait: w.nodesSplitWait(), RestartGrace: w.RestartGrace,
 			GiveUpAfter: cmp.Or(w.GiveUpAfter, membership.Forever), BootstrapExpect: w.BootstrapExpect, Head: w.Head,
 		},

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnUnfinishedRemovalByIdentifierNamesTheCommit(t *testing.T) {
@@ -42,7 +41,12 @@ func TestALabelSelectsNoMachineWithoutItThatStoppedWithItsSite(t *testing.T) {
 		n.Kill()
 	}
 	bootWithout(c, operator, away)
-	knownissue.Expect(t, selects(operator, away, "pool=gpu"))
+	if err := selects(operator, away, "pool=gpu"); err != nil {
+		t.Error(err)
+	}
+	if selects(operator, away, "pool=cpu") == nil {
+		t.Error("its own label does not select it")
+	}
 }
 
 // selects returns an error that has the output of a command, if that names a machine.

@@ -20,8 +20,8 @@ func TestOnlyAMachineThatKeptNothingOfItsOwnIsNotCountedOn(t *testing.T) {
 	adder.Stop()
 	f.Await("both have left the roster", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 2 })
 	f.Await("both are away, and only the adder is lasting", func() bool {
-		away := state.ReadRoster(asker.Data, cluster.Site).Edition.Away.List()
-		return len(away) == 2 && away[0].Lasting == (away[0].Addr.String() == adder.Listen) && away[1].Lasting != away[0].Lasting
+		away := state.ReadRoster(asker.Data, cluster.Site).Left()
+		return len(away) == 2 && away[0].Lasting() == (away[0].Addr.String() == adder.Listen) && away[1].Lasting() != away[0].Lasting()
 	})
 	f.kettle(5, asker, "pull", id, "--to", f.Me().Home, "--timeout", "3s")
 	adder.Boot()

@@ -83,13 +83,12 @@ func (c lookupSite) Unreached() (names []string) {
 			names = append(names, m.Addr.String())
 		}
 	}
-	away := c.roster.Away()
-	for _, machine := range away.List() {
+	for _, machine := range c.roster.Machines().Left() {
 		if c.roster.Member(machine.Addr) == nil {
 			names = append(names, machine.Addr.String())
 		}
 	}
-	if away.Unnamed {
+	if c.roster.Unnamed() {
 		names = append(names, "machines that have left")
 	}
 	return names
@@ -99,10 +98,7 @@ func (c lookupSite) Unreached() (names []string) {
 type jobsSite struct{ *Coordinator }
 
 func newBoard(c *Coordinator) *jobs.Board {
-	cfg := jobs.Config{
-		Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}, Inherited: c.cfg.Directory,
-		Away: func() wire.Away { return c.roster.Away() },
-	}
+	cfg := jobs.Config{Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}}
 	for _, s := range c.sites {
 		cfg.Others = append(cfg.Others, s.Name)
 	}
@@ -120,14 +116,9 @@ func (c jobsSite) Members() (members []jobs.Recipient) {
 	return members
 }
 
-func (c jobsSite) Successors() (links []wire.Link) {
-	for _, m := range c.replicas.candidates() {
-		if m.Link != nil {
-			links = append(links, m.Link)
-		}
-	}
-	return links
-}
+func (c jobsSite) Describe(addr wire.Addr) wire.Description { return c.roster.Describe(addr) }
+
+func (c jobsSite) Left() []wire.MachineRecord { return c.roster.Machines().Left() }
 
 func (c jobsSite) Holdups() []wire.Holdup { return c.table.Holdups(c.now) }
 

@@ -54,9 +54,6 @@ type Config struct {
 	NoLending              bool
 	DeadAfter, GiveUpAfter time.Duration
 
-	// Directory is what earlier coordinators told this node of the machines' names.
-	Directory jobs.Directory
-
 	// Founded and Carry are as in core.Config.
 	Founded func() bool
 	Carry   func(session wire.Link, m wire.Message)
@@ -128,7 +125,6 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.board = newBoard(c)
-	roster.LabelsOf = c.board.LabelsOf
 	return c
 }
 

@@ -3,6 +3,7 @@ package membership
 import (
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/machines"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -42,14 +43,8 @@ func (r *Roster) placeOf(m *Entry) place {
 	return place{listed: m.role != nonVoter, votes: m.hasVote(), unconfirmed: r.line.pending[m.Addr] > 0}
 }
 
-// abridgeEdition leaves out the machines that are away. They can be thousands, and a coordinator with an abridged roster denies nothing.
-func abridgeEdition(e wire.Edition) wire.Edition {
-	e.Away = wire.Away{}
-	return e
-}
-
 func (r *Roster) abridge() *abridgement {
-	a := &abridgement{edition: abridgeEdition(r.edition.Edition), digest: r.line.digest}
+	a := &abridgement{edition: r.edition.Edition, digest: r.line.digest}
 	a.voters, a.voteless = r.line.head(r.cfg.head(), r.presumed())
 	return a
 }
@@ -95,6 +90,7 @@ func (r *Roster) addAbridged(heartbeat *wire.Heartbeat, m *Entry) {
 			heartbeat.Unconfirmed = []wire.Addr{m.Addr}
 		}
 	}
+	m.directory = machines.Cursor{}
 	m.cursor, m.knows, m.sentStamp = noCursor, noCursor, stamp(0, m.edition, r.coverage.latest)
 }
 
@@ -137,7 +133,7 @@ func (r *Roster) unnamedQuietFor(now time.Time, d time.Duration) bool {
 // dropUnnamed declares them dead. Any of them may have kept files that nobody else has.
 func (r *Roster) dropUnnamed() {
 	if r.abridged {
-		r.abridged, r.unnamedWaived, r.edition.Away.Unnamed = false, false, true
+		r.abridged, r.unnamedWaived, r.edition.Unnamed = false, false, true
 		r.round.hurry = true
 	}
 }

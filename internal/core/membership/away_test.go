@@ -6,26 +6,38 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/machines"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // away returns the nodes that the site has as away with files of their own. All that run must have the same on their disks.
-func (net *network) away(t *testing.T) (nodes []int, list []wire.Keeping) {
+func (net *network) away(t *testing.T) (nodes []int, list []wire.MachineRecord) {
 	t.Helper()
 	at := slices.IndexFunc(net.nodes, func(n *node) bool { return !n.exited && n.Roster() != nil && n.Majority() })
 	if at < 0 {
 		t.Fatal("no node coordinates")
 	}
-	away := net.nodes[at].Roster().Away()
+	r := net.nodes[at].Roster()
 	for i, n := range net.nodes {
-		if slices.ContainsFunc(away.Keepers(), func(k wire.Keeping) bool { return k.Addr == n.cfg.Self }) {
+		if slices.Contains(soleKeepers(r), n.cfg.Self) {
 			nodes = append(nodes, i)
 		}
-		if saved := n.disk.Edition.Away.List(); !n.exited && !slices.Equal(saved, away.List()) {
-			t.Fatalf("node %d has saved %+v, and the coordinator has %+v", i, saved, away.List())
+		if saved := machines.New(n.disk.Machines); !n.exited && saved.Digest() != r.Machines().Digest() {
+			t.Fatalf("node %d has saved %+v, and the coordinator has %+v", i, n.disk.Machines, r.Machines().Records())
 		}
 	}
-	return nodes, away.List()
+	return nodes, r.Machines().Left()
+}
+
+// soleKeepers returns the machines that have left with files of their own, and may return at their addresses.
+func soleKeepers(r *membership.Roster) (addrs []wire.Addr) {
+	for _, m := range r.Machines().Left() {
+		if m.Sole && m.Absence == wire.Away {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
 }
 
 func (net *network) wantAway(t *testing.T, when string, want ...int) {

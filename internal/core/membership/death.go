@@ -214,8 +214,8 @@ func (r *Roster) markDead(now time.Time, dead ...*Entry) {
 
 // drop takes some members off the roster.
 func (r *Roster) drop(now time.Time, dead []*Entry) {
-	r.noteDeaths(dead)
 	for _, m := range dead {
+		r.noteDeath(now, m)
 		r.hangUp(m)
 		if m.role == voter {
 			r.takeVote(now, m, wire.Addr{})

@@ -3,15 +3,13 @@ package membership_test
 import (
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/internal/core/membership"
 )
 
 func (net *network) wantDoubt(t *testing.T, when string, want bool) {
 	t.Helper()
 	net.pass(2 * splitWait)
 	if r := net.leaders()[0]; r.MayKnowMore(net.now) != want || r.AwaitsKeeper(net.now) {
-		t.Fatalf("%s, that others may know more is %t, and away are %v", when, r.MayKnowMore(net.now), r.Away().List())
+		t.Fatalf("%s, that others may know more is %t, and away are %v", when, r.MayKnowMore(net.now), r.Machines().Left())
 	}
 }
 
@@ -40,7 +38,7 @@ func TestAMachineIsRememberedThoughAnotherDiskHasItsAddress(t *testing.T) {
 			mover, adder := net.nodes[2], net.nodes[3]
 			net.stop(t, 0, 3)
 			net.pass(wait)
-			if adder.disk, adder.keeps = (membership.Record{}), 0; !empty {
+			if adder.disk, adder.keeps = (folder{}), 0; !empty {
 				net.stop(t, 0, 2)
 				adder.disk, adder.keeps = mover.disk, mover.keeps
 			}
@@ -86,7 +84,7 @@ func TestANewcomerConfirmsNoAdditionUntilMostDisksListIt(t *testing.T) {
 	for _, n := range net.nodes {
 		n.lag = time.Minute
 	}
-	net.nodes[4].disk = membership.Record{}
+	net.nodes[4].disk = folder{}
 	net.start(4)
 	net.pass(5 * time.Second)
 	r := net.nodes[0].Roster()

@@ -17,10 +17,10 @@ const editionsPerCoordinator = 1 << 24
 // edition is the coordinator's end of the numbering.
 type edition struct {
 	wire.Edition
-	// own is set if the number is this coordinator's, and digest and away are then those of the roster which it stands for.
-	own    bool
-	digest uint64
-	away   wire.Away
+	// own is set if the number is this coordinator's, and digest and unnamed are then those of the roster which it stands for.
+	own     bool
+	digest  uint64
+	unnamed bool
 	// heard is the highest number that a member has joined with.
 	heard uint64
 	// foreign is the highest number that another coordinator is known to have made, and firstOwn the first of this one's.
@@ -30,7 +30,6 @@ type edition struct {
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
 func (r *Roster) reviewEdition() {
 	e := &r.edition
-	r.reviewAway()
 	if !r.agreed() {
 		e.own = false // Another coordinator may make editions meanwhile.
 		return
@@ -40,14 +39,14 @@ func (r *Roster) reviewEdition() {
 		switch {
 		case !e.own || e.heard > e.Number:
 			e.Number = max(e.Number, e.heard) | (editionsPerCoordinator - 1) + 1
-		case e.digest != r.line.digest || e.away != e.Away:
+		case e.digest != r.digest() || e.unnamed != e.Unnamed:
 			e.Number++
 		}
-		e.own, e.digest, e.away = true, r.line.digest, e.Away
+		e.own, e.digest, e.unnamed = true, r.digest(), e.Unnamed
 		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
 	e.Peak, e.Size = max(e.Peak, r.present), r.agreedSize()
-	present := min(e.Size.Voters, r.tally.presentVoters) // A machine and its replacement count once.
+	present := min(e.Size.Voters, r.tally.presentVoters) + r.tally.retired - r.tally.retiredVoters // A machine and its replacement count once.
 	e.PeakVoters = max(e.PeakVoters, present)
 	e.Vanished = min(e.Vanished, e.PeakVoters-present)
 }
@@ -68,3 +67,12 @@ func (r *Roster) hearEdition(number uint64) {
 
 // ForeignEdition returns the number of the latest roster that another coordinator is known to have made.
 func (r *Roster) ForeignEdition() uint64 { return r.edition.foreign }
+
+// addEdition puts the edition in a heartbeat, unless the member has it.
+func (r *Roster) addEdition(heartbeat *wire.Heartbeat, m *Entry) {
+	first := m.nextHeartbeat.IsZero() || m.cursor == noCursor && r.cfg.Self.IsValid()
+	if first || m.edition != r.edition.Edition {
+		m.edition = r.edition.Edition
+		heartbeat.Edition = new(m.edition)
+	}
+}

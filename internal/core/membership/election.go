@@ -25,6 +25,7 @@ type Election struct {
 	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
 	madeWay     time.Time // when it last did so for a lasting machine
 
+	retired     bool // as in wire.MachineRecord
 	leaving     leaving
 	toldGoodbye wire.Link // the session on which it last said goodbye
 	repeats     int       // how often it has lost that while it saved the answer
@@ -323,6 +324,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 	_, listed := known.place(e.cfg.Self)
 	link.Send(&wire.Join{
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Spot: e.cfg.Spot, Digest: e.memory.line.digest,
+		Machine: e.cfg.Machine, Description: e.cfg.Description, Directory: e.memory.machines.Digest(),
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 		Formerly: e.formerly(), MovedFrom: e.memory.movedFrom, Blank: e.memory.blank,
@@ -354,6 +356,6 @@ func (e *Election) resign() {
 	e.session.coordinator = wire.Addr{}
 	e.memory.line, e.memory.informant = e.roster.line, wire.Addr{}
 	e.memory.edition, e.memory.abridged = e.roster.edition.Edition, e.roster.abridged
-	e.memory.presumed = e.roster.presumed()
+	e.memory.presumed, e.memory.machines = e.roster.presumed(), e.roster.machines
 	e.roster = nil
 }

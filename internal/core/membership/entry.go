@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/machines"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -34,7 +35,7 @@ type Change struct {
 //	nonVoter      → voteless  when it is a spot machine, or the coordinator has waived the missing
 //	presumedVoter → voter     when another node's roster gives it a vote, or it joins at a first boot
 //	presumedVoter → voteless  when it joins later
-//	any voter     → voteless  when it says goodbye, is a spot machine, or a later roster gives it no vote
+//	any voter     → voteless  when it says goodbye, is a spot machine or retired, or a later roster gives it no vote
 //	voteless      → voter     when it is present and the coordinator has a majority, or a later roster gives it a vote
 type role uint8
 
@@ -57,13 +58,13 @@ type Entry struct {
 	// Link is the member's session, or nil.
 	Link wire.Link
 
-	role      role
-	counted   tally     // its part in the roster's
-	movedFrom wire.Addr // as in wire.Join
-	// movedOut is set once its disk has joined under another address, with all that it kept, unless it has reported since.
-	movedOut bool
-	keeps    uint64      // as in wire.Report
-	drained  bool        // likewise
+	role    role
+	counted tally // its part in the roster's
+	// stated is what the member has said of itself in its latest session, and origin where its data folder has been.
+	stated wire.MachineRecord
+	origin machines.Origin
+	// retired is [wire.MachineRecord.Retired] as of its latest report to this coordinator.
+	retired  bool
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
 	newcomer bool        // it has its vote from this coordinator
@@ -73,8 +74,6 @@ type Entry struct {
 	presence Presence
 	heard    time.Time
 	since    time.Time // when it was entered
-	// newHere is set if its disk had not been in a site under this address when its session began.
-	newHere bool
 	// enrolled is the end of the log when it first entered the line, and everSaves the furthest that it has saved in any session.
 	enrolled, everSaves int
 	// unmet is set until this coordinator has had a sign of life from it.
@@ -106,15 +105,16 @@ type Entry struct {
 	edition       wire.Edition // as it was last sent
 	// arrivedWith is the edition of the roster that it had when its session began.
 	arrivedWith uint64
-	stamp       uint64 // of the roster that it has, as it last reported
-	saving      bool   // as in its last report
-	prompted    bool   // it has been asked to report at once, and has yet to
-	cursor      int    // how much of the changelog it has been sent
-	revision    int    // of the unconfirmed changes, as they were last sent
-	sentStamp   uint64 // of the roster at that cursor
-	knows       int    // how much of the changelog it has reported that it has
-	saves       int    // and how much of that on its disk
-	listed      int    // how much of the changelog it takes to have this entry as it is
+	stamp       uint64          // of the roster that it has, as it last reported
+	saving      bool            // as in its last report
+	prompted    bool            // it has been asked to report at once, and has yet to
+	cursor      int             // how much of the changelog it has been sent
+	directory   machines.Cursor // and how much of the directory's
+	revision    int             // of the unconfirmed changes, as they were last sent
+	sentStamp   uint64          // of the roster at that cursor
+	knows       int             // how much of the changelog it has reported that it has
+	saves       int             // and how much of that on its disk
+	listed      int             // how much of the changelog it takes to have this entry as it is
 
 	// interval and standing are as in its last heartbeat. ReportsEvery is the longest interval that it has had since its last report.
 	interval, reportsEvery time.Duration
@@ -167,6 +167,8 @@ type memberSet struct {
 	nonVoters []*Entry
 	present   int
 	tally     tally
+	// presentKeepers counts the present members by the digest of what they keep. It has no zeros.
+	presentKeepers map[uint64]int
 	// stretch is added to the report interval on thin links, or under starvation; see fitInterval.
 	stretch time.Duration
 
@@ -181,6 +183,8 @@ type tally struct {
 	presentVoters, presentSpotVoters int
 	// electors counts the roles voter and presumedVoter, and presumed the latter.
 	electors, presumed int
+	// retired counts the present members that are retired and not spot machines, and retiredVoters those of them with a vote.
+	retired, retiredVoters int
 }
 
 func (t *tally) add(other tally, times int) {
@@ -190,6 +194,8 @@ func (t *tally) add(other tally, times int) {
 	t.presentSpotVoters += times * other.presentSpotVoters
 	t.electors += times * other.electors
 	t.presumed += times * other.presumed
+	t.retired += times * other.retired
+	t.retiredVoters += times * other.retiredVoters
 }
 
 func (m *Entry) tally() (t tally) {
@@ -210,6 +216,9 @@ func (m *Entry) tally() (t tally) {
 	}
 	if m.role == presumedVoter || m.role == voter {
 		t.electors = 1
+	}
+	if m.retired && !m.Spot && m.Present() {
+		t.retired, t.retiredVoters = 1, t.votes
 	}
 	return t
 }
@@ -280,7 +289,7 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.dropNonVoter(m)
 	ms.setRole(m, as)
 	ms.line.add(m.Addr)
-	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.keeps, r.member = as == voteless, m.keeps, m })
+	ms.line.update([]wire.Addr{m.Addr}, func(r *ranked) { r.voteless, r.member = as == voteless, m })
 	ms.log.add(m.Addr)
 	m.listed = ms.log.end()
 	if m.enrolled == 0 {
@@ -299,12 +308,24 @@ func (ms *memberSet) dropNonVoter(m *Entry) {
 	}
 }
 
-// setKeeps takes a member's word on what it keeps.
+// setKeeps takes a present member's word on what it keeps.
 func (ms *memberSet) setKeeps(m *Entry, keeps uint64) {
-	changed := m.keeps != keeps
-	if m.keeps = keeps; changed && m.role != nonVoter {
-		ms.addToLine(m, m.role)
+	if m.stated.Keeps != keeps {
+		ms.countKeeper(m, -1)
+		m.stated.Keeps = keeps
+		ms.countKeeper(m, +1)
 	}
+}
+
+func (ms *memberSet) countKeeper(m *Entry, sign int) {
+	if ms.presentKeepers[m.stated.Keeps] += sign; ms.presentKeepers[m.stated.Keeps] == 0 {
+		delete(ms.presentKeepers, m.stated.Keeps)
+	}
+}
+
+// isKeptByPresent reports whether a digest is that of keeping nothing, or of what a present member keeps.
+func (ms *memberSet) isKeptByPresent(keeps uint64) bool {
+	return keeps == 0 || ms.presentKeepers[keeps] > 0
 }
 
 func (ms *memberSet) remove(m *Entry) {
@@ -326,8 +347,10 @@ func (ms *memberSet) setPresence(m *Entry, presence Presence) {
 func (ms *memberSet) changePresence(m *Entry, presence Presence) {
 	if m.presence == Present {
 		ms.present--
+		ms.countKeeper(m, -1)
 	} else if presence == Present {
 		ms.present++
+		ms.countKeeper(m, +1)
 	}
 	m.presence = presence
 	ms.retally(m)

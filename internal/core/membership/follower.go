@@ -102,6 +102,7 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	s.heartbeat.Voteless = nil
 	s.heartbeat.Unconfirmed = nil
 	s.heartbeat.Gone = nil
+	s.heartbeat.Directory = nil
 	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silenceTimeout(s.interval()) {
 		s.jitter = max(late, s.jitter-s.jitter/16)
 	}

@@ -293,7 +293,8 @@ func (r *Roster) GiveUp(now time.Time) {
 	r.drop(now, gone)
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.vanished)
-	r.edition.Away, r.edition.Secession, r.edition.PeakVoters = wire.Away{}, wire.Secession{}, 0
+	r.machines.GiveUp()
+	r.edition.Unnamed, r.edition.Secession, r.edition.PeakVoters = false, wire.Secession{}, 0
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }

@@ -138,3 +138,13 @@ func (e *Election) tellAskers() {
 		link.Send(e.answer())
 	}
 }
+
+// Siteless reports whether the node has never been in a site.
+func (e *Election) Siteless() bool {
+	return e.memory.edition.Number == 0 && (e.roster != nil || !e.session.coordinator.IsValid())
+}
+
+// Forgotten reports whether the node has been out of touch with a majority for so long that it counts as dead.
+func (e *Election) Forgotten(now time.Time) bool {
+	return now.Sub(e.memory.agreedAt) > e.cfg.DeadAfter+2*silenceTimeout(e.Interval())
+}

@@ -147,7 +147,7 @@ func TestASiteThatLosesEveryStewardGoesOn(t *testing.T) {
 	net.wantSite(t, "while the unnamed may be fetching")
 	net.pass(3 * settle)
 	net.wantSite(t, "once they count as dead", upTo(4, 40)...)
-	if !net.nodes[4].Roster().Away().Unnamed {
+	if !net.nodes[4].Roster().Unnamed() {
 		t.Error("the site is sure that no lost machine kept anything")
 	}
 }

@@ -24,23 +24,16 @@ type ranked struct {
 	rank uint64
 	// voteless is set for a member that has a place in line, but no vote.
 	voteless bool
-	// keeps is as in wire.Report.
-	keeps uint64
 	// member is set in a coordinator's line.
 	member *Entry
 }
 
 // mark is the entry's part in a line's digest.
 func (r ranked) mark() uint64 {
-	mark := r.rank
 	if r.voteless {
-		mark = bits.RotateLeft64(mark, 1)
+		return bits.RotateLeft64(r.rank, 1)
 	}
-	if r.keeps != 0 { // Hashed together, so that the equal digests of two members do not cancel out.
-		sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, mark), r.keeps))
-		mark = binary.BigEndian.Uint64(sum[:])
-	}
-	return mark
+	return r.rank
 }
 
 func compareRanks(a, b ranked) int {
@@ -99,13 +92,6 @@ func (l *line) setVoteless(voteless bool, addrs ...wire.Addr) {
 	l.update(addrs, func(r *ranked) { r.voteless = voteless })
 }
 
-// setKeepers records what those of some machines that are in line keep.
-func (l *line) setKeepers(keepers []wire.Keeping) {
-	for _, k := range keepers {
-		l.update([]wire.Addr{k.Addr}, func(r *ranked) { r.keeps = k.Digest })
-	}
-}
-
 func (l *line) update(addrs []wire.Addr, change func(*ranked)) {
 	for _, addr := range addrs {
 		if _, at, found := l.find(addr); found {
@@ -114,16 +100,6 @@ func (l *line) update(addrs []wire.Addr, change func(*ranked)) {
 			l.digest ^= l.order[at].mark()
 		}
 	}
-}
-
-// keepers returns the machines that have kept files.
-func (l *line) keepers() (keepers []wire.Keeping) {
-	for _, r := range l.order {
-		if r.keeps != 0 {
-			keepers = append(keepers, wire.Keeping{Addr: r.addr, Digest: r.keeps})
-		}
-	}
-	return keepers
 }
 
 // votes reports whether an address is in line, with a vote.

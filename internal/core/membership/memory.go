@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/machines"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -16,9 +17,10 @@ type Record struct {
 	// Abridged is set if those are only the head of the line, and the node itself.
 	Abridged bool
 	Edition  wire.Edition
-	// Unconfirmed and Keepers are as in wire.Heartbeat.
+	// Unconfirmed is as in wire.Heartbeat.
 	Unconfirmed []wire.Addr
-	Keepers     []wire.Keeping
+	// Machines is the directory. It is empty if the roster is abridged.
+	Machines []wire.MachineRecord
 	// Seed and Largest are as in wire.Tenure.
 	Seed    bool
 	Largest wire.SiteSize
@@ -47,12 +49,23 @@ func (r Record) Listed() []wire.Addr {
 	return all.addrs()
 }
 
+// Left returns the machines that have left the site.
+func (r Record) Left() (left []wire.MachineRecord) {
+	for _, m := range r.Machines {
+		if m.HasLeft() {
+			left = append(left, m)
+		}
+	}
+	return left
+}
+
 // MovedTo returns the record for a node that now has some address. A site's only voter takes its vote along, or it would
 // wait for itself. In a larger site, only a majority may replace a voter.
 func (r Record) MovedTo(addr wire.Addr) Record {
 	if r.Self != addr && !r.Abridged && slices.Equal(r.Members, []wire.Addr{r.Self}) {
 		r.Members, r.Unconfirmed = []wire.Addr{addr}, renameAll(r.Unconfirmed, r.Self, addr)
 		r.Voteless = without(slices.Clone(r.Voteless), addr)
+		r.Machines = slices.DeleteFunc(slices.Clone(r.Machines), func(m wire.MachineRecord) bool { return m.Addr == r.Self && !m.HasLeft() })
 		r.Edition.Number += editionsPerCoordinator
 	}
 	return r
@@ -71,15 +84,16 @@ const (
 	caughtUp
 )
 
-// memory is what a node knows of its site, from one coordinator to the next. Only the line, its edition and the
+// memory is what a node knows of its site, from one coordinator to the next. Only the line, the directory, their edition and the
 // tombstones outlast a restart.
 type memory struct {
-	line       line        // the roster, as last heard
-	abridged   bool        // as in Record
-	presumed   []wire.Addr // as in wire.Heartbeat
-	stewards   []wire.Addr // likewise
-	informant  wire.Addr   // the coordinator from which it was heard, if any
-	unsaved    int         // as in that one's last wire.Heartbeat
+	line       line               // the roster, as last heard
+	machines   machines.Directory // likewise
+	abridged   bool               // as in Record
+	presumed   []wire.Addr        // as in wire.Heartbeat
+	stewards   []wire.Addr        // likewise
+	informant  wire.Addr          // the coordinator from which it was heard, if any
+	unsaved    int                // as in that one's last wire.Heartbeat
 	tombstones tombstones
 	self       wire.Addr // as last saved
 	movedFrom  wire.Addr // as in wire.Join
@@ -108,7 +122,7 @@ type summary struct {
 func (m *memory) load(now time.Time, record Record) {
 	m.line.addAll(record.Members, record.Voteless)
 	m.line.setUnconfirmed(record.Unconfirmed)
-	m.line.setKeepers(record.Keepers)
+	m.machines = machines.New(record.Machines)
 	m.edition, m.self, m.abridged = record.Edition, record.Self, record.Abridged
 	m.tenure, m.agreedAt = wire.Tenure{Seed: record.Seed, Secession: record.Edition.Secession.ID}, now
 	m.sizes.note(now, record.Largest)                                                     // No clock says how long the node was down, so the hour starts again.
@@ -119,7 +133,7 @@ func (m *memory) load(now time.Time, record Record) {
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.line.digest, edition: m.edition, seed: record.Seed, largest: m.tenure.Largest, abridged: m.abridged}
+	m.saved = summary{digest: m.digest(), edition: m.edition, seed: record.Seed, largest: m.tenure.Largest, abridged: m.abridged}
 	if m.line.size() > 0 {
 		m.trust = remembered
 	}
@@ -129,13 +143,18 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	if heartbeat.Reset {
 		m.line, m.abridged = line{}, heartbeat.Abridged
 	}
+	if heartbeat.Abridged {
+		m.machines = machines.Directory{}
+	}
 	room := max(0, maxMembers-m.line.size())
 	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
 	m.line.setVoteless(false, heartbeat.Joined...)
 	m.line.setVoteless(true, heartbeat.Voteless...)
-	m.line.update(slices.Concat(heartbeat.Joined, heartbeat.Voteless), func(r *ranked) { r.keeps = 0 })
-	m.line.setKeepers(heartbeat.Keepers)
-	m.hearEdition(heartbeat)
+	m.machines.Apply(heartbeat.Directory)
+	// The stewards' edition runs ahead of the abridged one, and this node may have confirmed changes with it.
+	if theirs := heartbeat.Edition; theirs != nil && (!heartbeat.Abridged || theirs.Number >= m.edition.Number) {
+		m.edition = *theirs
+	}
 	m.noteSize(now)
 	if !heartbeat.Doubtful {
 		m.agreedAt = now
@@ -168,6 +187,11 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	}
 }
 
+// digest covers the line and the directory.
+func (m *memory) digest() uint64 { return m.line.digest ^ m.machines.Digest() }
+
+func (r *Roster) digest() uint64 { return r.line.digest ^ r.machines.Digest() }
+
 // Term returns the latest term that this node has heard of.
 func (e *Election) Term() uint64 { return e.memory.term }
 
@@ -176,11 +200,11 @@ func (e *Election) Stamp() uint64 {
 	if e.memory.abridged {
 		return stamp(0, e.memory.edition, e.memory.term)
 	}
-	return stamp(e.memory.line.digest, e.memory.edition, e.memory.term)
+	return stamp(e.memory.digest(), e.memory.edition, e.memory.term)
 }
 
 // Stamp returns what a member reports once it has the roster as it is now.
-func (r *Roster) Stamp() uint64 { return stamp(r.line.digest, r.edition.Edition, r.coverage.latest) }
+func (r *Roster) Stamp() uint64 { return stamp(r.digest(), r.edition.Edition, r.coverage.latest) }
 
 func stamp(digest uint64, edition wire.Edition, term uint64) uint64 {
 	return digest ^ edition.Number ^ bits.RotateLeft64(term, 32)
@@ -210,7 +234,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
 	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Abridged: current.abridged, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
-	record.Keepers, record.Seed, record.Largest = latest.keepers(), current.seed, current.largest
+	record.Machines, record.Seed, record.Largest = e.knownMachines().Records(), current.seed, current.largest
 	record.Unconfirmed, record.Serial = latest.unconfirmed(), e.memory.writes.begun
 	return record, true
 }
@@ -245,12 +269,22 @@ func (e *Election) knownLine() *line {
 	return e.memory.line.except(e.memory.presumed)
 }
 
-// knownDigest returns the digest and the size of knownLine, without making a copy.
+// knownMachines returns the directory that goes with knownLine.
+func (e *Election) knownMachines() *machines.Directory {
+	if e.roster != nil {
+		return &e.roster.machines
+	}
+	return &e.memory.machines
+}
+
+// knownDigest returns the digest of knownLine and knownMachines, and the size of knownLine, without making a copy.
 func (e *Election) knownDigest() (digest uint64, size int) {
 	if e.roster != nil {
-		return e.roster.line.digestExcept(e.roster.presumed())
+		digest, size = e.roster.line.digestExcept(e.roster.presumed())
+	} else {
+		digest, size = e.memory.line.digestExcept(e.memory.presumed)
 	}
-	return e.memory.line.digestExcept(e.memory.presumed)
+	return digest ^ e.knownMachines().Digest(), size
 }
 
 // eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only

@@ -80,7 +80,7 @@ func (r *Roster) group() (g group) {
 		}
 		g.machines++
 		g.agreed = g.agreed || m.tenure.Member
-		if m.Spot && !spotLasts {
+		if m.Spot && !spotLasts || m.retired && m.role != voter {
 			continue
 		}
 		g.lasting++

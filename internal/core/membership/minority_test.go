@@ -48,7 +48,7 @@ func (net *network) vanish(nodes ...int) {
 func (net *network) discover(contact int, nodes ...int) {
 	for _, i := range nodes {
 		n := net.nodes[i]
-		n.cfg.Seeds, n.cfg.Contacts, n.disk = nil, []wire.Addr{net.nodes[contact].cfg.Self}, membership.Record{}
+		n.cfg.Seeds, n.cfg.Contacts, n.disk = nil, []wire.Addr{net.nodes[contact].cfg.Self}, folder{}
 	}
 	net.start(nodes...)
 }
@@ -100,7 +100,7 @@ func TestWhenWhatIsLeftOfASiteGoesOn(t *testing.T) {
 func TestNewcomersDoNotGoOnWithoutAMachineThatWasAMember(t *testing.T) {
 	net := fleet{size: 5, spares: 4, seeds: []int{0}}.settled()
 	net.vanish(1, 2, 3, 4)
-	net.nodes[0].disk = membership.Record{Members: net.nodes[0].disk.Members} // as after damage
+	net.nodes[0].disk.Record = membership.Record{Members: net.nodes[0].disk.Members} // as after damage
 	net.start(0)
 	net.discover(0, 5, 6, 7, 8)
 	net.pass(2 * giveUpAfter)
@@ -206,8 +206,8 @@ func TestOnlyAMemberThatMayKeepSomethingIsWaitedFor(t *testing.T) {
 	net.pass(settle)
 	want := func(when string, lacks bool, away int) {
 		t.Helper()
-		if r := net.leaders()[0]; r.AwaitsKeeper(net.now) != lacks || len(r.Away().Keepers()) != away {
-			t.Fatalf("%s, that a missing machine is waited for is %t, and away are %v", when, !lacks, r.Away().List())
+		if r := net.leaders()[0]; r.AwaitsKeeper(net.now) != lacks || len(soleKeepers(r)) != away {
+			t.Fatalf("%s, that a missing machine is waited for is %t, and away are %v", when, !lacks, r.Machines().Left())
 		}
 	}
 	net.nodes[0].Roster().HoldsAlone = func(wire.Addr) bool { return false }
@@ -364,8 +364,8 @@ func TestNeitherSideOfALongSplitDeniesWhatTheOtherMayHaveAdded(t *testing.T) {
 					t.Fatalf("%s there are %d sites", when, len(net.leaders()))
 				}
 				for _, r := range net.leaders() {
-					if r.MayKnowMore(net.now) != doubt || r.Away().Any() != doubt || r.AwaitsKeeper(net.now) {
-						t.Errorf("%s, that others may know more is %t, and away are %v", when, r.MayKnowMore(net.now), r.Away().List())
+					if r.MayKnowMore(net.now) != doubt || r.Machines().AnyLeft() != doubt || r.AwaitsKeeper(net.now) {
+						t.Errorf("%s, that others may know more is %t, and away are %v", when, r.MayKnowMore(net.now), r.Machines().Left())
 					}
 				}
 			}
@@ -392,7 +392,7 @@ func TestMachinesThatVanishAFewAtATimeAreRememberedAndNotWaitedFor(t *testing.T)
 		net.vanish(upTo(1, i+2)...)
 		net.start(8+i, 9+i)
 		if net.pass(deadAfter + settle); !net.nodes[0].Roster().MayKnowMore(net.now) || net.nodes[0].Roster().AwaitsKeeper(net.now) {
-			t.Fatalf("after %d have been replaced, away are %v", i+1, net.nodes[0].Roster().Away().List())
+			t.Fatalf("after %d have been replaced, away are %v", i+1, net.nodes[0].Roster().Machines().Left())
 		}
 	}
 }

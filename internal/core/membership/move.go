@@ -27,15 +27,9 @@ func (e *Election) formerly() wire.Addr {
 }
 
 // noteMove stops the wait for a report from the address that a member has left. What was held there is reported from the new one.
-func (r *Roster) noteMove(m *Entry, keeps uint64) {
+func (r *Roster) noteMove(m *Entry) {
 	if old := r.members[m.formerly]; old != nil && !old.Present() {
 		old.accounted = true
-	}
-	if old := r.members[m.movedFrom]; old != nil && old != m {
-		old.movedOut = old.movedOut || old.keeps == keeps
-	}
-	if m.newHere && m.movedFrom.IsValid() {
-		r.edition.Away.Remove(func(machine wire.Keeping) bool { return machine.Addr == m.movedFrom && machine.Digest == wire.Apart })
 	}
 }
 
@@ -80,6 +74,7 @@ func (r *Roster) followMoves(now time.Time) {
 		if old.hasVote() {
 			r.addToLine(m, voter)
 		}
+		r.listDeparture(now, old)
 		r.hangUp(old)
 		r.remove(old)
 		r.coverage.forget(old.Addr)

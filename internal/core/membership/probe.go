@@ -125,7 +125,7 @@ func (r *Roster) probeAbsent(now time.Time) {
 	}
 	r.probeInTurn(now, r.tombstones[:len(r.tombstones)-len(r.tombstones.fresh())])
 	r.probeInTurn(now, r.cfg.Contacts)
-	if r.edition.Away.Unnamed {
+	if r.edition.Unnamed {
 		r.probeInTurn(now, r.unnamed())
 	}
 	if len(r.unprobed) > defaultHead { // So many are not sorted again until they have had their turns. A rival cannot wait for that.

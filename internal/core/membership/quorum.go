@@ -144,6 +144,7 @@ func (r *Roster) promote(now time.Time) {
 			r.giveVote(now, m)
 		}
 		r.relieveSpot(now)
+		r.relieveRetired(now)
 	}
 	for len(r.nonVoters) > 0 && r.authority != minority {
 		r.addToLine(r.nonVoters[0], voteless)

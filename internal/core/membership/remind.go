@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/machines"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
 	differs := theirs.Edition < edition.Number || !abridged && (theirs.Roster != digest || theirs.Abridged)
 	if e.memory.trust != guessed && (theirs.Syncing || stranded) && differs {
 		ours := e.knownLine()
-		m := &wire.Remind{Edition: edition, Abridged: abridged, Unconfirmed: ours.unconfirmed(), Keepers: ours.keepers()}
+		m := &wire.Remind{Edition: edition, Abridged: abridged, Unconfirmed: ours.unconfirmed(), Machines: e.knownMachines().Records()}
 		m.Roster, m.Voteless = ours.byVote()
 		link.Send(m)
 	}
@@ -79,7 +80,7 @@ func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 	case e.mayBootstrap():
 		e.memory.line.addAll(m.Roster, m.Voteless)
 		e.memory.line.setUnconfirmed(m.Unconfirmed)
-		e.memory.line.setKeepers(m.Keepers)
+		e.memory.machines = machines.New(m.Machines)
 		e.memory.edition, e.memory.abridged = m.Edition, m.Abridged
 	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
 		r.reconcile(now, m)
@@ -112,11 +113,6 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 		}
 		adopted[addr] = !earlier && m.role != had
 	}
-	for _, k := range theirs.Keepers {
-		if m := r.members[k.Addr]; m != nil && !m.Present() && (later || m.keeps == 0) {
-			r.setKeeps(m, k.Digest)
-		}
-	}
 	if later {
 		for _, addr := range r.line.addrs() {
 			if !votes[addr] && r.members[addr].role == voter {
@@ -135,6 +131,7 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 			}
 		}
 	}
+	r.reconcileMachines(now, theirs, later, earlier)
 	// The history of each vote comes from the roster that has decided it.
 	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })
 	others := slices.DeleteFunc(r.renamed(theirs.Unconfirmed), func(addr wire.Addr) bool { return !later && !adopted[addr] })

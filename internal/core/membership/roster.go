@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/machines"
 	"github.com/kettle-swarm/kettle/internal/core/trunk"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -18,11 +19,10 @@ type Roster struct {
 	SlowBelow int64
 	// HoldsAlone reports whether a member may have a file that no present member has. Unset, any member may.
 	HoldsAlone func(wire.Addr) bool
-	// LabelsOf, if set, returns what is known of a member's labels.
-	LabelsOf func(wire.Addr) wire.PackedLabels
 
 	cfg Config
 	memberSet
+	machines machines.Directory
 	sessions map[wire.Link]*Entry
 	// trunks are in order of age, and trunkOf has each by its leader.
 	trunks  []*trunk.Trunk
@@ -77,7 +77,8 @@ type Roster struct {
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
-		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
+		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}, presentKeepers: map[uint64]int{}},
+		machines: machines.New(known.machines.Records()), sessions: map[wire.Link]*Entry{},
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
@@ -89,7 +90,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
 		m := r.findOrAdd(now, entry.addr)
-		m.keeps, m.unmet = entry.keeps, true
+		m.unmet = true
 		switch r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
@@ -105,6 +106,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		r.presumeSeeds(now, known.tombstones)
 	}
 	r.findOrAdd(now, cfg.Self).Spot = cfg.Spot
+	r.listStrays(now)
 	r.minority = minorityState{since: now, returned: now, regathered: now, wait: Forever}
 	if r.phase == takingOver && last.heard.Before(now) {
 		r.minority.searched = now.Sub(last.heard)
@@ -127,8 +129,8 @@ func (r *Roster) Coverage() *Coverage { return &r.coverage }
 // Member returns the member with the given address, or nil.
 func (r *Roster) Member(addr wire.Addr) *Entry { return r.members[addr] }
 
-// Present returns up to limit present members in order of succession. Spot machines come after the voters, and those with slow
-// uplinks last.
+// Present returns up to limit present members in order of succession. Spot and retired machines come after the voters, and those
+// with slow uplinks last.
 func (r *Roster) Present(limit int) []*Entry {
 	if first := firstPresent(limit, slices.Values(r.stewards)); len(first) == limit {
 		return first
@@ -145,7 +147,7 @@ func firstPresent(limit int, members iter.Seq[*Entry]) []*Entry {
 		case !m.Present():
 		case m.uplink.slow:
 			slow = append(slow, m)
-		case m.Spot && m.role != voter:
+		case (m.Spot || m.retired) && m.role != voter:
 			spot = append(spot, m)
 		default:
 			voters = append(voters, m)
@@ -225,7 +227,7 @@ func (r *Roster) info() *wire.CoordinatorInfo {
 	digest, _ := r.line.digestExcept(r.presumed())
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: digest, Abridged: r.abridged,
+		Syncing: r.phase.syncing(), Roster: digest ^ r.machines.Digest(), Abridged: r.abridged,
 		Edition: r.edition.Number, Minority: !r.hasMajority,
 	}
 }

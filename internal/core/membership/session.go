@@ -58,14 +58,15 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.uplink.steppedDown = now
 	}
 	r.probes.forget(m.Addr)
-	m.heard, m.unmet, m.newHere = now, false, join.Behind && (join.Blank || join.MovedFrom.IsValid())
+	m.heard, m.unmet = now, false
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.Spot, m.tenure = join.Rack, join.Formerly, join.Spot, join.Tenure
 	if !hadVote {
 		r.noteReunion(m)
 	}
-	m.movedFrom = join.MovedFrom
+	m.directory = r.machines.CursorOf(join.Directory)
+	r.stateJoin(m, join)
 	if r.agreed() {
 		r.countReunion(m)
 	}
@@ -94,13 +95,11 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		}
 		return false
 	}
-	if first = m.nextHeartbeat.IsZero(); first {
-		r.noteDisplaced(m, report.Keeps)
-	}
+	first = m.nextHeartbeat.IsZero()
 	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
-	m.saving, m.drained, m.prompted, m.movedOut = report.Saving, report.Drained, false, false
+	m.saving, m.prompted = report.Saving, false
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}
@@ -110,10 +109,9 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if first {
-		r.noteMove(m, report.Keeps)
+		r.noteMove(m)
 	}
-	if first || report.Keeps != m.keeps {
-		r.setKeeps(m, report.Keeps)
+	if r.stateReport(m, report, first) || first {
 		r.changed(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
@@ -187,11 +185,10 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	changed, complete := r.log.since(m.cursor)
 	m.cursor, m.sentStamp, m.abridged = r.log.end(), r.Stamp(), false
-	heartbeat.Unsaved = r.unsavedChanges()
+	heartbeat.Unsaved, heartbeat.Directory = r.unsavedChanges(), r.machines.Changes(&m.directory)
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()
-		heartbeat.Keepers = r.line.keepers()
 	}
 	if !complete || m.nextHeartbeat.IsZero() || m.revision != r.line.revision {
 		m.revision = r.line.revision
@@ -202,14 +199,10 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 		switch {
 		case other == nil || other.role == nonVoter:
 			heartbeat.Gone = append(heartbeat.Gone, addr)
-			continue
 		case other.role == voteless:
 			heartbeat.Voteless = append(heartbeat.Voteless, addr)
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
-		}
-		if other.keeps != 0 {
-			heartbeat.Keepers = append(heartbeat.Keepers, wire.Keeping{Addr: addr, Digest: other.keeps})
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.

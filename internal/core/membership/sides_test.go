@@ -162,7 +162,7 @@ func (n *node) latestRecord() membership.Record {
 	if len(n.queued) > 0 {
 		return n.queued[len(n.queued)-1]
 	}
-	return n.disk
+	return n.disk.Record
 }
 
 // mayGoOn applies the table in minority.go to a coordinator's group. A node that was heard a moment ago may still count as present,

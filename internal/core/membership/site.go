@@ -22,8 +22,9 @@
 //	goodbye.go   how a member gives up its vote, and how the operator takes it
 //	minority.go  when a group without a majority goes on by itself, and size.go what it is measured against
 //	spot.go      why spot machines have no vote
+//	drained.go   why drained machines have none either
 //	edition.go   which of two rosters is the later
-//	away.go      which machines have left, and may have files that nobody else has
+//	directory.go how the directory of machines follows the roster, and announce.go when the site is sure to remember a change of it
 //	rival.go     which of two coordinators yields
 //
 // These keep the cost of a join, a report or a takeover from growing faster than the site:
@@ -57,6 +58,8 @@ type Config struct {
 	Name    string
 	Rack    string
 	Seeds   []wire.Addr
+	// Description is what the site lists this machine as.
+	Description wire.Description
 	// Contacts are further nodes through which the site may be found, once the seeds have gone. They count for nothing.
 	Contacts []wire.Addr
 	// Spot marks a machine that may be taken away at any time. The others are lasting.

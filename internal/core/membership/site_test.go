@@ -30,13 +30,14 @@ type network struct {
 	rejects bool
 	// majorityOnly keeps every minority from going on.
 	majorityOnly bool
+	folders      wire.MachineID // how many there have been
 }
 
 type node struct {
 	*membership.Election
 	net        *network
 	cfg        membership.Config
-	disk       membership.Record
+	disk       folder
 	exited     bool
 	cannotDial bool
 	keeps      uint64    // as in wire.Report
@@ -46,6 +47,21 @@ type node struct {
 	queued  []membership.Record
 	written time.Time
 	drained bool
+}
+
+// folder is a data folder. Its machine is drawn at its first start.
+type folder struct {
+	membership.Record
+	machine wire.MachineID
+}
+
+func (n *node) newElection() *membership.Election {
+	if n.disk.machine == 0 {
+		n.net.folders++
+		n.disk.machine = n.net.folders
+	}
+	n.cfg.Machine = n.disk.machine
+	return membership.NewElection(n.net.now, n.cfg, n, n.disk.Record)
 }
 
 // pipe is one direction of a link.
@@ -78,7 +94,7 @@ func boot(size int, seeds ...int) *network {
 		for _, seed := range seeds {
 			n.cfg.Seeds = append(n.cfg.Seeds, net.nodes[seed].cfg.Self)
 		}
-		n.Election = membership.NewElection(net.now, n.cfg, n, membership.Record{})
+		n.Election = n.newElection()
 	}
 	return net
 }
@@ -95,6 +111,7 @@ func (net *network) pass(d time.Duration) {
 				continue
 			}
 			n.save()
+			n.SetRetired(n.drained && n.keeps == 0)
 			if n.exited = n.Left(); n.exited {
 				for len(n.queued) > 0 {
 					n.write()
@@ -139,7 +156,7 @@ func (n *node) save() {
 func (n *node) write() (serial uint64) {
 	record := n.queued[0]
 	if n.queued, n.written = n.queued[1:], n.net.now.Add(n.lag); !record.Guess {
-		n.disk = record
+		n.disk.Record = record
 	}
 	return record.Serial
 }

@@ -63,11 +63,16 @@ func (r *Roster) allSpot() bool {
 
 // candidates returns the members that should have a vote, and have none.
 func (r *Roster) candidates() (found []*Entry) {
-	allSpot := r.allSpot()
+	allSpot, retiredSeats := r.allSpot(), r.retiredVotes()-r.tally.retiredVoters
 	for m := range r.all {
 		there := m.Present() && !m.visiting || m.role == nonVoter
-		if there && (m.role == nonVoter || m.role == voteless) && (allSpot || !m.Spot) {
+		switch lacksVote := m.role == nonVoter || m.role == voteless; {
+		case !there || !lacksVote || m.Spot && !allSpot:
+		case m.Spot || !m.retired:
 			found = append(found, m)
+		case retiredSeats > 0 && m.Present():
+			found = append(found, m)
+			retiredSeats--
 		}
 	}
 	return found
@@ -107,5 +112,5 @@ func (e *Election) shouldMakeWay(now time.Time) bool {
 // inReserve reports whether this node coordinates only if no voter does.
 func (e *Election) inReserve() bool {
 	_, listed := e.memory.line.place(e.cfg.Self)
-	return e.cfg.Spot && listed && !e.memory.line.votes(e.cfg.Self)
+	return (e.cfg.Spot || e.retired) && listed && !e.memory.line.votes(e.cfg.Self)
 }

@@ -121,7 +121,7 @@ func (r *Roster) briefStewards(now time.Time) {
 		r.rushUntil = now.Add(rushLife)
 	}
 	r.briefedSize, r.rush = len(r.members), now.Before(r.rushUntil)
-	if a := r.abridgement; a == nil || a.edition != abridgeEdition(r.edition.Edition) || a.digest != r.line.digest {
+	if a := r.abridgement; a == nil || a.edition != r.edition.Edition || a.digest != r.line.digest {
 		r.abridgement = r.abridge()
 	}
 	r.direct = nil

@@ -30,6 +30,6 @@ func TestACoordinatorWithADiskFromBeforeAnUndoStillDoubts(t *testing.T) {
 	net.start(0, 1, 2, 3)
 	net.pass(deadAfter + settle)
 	if r := net.leaders()[0]; !r.MayKnowMore(net.now) {
-		t.Errorf("nobody may know more, and away are %v", r.Away().List())
+		t.Errorf("nobody may know more, and away are %v", r.Machines().Left())
 	}
 }

@@ -30,7 +30,7 @@ func (net *network) start(nodes ...int) {
 			}
 			return p.from == n
 		})
-		n.Election, n.exited, n.queued = membership.NewElection(net.now, n.cfg, n, n.disk), false, nil
+		n.Election, n.exited, n.queued = n.newElection(), false, nil
 	}
 }
 
@@ -204,7 +204,7 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 	want := func(when string, named int, unnamed bool) {
 		t.Helper()
 		net.pass(2 * splitWait)
-		if away := roster().Away(); len(away.List()) != named || away.Unnamed != unnamed {
+		if away := roster().Machines().Left(); len(away) != named || roster().Unnamed() != unnamed {
 			t.Fatalf("%s, away are %+v", when, away)
 		}
 	}
@@ -235,8 +235,8 @@ func TestNobodyIsAwayOnceARackIsBack(t *testing.T) {
 	net.start(6, 7, 8, 9, 10)
 	net.pass(settle)
 	net.wantSite(t, "once all are back", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
-	if away := net.nodes[0].Roster().Away(); away.Any() {
-		t.Errorf("away are %+v", away.List())
+	if away := net.nodes[0].Roster().Machines().Left(); len(away) > 0 || net.nodes[0].Roster().Unnamed() {
+		t.Errorf("away are %+v", away)
 	}
 }
 

@@ -6,7 +6,6 @@ package jobs
 import (
 	"context"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -36,9 +35,6 @@ type Host interface {
 
 // Config is a job worker's settings.
 type Config struct {
-	Labels wire.Labels
-	// Build is the release of Kettle.
-	Build string
 	// Fingerprint is a hash that is keyed with the fleet key.
 	Fingerprint func(text string) [16]byte
 	// Send passes a message to the coordinator. It is called on the loop.
@@ -51,7 +47,6 @@ type Worker struct {
 	cfg  Config
 	loop *loop.Queue
 	host Host
-	name string
 
 	jobs                 map[uint64]*job
 	polled               []uint64 // the orders of the last poll that have jobs
@@ -66,12 +61,8 @@ type Worker struct {
 
 // NewWorker returns a Worker that runs its jobs on l's worker goroutines.
 func NewWorker(cfg Config, l *loop.Queue, host Host) *Worker {
-	name, _ := os.Hostname() // Without one, the address will do.
-	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), jobs: map[uint64]*job{}}
+	return &Worker{cfg: cfg, loop: l, host: host, jobs: map[uint64]*job{}}
 }
-
-// Name returns the machine's host name, which may be empty.
-func (c *Worker) Name() string { return c.name }
 
 func (c *Worker) locked(f func(now time.Time)) {
 	c.mu.Lock()
@@ -97,7 +88,7 @@ func (c *Worker) announce() {
 }
 
 func (c *Worker) describe(m *wire.JobPoll) *wire.NodeStatus {
-	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Build: jobs.Clip(c.cfg.Build), Received: c.host.Received()}
+	reply := &wire.NodeStatus{Received: c.host.Received()}
 	c.locked(func(now time.Time) {
 		reply.Rates = status.Bytes{
 			Origin: c.origin.Read(now, reply.Received.Origin),

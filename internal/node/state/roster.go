@@ -2,13 +2,14 @@
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
 // The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
-// on those of members that are dead, away, keep files or have no vote. Each line ends in a checksum, or a flipped bit could invent a
-// member, for whom the site would wait. A damaged line is skipped, and the first coordinator that the node joins supplies
-// the missing member.
+// on those of members that are dead or have no vote. Each record of the directory of machines is a line of JSON. Each line ends in a
+// checksum, or a flipped bit could invent a member, for whom the site would wait. A damaged line is skipped, and the first
+// coordinator that the node joins supplies the missing member.
 package state
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -30,15 +31,11 @@ const (
 	rosterFile    = "roster"
 	spare         = ".spare" // A file with this suffix keeps room for the roster.
 	rosterHeading = "kettle roster %d %q"
-	rosterVersion = 3
+	rosterVersion = 4
 	editionLine   = "edition %d %d"
 	sizeLine      = "size %d %d %d largest %d %d %d seed=%t secession %d %d"
 	peakLine      = "peak voters %d vanished %d"
-	keepsLine     = "keeps %s %d"
-	awayLine      = "away %s %d"
-	lasting       = " lasting"
-	displaced     = " displaced"
-	labelled      = " labels"
+	machine       = "machine "
 	moreAway      = "more away"
 	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
 	dead          = "dead "
@@ -90,6 +87,13 @@ func readEntry(entry string, record *membership.Record) {
 		record.Members = append(record.Members, addr)
 		return
 	}
+	if encoded, ok := strings.CutPrefix(entry, machine); ok {
+		var m wire.MachineRecord
+		if json.Unmarshal([]byte(encoded), &m) == nil && m.Valid() {
+			record.Machines = append(record.Machines, m)
+		}
+		return
+	}
 	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
 		return
 	}
@@ -105,20 +109,8 @@ func readEntry(entry string, record *membership.Record) {
 		record.Self, _ = netip.ParseAddrPort(address)
 		return
 	}
-	if machine, ok := readKeeping(entry, keepsLine); ok {
-		record.Keepers = append(record.Keepers, machine)
-		return
-	}
-	if machine, ok := readKeeping(entry, awayLine); ok {
-		machine.Lasting, machine.Displaced = strings.Contains(entry, lasting), strings.HasSuffix(entry, displaced)
-		_, rest, _ := strings.Cut(entry, labelled)
-		labels, _, _ := strings.Cut(rest, " ")
-		machine.Labels = wire.PackedLabels(labels)
-		record.Edition.Away.Add(machine)
-		return
-	}
 	if entry == moreAway {
-		record.Edition.Away.Unnamed = true
+		record.Edition.Unnamed = true
 		return
 	}
 	list := &record.Members
@@ -132,15 +124,6 @@ func readEntry(entry string, record *membership.Record) {
 	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) {
 		*list = append(*list, addr)
 	}
-}
-
-func readKeeping(entry, format string) (machine wire.Keeping, ok bool) {
-	var address string
-	if _, err := fmt.Sscanf(entry, format, &address, &machine.Digest); err != nil {
-		return machine, false
-	}
-	machine.Addr, _ = netip.ParseAddrPort(address)
-	return machine, wire.ValidAddr(machine.Addr) && machine.Digest != 0
 }
 
 // ReadRoster returns what the node in a data folder last knew of a site, as far as that can be read.
@@ -216,27 +199,18 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	write(voteless, record.Voteless)
 	write(unconfirmed, record.Unconfirmed)
 	write(dead, record.Dead)
-	for _, machine := range record.Keepers {
-		line(fmt.Sprintf(keepsLine, machine.Addr, machine.Digest))
-	}
 	size, largest := record.Edition.Size, record.Largest
 	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
 		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
 	line(fmt.Sprintf(peakLine, record.Edition.PeakVoters, record.Edition.Vanished))
-	for _, machine := range record.Edition.Away.List() {
-		entry := fmt.Sprintf(awayLine, machine.Addr, machine.Digest)
-		if machine.Lasting {
-			entry += lasting
+	for _, m := range record.Machines {
+		encoded, err := json.Marshal(m)
+		if err != nil {
+			return err
 		}
-		if machine.Labels != "" {
-			entry += labelled + string(machine.Labels)
-		}
-		if machine.Displaced {
-			entry += displaced
-		}
-		line(entry)
+		line(machine + string(encoded))
 	}
-	if record.Edition.Away.Unnamed {
+	if record.Edition.Unnamed {
 		line(moreAway)
 	}
 	path := filepath.Join(data, rosterFile)

@@ -80,12 +80,15 @@ func TestUnconfirmedVotersAreSaved(t *testing.T) {
 func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 	data := t.TempDir()
 	record := membership.Record{
-		Members: members, Keepers: []wire.Keeping{{Addr: members[0], Digest: 1 << 63}}, Seed: true,
+		Members: members, Seed: true, Machines: []wire.MachineRecord{
+			{ID: 1 << 63, Addr: members[0], Keeps: 1<<63 + 1, Rack: "a\tb\n", Drained: true, Spot: true},
+			{Addr: members[1], Keeps: 7, Absence: wire.Displaced, Sole: true},
+			{ID: 2, Addr: members[1], Absence: wire.Away, LeftAt: 9, Description: wire.Description{Name: "n", Build: "v", Labels: ",a=b,c=d"}},
+		},
 		Largest: wire.SiteSize{Voters: 4, Seeds: 5, Machines: 6},
 		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Secession: wire.Secession{ID: 1 << 63, Awaited: 2}},
 	}
-	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 7, Displaced: true, Lasting: true})
-	record.Edition.Away.Add(wire.Keeping{Addr: members[1], Digest: 8, Labels: wire.Labels{"a=b", "c=d"}.Pack()})
+	record.Edition.Unnamed = true
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %+v, want %+v", got, record)

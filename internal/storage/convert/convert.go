@@ -55,6 +55,7 @@ var replacements = []step{
 	// Access and listings:
 
 	// The site's members:
+	{"its directory of machines", 5, convertMachines},
 
 	// Names:
 

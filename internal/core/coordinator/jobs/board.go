@@ -6,7 +6,7 @@
 // (board.go), and sums up their replies (summary.go, straggler.go). Each member writes its reply from its [Logbook] of
 // recent releases (logbook.go) and the progress of its jobs (job.go).
 //
-// The board also lists the site's machines by name (directory.go), relays operators' commands to them (relay.go), and
+// The board also lists the site's machines for operators (list.go), relays operators' commands to them (relay.go), and
 // tells the members which machines are holding others up (holdup.go).
 //
 // The package does no I/O and reads no clock.
@@ -29,7 +29,7 @@ const (
 	lapse = 5 * time.Second
 	// maxViewers is how many nodes can watch a site at once.
 	maxViewers = 64
-	// reviewPause is the time between reviews of the directory and the holdups, which go on while nobody watches.
+	// reviewPause is the time between reviews of the holdups, which go on while nobody watches.
 	reviewPause = time.Second
 )
 
@@ -50,8 +50,9 @@ type Site interface {
 	Fetching(f *availability.File) *bitset.BitSet
 	// Forward sends a message to another site's coordinator, if it answers.
 	Forward(site string, m wire.Message)
-	// Successors returns the sessions of the members that are next in line to coordinate.
-	Successors() []wire.Link
+	// Describe returns what is known of the machine at an address, and Left the machines that have left the site.
+	Describe(addr wire.Addr) wire.Description
+	Left() []wire.MachineRecord
 	// Holdups returns the members that others are waiting for at this moment, the worst first.
 	Holdups() []wire.Holdup
 }
@@ -70,10 +71,6 @@ type Config struct {
 	Others  []string
 	Tracker *availability.Tracker
 	Site    Site
-	// Away, if set, returns the machines that have left the site, and may come back.
-	Away func() wire.Away
-	// Inherited is what earlier coordinators told this node.
-	Inherited Directory
 }
 
 // Board is the coordinator's side of orders and surveys.
@@ -85,9 +82,8 @@ type Board struct {
 	viewers  []*subscription
 	routes   map[uint64]*subscription // by the ID of a query or a command
 
-	directory map[wire.Addr]*listed
-	holdups   holdups
-	reviewed  time.Time // when the directory and the holdups were last reviewed
+	holdups  holdups
+	reviewed time.Time // when the holdups were last reviewed
 
 	began   time.Time          // when the last round began
 	awaited map[wire.Addr]bool // the members that have yet to reply; nil between rounds
@@ -119,14 +115,9 @@ func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Co
 
 // NewBoard returns an empty board.
 func NewBoard(cfg Config) *Board {
-	b := &Board{
-		cfg: cfg, statuses: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{},
-		routes: map[uint64]*subscription{}, directory: map[wire.Addr]*listed{},
+	return &Board{
+		cfg: cfg, statuses: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{}, routes: map[uint64]*subscription{},
 	}
-	for addr, info := range cfg.Inherited.machines {
-		b.directory[addr] = &listed{MachineInfo: info}
-	}
-	return b
 }
 
 // Receive takes a message from a member or from another site. It ignores those
@@ -198,7 +189,6 @@ func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
 	kept := *node
 	kept.Outlines = nil
 	b.statuses[from] = &kept
-	b.enter(from, node)
 	delete(b.awaited, from)
 	for _, outline := range node.Outlines {
 		if _, asked := b.outlines[outline.ID]; asked {
@@ -225,7 +215,6 @@ func (b *Board) Tick(now time.Time) {
 	if now.Sub(b.reviewed) >= reviewPause && len(b.statuses) > 0 {
 		b.reviewed = now
 		maps.DeleteFunc(b.routes, func(_ uint64, s *subscription) bool { return now.Sub(s.renewed) > lapse })
-		b.reviewDirectory(now)
 		b.reviewHoldups(now)
 	}
 	due := now.Sub(b.began) >= period(len(b.statuses))
@@ -266,7 +255,7 @@ func (b *Board) poll(recipients []Recipient) {
 		}
 		poll := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(node, asked)}
 		for _, o := range b.orders {
-			if o.covers(b.cfg.Name) && o.Selects(m.Addr, node) {
+			if o.covers(b.cfg.Name) && o.Selects(b.info(m.Addr)) {
 				own := o.Order
 				own.Hosts = nil // The list may be as long as the site, and the member has no use for it.
 				poll.Orders = append(poll.Orders, own)
@@ -316,16 +305,15 @@ func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 		return t
 	}
 	for _, m := range recipients {
-		node, known := b.statuses[m.Addr], b.directory[m.Addr]
+		node, info := b.statuses[m.Addr], b.info(m.Addr)
 		delete(o.unknown, m.Addr)
 		switch {
-		case node == nil && known == nil:
+		case node == nil && !info.Labelled:
 			o.unknown[m.Addr] = true
+		case !o.Selects(info):
 		case node == nil:
-			if o.Selects(m.Addr, &wire.NodeStatus{Name: known.Name, Labels: known.Labels}) {
-				t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Name: known.Name, Progress: wire.Progress{Phase: wire.Silent}})
-			}
-		case o.Selects(m.Addr, node):
+			t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Name: info.Name, Progress: wire.Progress{Phase: wire.Silent}})
+		default:
 			var job wire.Job
 			if i := slices.IndexFunc(node.Jobs, func(j wire.Job) bool { return j.ID == o.ID }); i >= 0 {
 				job = node.Jobs[i]
@@ -333,7 +321,7 @@ func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 			if m.Link == nil && job.Phase == wire.Done { // Its copy may be lost with it.
 				job.Phase = wire.Silent
 			}
-			t.Machines = append(t.Machines, m.machine(node, job))
+			t.Machines = append(t.Machines, m.machine(info.Name, job))
 		}
 	}
 	for _, addr := range slices.SortedFunc(maps.Keys(o.unknown), wire.Addr.Compare) {
@@ -342,13 +330,13 @@ func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 	return t
 }
 
-func (m Recipient) machine(node *wire.NodeStatus, job wire.Job) wire.Machine {
+func (m Recipient) machine(name string, job wire.Job) wire.Machine {
 	if m.Link == nil && job.Phase == wire.Working {
 		job.Phase = wire.Silent
 		job.Rate = 0
 		job.Why = ""
 	}
-	return wire.Machine{Addr: m.Addr, Name: node.Name, Progress: job.Progress}
+	return wire.Machine{Addr: m.Addr, Name: name, Progress: job.Progress}
 }
 
 // Clip shortens a text to what a message may hold, and makes it valid UTF-8.

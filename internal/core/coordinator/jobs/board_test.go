@@ -41,10 +41,11 @@ func (l *link) take() (sent []wire.Message) {
 type member struct {
 	link
 	jobs.Logbook
-	addr   wire.Addr
-	node   wire.NodeStatus
-	silent bool
-	orders []wire.Order // of the last job poll
+	addr      wire.Addr
+	node      wire.NodeStatus
+	described wire.Description
+	silent    bool
+	orders    []wire.Order // of the last job poll
 }
 
 // site is a board among members that answer at once.
@@ -56,6 +57,7 @@ type site struct {
 	remote   []wire.Message
 	fetching *bitset.BitSet
 	polls    int
+	left     []wire.MachineRecord
 }
 
 func newSite(members int) *site {
@@ -63,7 +65,7 @@ func newSite(members int) *site {
 	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Others: []string{"far"}, Tracker: s.tracker, Site: s})
 	for i := range members {
 		m := &member{addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)}
-		m.node = wire.NodeStatus{Name: fmt.Sprintf("gpu-%04d", i), Labels: []string{fmt.Sprint("half=", i%2)}}
+		m.described = wire.Description{Name: fmt.Sprintf("gpu-%04d", i), Labels: wire.Labels{fmt.Sprint("half=", i%2)}.Pack()}
 		s.members = append(s.members, m)
 		s.tracker.SetPresent(s.tracker.Member(m.addr), true)
 		s.ReceiveStatus(m.addr, &m.node)
@@ -80,7 +82,14 @@ func (s *site) Members() (recipients []jobs.Recipient) {
 	return recipients
 }
 
-func (*site) Successors() []wire.Link                      { return nil }
+func (s *site) Describe(addr wire.Addr) wire.Description {
+	if ip := addr.Addr().As4(); int(ip[2])<<8|int(ip[3]) < len(s.members) {
+		return s.members[int(ip[2])<<8|int(ip[3])].described
+	}
+	return wire.Description{}
+}
+
+func (s *site) Left() []wire.MachineRecord                 { return s.left }
 func (*site) Holdups() []wire.Holdup                       { return nil }
 func (*site) Unsure() string                               { return "" }
 func (*site) Warnings() []string                           { return nil }
@@ -298,11 +307,8 @@ func TestAnOrderListsEverySelectedMachineThatIsAway(t *testing.T) {
 	done, forgotten, unselected, stranger := s.members[0], s.members[2], s.members[3], s.members[4]
 	done.node.Jobs = []wire.Job{{ID: 1, Progress: wire.Progress{Phase: wire.Done}}}
 	// A new coordinator has heard of all but one, and only the first two have joined it.
-	var inherited jobs.Directory
-	for _, m := range s.members[:4] {
-		inherited.Update(&wire.MachineList{Machines: []wire.MachineInfo{{Addr: m.addr, Name: m.node.Name, Labels: m.node.Labels}}})
-	}
-	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Tracker: s.tracker, Site: s, Inherited: inherited})
+	stranger.described = wire.Description{}
+	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Tracker: s.tracker, Site: s})
 	for _, m := range s.members[:2] {
 		s.ReceiveStatus(m.addr, &m.node)
 	}
@@ -346,5 +352,21 @@ func TestTheEndOfALargePrefetchWaitsForNoRound(t *testing.T) {
 	machines := issuer.sent[0].(*wire.JobStatus).Machines
 	if len(machines) != len(s.members) || slices.ContainsFunc(machines, func(m wire.Machine) bool { return m.Phase != wire.Done }) {
 		t.Error("not every machine is done")
+	}
+}
+
+func TestAMachineThatIsNotMissedIsListedForADay(t *testing.T) {
+	s := newSite(1)
+	for i, m := range []wire.MachineRecord{{}, {Spot: true, Sole: true, Keeps: 1}, {Spot: true}, {Drained: true}} {
+		m.Addr, m.Absence, m.LeftAt = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, byte(i)}), 7400), wire.Away, s.now.Unix()
+		s.left = append(s.left, m)
+	}
+	for after, want := range map[time.Duration]int{time.Hour: 5, 25 * time.Hour: 3} {
+		asker := &link{purpose: wire.ForSite}
+		s.Receive(s.now.Add(after), asker, &wire.MachineQuery{ID: 1})
+		got := asker.sent[0].(*wire.MachineList).Machines
+		if len(got) != want || !got[1].Gone || !got[1].Lasting || got[2].Lasting {
+			t.Errorf("after %v, the list is %+v", after, got)
+		}
 	}
 }

@@ -26,7 +26,7 @@ func (b *Board) query(now time.Time, link wire.Link, q *wire.MachineQuery) {
 	if issuer == nil {
 		return
 	}
-	link.Send(b.list(q.ID))
+	link.Send(b.list(now, q.ID))
 	if issuer.local() {
 		for _, site := range b.cfg.Others {
 			b.cfg.Site.Forward(site, q)

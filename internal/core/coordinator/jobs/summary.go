@@ -43,7 +43,7 @@ func (b *Board) summary(recipients []Recipient) *wire.Summary {
 			if byRelease[job.ID] == nil {
 				byRelease[job.ID] = &participants{Release: wire.Release{ID: job.ID, Rest: math.MaxInt64}}
 			}
-			byRelease[job.ID].add(place, m.machine(node, job), job)
+			byRelease[job.ID].add(place, m.machine(b.name(m.Addr), job), job)
 		}
 	}
 	recent := slices.SortedFunc(maps.Values(byRelease), func(a, b *participants) int {
