@@ -102,6 +102,13 @@ func (m MachineRecord) Key() MachineKey {
 	return MachineKey{ID: m.ID, Addr: m.Addr}
 }
 
+// DirectoryDigest sums up a directory.
+type DirectoryDigest struct {
+	Whole uint64 `cbor:"1,keyasint,omitzero"`
+	// Vital covers only the machines that keep files, are drained or are absent. Those belong to the roster's edition.
+	Vital uint64 `cbor:"2,keyasint,omitzero"`
+}
+
 // DirectoryChanges brings a steward's copy of the directory up to date.
 type DirectoryChanges struct {
 	// Reset makes Records the whole directory.

@@ -102,7 +102,7 @@ type Join struct {
 	Machine     MachineID   `cbor:"15,keyasint,omitzero"`
 	Description Description `cbor:"16,keyasint,omitzero"`
 	// Directory is the digest of the member's copy of the directory.
-	Directory uint64 `cbor:"17,keyasint,omitzero"`
+	Directory DirectoryDigest `cbor:"17,keyasint,omitzero"`
 	// Spot is set if the machine may be taken away at any time.
 	Spot   bool   `cbor:"4,keyasint,omitzero"`
 	Tenure Tenure `cbor:"12,keyasint,omitzero"`

@@ -35,10 +35,13 @@ func TestAHostThatHasMovedIsChosenOnce(t *testing.T) {
 	n.stop()
 	n.listen = host + ":17010"
 	n.start()
-	s.await("the old address has gone", func() bool { return s.nodes[0].machines("nodes")[old].State == fleet.Gone })
+	s.await("the old address has gone", func() bool {
+		_, listed := s.nodes[0].machines("nodes")[old]
+		return !listed
+	})
 	s.awaitWhole()
 	s.contains(s.nodes[0].run(0, "pin", "org/a", "--host", host), "on 1 machine")
-	s.nodes[0].run(5, "pin", "org/a", "--host", old)
+	s.contains(s.nodes[0].run(2, "pin", "org/a", "--host", old), "no selected machine is called "+old)
 }
 
 func TestAMachineThatIsOffIsMissedAfterItsSiteHasRestarted(t *testing.T) {

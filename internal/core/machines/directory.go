@@ -29,8 +29,8 @@ type Directory struct {
 	// soleKeepers has the addresses of the away records with Sole set, by what they keep.
 	soleKeepers map[uint64]map[wire.Addr]bool
 
-	digest uint64 // the XOR of the marks of all records
-	text   int    // the sum of textSize over all records
+	digest wire.DirectoryDigest // the XOR of the marks of the records
+	text   int                  // the sum of textSize over all records
 	// left counts the records of machines that have left, and missed those of them for which isMissed holds.
 	left, missed int
 
@@ -79,7 +79,7 @@ func (d *Directory) Left() []wire.MachineRecord {
 }
 
 // Digest is equal for two directories with the same records, and zero for an empty one.
-func (d *Directory) Digest() uint64 { return d.digest }
+func (d *Directory) Digest() wire.DirectoryDigest { return d.digest }
 
 func (d *Directory) get(key wire.MachineKey) (_ wire.MachineRecord, found bool) {
 	if i, listed := d.index[key]; listed {
@@ -133,7 +133,10 @@ func (d *Directory) remove(key wire.MachineKey) {
 
 // count adds a record to the running totals, or with a sign of -1 takes it out.
 func (d *Directory) count(m wire.MachineRecord, sign int) {
-	d.digest ^= mark(m)
+	hash := mark(m)
+	if d.digest.Whole ^= hash; isVital(m) {
+		d.digest.Vital ^= hash
+	}
 	d.text += sign * textSize(m)
 	if m.HasLeft() {
 		d.left += sign
@@ -153,6 +156,12 @@ func (d *Directory) count(m wire.MachineRecord, sign int) {
 	} else {
 		d.soleKeepers[m.Keeps][m.Addr] = true
 	}
+}
+
+// isVital reports whether a coordinator could answer wrongly without a record. Any other only describes a member that keeps nothing,
+// and a coordinator that lacks it takes the member for a lasting machine with unknown labels.
+func isVital(m wire.MachineRecord) bool {
+	return m.Keeps != 0 || m.Drained || m.Absence != wire.NotAbsent
 }
 
 // isMissed reports whether a machine has left, and the site needs to name it: it has files of its own, or `pin --all` must fail without it.

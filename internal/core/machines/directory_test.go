@@ -107,6 +107,24 @@ func TestACopyFollowsAnyChanges(t *testing.T) {
 	}
 }
 
+func TestOnlyDescriptionsCanWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*machines.Directory)
+		waits  bool
+	}{
+		"a newcomer":  {func(d *machines.Directory) { d.Update(machine(2, 2, 0)) }, true},
+		"an addition": {func(d *machines.Directory) { d.Update(machine(1, 1, 7)) }, false},
+		"a drain":     {func(d *machines.Directory) { d.Update(wire.MachineRecord{ID: 1, Addr: addr(1), Drained: true}) }, false},
+		"a departure": {func(d *machines.Directory) { depart(d, 1) }, false},
+	} {
+		d := machines.New([]wire.MachineRecord{machine(1, 1, 0)})
+		cursor := d.CursorOf(d.Digest())
+		if c.change(&d); d.CanWait(cursor) != c.waits {
+			t.Errorf("that %s can wait is %t", name, !c.waits)
+		}
+	}
+}
+
 func largeSite(size int, labels wire.Labels) (d machines.Directory) {
 	for i := range size {
 		m := machine(1<<62+i, i, 1<<63+uint64(i))

@@ -24,13 +24,6 @@ type Origin struct {
 	NewHere bool
 }
 
-// Introduce lists a machine that is joining, if no other has had its address. It has yet to say what it keeps.
-func (d *Directory) Introduce(m wire.MachineRecord) {
-	if _, taken := d.holder[m.Addr]; !taken {
-		d.Update(m)
-	}
-}
-
 // Arrive takes a member's first report in a session. It remembers the machine whose address the member has taken, and strikes
 // out the member's record at its old address. It reports false if the directory has no room for the former.
 func (d *Directory) Arrive(m wire.MachineRecord, from Origin) (listed bool) {

@@ -9,10 +9,11 @@ import (
 // maxChanges is how many changes a copy can be behind before it is sent the whole directory.
 const maxChanges = 4096
 
-// Cursor says how many of a directory's changes a copy has been sent. The zero value stands for a copy that may be anything.
+// Cursor says how many of a directory's changes a copy has been sent. The zero value stands for a copy that must be sent everything, and has no vital records.
 type Cursor struct {
 	sent  int
 	known bool
+	vital uint64 // the copy's digest
 }
 
 // changelog has the keys of the latest changes, oldest first. Dropped counts the changes before those.
@@ -29,15 +30,20 @@ func (c *changelog) add(key wire.MachineKey) {
 	c.keys = append(c.keys, key)
 }
 
-func (d *Directory) end() Cursor { return Cursor{sent: d.log.dropped + len(d.log.keys), known: true} }
+func (d *Directory) end() Cursor {
+	return Cursor{sent: d.log.dropped + len(d.log.keys), known: true, vital: d.digest.Vital}
+}
 
 // CursorOf returns the cursor of a copy that has some digest.
-func (d *Directory) CursorOf(digest uint64) Cursor {
+func (d *Directory) CursorOf(digest wire.DirectoryDigest) Cursor {
 	if digest == d.digest {
 		return d.end()
 	}
-	return Cursor{}
+	return Cursor{vital: digest.Vital}
 }
+
+// CanWait reports whether a copy has all the vital records, so that its changes need not be sent at once.
+func (d *Directory) CanWait(cursor Cursor) bool { return cursor.vital == d.digest.Vital }
 
 // Changes returns what a copy lacks, or nil, and moves its cursor to the end.
 func (d *Directory) Changes(cursor *Cursor) *wire.DirectoryChanges {

@@ -75,7 +75,7 @@ func (r *Roster) addAbridged(heartbeat *wire.Heartbeat, m *Entry) {
 		}
 		a := r.abridgement
 		m.abridged, m.place, m.edition = true, r.placeOf(m), a.edition
-		heartbeat.Reset, heartbeat.Abridged = true, true
+		heartbeat.Reset, heartbeat.Abridged, m.directory = true, true, machines.Cursor{}
 		heartbeat.Edition, heartbeat.Joined, heartbeat.Voteless = &a.edition, a.voters, a.voteless
 		for _, own := range []*Entry{m, r.members[m.formerly]} {
 			switch {
@@ -90,7 +90,6 @@ func (r *Roster) addAbridged(heartbeat *wire.Heartbeat, m *Entry) {
 			heartbeat.Unconfirmed = []wire.Addr{m.Addr}
 		}
 	}
-	m.directory = machines.Cursor{}
 	m.cursor, m.knows, m.sentStamp = noCursor, noCursor, stamp(0, m.edition, r.coverage.latest)
 }
 

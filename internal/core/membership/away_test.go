@@ -23,7 +23,7 @@ func (net *network) away(t *testing.T) (nodes []int, list []wire.MachineRecord) 
 		if slices.Contains(soleKeepers(r), n.cfg.Self) {
 			nodes = append(nodes, i)
 		}
-		if saved := machines.New(n.disk.Machines); !n.exited && saved.Digest() != r.Machines().Digest() {
+		if saved := machines.New(n.disk.Machines); !n.exited && saved.Digest().Vital != r.Machines().Digest().Vital {
 			t.Fatalf("node %d has saved %+v, and the coordinator has %+v", i, n.disk.Machines, r.Machines().Records())
 		}
 	}

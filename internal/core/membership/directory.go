@@ -51,14 +51,11 @@ func (r *Roster) holdsAlone(addr wire.Addr) bool { return r.HoldsAlone == nil ||
 func (r *Roster) stateJoin(m *Entry, join *wire.Join) {
 	m.stated = wire.MachineRecord{ID: join.Machine, Addr: m.Addr, Description: join.Description, Rack: join.Rack, Spot: join.Spot}
 	m.origin = machines.Origin{MovedFrom: join.MovedFrom, NewHere: join.Behind && (join.Blank || join.MovedFrom.IsValid())}
-	if !join.MovedFrom.IsValid() { // So the record mostly reaches the stewards together with the member's vote.
-		r.machines.Introduce(m.stated)
-	}
 }
 
-// stateReport takes what a member says of itself in a report. It reports whether that has changed the directory.
+// stateReport takes what a member says of itself in a report. It reports whether that has changed a vital record.
 func (r *Roster) stateReport(m *Entry, report *wire.Report, first bool) (changed bool) {
-	before, keepsChanged := r.machines.Digest(), report.Keeps != m.stated.Keeps
+	before, keepsChanged := r.machines.Digest().Vital, report.Keeps != m.stated.Keeps
 	r.setKeeps(m, report.Keeps)
 	m.stated.Drained = report.Drained
 	switch {
@@ -69,10 +66,18 @@ func (r *Roster) stateReport(m *Entry, report *wire.Report, first bool) (changed
 	default:
 		r.listMember(m, nil)
 	}
-	if changed = r.machines.Digest() != before; changed && m.role != nonVoter {
+	if changed = r.machines.Digest().Vital != before; changed && m.role != nonVoter {
 		r.addToLine(m, m.role) // Announce and Saved count from here.
 	}
 	return changed
+}
+
+// addDirectory puts in a heartbeat what a steward's copy of the directory lacks. In all but a small site, mere descriptions
+// wait until the coordinator's uplink has been seen to keep up. On a thin one they would hold up heartbeats and leases.
+func (r *Roster) addDirectory(heartbeat *wire.Heartbeat, m *Entry) {
+	if len(r.members) <= smallSite || r.uplinkKeepsUp() || !r.machines.CanWait(m.directory) {
+		heartbeat.Directory = r.machines.Changes(&m.directory)
+	}
 }
 
 // listMember gives the directory a present member's own word. Only a majority accepts the undo of a drain, since the rest of

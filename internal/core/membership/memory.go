@@ -110,13 +110,14 @@ type memory struct {
 
 // summary tells one record from another.
 type summary struct {
-	digest   uint64
-	edition  wire.Edition
-	seed     bool
-	largest  wire.SiteSize
-	guess    bool
-	abridged bool
-	moving   bool // The record has the node under its old address.
+	digest    uint64
+	directory uint64
+	edition   wire.Edition
+	seed      bool
+	largest   wire.SiteSize
+	guess     bool
+	abridged  bool
+	moving    bool // The record has the node under its old address.
 }
 
 func (m *memory) load(now time.Time, record Record) {
@@ -133,7 +134,10 @@ func (m *memory) load(now time.Time, record Record) {
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.digest(), edition: m.edition, seed: record.Seed, largest: m.tenure.Largest, abridged: m.abridged}
+	m.saved = summary{
+		digest: m.digest(), directory: m.machines.Digest().Whole, edition: m.edition,
+		seed: record.Seed, largest: m.tenure.Largest, abridged: m.abridged,
+	}
 	if m.line.size() > 0 {
 		m.trust = remembered
 	}
@@ -187,10 +191,10 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 	}
 }
 
-// digest covers the line and the directory.
-func (m *memory) digest() uint64 { return m.line.digest ^ m.machines.Digest() }
+// digest covers the line and the vital records of the directory.
+func (m *memory) digest() uint64 { return m.line.digest ^ m.machines.Digest().Vital }
 
-func (r *Roster) digest() uint64 { return r.line.digest ^ r.machines.Digest() }
+func (r *Roster) digest() uint64 { return r.line.digest ^ r.machines.Digest().Vital }
 
 // Term returns the latest term that this node has heard of.
 func (e *Election) Term() uint64 { return e.memory.term }
@@ -243,7 +247,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 func (e *Election) summary() summary {
 	digest, size := e.knownDigest()
 	return summary{
-		digest: digest, edition: e.knownEdition(), abridged: e.Abridged(),
+		digest: digest, directory: e.knownMachines().Digest().Whole, edition: e.knownEdition(), abridged: e.Abridged(),
 		seed: e.memory.tenure.Seed, largest: e.memory.tenure.Largest,
 		moving: e.memory.self != e.cfg.Self && e.formerly().IsValid(),
 		guess:  e.roster != nil && size > 1 && e.roster.aloneAtFirstBoot(),
@@ -284,7 +288,7 @@ func (e *Election) knownDigest() (digest uint64, size int) {
 	} else {
 		digest, size = e.memory.line.digestExcept(e.memory.presumed)
 	}
-	return digest ^ e.knownMachines().Digest(), size
+	return digest ^ e.knownMachines().Digest().Vital, size
 }
 
 // eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only

@@ -227,7 +227,7 @@ func (r *Roster) info() *wire.CoordinatorInfo {
 	digest, _ := r.line.digestExcept(r.presumed())
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: digest ^ r.machines.Digest(), Abridged: r.abridged,
+		Syncing: r.phase.syncing(), Roster: digest ^ r.machines.Digest().Vital, Abridged: r.abridged,
 		Edition: r.edition.Number, Minority: !r.hasMajority,
 	}
 }

@@ -175,6 +175,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 	case r.cfg.Self.IsValid():
 		r.addEdition(heartbeat, m)
 		r.addRosterChanges(heartbeat, m)
+		r.addDirectory(heartbeat, m)
 	default:
 		r.addEdition(heartbeat, m)
 	}
@@ -185,7 +186,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	changed, complete := r.log.since(m.cursor)
 	m.cursor, m.sentStamp, m.abridged = r.log.end(), r.Stamp(), false
-	heartbeat.Unsaved, heartbeat.Directory = r.unsavedChanges(), r.machines.Changes(&m.directory)
+	heartbeat.Unsaved = r.unsavedChanges()
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()

@@ -57,6 +57,13 @@ func (b heartbeatLag) congested() bool {
 	return b.samples >= fewest && 3*b.late > 2*b.samples && b.bytes < int64(b.samples)*minSessionBytes
 }
 
+// uplinkKeepsUp reports whether nearly all sessions had delivered their heartbeats in time at the last review. A large site may give
+// no samples, since its stewards do not wait to be asked, and the others are behind leaders.
+func (r *Roster) uplinkKeepsUp() bool {
+	lag := r.uplinks.previous
+	return lag.samples > 8*lag.late || lag.samples == 0 && r.large()
+}
+
 // sampleDelivery notes whether a session is behind. It is called when the member has just reported, so a member that is
 // cut off gives no samples.
 func (r *Roster) sampleDelivery(m *Entry) {
