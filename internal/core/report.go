@@ -88,7 +88,7 @@ func (n *Node) report() {
 	}
 	r.session.Send(report)
 	if r.first {
-		r.session.Send(&wire.UsesHub{Address: n.cfg.Hub, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
+		r.session.Send(&wire.UsesHub{Route: n.cfg.Hub, Name: n.cfg.HubName, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
 		for _, q := range n.questions {
 			r.session.Send(n.stamp(q))
 		}
@@ -183,15 +183,6 @@ func (n *Node) SetDrained(drained bool) {
 	n.reporter.urgent = n.reporter.urgent || drained != n.drained
 	n.drained = drained
 	n.election.SetRetired(n.drained && n.keeps == 0)
-}
-
-// Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.
-// The answer may never come, so call it again from time to time.
-func (n *Node) Checkpoint(request wire.Checkpoint) {
-	if !n.election.Seeking() { // Or else no report would go first.
-		n.reporter.urgent = true
-		n.Send(&request)
-	}
 }
 
 // Send sends the coordinator a message. Without a session the message is dropped, which is safe because a new

@@ -73,6 +73,8 @@ type Config struct {
 	Key            auth.Key
 	OldKeys        []auth.Key
 	Hub            string
+	// HubName is the name under which the node shares the hub's listings. Empty means the host and port of Hub.
+	HubName string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
 	// AccessGrace is as in listings.Config. Nil means the default.
@@ -167,8 +169,6 @@ type Node struct {
 	largeImporters, smallImporters chan struct{}
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
-
-	checkpoints checkpoints
 }
 
 // host implements core.Host. Each embedded part supplies some of the methods.
@@ -269,7 +269,7 @@ func Open(cfg Config) (_ *Node, err error) {
 func (n *Node) openListings(files *storage.Store) (err error) {
 	cfg := n.cfg
 	n.listings, err = listings.Open(listings.Config{
-		Data: cfg.Data, Hub: n.Hub(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
+		Data: cfg.Data, Hub: n.Hub(), HubName: n.hubName(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
 		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
 		Origin:      n.origin, Store: files, Catalog: n.catalog, Loop: n.loop, Log: cfg.Log,
 	}, listingsHost{n})
@@ -316,13 +316,14 @@ func (n *Node) openCollector(files *storage.Store) {
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
-	}, collectorHost{n.transfer.ForCollector(), n.listings})
+	}, collectorHost{n.transfer.ForCollector(), n.listings, n.calls})
 }
 
 // collectorHost implements gc.Host.
 type collectorHost struct {
 	transfer.CollectorHost
 	listings *listings.Service
+	calls    *call.Calls
 }
 
 // AwaitListings implements gc.Host.
@@ -340,13 +341,13 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 			MaxMembers: descriptors.Members(), Description: n.description(), Session: n.setSession,
 			Acquaintances: n.roster.readAcquaintances(roster), KeepAcquaintances: n.roster.keepAcquaintances,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Answered,
-		Hub: n.origin.Hub.Address(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster,
+		Hub: n.origin.Hub.Address(), HubName: n.hubName(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending, Founded: n.names.Founded,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.transfer.OpenStalled, ReadStalled: n.transfer.ReadStalled,
-		Compared: n.listings.Compared, Checkpointed: n.checkpoints.deliver,
+		Compared: n.listings.Compared, Replied: n.calls.Replied,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
-		Operations: n.fleet.heard, Tunnel: n.tunnels.Received, Found: n.ranges.Answered, Drawn: n.originPace.answered,
+		Operations: n.fleet.heard, Tunnel: n.tunnels.Received,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}

@@ -46,14 +46,12 @@ func valid(m Message) bool {
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *InventoryRequest:
 		return len(m.Keys) <= MaxInventoryKeys
-	case *Surplus:
-		return len(m.Keys) <= MaxSurplus
 	case *Lookup:
 		return m.Question.Valid() && validListing(m.Confirmed) && validStore(m.Store)
 	case *Recall:
 		return m.Question.Valid()
 	case *UsesHub:
-		return len(m.Address) <= maxString && m.Cache >= 0
+		return short(m.Route) && short(m.Name) && m.Cache >= 0
 	case *Help:
 		return m.Key.Valid()
 	case *Locate:
@@ -61,15 +59,14 @@ func valid(m Message) bool {
 	case *Source:
 		return m.Valid()
 	case *Poll:
-		return len(m.Borrows) <= MaxBorrows && all(m.Borrows, Borrow.valid)
+		return len(m.Borrows) <= MaxBorrows && all(m.Borrows, Borrow.valid) && len(m.Shunned) <= MaxShunned
 	case *Correction:
 		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:
 		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil && m.Ownership == nil) != (m.Problem == nil) &&
 			validOwnership(m.Ownership) && validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
-		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants &&
-			len(m.Leads) <= MaxLeads && all(m.Leads, short)
+		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:
@@ -128,7 +125,7 @@ func (s Availability) valid() bool {
 
 // Valid reports whether the question is short enough to be asked.
 func (q Question) Valid() bool {
-	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL)+len(q.Realm) <= maxString
+	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL)+len(q.Realm) <= maxString && short(q.Hub)
 }
 
 func validStore(address *string) bool { return address == nil || len(*address) <= maxString }

@@ -32,8 +32,7 @@ func TestAnotherSiteIsToldOfOtherSuppliersOnceSomeHaveFailed(t *testing.T) {
 	other := wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
 	var failed []wire.Addr
 	for range 10 {
-		o.ReceiveRemote(o.now, other, &wire.Shun{Suppliers: failed})
-		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}})
+		o.ReceiveRemote(o.now, other, &wire.Poll{Keys: []source.Key{key}, Shunned: failed})
 		for _, s := range wiretest.Take[wire.SiteStatus](other)[0].Files[0].Suppliers {
 			if !slices.Contains(failed, s.Addr) && s.Held.Unpack(pieces).All() {
 				failed = append(failed, s.Addr)
@@ -49,8 +48,8 @@ func TestAllMembersDrawOnOneOriginRate(t *testing.T) {
 	o := newSite(3)
 	o.Reconfigure(nil, 1000, 0)
 	for i, m := range o.members {
-		o.Receive(o.now, m.Link, &wire.Draw{ID: 1, Bytes: 1000})
-		if wait := wiretest.Take[wire.Draw](m.Link)[0].Wait; wait.Round(time.Second) != time.Duration(i)*time.Second {
+		o.Receive(o.now, m.Link, wiretest.Call(&wire.Draw{Bytes: 1000}))
+		if wait := wiretest.TakeResults[wire.DrawReply](m.Link)[0].Wait; wait.Round(time.Second) != time.Duration(i)*time.Second {
 			t.Errorf("member %d has to wait %s", i, wait)
 		}
 	}

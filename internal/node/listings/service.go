@@ -17,6 +17,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -33,6 +34,8 @@ const progressPause = 500 * time.Millisecond
 // Config is what a Service works with.
 type Config struct {
 	Data, Hub string
+	// HubName is as in [wire.Question].
+	HubName string
 	// Listen is unset for an embedded node.
 	Listen wire.Addr
 	// Origins are the servers whose URLs any user may pull.
@@ -100,8 +103,8 @@ type Service struct {
 	saves    *saveQueue
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
-	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
-	comparisons sync.Map
+	// comparisons has the coordinator's replies to each that is under way, by its ID.
+	comparisons call.Inboxes[*wire.CompareReply]
 	// helping has the subjects of those that are made for others, and witnessed the latest that it has been told of. The loop owns both.
 	helping   [][16]byte
 	witnessed []wire.Compare
@@ -119,7 +122,6 @@ func Open(cfg Config, host Host) (*Service, error) {
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
 		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
 	}
-	s.resolver.leads = leadsOf(cfg.Origin.Hub.Address())
 	s.saves = newSaveQueue(s.resolver)
 	return s, nil
 }
@@ -186,9 +188,5 @@ type Work struct {
 
 // Busy returns what is under way. It runs on the loop.
 func (s *Service) Busy() Work {
-	work := Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots)}
-	for range s.comparisons.Range {
-		work.Comparisons++
-	}
-	return work
+	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots), Comparisons: s.comparisons.Len()}
 }

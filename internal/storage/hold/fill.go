@@ -66,6 +66,9 @@ type placing struct {
 func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
 	link bool,
 ) (whyCopied string, err error) {
+	if e.Key.Size == 0 { // Keep makes it.
+		return "", nil
+	}
 	found, _ := d.filling.places.LoadOrStore(e.Path, &place{turn: make(chan struct{}, 1)})
 	p := placing{Draft: d, place: found.(*place), entry: e, id: id, verified: verified}
 	select {
@@ -196,6 +199,9 @@ func (p placing) checkOpen(ctx context.Context, file *os.File) error {
 	case err != nil:
 		return vfs.Problem(err)
 	case placed.Inode == stored.Inode: // The store has just checked its own inode, and answers for a link to it.
+		if !stored.Modified.Equal(p.verified.Modified) {
+			return p.errChanged()
+		}
 		return nil
 	case placed == p.checked && p.checker != p.Draft && p.checkedAt.After(p.began): // Callers who come together share a check.
 		return nil
@@ -210,10 +216,10 @@ func (p placing) checkOpen(ctx context.Context, file *os.File) error {
 	return nil
 }
 
-// describeStored fails if the store's file is no longer the version that was verified.
+// describeStored fails if the store's file no longer has its size. Its date may move for a delivery, and a copy is hashed anyway.
 func (p placing) describeStored() (vfs.Info, error) {
 	info, err := vfs.Describe(p.data)
-	if err == nil && (info.Size != p.entry.Key.Size || !info.Modified.Equal(p.verified.Modified)) {
+	if err == nil && info.Size != p.entry.Key.Size {
 		return info, p.errChanged()
 	}
 	return info, vfs.Problem(err)
@@ -260,9 +266,7 @@ func (p placing) copyBytes(ctx context.Context, file *os.File) error {
 
 // takeRoom allocates a copy's blocks at once, or the copies beside it would count on the same room.
 func (p placing) takeRoom(ctx context.Context, file *os.File, size int64) error {
-	if size == 0 {
-		return nil
-	} else if storage.Small(size) { // It is written in a moment.
+	if storage.Small(size) { // It is written in a moment.
 		return p.set.makeRoom(ctx, size)
 	}
 	p.filling.allocating.Lock()
