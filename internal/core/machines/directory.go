@@ -147,14 +147,13 @@ func (d *Directory) count(m wire.MachineRecord, sign int) {
 	if !m.Sole || m.Absence != wire.Away {
 		return
 	}
-	if sign < 0 {
-		if delete(d.soleKeepers[m.Keeps], m.Addr); len(d.soleKeepers[m.Keeps]) == 0 {
-			delete(d.soleKeepers, m.Keeps)
-		}
-	} else if d.soleKeepers[m.Keeps] == nil {
-		d.soleKeepers[m.Keeps] = map[wire.Addr]bool{m.Addr: true}
-	} else {
-		d.soleKeepers[m.Keeps][m.Addr] = true
+	if d.soleKeepers[m.Keeps] == nil {
+		d.soleKeepers[m.Keeps] = map[wire.Addr]bool{}
+	}
+	if keepers := d.soleKeepers[m.Keeps]; sign > 0 {
+		keepers[m.Addr] = true
+	} else if delete(keepers, m.Addr); len(keepers) == 0 {
+		delete(d.soleKeepers, m.Keeps)
 	}
 }
 
