@@ -58,6 +58,7 @@ var replacements = []step{
 	// Access and listings:
 
 	// The site's members:
+	{"its directory of machines", 5, convertMachines},
 
 	// Names:
 
