@@ -37,7 +37,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	if r.cfg.embedded() {
 		return membership.Record{}, nil
 	}
-	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
+	record, err := state.LoadRoster(r.cfg.disk(), r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
 	r.note(record)
@@ -88,7 +88,7 @@ func (r *rosterFile) Remember(record membership.Record) (done bool) {
 	}
 	r.saver.Save(r.loop, record,
 		func(latest membership.Record) error {
-			err := state.WriteRoster(r.cfg.Data, r.cfg.Site, latest)
+			err := state.WriteRoster(r.cfg.disk(), r.cfg.Data, r.cfg.Site, latest)
 			r.loop.Post(func() {
 				if r.failing = err != nil; !r.failing {
 					r.remembered(latest.Serial)

@@ -1,11 +1,15 @@
 package upgrade
 
 import (
+	"context"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -39,4 +43,31 @@ func TestAnUpgradedSiteRemembersItsMembersAndAMachineThatHasLeft(t *testing.T) {
 		c.Found()
 		kettle(c.Nodes[1], 3, "pull", strings.Repeat("ab", 32), "--to", "never", "--timeout", "1m")
 	})
+}
+
+// A daemon that has a roster starts although none of its seeds' names can be looked up.
+func TestTheFirstStartAfterAnUpgradeNeedsNoNameServer(t *testing.T) {
+	c := cluster.New(t, 0)
+	n, other := c.Me().Running(cluster.Format4).Serve(), c.Me().Running(cluster.Format4).Serve()
+	c.Settle()
+	c.Await("the site is on the disk", func() bool {
+		roster, _ := os.ReadFile(filepath.Join(n.Data, "roster"))
+		return strings.Contains(string(roster), other.Listen)
+	})
+	n.Stop()
+	settings := config.Settings{Data: n.Data, Site: cluster.Site, Listen: n.Listen, Hub: c.Hub.URL(cluster.Site)}
+	settings.Join, settings.KeyFile = []string{"seed.invalid:7400"}, filepath.Join(n.Home, "key")
+	if _, err := settings.Resolve(t.Context(), noNames{}, netip.Addr{}); err != nil {
+		t.Error(err)
+	}
+	c.Must(os.Remove(filepath.Join(n.Data, "roster")))
+	if _, err := settings.Resolve(t.Context(), noNames{}, netip.Addr{}); err == nil {
+		t.Error("it starts without a roster too")
+	}
+}
+
+type noNames struct{}
+
+func (noNames) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	return nil, &net.DNSError{Name: host, Err: "the server is down", IsTemporary: true}
 }

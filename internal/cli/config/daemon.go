@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/convert"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -63,7 +64,9 @@ func (s Settings) Daemon(ctx context.Context, dns Resolver) (Addresses, error) {
 	return s.DaemonAt(ctx, dns, netip.Addr{})
 }
 
-func (s Settings) roster() []netip.AddrPort { return state.ReadRoster(s.Data, s.Site).Listed() }
+func (s Settings) roster() []netip.AddrPort {
+	return append(state.ReadRoster(s.Data, s.Site).Listed(), convert.UnconvertedMembers(s.Data, s.Site)...)
+}
 
 // DaemonAt is Daemon for one that listens on an IP address already, and keeps it if --listen still allows that.
 func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr) (Addresses, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -112,7 +113,7 @@ func TestASoundMachinePassesEveryCheck(t *testing.T) {
 	m := newMachine(t)
 	m.Join = []string{m.Listen, m.peer(freeAddr(), "oslo", version, m.key)}
 	m.Remotes = []string{"lima=" + m.peer(freeAddr(), "lima", version, m.key)}
-	check(state.WriteRoster(m.Data, m.Site, membership.Record{Members: []wire.Addr{netip.MustParseAddrPort(m.Join[1])}}))
+	check(state.WriteRoster(vfs.OS{}, m.Data, m.Site, membership.Record{Members: []wire.Addr{netip.MustParseAddrPort(m.Join[1])}}))
 	m.start(nil)
 	var got []string
 	for _, f := range doctor.Examine(t.Context(), m.Settings, version) {
@@ -207,7 +208,7 @@ var faults = []struct {
 		"dead seeds, but a live member", func(m *machine) {
 			m.Join = []string{freeAddr().String()}
 			member := netip.MustParseAddrPort(m.peer(freeAddr(), "oslo", version, m.key))
-			check(state.WriteRoster(m.Data, m.Site, membership.Record{Members: []wire.Addr{member}}))
+			check(state.WriteRoster(vfs.OS{}, m.Data, m.Site, membership.Record{Members: []wire.Addr{member}}))
 		},
 		doctor.Finding{Check: "seeds", Grade: doctor.Warning, Message: "nothing listens"},
 	},

@@ -9,10 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	records "github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
-
-	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -39,7 +38,7 @@ func FuzzRoster(f *testing.F) {
 	f.Add("[fe80::1%eth" + string(make([]byte, 40)) + "0]:7400\n")
 	data := f.TempDir()
 	f.Fuzz(func(t *testing.T, text string) {
-		check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(`kettle roster 1 "a"`+"\n"+text), 0o600))
+		check(t, os.WriteFile(filepath.Join(data, rosterFile), withChecksums(`kettle roster 4 "a"`+"\n"+text), 0o600))
 		record := ReadRoster(data, "a")
 		_, err := wiretest.RoundTrip(&wire.Heartbeat{Interval: time.Second, Joined: record.Members, Gone: record.Dead})
 		check(t, err)
@@ -52,7 +51,7 @@ func FuzzRoster(f *testing.F) {
 			election.Tick(now)
 		}
 
-		check(t, WriteRoster(data, "a", record))
+		check(t, WriteRoster(vfs.OS{}, data, "a", record))
 		again := ReadRoster(data, "a")
 		if !slices.Equal(again.Members, record.Members) || !slices.Equal(again.Dead, record.Dead) {
 			t.Fatalf("%v was saved as %v", record, again)

@@ -2,34 +2,29 @@
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
 // The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
-// on those of members that are dead or have no vote. Each record of the directory of machines is a line of JSON. Each line ends in a
+// on those of members that are dead or have no vote. Each record of the directory of machines is a line of JSON. Each line has a
 // checksum, or a flipped bit could invent a member, for whom the site would wait. A damaged line is skipped, and the first
 // coordinator that the node joins supplies the missing member.
 package state
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	records "github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
 	rosterFile    = "roster"
-	spare         = ".spare" // A file with this suffix keeps room for the roster.
 	rosterHeading = "kettle roster %d %q"
 	rosterVersion = 4
 	editionLine   = "edition %d %d"
@@ -42,37 +37,32 @@ const (
 	voteless      = "voteless "
 	unconfirmed   = "unconfirmed "
 	self          = "self "
+	endLine       = "end" // A roster that does not end in it is out of date.
 )
 
-func checked(line string) string {
-	return fmt.Sprintf("%s\t%08x", line, crc32.ChecksumIEEE([]byte(line)))
+func rosterLog(fsys vfs.FS, data string) *records.Log {
+	return records.NewLog(fsys, filepath.Join(data, rosterFile), records.Reserve{Spare: true})
 }
 
 // readRoster returns the site that a data folder's roster is of, if any, and the roster.
-func readRoster(data string) (siteName string, record membership.Record, _ error) {
-	text, err := os.ReadFile(filepath.Join(data, rosterFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func readRoster(fsys vfs.FS, data string) (siteName string, record membership.Record, _ error) {
+	lines, err := rosterLog(fsys, data).Read()
+	if len(lines) == 0 || !lines[0].Intact {
 		return "", record, err
 	}
-	lines := strings.Split(string(text), "\n")
-	heading, _, _ := strings.Cut(lines[0], "\t")
+	heading := string(lines[0].Text)
 	var version int
 	if _, err := fmt.Sscanf(heading, rosterHeading, &version, &siteName); err != nil {
-		return "", record, nil
-	}
-	if lines[0] != checked(heading) {
 		return "", record, nil
 	}
 	record.Abridged = strings.HasSuffix(heading, abridged)
 	whole := true
 	for _, line := range lines[1:] {
-		if entry, _, _ := strings.Cut(line, "\t"); line == checked(entry) {
-			readEntry(entry, &record)
-		} else if line != "" {
-			whole = false
+		if whole = whole && line.Intact; line.Intact {
+			readEntry(string(line.Text), &record)
 		}
 	}
-	if !bytes.HasSuffix(text, []byte("\n")) { // See markOutdated. Any member may have a vote by now, and there may be more.
+	if last := lines[len(lines)-1]; !last.Intact || string(last.Text) != endLine { // Any member may have a vote by now, and there may be more.
 		record.Members, record.Voteless, record.Unconfirmed = record.Listed(), nil, nil
 		record.Edition.Peak, whole = 0, false
 	}
@@ -128,7 +118,7 @@ func readEntry(entry string, record *membership.Record) {
 
 // ReadRoster returns what the node in a data folder last knew of a site, as far as that can be read.
 func ReadRoster(data, siteName string) membership.Record {
-	if of, record, _ := readRoster(data); of == siteName {
+	if of, record, _ := readRoster(vfs.OS{}, data); of == siteName {
 		return record
 	}
 	return membership.Record{}
@@ -137,8 +127,8 @@ func ReadRoster(data, siteName string) membership.Record {
 // LoadRoster is ReadRoster for a node that is starting, which must not take a roster for an empty disk. So it fails if
 // the roster cannot be read, or is of another site. The name is then probably mistyped, and machines that started under
 // it would form a second site. A node that has never known another may change its name.
-func LoadRoster(data, siteName string) (none membership.Record, _ error) {
-	of, record, err := readRoster(data)
+func LoadRoster(fsys vfs.FS, data, siteName string) (none membership.Record, _ error) {
+	of, record, err := readRoster(fsys, data)
 	switch {
 	case err != nil:
 		return none, errcode.New(errcode.Disk, "cannot read which site this machine belongs to: %v; check the disk", err)
@@ -151,42 +141,30 @@ func LoadRoster(data, siteName string) (none membership.Record, _ error) {
 		"move the machine to another site, delete %s", siteName, of, filepath.Join(data, rosterFile))
 }
 
-// WriteRoster replaces the roster in a data folder. If it cannot, it keeps the old one from being trusted too far.
-func WriteRoster(data, siteName string, record membership.Record) error {
-	err := replaceRoster(data, siteName, record)
+// WriteRoster replaces the roster in a data folder. If it cannot, and the old roster lacks voters, it spoils that roster's last
+// line. After a restart, the node would otherwise take the members that the file lists for the whole site.
+func WriteRoster(fsys vfs.FS, data, siteName string, record membership.Record) error {
+	lines, err := encodeRoster(siteName, record)
+	if err == nil {
+		_, err = rosterLog(fsys, data).Replace(lines)
+	}
 	if err != nil {
-		saved := ReadRoster(data, siteName).Members
-		if slices.ContainsFunc(record.Members, func(voter wire.Addr) bool { return !slices.Contains(saved, voter) }) {
-			err = errors.Join(err, markOutdated(filepath.Join(data, rosterFile)))
+		of, saved, _ := readRoster(fsys, data)
+		if slices.ContainsFunc(record.Members, func(voter wire.Addr) bool { return of != siteName || !slices.Contains(saved.Members, voter) }) {
+			err = errors.Join(err, rosterLog(fsys, data).Spoil())
 		}
 	}
 	return err
 }
 
-// markOutdated cuts off the last line break of a roster that lacks voters, and cannot be replaced. That takes no room. After a
-// restart, the node would otherwise take those that the file lists for the whole site.
-func markOutdated(path string) error {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil || !bytes.HasSuffix(text, []byte("\n")) {
-		return err
-	}
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Truncate(int64(len(text)-1)), f.Sync(), f.Close())
-}
-
-func replaceRoster(data, siteName string, record membership.Record) error {
+func encodeRoster(siteName string, record membership.Record) (text []byte, _ error) {
 	heading := fmt.Sprintf(rosterHeading, rosterVersion, siteName)
 	if record.Abridged {
 		heading += abridged
 	}
-	text := fmt.Appendln(nil, checked(heading))
-	text = fmt.Appendln(text, checked(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak)))
-	line := func(entry string) { text = fmt.Appendln(text, checked(entry)) }
+	line := func(entry string) { text = records.AppendLine(text, entry) }
+	line(heading)
+	line(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak))
 	write := func(prefix string, addrs []wire.Addr) {
 		for _, addr := range addrs {
 			line(prefix + addr.String())
@@ -206,55 +184,13 @@ func replaceRoster(data, siteName string, record membership.Record) error {
 	for _, m := range record.Machines {
 		encoded, err := json.Marshal(m)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		line(machine + string(encoded))
 	}
 	if record.Edition.Unnamed {
 		line(moreAway)
 	}
-	path := filepath.Join(data, rosterFile)
-	err := vfs.Replace(path, path+".new", text)
-	if err == nil {
-		setAside(path+spare, len(text))
-	} else if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && replaceBySpare(path, text) == nil {
-		err = nil
-	}
-	if err != nil {
-		return err
-	}
-	folder, err := os.OpenRoot(data)
-	if err != nil {
-		return err
-	}
-	return errors.Join(vfs.SyncIn(folder, "."), folder.Close())
-}
-
-// setAside keeps room for a roster of some size to grow into. If it cannot, the next write tries again.
-func setAside(path string, size int) {
-	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		vfs.ReserveIn(f, 2*int64(size))
-		_ = f.Close()
-	}
-}
-
-// replaceBySpare writes into the room that was set aside. The old roster becomes the next spare, since a full disk may not
-// give its room out again.
-func replaceBySpare(path string, text []byte) error {
-	f, err := os.OpenFile(path+spare, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(text)
-	if err := errors.Join(err, f.Truncate(int64(len(text))), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	old := path + ".old"
-	_ = os.Remove(old)
-	_ = os.Link(path, old) // Without it, only the next write on this full disk fails.
-	if err := os.Rename(path+spare, path); err != nil {
-		return err
-	}
-	_ = os.Rename(old, path+spare)
-	return nil
+	line(endLine)
+	return text, nil
 }

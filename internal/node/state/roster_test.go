@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -18,7 +19,7 @@ var members = []wire.Addr{netip.MustParseAddrPort("10.0.0.1:7400"), netip.MustPa
 func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 	data := t.TempDir()
 	record := membership.Record{Members: members, Dead: []wire.Addr{netip.MustParseAddrPort("10.0.0.3:7400")}}
-	if err := WriteRoster(data, "oslo", record); err != nil {
+	if err := WriteRoster(vfs.OS{}, data, "oslo", record); err != nil {
 		t.Fatal(err)
 	}
 	for siteName, want := range map[string]membership.Record{"oslo": record, "lima": {}} {
@@ -31,7 +32,7 @@ func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 func TestARosterKeepsItsEditionAndItsMembersWithoutAVote(t *testing.T) {
 	data := t.TempDir()
 	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9, PeakVoters: 8, Vanished: 2}}
-	check(t, WriteRoster(data, "oslo", record))
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %v, want %v", got, record)
 	}
@@ -39,11 +40,11 @@ func TestARosterKeepsItsEditionAndItsMembersWithoutAVote(t *testing.T) {
 
 func TestARosterThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
 	data := t.TempDir()
-	if _, err := LoadRoster(data, "oslo"); err != nil {
+	if _, err := LoadRoster(vfs.OS{}, data, "oslo"); err != nil {
 		t.Fatalf("with no roster: %v", err)
 	}
 	check(t, os.Mkdir(filepath.Join(data, rosterFile), 0o700)) // Even root cannot read that.
-	if _, err := LoadRoster(data, "oslo"); err == nil {
+	if _, err := LoadRoster(vfs.OS{}, data, "oslo"); err == nil {
 		t.Error("the node would start")
 	}
 }
@@ -52,7 +53,7 @@ func TestADamagedLineCostsOneMember(t *testing.T) {
 	data := t.TempDir()
 	path := filepath.Join(data, rosterFile)
 	middle := netip.MustParseAddrPort("10.0.0.7:7400")
-	if err := WriteRoster(data, "oslo", membership.Record{Members: []wire.Addr{members[0], middle, members[1]}}); err != nil {
+	if err := WriteRoster(vfs.OS{}, data, "oslo", membership.Record{Members: []wire.Addr{members[0], middle, members[1]}}); err != nil {
 		t.Fatal(err)
 	}
 	text, _ := os.ReadFile(path)
@@ -69,7 +70,7 @@ func TestADamagedLineCostsOneMember(t *testing.T) {
 func TestUnconfirmedVotersAreSaved(t *testing.T) {
 	data, addr := t.TempDir(), netip.MustParseAddrPort("10.0.0.1:7400")
 	voters := []netip.AddrPort{addr}
-	if err := WriteRoster(data, "a", membership.Record{Members: voters, Unconfirmed: voters}); err != nil {
+	if err := WriteRoster(vfs.OS{}, data, "a", membership.Record{Members: voters, Unconfirmed: voters}); err != nil {
 		t.Fatal(err)
 	}
 	if got := ReadRoster(data, "a"); len(got.Members) != 1 || len(got.Unconfirmed) != 1 || got.Unconfirmed[0] != addr {
@@ -89,7 +90,7 @@ func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 		Edition: wire.Edition{Size: wire.SiteSize{Voters: 1, Seeds: 2, Machines: 3}, Secession: wire.Secession{ID: 1 << 63, Awaited: 2}},
 	}
 	record.Edition.Unnamed = true
-	check(t, WriteRoster(data, "oslo", record))
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %+v, want %+v", got, record)
 	}
@@ -98,20 +99,20 @@ func TestARosterKeepsItsSizesAndWhoKeepsFiles(t *testing.T) {
 func TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted(t *testing.T) {
 	data := t.TempDir()
 	last := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 7, Peak: 2}}
-	check(t, WriteRoster(data, "oslo", last))
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", last))
 	draft := filepath.Join(data, rosterFile+".new")
 	check(t, os.Mkdir(draft, 0o700)) // No new file can be written.
-	if WriteRoster(data, "oslo", membership.Record{Members: members[:1]}) == nil || !reflect.DeepEqual(ReadRoster(data, "oslo"), last) {
+	if WriteRoster(vfs.OS{}, data, "oslo", membership.Record{Members: members[:1]}) == nil || !reflect.DeepEqual(ReadRoster(data, "oslo"), last) {
 		t.Errorf("after it has missed only a departure, it is %+v", ReadRoster(data, "oslo"))
 	}
 	for range 2 {
-		_ = WriteRoster(data, "oslo", membership.Record{Members: members})
+		_ = WriteRoster(vfs.OS{}, data, "oslo", membership.Record{Members: members})
 		if got := ReadRoster(data, "oslo"); len(got.Members) != 2 || got.Edition != (wire.Edition{}) {
 			t.Errorf("after it has missed a return, it is %+v", got)
 		}
 	}
 	check(t, os.Remove(draft))
-	check(t, WriteRoster(data, "oslo", last))
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", last))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, last) {
 		t.Errorf("once the disk works, it is %+v", got)
 	}
@@ -119,11 +120,11 @@ func TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted(t *testing.T) {
 
 func TestARosterIsSavedOnAFullDisk(t *testing.T) {
 	data := t.TempDir()
-	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
-	check(t, os.Symlink("/dev/full", filepath.Join(data, rosterFile+".new")))
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", membership.Record{Members: members[:1]}))
 	for i := range 4 {
+		check(t, os.Symlink("/dev/full", filepath.Join(data, rosterFile+".new")))
 		record := membership.Record{Members: members[:2-i%2], Edition: wire.Edition{Number: uint64(i + 1)}}
-		check(t, WriteRoster(data, "oslo", record))
+		check(t, WriteRoster(vfs.OS{}, data, "oslo", record))
 		if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 			t.Errorf("it is %+v, not %+v", got, record)
 		}
@@ -133,12 +134,12 @@ func TestARosterIsSavedOnAFullDisk(t *testing.T) {
 func TestAFullDiskKeepsTheRoomOfItsOldRoster(t *testing.T) {
 	data := t.TempDir()
 	path := filepath.Join(data, rosterFile)
-	check(t, WriteRoster(data, "oslo", membership.Record{Members: members[:1]}))
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", membership.Record{Members: members[:1]}))
 	old, err := os.Stat(path)
 	check(t, err)
 	check(t, os.Symlink("/dev/full", path+".new"))
-	check(t, WriteRoster(data, "oslo", membership.Record{Members: members}))
-	if next, err := os.Stat(path + spare); err != nil || !os.SameFile(old, next) || next.Size() != old.Size() {
+	check(t, WriteRoster(vfs.OS{}, data, "oslo", membership.Record{Members: members}))
+	if next, err := os.Stat(path + ".spare"); err != nil || !os.SameFile(old, next) || next.Size() != old.Size() {
 		t.Errorf("the old roster is not the spare: %v", err)
 	}
 }

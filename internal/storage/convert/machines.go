@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 )
 
 // machineLine is a record of the directory of machines, as version 4 of the roster has it. It has no ID, so the first machine
@@ -27,7 +27,7 @@ type machineLine struct {
 }
 
 // convertMachines rewrites a roster of version 3 as version 4, in which the lines about keepers and about machines that are away
-// are records of the directory of machines. Damaged lines stay damaged.
+// are records of the directory of machines. Its lines get the form of package record, and damaged lines stay damaged.
 func convertMachines(f Folder) error {
 	path := filepath.Join(f.Data, "roster")
 	text, err := os.ReadFile(path)
@@ -53,10 +53,11 @@ func convertMachines(f Folder) error {
 			lines[i] = rosterLine(fmt.Sprintf("machine %s", encoded))
 		}
 	}
-	if err := vfs.Replace(path, path+".new", []byte(strings.Join(lines, "\n"))); err != nil {
-		return err
+	converted, _ := reframe(strings.Join(lines, "\n"), checksumAfter("\t"))
+	if outdated := lines[len(lines)-1] != ""; !outdated {
+		converted = record.AppendLine(converted, "end")
 	}
-	return f.FS.SyncDir(f.Data)
+	return saveRoster(f, converted)
 }
 
 // readMachine reads "keeps ADDRESS DIGEST" or "away ADDRESS DIGEST [lasting] [labels,K=V...] [displaced]".

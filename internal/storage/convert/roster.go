@@ -12,9 +12,28 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 )
+
+// UnconvertedMembers returns the members in a site's roster of format 2 to 4, or nothing for any other roster. A daemon needs
+// them to choose its address, and to start while its name server is down, before it has opened the data folder.
+func UnconvertedMembers(data, site string) (members []netip.AddrPort) {
+	text, _ := os.ReadFile(filepath.Join(data, "roster")) // The node reports a roster that cannot be read.
+	lines, parse := strings.Split(string(text), "\n"), checksumAfter("\t")
+	var version int
+	var of string
+	heading, intact := parse(lines[0])
+	if _, err := fmt.Sscanf(heading, "kettle roster %d %q", &version, &of); err != nil || !intact || of != site {
+		return nil
+	}
+	for _, line := range lines[1:] {
+		entry, intact := parse(line)
+		if addr, err := netip.ParseAddrPort(strings.TrimPrefix(entry, "voteless ")); intact && err == nil {
+			members = append(members, addr)
+		}
+	}
+	return members
+}
 
 // convertRoster rewrites a roster of version 1 or 2 as version 3; see package node/state. Those did not say which machines keep
 // files, so every member and every machine that was away counts as keeping its own. Damaged lines stay damaged.
@@ -44,14 +63,14 @@ func convertRoster(f Folder) error {
 			converted = append(converted, line)
 		}
 	}
-	err = vfs.Replace(path, path+".new", []byte(strings.Join(converted, "\n")))
-	if errcode.Is(vfs.Problem(err), errcode.NoSpace) { // The node must start in order to make room, and its site will tell it the rest.
-		f.Log.Warn("no room to convert the roster", "error", err)
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return f.FS.SyncDir(f.Data)
+	return saveRoster(f, []byte(strings.Join(converted, "\n")))
+}
+
+// saveRoster works on a full disk if the earlier release has kept a spare. A roster that is not converted would pass for an
+// empty disk, so a failure must keep the node from starting.
+func saveRoster(f Folder, text []byte) error {
+	_, err := record.NewLog(f.FS, filepath.Join(f.Data, "roster"), record.Reserve{Spare: true}).Replace(text)
+	return err
 }
 
 // rosterAdditions returns the lines that version 3 needs besides those that it shares with an earlier one.

@@ -151,7 +151,11 @@ func (l *Log) replaceBySpare(parts ...[]byte) error {
 	if err := l.fs.SyncDir(filepath.Dir(l.path)); err != nil {
 		return err
 	}
-	if err := write(l.fs, spare, parts); err != nil {
+	file, err := l.fs.Open(spare, vfs.Update)
+	if err != nil {
+		return err
+	}
+	if err := fill(file, parts); err != nil {
 		return err
 	}
 	_ = l.fs.Remove(old)

@@ -122,8 +122,11 @@ func (f File[T]) Remove() error {
 // replace syncs some parts under another name before they take the place of path, so path is never seen half written.
 func replace(fsys vfs.FS, path string, parts ...[]byte) error {
 	draft := path + draftSuffix
-	err := write(fsys, draft, parts)
-	if err == nil {
+	file, err := fsys.Open(draft, vfs.Update)
+	if err != nil {
+		return err
+	}
+	if err = fill(file, parts); err == nil {
 		err = fsys.Rename(draft, path)
 	}
 	if err != nil {
@@ -132,12 +135,8 @@ func replace(fsys vfs.FS, path string, parts ...[]byte) error {
 	return err
 }
 
-// write makes some parts the content of a file, and syncs that.
-func write(fsys vfs.FS, path string, parts [][]byte) error {
-	file, err := fsys.Open(path, vfs.Update)
-	if err != nil {
-		return err
-	}
+// fill makes some parts the content of a file, and then syncs and closes the file.
+func fill(file vfs.File, parts [][]byte) (err error) {
 	var length int64
 	for _, part := range parts {
 		if err == nil && len(part) > 0 {
