@@ -290,7 +290,7 @@ func TestTheChartsCommandsServeTheExamplesVolume(t *testing.T) {
 	}
 
 	k := prepareKubelet(c)
-	place := strings.NewReplacer("/csi/csi.sock", k.socket, "/var/lib/kettle", data, "$(NODE_NAME)", "machine")
+	place := strings.NewReplacer("/csi/csi.sock", k.socket, "/state", k.state, "/var/lib/kettle", data, "$(NODE_NAME)", "machine")
 	for _, word := range objects["DaemonSet/kettle-csi"].Spec.Template.Spec.Containers[0].Command {
 		k.args = append(k.args, place.Replace(word))
 	}

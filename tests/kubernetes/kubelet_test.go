@@ -43,19 +43,21 @@ type kubelet struct {
 	process *exec.Cmd
 	conn    *grpc.ClientConn
 	socket  string
+	state   string
 }
 
 // newKubelet starts a driver for the daemon in a data folder.
 func newKubelet(c *cluster.Cluster, data string) *kubelet {
 	k := prepareKubelet(c)
-	k.args = []string{"kettle-csi", "--socket", k.socket, "--data", data, "--node-id", "machine"}
+	k.args = []string{"kettle-csi", "--data", data, "--node-id", "machine"}
 	k.startDriver()
 	return k
 }
 
 func prepareKubelet(c *cluster.Cluster) *kubelet {
 	home := c.Me().Home
-	k := &kubelet{Cluster: c, pods: filepath.Join(home, "pods"), socket: filepath.Join(home, "csi.sock")}
+	k := &kubelet{Cluster: c, pods: filepath.Join(home, "pods"), socket: filepath.Join(home, "csi", "csi.sock"), state: filepath.Join(home, "csi.state")}
+	c.Must(os.Mkdir(filepath.Dir(k.socket), 0o755))
 	c.Must(os.Mkdir(k.pods, 0o755))
 	if err := unix.Mount("pods", k.pods, "tmpfs", 0, "mode=755"); err != nil {
 		cluster.Missing(c.T, "the right to mount")
@@ -70,7 +72,7 @@ func (k *kubelet) startDriver() {
 	self, err := os.Executable()
 	k.Must(err)
 	var log strings.Builder
-	process := &exec.Cmd{Path: self, Args: k.args, Stderr: &log}
+	process := &exec.Cmd{Path: self, Args: k.args, Env: append(os.Environ(), "CSI_ENDPOINT=unix://"+k.socket), Stderr: &log}
 	process.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNS}
 	k.Must(process.Start())
 	k.process = process

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // newWorker starts a site with a namespace, and a driver for a spot machine in it.
@@ -75,7 +75,7 @@ func TestAVolumeMountsThoughItsRecordCannotBeWritten(t *testing.T) {
 	r := k.request("pod", "team/policy")
 	k.step(trainer, "one")
 	draft := fmt.Sprintf("mount-%.16x.new", sha256.Sum256([]byte(r.TargetPath)))
-	k.Must(os.MkdirAll(filepath.Join(filepath.Dir(k.socket), draft, "in-the-way"), 0o755))
+	k.Must(os.MkdirAll(filepath.Join(k.state, draft, "in-the-way"), 0o755))
 	k.publish(r, codes.OK)
 	k.wantStep(r.TargetPath, "one")
 }
@@ -144,12 +144,24 @@ func TestAPodKeepsItsReleaseAcrossARebootByAnyName(t *testing.T) {
 }
 
 func TestAPodWithoutARecordKeepsARetiredTagAcrossAReboot(t *testing.T) {
-	k, trainer, _ := newWorker(t)
-	r := k.request("pod", "team/policy@one")
+	k, trainer, worker := newWorker(t)
 	k.step(trainer, "one")
-	k.publish(r, codes.OK)
-	k.Must(os.Remove(filepath.Join(filepath.Dir(k.socket), fmt.Sprintf("mount-%.16x", sha256.Sum256([]byte(r.TargetPath))))))
+	pods := []*spec.NodePublishVolumeRequest{k.request("tag", "team/policy@one"), k.request("latest", "team/policy")}
+	forget := func(r *spec.NodePublishVolumeRequest) {
+		k.Must(os.Remove(filepath.Join(k.state, fmt.Sprintf("mount-%.16x", sha256.Sum256([]byte(r.TargetPath))))))
+		k.Must(unix.Unmount(r.TargetPath, 0))
+	}
+	for _, r := range pods {
+		k.publish(r, codes.OK)
+	}
 	k.step(trainer, "two")
-	k.Must(unix.Unmount(r.TargetPath, 0))
-	knownissue.Expect(t, k.tryPublish(t.Context(), r).Err())
+	for _, r := range pods {
+		forget(r)
+		k.publish(r, codes.OK)
+		k.wantStep(r.TargetPath, "one")
+	}
+	forget(pods[0])
+	held, _ := filepath.Glob(filepath.Join(worker.Data, "holds", "*", "policy", shard))
+	k.Must(os.WriteFile(held[0], []byte("bad"), 0o444))
+	k.publish(pods[0], codes.NotFound)
 }

@@ -34,12 +34,15 @@ type Hold struct {
 // volumesRequest asks for the names of all volumes, after ending one if End is set.
 type volumesRequest struct {
 	End string `json:"end,omitempty"`
+	// Describe names a volume whose hold the reply is to have.
+	Describe string `json:"describe,omitempty"`
 	// Mounts, unless it is nil, has every mount point of every hold, by the hold's ID.
 	Mounts map[string][]string `json:"mounts,omitzero"`
 }
 
 type volumesReply struct {
-	Names []string `json:"names"`
+	Names     []string    `json:"names"`
+	Described hold.Volume `json:"described,omitzero"`
 }
 
 // Hold has the node put the files at the given indexes of the listing, which must ascend, into a folder of its own.
@@ -79,6 +82,17 @@ func (c Client) Volumes(ctx context.Context, mounts map[string][]string) ([]stri
 		return nil, err
 	}
 	return r.Volumes.Names, nil
+}
+
+// HeldVolume is [hold.Set.Volume], with an absolute folder. Only root and the daemon's user may ask.
+func (c Client) HeldVolume(ctx context.Context, name string) (hold.Volume, error) {
+	r, err := c.ask(ctx, request{Volumes: &volumesRequest{Describe: name}})
+	if err != nil || r.Volumes == nil {
+		return hold.Volume{}, err
+	}
+	held := r.Volumes.Described
+	held.Folder, err = filepath.Abs(filepath.Join(c.Data, held.Folder))
+	return held, err
 }
 
 // EndVolume ends the holds of a volume that is no longer mounted. Only root and the daemon's user may.
@@ -187,5 +201,9 @@ func (x *exchange) volumes(r volumesRequest) error {
 	if err != nil {
 		return err
 	}
-	return x.send(reply{Volumes: &volumesReply{holds.Volumes()}}, nil)
+	answer := volumesReply{Names: holds.Volumes()}
+	if r.Describe != "" {
+		answer.Described = holds.Volume(r.Describe)
+	}
+	return x.send(reply{Volumes: &answer}, nil)
 }

@@ -30,7 +30,7 @@ func apply(flags *pflag.FlagSet, values []value) (mistakes error) {
 		} else if first, ok := empty[v.flag]; ok { // That may mean "none", or be a shell's variable that was not set.
 			mistakes = errors.Join(mistakes, fmt.Errorf("%s is empty, but %s is not; remove one of them", first, v.where))
 		}
-		if len(v.texts) != 1 && !isList(v.flag) {
+		if len(v.texts) != 1 && !IsList(v.flag) {
 			mistakes = errors.Join(mistakes, fmt.Errorf("%s takes one value, not a list", v.where))
 			continue
 		}
@@ -45,7 +45,7 @@ func apply(flags *pflag.FlagSet, values []value) (mistakes error) {
 
 // set takes a value with the spaces that people type around it, and after its commas.
 func set(flags *pflag.FlagSet, f *pflag.Flag, text string) error {
-	if text = strings.TrimSpace(text); isList(f) {
+	if text = strings.TrimSpace(text); IsList(f) {
 		text = spacedComma.ReplaceAllString(text, ",")
 	}
 	err := flags.Set(f.Name, text)
@@ -57,7 +57,8 @@ func set(flags *pflag.FlagSet, f *pflag.Flag, text string) error {
 
 var spacedComma = regexp.MustCompile(`\s*,\s*`)
 
-func isList(f *pflag.Flag) bool {
+// IsList reports whether a flag may be given several times.
+func IsList(f *pflag.Flag) bool {
 	_, ok := f.Value.(pflag.SliceValue)
 	return ok
 }
@@ -84,7 +85,7 @@ func fromEnvironment(known *pflag.FlagSet) (values []value) {
 			return
 		}
 		v := value{f, []string{text}, variable(f.Name)}
-		if isList(f) {
+		if IsList(f) {
 			text = spacedComma.ReplaceAllString(text, ",")
 			v.texts = strings.FieldsFunc(text, func(r rune) bool { return r == ';' || unicode.IsSpace(r) })
 		}

@@ -85,6 +85,11 @@ func (d *download) try(ctx context.Context, daemon local.Client, path string, be
 	if err != nil {
 		return mount{}, err
 	}
+	if d.pull == nil && before.Choice.IsZero() {
+		if before, err = recallMount(ctx, daemon, path, d.volume.choice); err != nil {
+			return mount{}, err
+		}
+	}
 	if d.pull == nil && before.Fixed && before.Choice == d.volume.digest() {
 		if intact, err := before.isIntact(ctx, daemon, path); intact || err != nil {
 			return before, err

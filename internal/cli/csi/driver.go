@@ -66,7 +66,7 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 ) (*spec.NodePublishVolumeResponse, error) {
 	wanted, err := parseVolume(r)
 	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+		return nil, refusal(r.TargetPath, err)
 	}
 	path := filepath.Clean(r.TargetPath)
 	unlock, err := d.lock(ctx, path)
@@ -93,17 +93,30 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 		return nil, statusOf(download.err)
 	}
 	if err := d.mounts.at(path).Save(download.result); err != nil {
-		d.log.Warn("cannot record a volume, which will count as new after a reboot", "path", path, "error", err)
+		d.log.Warn("cannot record a volume", "path", path, "error", err)
 		if err := d.mounts.at(path).Remove(); err != nil { // An earlier record would be untrue.
 			return nil, internal(err)
 		}
 	}
 	result := download.result.Result
-	if err := mountReadOnly(result.Path, path); err != nil {
+	if err := mountReadOnly(result.Path, path, wanted.flags); err != nil {
 		return nil, internal(err)
 	}
 	d.log.Info("mounted a volume", "path", path, "commit", result.Commit, "id", result.ID)
 	return &spec.NodePublishVolumeResponse{}, nil
+}
+
+// refusal gives a request that cannot be carried out the code that the specification has for it.
+func refusal(path string, why error) error {
+	code := codes.InvalidArgument
+	if errors.Is(why, errNotFilesystem) {
+		code = codes.FailedPrecondition
+	} else if errors.Is(why, errWritable) {
+		if mounted, _ := isMounted(path); mounted {
+			code = codes.AlreadyExists
+		}
+	}
+	return status.Error(code, why.Error())
 }
 
 // checkRepeat refuses a call that wants other files at a path that is mounted. A mount by 0.2.0, or on a full disk, has no record.
@@ -182,7 +195,7 @@ func (d *driver) download(path string, wanted volume) *download {
 	found := d.findDownload(path)
 	if found == nil || !reflect.DeepEqual(found.volume, wanted) {
 		d.endDownload(path)
-		before, _ := d.mounts.at(path).Load() // Without it, the volume is a new one.
+		before, _ := d.mounts.at(path).Load() // Without it, the daemon is asked.
 		found = startDownload(d.daemon, path, wanted, before, d.log)
 		d.mu.Lock()
 		defer d.mu.Unlock()

@@ -1,11 +1,12 @@
 // Package csi is a Container Storage Interface driver for inline, read-only volumes. A volume is a bind mount of a
 // folder that the machine's daemon holds for it.
 //
-// The daemon knows each volume's hold by the path of its mount, the kernel knows which paths are mounted, and a record beside
-// the driver's socket says what each was asked to be. So either process can restart at any time, and a pod's reads involve neither.
+// The daemon knows each volume's hold by the path of its mount, the kernel knows which paths are mounted, and a record of
+// the driver's says what each was asked to be. So either process can restart at any time, and a pod's reads involve neither.
 package csi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,17 +26,21 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/build"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/redact"
 )
 
 // Name is what a pod gives as its volume's driver.
 const Name = "csi.kettle-swarm.github.io"
 
+const defaultSocket = "/csi/csi.sock"
+
 // Main runs the command line args and returns the process's exit code.
 func Main(args []string, stderr io.Writer) int {
 	flags := pflag.NewFlagSet("kettle-csi", pflag.ContinueOnError)
 	flags.SetOutput(stderr)
-	socket := flags.String("socket", "/csi/csi.sock", "`PATH` of the Unix socket on which to answer the kubelet")
+	socket := flags.String("socket", "", "`PATH` of the Unix socket on which to answer the kubelet (default $CSI_ENDPOINT, else "+defaultSocket+")")
+	state := flags.String("state", "", "`DIR` for the records of volumes, which must outlast a reboot (default the socket's folder, with .state added)")
 	data := flags.String("data", "/var/lib/kettle", "the daemon's data `DIR`")
 	nodeID := flags.String("node-id", "", "`NAME` of this machine in the cluster")
 	err := flags.Parse(args)
@@ -45,6 +50,16 @@ func Main(args []string, stderr io.Writer) int {
 	if err == nil && (*nodeID == "" || flags.NArg() > 0) {
 		err = errors.New("give --node-id, and no other arguments than flags")
 	}
+	path := strings.TrimPrefix(cmp.Or(*socket, os.Getenv("CSI_ENDPOINT"), defaultSocket), "unix://")
+	if err == nil {
+		err = config.RefuseRepeats(flags, args)
+	}
+	if err == nil && strings.Contains(path, "://") {
+		err = fmt.Errorf("cannot listen at %s; give unix:///PATH", path)
+	}
+	if err == nil {
+		path, err = filepath.Abs(path)
+	}
 	if err != nil {
 		fmt.Fprintf(stderr, "kettle-csi: %v\nSee 'kettle-csi --help'.\n", err)
 		return 2
@@ -52,8 +67,12 @@ func Main(args []string, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	log := slog.New(slog.NewJSONHandler(stderr, &slog.HandlerOptions{ReplaceAttr: redact.Attr}))
-	path := strings.TrimPrefix(*socket, "unix://")
-	d := newDriver(local.Client{Data: *data}, *nodeID, mountRecords(filepath.Dir(path)), log)
+	syscall.Umask(0o077) // Whoever can call the driver can mount over any folder.
+	records := mountRecords(cmp.Or(*state, filepath.Dir(path)+".state"))
+	if err := records.open(filepath.Dir(path)); err != nil {
+		log.Warn("cannot prepare the folder for the records of volumes; give a writable --state", "error", err)
+	}
+	d := newDriver(local.Client{Data: *data}, *nodeID, records, log)
 	if err := serve(ctx, d, path); err != nil {
 		log.Error("cannot serve", "error", err)
 		return 1
@@ -66,7 +85,6 @@ func serve(ctx context.Context, d *driver, socket string) error {
 	if err := os.Remove(socket); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	syscall.Umask(0o077) // Whoever can call the driver can mount over any folder.
 	listener, err := net.Listen("unix", socket)
 	if err != nil {
 		return err

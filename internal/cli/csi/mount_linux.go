@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// mountReadOnly makes a folder appear at target, where it is read-only from the first moment.
+// mountReadOnly makes a folder appear at target, where it is read-only from the first moment, and has some more flags.
 //
 // A bind mount starts out writable, and making it read-only does not reach the copies that have already propagated
 // from the driver's container to the host. A new mount does inherit its source's flags. So the folder is made
 // read-only at a temporary place, and mounted from there.
-func mountReadOnly(folder, target string) error {
+func mountReadOnly(folder, target string, more uintptr) error {
 	stage, err := os.MkdirTemp("", "kettle-csi-")
 	if err != nil {
 		return err
@@ -25,7 +25,7 @@ func mountReadOnly(folder, target string) error {
 	}
 	defer func() { _ = unix.Unmount(stage, unix.MNT_DETACH) }()
 	const flags = unix.MS_REMOUNT | unix.MS_BIND | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV
-	if err := unix.Mount("", stage, "", flags, ""); err != nil {
+	if err := unix.Mount("", stage, "", flags|more, ""); err != nil {
 		return fmt.Errorf("make the mount of %s read-only: %w", folder, err)
 	}
 	if err := os.Mkdir(target, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {

@@ -25,22 +25,34 @@ type volume struct {
 	token string
 }
 
-// choice is the files that a volume names.
+// choice is the files that a volume names, and how they are mounted.
 type choice struct {
 	address source.Address
 	filter  source.Filter
+	flags   uintptr
 }
+
+// These have codes of their own in the specification.
+var (
+	errNotFilesystem = errors.New("a model can be mounted only as a filesystem")
+	// The container runtime could mount such a volume again as writable, and other pods have the same inodes.
+	errWritable = errors.New("set readOnly: true in the volume's csi section")
+)
 
 // parseVolume reads a request. Its errors reach the pod's author, as events.
 func parseVolume(r *spec.NodePublishVolumeRequest) (v volume, err error) {
 	switch {
 	case r.VolumeId == "" || !filepath.IsAbs(r.TargetPath):
 		return v, errors.New("the volume's ID or its absolute target path is missing")
+	case r.VolumeCapability.GetAccessType() == nil:
+		return v, errors.New("the volume's capability is missing; a model is mounted as a filesystem")
 	case r.VolumeCapability.GetMount() == nil:
-		return v, errors.New("a model can be mounted only as a filesystem")
+		return v, errNotFilesystem
 	case !r.Readonly:
-		// The container runtime could otherwise mount it again as writable, and other pods have the same inodes.
-		return v, errors.New("set readOnly: true in the volume's csi section")
+		return v, errWritable
+	}
+	if v.flags, err = parseMountFlags(r.VolumeCapability.GetMount().MountFlags); err != nil {
+		return v, err
 	}
 	for name, value := range r.VolumeContext {
 		switch {

@@ -20,15 +20,7 @@ func (s *Set) Check(ctx context.Context, id string) (damaged []string, _ error) 
 	if h == nil {
 		return nil, nil
 	}
-	folder := MountSource(filepath.Join(h.dir, "any"))
-	if !strings.HasPrefix(id, mountedPrefix) {
-		entries, _ := os.ReadDir(h.dir) // Its files then count as missing.
-		for _, e := range entries {
-			if !strings.HasPrefix(e.Name(), ".") {
-				folder = filepath.Join(h.dir, e.Name())
-			}
-		}
-	}
+	folder := h.folder()
 	for path, key := range paths {
 		if path = filepath.Join(folder, path); ctx.Err() == nil && !s.isRight(ctx, key, path) {
 			damaged = append(damaged, path)
@@ -40,6 +32,20 @@ func (s *Set) Check(ctx context.Context, id string) (damaged []string, _ error) 
 	}
 	slices.Sort(damaged)
 	return damaged, ctx.Err()
+}
+
+// folder returns where a hold's files are.
+func (h *hold) folder() string {
+	folder := MountSource(filepath.Join(h.dir, "any"))
+	if !strings.HasPrefix(filepath.Base(h.dir), mountedPrefix) {
+		entries, _ := os.ReadDir(h.dir) // Its files then count as missing.
+		for _, e := range entries {
+			if !strings.HasPrefix(e.Name(), ".") {
+				folder = filepath.Join(h.dir, e.Name())
+			}
+		}
+	}
+	return folder
 }
 
 // filled returns a hold and its files, unless it has ended or is being filled.

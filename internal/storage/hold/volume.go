@@ -2,7 +2,12 @@ package hold
 
 import (
 	"errors"
+	"maps"
+	"path/filepath"
 	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
 // These start the ID of a hold that was made for volumes, or for jobs that mount it.
@@ -17,6 +22,40 @@ func (s *Set) Volumes() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// Volume is what is held for one.
+type Volume struct {
+	inventory.Title
+	// Folder is relative to the data folder.
+	Folder string `json:"folder"`
+	// ID is the identifier that the folder has if its files are right.
+	ID manifest.Hash `json:"id"`
+}
+
+// Volume describes a volume's hold. It returns zero if there is none, or its files are not all known. It reads none of them.
+func (s *Set) Volume(name string) Volume {
+	for _, held := range s.List() {
+		h, paths := s.filled(held.ID)
+		if h == nil || !s.hasVolume(h, name) || len(paths) == 0 {
+			continue
+		}
+		var files []manifest.ReleaseEntry
+		for _, path := range slices.Sorted(maps.Keys(paths)) {
+			stored, _ := s.store.Record(paths[path]) // Without its root, the identifier fits no folder.
+			files = append(files, manifest.ReleaseEntry{Path: path, Size: paths[path].Size, Root: stored.Root})
+		}
+		if id, err := manifest.ReleaseID(files); err == nil {
+			return Volume{held.Release.Title, filepath.Join(Folder, held.ID, filepath.Base(h.folder())), id}
+		}
+	}
+	return Volume{}
+}
+
+func (s *Set) hasVolume(h *hold, name string) bool {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return slices.Contains(h.Volumes, name)
 }
 
 // EndVolume ends a volume's claim on its holds. An unknown name is no error.

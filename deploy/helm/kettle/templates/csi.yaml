@@ -38,7 +38,7 @@ spec:
       containers:
         - name: driver
           {{- include "kettle.image" . | nindent 10 }}
-          command: [kettle-csi, --socket=/csi/csi.sock, --data=/var/lib/kettle, --node-id=$(NODE_NAME)]
+          command: [kettle-csi, --socket=/csi/csi.sock, --state=/state, --data=/var/lib/kettle, --node-id=$(NODE_NAME)]
           env:
             - name: NODE_NAME
               valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
@@ -47,6 +47,7 @@ spec:
           securityContext: { privileged: true, runAsUser: 0 }
           volumeMounts:
             - { name: socket, mountPath: /csi }
+            - { name: state, mountPath: /state }
             - { name: data, mountPath: /var/lib/kettle, readOnly: true }
             - { name: pods, mountPath: "{{ $kubelet }}/pods", mountPropagation: Bidirectional }
         - name: registrar
@@ -66,6 +67,8 @@ spec:
       volumes:
         - name: socket
           hostPath: { path: "{{ $kubelet }}/plugins/{{ $driver }}", type: DirectoryOrCreate }
+        - name: state
+          hostPath: { path: "{{ $kubelet }}/plugins/{{ $driver }}.state", type: DirectoryOrCreate }
         - name: registration
           hostPath: { path: "{{ $kubelet }}/plugins_registry", type: Directory }
         - name: pods
