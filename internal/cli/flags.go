@@ -13,12 +13,22 @@ import (
 func refuseEmpty(f *pflag.FlagSet, names ...string) {
 	for _, name := range names {
 		if flag := f.Lookup(name); flag != nil {
+			list, isList := flag.Value.(pflag.SliceValue)
 			flag.Value, flag.DefValue = nonEmpty{flag.Value}, strings.TrimPrefix(flag.DefValue, "[]")
+			if isList {
+				flag.Value = nonEmptyList{flag.Value, list}
+			}
 		}
 	}
 }
 
 type nonEmpty struct{ pflag.Value }
+
+// nonEmptyList is a nonEmpty that is still known to be a list.
+type nonEmptyList struct {
+	pflag.Value
+	pflag.SliceValue
+}
 
 // Set implements pflag.Value.
 func (v nonEmpty) Set(text string) error {

@@ -106,6 +106,7 @@ from HF_TOKEN or from "hf auth login".
 	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&opts.json, "json", false, "print one JSON event a line instead of progress and the path")
 	addDownloadFlags(f, &opts)
+	cmd.MarkFlagsMutuallyExclusive("to", "local-dir")
 	return cmd
 }
 

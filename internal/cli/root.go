@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,10 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	// Whatever fails before this hook is a mistake in the command line.
 	parsed := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := cmd.ValidateRequiredFlags()
+		err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		if err == nil && !cmd.DisableFlagParsing {
+			err = config.RefuseRepeats(cmd.Flags(), args)
+		}
 		parsed = err == nil
 		return err
 	}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kettle-swarm/kettle/lab/serveargs"
 )
 
 const (
@@ -76,7 +78,7 @@ func (k *Kettle) Serve(n Node) []string {
 	if n.WANRate > 0 {
 		args = append(args, "--wan-rate", strconv.FormatInt(n.WANRate, 10))
 	}
-	return append(args, n.Flags...)
+	return serveargs.KeepLast(append(args, n.Flags...))
 }
 
 // Endpoint returns where a Kettle node serves hub clients and the live page.

@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/lab/serveargs"
 )
 
 var (
@@ -177,10 +179,10 @@ func (n *node) boot() {
 	log, err := os.OpenFile(n.data+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	s.must(err)
 	defer log.Close()
-	n.process = s.command(append([]string{
+	n.process = s.command(serveargs.KeepLast(append([]string{
 		"serve", "--data", n.data, "--site", s.name, "--listen", n.listen, "--join", s.join,
 		"--key-file", s.key, "--hub", s.URL, "--endpoint", freeAddress(),
-	}, s.flags...)...)
+	}, s.flags...))...)
 	n.process.Stderr = log
 	s.must(n.process.Start())
 	s.await("the daemon answers", func() bool { return n.status().Listen != "" })

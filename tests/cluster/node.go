@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/kettle-swarm/kettle/lab/serveargs"
 )
 
 // Node is a daemon.
@@ -65,7 +67,7 @@ func (n *Node) Boot() {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	n.c.Must(err)
 	defer func() { _ = log.Close() }()
-	n.process = n.Command("kettle", n.args...)
+	n.process = n.Command("kettle", serveargs.KeepLast(n.args)...)
 	n.process.Stdout, n.process.Stderr = log, log
 	n.c.Must(n.process.Start())
 	n.c.Await("the daemon answers", func() bool { return n.Start("kettle", "status", "--data", n.Data)().Code == 0 })

@@ -26,6 +26,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/lab/serveargs"
 )
 
 const (
@@ -173,7 +174,7 @@ func (n *node) start(flags ...string) {
 		"serve", "--site", siteName, "--listen", n.listen, "--join", s.nodes[0].listen, "--key-file", "key",
 		"--hub", s.hub.URL(siteName), "--endpoint", n.http,
 	}
-	n.daemon = s.launch(n.command(append(append(args, s.flags...), flags...)...))
+	n.daemon = s.launch(n.command(serveargs.KeepLast(append(append(args, s.flags...), flags...))...))
 	s.await("the daemon answers", func() bool { return n.status().Listen != "" })
 }
 
