@@ -141,12 +141,6 @@ type Ref struct {
 // Written returns when the name was found to mean the commit.
 func (r Ref) Written() time.Time { return time.Unix(0, r.written) }
 
-// dateMark is what a ref's date has beyond a whole millisecond, if DateRef has set it.
-const dateMark = 777 * time.Microsecond
-
-// Dated reports whether Written is known to be the time of an answer, and not just that of a write or a copy.
-func (r Ref) Dated() bool { return time.Duration(r.written)%time.Millisecond == dateMark }
-
 // Ref reads the ref of a branch or tag. Anything but a plain file that names a commit counts as none.
 func (s Snapshot) Ref(revision string) (Ref, error) {
 	repo, err := vfs.OpenFolder(s.RepoDir())
@@ -178,7 +172,6 @@ func (s Snapshot) WriteRef(revision string) error {
 
 // DateRef is WriteRef for an answer that the origin gave at some earlier time. It also writes a ref that is right already.
 func (s Snapshot) DateRef(revision string, answered time.Time) error {
-	answered = answered.Truncate(time.Millisecond).Add(dateMark)
 	return s.put("refs/"+revision, func(*os.Root) bool { return false }, func(repo *os.Root, temp string) error {
 		err := s.creating([]byte(s.commit))(repo, temp)
 		_ = repo.Chtimes(temp, answered, answered) // A later time only makes the next pull ask again.

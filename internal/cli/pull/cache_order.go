@@ -26,6 +26,8 @@ type answer struct {
 	published *source.Publication
 	// current is set unless the revision may have meant a later commit when the pull asked.
 	current bool
+	// remembered is set if the origin was failing. A ref's date then proves nothing, since the origin cannot confirm the order.
+	remembered bool
 	// The origin gave the answer between these times.
 	earliest, latest time.Time
 }
@@ -33,7 +35,7 @@ type answer struct {
 // newAnswer describes an answer that has just come.
 func (p *Pull) newAnswer(r local.Resolved) *answer {
 	a := &answer{
-		pull: p, commit: r.Listing.Commit, published: r.Listing.Published, current: isCurrent(r),
+		pull: p, commit: r.Listing.Commit, published: r.Listing.Published, current: isCurrent(r), remembered: r.Remembered,
 		earliest: p.cacheBefore.asked.Add(-answerAge), latest: time.Now(),
 	}
 	if r.Remembered {
@@ -49,7 +51,7 @@ func (a *answer) follows(ref hfcache.Ref) bool {
 	if a.published != nil { // No such answer is shared.
 		return a.current
 	}
-	return ref.Written().Before(a.earliest)
+	return !a.remembered && ref.Written().Before(a.earliest)
 }
 
 // isLaterThan asks the node whether the answer is later than a ref to another commit.
@@ -76,8 +78,6 @@ func (a *answer) isLaterThan(ctx context.Context, ref hfcache.Ref) (bool, error)
 	switch a.current = false; {
 	case a.follows(ref):
 		return true, nil
-	case now.Listing.Commit == a.commit && ref.Dated() && ref.Written().Sub(now.Listing.Taken) > answerAge:
-		return false, nil
 	case now.Listing.Commit == a.commit:
 		return a.isRememberedAsLater(ctx, ref.Commit, now.Listing.Taken)
 	case err != nil:

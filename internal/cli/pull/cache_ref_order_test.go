@@ -104,11 +104,12 @@ func TestAfterAPullItsRefNamesThatCommitOrALaterOne(t *testing.T) {
 		copied bool
 	}{
 		"the branch moves again":            {node: &history{heads: []byte{3, 4}}, want: 4},
-		"a later commit is remembered":      {node: &history{heads: []byte{3}, taken: map[byte]time.Time{3: past.Add(2 * time.Hour)}}, want: 3},
+		"a later commit is remembered":      {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past, 3: past.Add(2 * time.Hour)}}, want: 3},
+		"only the ref's date says so":       {node: &history{heads: []byte{3}, taken: map[byte]time.Time{3: past.Add(2 * time.Hour)}}, want: 2, fails: true},
 		"the same, and the ref's time lies": {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past, 3: past.Add(time.Minute)}}, want: 3, copied: true},
 		"the old one was asked for since":   {node: &history{heads: []byte{3}, taken: map[byte]time.Time{2: past.Add(time.Minute), 3: past}}, want: 2, fails: true, copied: true},
-		"another site's answer was later":   {node: &history{heads: []byte{1}, taken: map[byte]time.Time{1: past, 2: past.Add(time.Minute)}}, want: 2},
-		"an earlier commit is remembered":   {node: &history{heads: []byte{1}, taken: map[byte]time.Time{1: past}}, want: 2},
+		"another site's answer was later":   {node: &history{heads: []byte{1}, taken: map[byte]time.Time{1: past, 2: past.Add(time.Minute)}}, want: 2, fails: true},
+		"only its date makes the ref later": {node: &history{heads: []byte{1}, taken: map[byte]time.Time{1: past}}, want: 2, fails: true},
 		"another tag is published":          {node: &history{heads: []byte{3, 4}, live: []byte{2, 3, 4}}, want: 3},
 		"a site is down":                    {node: &history{heads: []byte{3}, live: []byte{2, 3}, unanswered: down}, want: 3},
 		"the same, and the tag is retired":  {node: &history{heads: []byte{3}, live: []byte{3}, ended: []byte{2}, unanswered: down}, want: 3},
