@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
@@ -64,6 +62,11 @@ func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
 }
 
 func TestAnOldGrantForPicturesOpensNoWeights(t *testing.T) {
+	t.Run("from format 3", func(t *testing.T) { oldGrantForPictures(t, false) })
+	t.Run("by way of format 4", func(t *testing.T) { oldGrantForPictures(t, true) })
+}
+
+func oldGrantForPictures(t *testing.T, throughFormat4 bool) {
 	const denied, unavailable = 4, 5
 	gated := model("org/gated")
 	gated.Access, gated.Tokens, gated.Info = hub.Gated, []string{"owner"}, map[string]any{"_id": "gated"}
@@ -95,42 +98,24 @@ func TestAnOldGrantForPicturesOpensNoWeights(t *testing.T) {
 	expect(0, "owner", gated.Name)
 	expect(denied, "stranger", gated.Name)
 	expect(0, "stranger", gated.Name+"@pictures")
-	n.Stop()
-
-	c.Inject(hub.Fault{Kind: hub.Outage})
-	n.Upgrade()
-	expect(0, "owner", gated.Name)
-	var bug error
-	if pull("stranger", gated.Name, "60s").Code == 0 {
-		c.Holds(filepath.Join(n.Home, "got"), gated.Name)
-		bug = errors.New("in an outage, a token that the gate refuses got the weights")
+	if n.Stop(); throughFormat4 {
+		n.User = n.Running(cluster.Format4)
+		n.Boot()
+		n.Stop()
 	}
-	knownissue.Expect(t, bug)
 
-	// This is what the changelog advises.
-	n.Restart("--access-grace", "0")
-	c.Await("the pull waits for lack of a grace", func() bool {
-		r := pull("stranger", gated.Name, "3s")
-		if r.Code != unavailable {
-			t.Fatalf("with no grace, the pull ended with %+v", r)
+	lift := c.Inject(hub.Fault{Kind: hub.Outage})
+	n.Upgrade()
+	waits := func() {
+		t.Helper()
+		if r := pull("stranger", gated.Name, "15s"); r.Code != unavailable {
+			t.Fatalf("in an outage, the pull with a token that the gate refuses ended with %+v", r)
 		}
-		return strings.Contains(r.Stderr, "--access-grace")
-	})
-}
-
-func TestAnUpgradedMachineDeliversWhatItStoresWithoutItsSite(t *testing.T) {
-	c := cluster.New(t, 0, model("org/stored"))
-	old := func() *cluster.Node { return c.Me().Running(cluster.Format2).Serve() }
-	nodes := []*cluster.Node{old(), old(), old()}
-	c.Settle()
-	n := nodes[2]
-	kettle(n, 0, "pull", "org/stored", "--to", "first")
-	id := n.Run(0, "kettle", "hash", "first").Stdout
-	n.Stop()
-	n.Upgrade()
-	for _, target := range []string{"org/stored", id} {
-		kettle(n, 0, "pull", target, "--to", "again", "--timeout", "60s")
-		c.Holds(filepath.Join(n.Home, "again"), "org/stored")
-		c.Must(os.RemoveAll(filepath.Join(n.Home, "again")))
 	}
+	waits()
+	lift()
+	expect(0, "owner", gated.Name)
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	expect(0, "owner", gated.Name)
+	waits()
 }

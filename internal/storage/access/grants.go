@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -143,6 +144,28 @@ func (l *Ledger) Refuse(caller Caller, at time.Time, keep bool) error {
 			l.save(caller)
 		}
 	})
+}
+
+// EndGrants durably ends every caller's grants for the scopes that ends chooses. It works on a full disk, where the next start
+// finds the log out of date and ends all grants.
+func (l *Ledger) EndGrants(ends func(scope Owner) bool) error {
+	err := l.change(func() {
+		for caller, s := range l.standings {
+			for _, g := range s.Grants {
+				if !g.At.IsZero() && ends(g.Scope) {
+					l.grant(caller, Grant{Scope: g.Scope})
+					l.save(caller)
+					l.advance = true
+				}
+			}
+		}
+	})
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if marked := !l.advance && !l.unsynced; marked && errcode.Is(err, errcode.NoSpace) {
+		return nil
+	}
+	return err
 }
 
 func (l *Ledger) grant(caller Caller, g Grant) {

@@ -53,6 +53,7 @@ var replacements = []step{
 	// The store:
 
 	// Access and listings:
+	{"its grants", 5, endUncheckedGrants},
 
 	// The site's members:
 
