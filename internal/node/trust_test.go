@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -20,14 +19,13 @@ func TestACopyOfAHistoryUnderTheSameNameBringsNoFiles(t *testing.T) {
 	n := startSite(t, hub.Config{Repos: []hub.Repo{heir}}, 1).nodes[0]
 	pullAll([]*testNode{n}, model, "guest")
 	heir.Tokens = []string{"heir"}
-	n.moveTo(heir) // It has the same commit, but not the file's bytes.
-	var bug error
-	if _, err := n.tryPull(t.Context(), model, "heir"); err == nil {
-		bug = errors.New("the new repository's token got the old one's file")
-	} else if !errcode.Is(err, errcode.Denied) {
-		t.Fatal(err)
+	other := n.moveTo(heir) // It has the same commit, but not the file's bytes.
+	if _, err := n.tryPull(t.Context(), model, "heir"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the new repository's pull ended with %v", err)
 	}
-	knownissue.Expect(t, bug)
+	n.StallCatalog()() // The listing is saved.
+	must(other.Inject(hub.Fault{Kind: hub.Outage}))
+	n.outageKeepsOut(model, "heir")
 }
 
 func TestAPrivateFileThatAnotherRepositoryHasTooCostsOneCopy(t *testing.T) {

@@ -24,7 +24,7 @@ type Question struct {
 	Hub string `cbor:"8,keyasint,omitzero"`
 	// Refusal may be set for FindPin. Every node takes note of it.
 	Refusal Refusal `cbor:"20,keyasint,omitzero"`
-	// Key and Owner are set for FindOwners.
+	// Key and Owner are set for FindOwners and FindReader.
 	Key   source.Key   `cbor:"6,keyasint,omitzero"`
 	Owner source.Owner `cbor:"7,keyasint,omitzero"`
 }
@@ -42,6 +42,8 @@ const (
 	AnnouncePin
 	// FindOwners asks to whom a private file belongs. Its answer is an Ownership.
 	FindOwners
+	// FindReader asks whether the question's token has ever been granted the scope in Owner. If so, the answer's Ownership has Key.
+	FindReader
 )
 
 // OfMemory reports whether the question is answered only from what nodes have saved, and is never put to the origin.

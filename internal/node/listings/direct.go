@@ -24,7 +24,7 @@ func (s *Service) ResolveAfresh(ctx context.Context, target source.Target, token
 		return s.resolveRepo(ctx, target, token, func(string) {})
 	}
 	began := time.Now()
-	listing, err = s.cfg.Origin.Lookup(ctx, target, token, nil)
+	listing, err = s.lookUpAtOrigin(ctx, target, token, nil)
 	listing.Asked = cmp.Or(listing.Asked, began)
 	listing.Allowed = listing.Asked
 	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, s.doubt(ctx, target, token, err))

@@ -161,7 +161,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	var lastRequest atomic.Int64 // likewise
 	ctx = httpclient.WithRequests(ctx, func() { lastRequest.Store(int64(time.Since(began))) })
 	var ahead atomic.Int64
-	listing, err := r.origin.Lookup(httpclient.WithClock(ctx, func(by time.Duration) { ahead.Store(int64(by)) }), q.Target, token, known)
+	listing, err := r.lookUp(httpclient.WithClock(ctx, func(by time.Duration) { ahead.Store(int64(by)) }), q.Target, token, known)
 	if !q.Target.Origin().HasRevisions() { // Its versions are ranked by the one clock that all nodes share, as commits are.
 		listing.Taken = listing.Taken.Add(time.Duration(ahead.Load()))
 	}

@@ -41,6 +41,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	case wire.FindOwners:
 		memory.Ownership = g.ownership(q)
 		return memory
+	case wire.FindReader:
+		memory.Ownership = g.reader(q)
+		return memory
 	}
 	if pinned, ok := g.pinned(q.Target); ok && (memory.Listing == nil || sameVersion(*memory.Listing, pinned)) {
 		memory.Listing, memory.Pinned = &pinned, true

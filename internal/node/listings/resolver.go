@@ -32,6 +32,8 @@ type resolver struct {
 	core    Core
 	host    Host
 	log     *slog.Logger
+	// lookUp is [Service.lookUpAtOrigin].
+	lookUp func(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error)
 	// unheard takes an answer of the hub's that came after its askers had left. It may wait.
 	unheard func(answer *wire.Answer, token string)
 	// saved is told of each target whose listing has been saved. It may read the disk.

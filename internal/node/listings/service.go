@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
@@ -100,6 +102,7 @@ type Service struct {
 	gate     *gate
 	resolver *resolver
 	saves    *saveQueue
+	samples  *ttlcache.Cache[sample, struct{}]
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
 	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
@@ -116,10 +119,10 @@ func Open(cfg Config, host Host) (*Service, error) {
 		return nil, err
 	}
 	gate.served = host.Served
-	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate}
+	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples()}
 	s.resolver = &resolver{
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
-		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
+		lookUp: s.lookUpAtOrigin, unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
 	}
 	s.saves = newSaveQueue(s.resolver)
 	return s, nil

@@ -159,7 +159,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 		best := r.offers.best(&r.access)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Pinned: best.pinned, Stranger: r.stranger}
 		found.Access = r.access.message(b.site.WallTime(now))
-		if r.question.Kind == wire.FindOwners {
+		if r.question.Kind == wire.FindOwners || r.question.Kind == wire.FindReader {
 			found.Ownership = &r.ownership
 			r.ownership.Partial = r.ownership.Partial || r.pending > 0
 		}
