@@ -17,6 +17,7 @@ func TestADigestThatIsOnlyListedPrivatelyDoesNotStopAnAddition(t *testing.T) {
 	t.Parallel()
 	file := hub.File{Path: "model.bin", Size: mib, Content: "the same"}
 	bait := privateRepo("other/bait")
+	bait.Info = map[string]any{"_id": "bait"} // With none, the lookup itself would ask for a byte.
 	bait.Files = []hub.File{{Path: "listed.bin", Size: file.Size, Content: file.Content}}
 	content := repo(file) // Anyone may have the file from the hub.
 	content.Repos = append(content.Repos, bait)

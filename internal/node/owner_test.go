@@ -78,7 +78,7 @@ func TestWithoutIdentifiersARepositoryIsKnownByItsHistory(t *testing.T) {
 	must(s.nodes[0].tryPull(t.Context(), model, "owner"))
 	must(s.hub.Commit(model, hub.DefaultBranch, []hub.File{weights, {Path: "README.md"}}))
 	must(s.nodes[1].tryPull(t.Context(), model, "colleague"))
-	s.wantOriginBytes(mib)
+	s.wantOriginBytes(mib + 2) // Each token has read one byte.
 	s.nodes[1].StallCatalog()()
 
 	heir := hub.Repo{Name: strings.ToUpper(model), Files: []hub.File{weights, {Path: "other"}}, Access: hub.Private, Tokens: []string{"heir"}}

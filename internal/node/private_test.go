@@ -330,27 +330,48 @@ func TestAGrantAndItsListingMayBeOnDifferentMachines(t *testing.T) {
 	s.nodes[2].outageKeepsOut(model, "tuner")
 }
 
-func TestARefusalEndsTheGrantOfThatVeryNameOnly(t *testing.T) {
+func TestARefusalUnderOneNameOfARepositorySuspendsItsOtherNames(t *testing.T) {
 	t.Parallel()
-	const former = "org/former"
-	var d detour
-	s := startBehind(t, &d, sharing(hub.Private, true), 2)
-	other := s.nodes[1]
-	d.set(func(_ http.ResponseWriter, r *http.Request) bool {
-		r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
-		return false
-	})
-	pullAll(s.nodes[:1], model, "owner")
-	pullAll(s.nodes[:1], former, "owner")
-	s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
-	d.set(func(http.ResponseWriter, *http.Request) bool { return false })
-	eventually(t, "the former name is refused", func() bool {
-		_, err := other.tryPull(t.Context(), former, "owner")
-		return err != nil
-	})
-	recalls := func(name string) bool { return s.nodes[0].Recalls(must(source.ParseTarget(name)), "owner") }
-	if eventually(t, "the other node has heard", func() bool { return !recalls(former) }); !recalls(model) {
-		t.Error("the grant of the present name has ended")
+	for _, identifiers := range []bool{true, false} {
+		t.Run(fmt.Sprint("identifiers=", identifiers), func(t *testing.T) {
+			t.Parallel()
+			const former = "org/former"
+			var d detour
+			content := sharing(hub.Private, identifiers)
+			content.Repos[1].Files = []hub.File{{Path: "other.bin", Size: mib}}
+			s := startBehind(t, &d, content, 3)
+			redirect := func(_ http.ResponseWriter, r *http.Request) bool {
+				r.URL.Path = strings.Replace(r.URL.Path, former, model, 1)
+				return false
+			}
+			outage := func(w http.ResponseWriter, _ *http.Request) bool {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return true
+			}
+			d.set(redirect)
+			holder := s.nodes[0] // It knows only the former name.
+			pullAll(s.nodes[:1], former, "both")
+			pullAll(s.nodes[:1], former, "owner")
+			pullAll(s.nodes[:1], tuned, "both")
+			pullAll(s.nodes[1:2], model, "owner")
+			s.hub.SetAccess(model, hub.Private, "owner")
+			if _, err := s.nodes[2].tryPull(t.Context(), model, "both"); err == nil {
+				t.Fatal("the hub has not refused the token")
+			}
+			d.set(outage)
+			fromMemory := func(name, token string) {
+				eventually(t, name+" comes from memory", func() bool { return must(holder.tryPull(t.Context(), name, token)).remembered })
+			}
+			fromMemory(former, "owner")
+			fromMemory(tuned, "both")
+			holder.outageKeepsOut(former, "both")
+
+			s.hub.SetAccess(model, hub.Private, "owner", "both")
+			d.set(redirect)
+			pullAll(s.nodes[:1], former, "both")
+			d.set(outage)
+			fromMemory(former, "both")
+		})
 	}
 }
 

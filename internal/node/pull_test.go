@@ -244,7 +244,7 @@ func TestAPrivateRepositoryNeedsAProvenToken(t *testing.T) {
 	if err := errors.Join(try(s.nodes[1], model, "hf_one"), try(s.nodes[2], model, "hf_two")); err != nil {
 		t.Error(err)
 	}
-	s.wantOriginBytes(weights.Size + s.excused(weights.Path, 1))
+	s.wantOriginBytes(weights.Size + 2 + s.excused(weights.Path, 1)) // The hub gives no _id, so each token has read one byte.
 }
 
 func TestADeadHubDoesNotStopAPull(t *testing.T) {

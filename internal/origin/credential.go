@@ -19,6 +19,19 @@ const maxRenewals = 3
 // Token returns the calling user's hub token, or nothing.
 func Token() string { return hf.FindLogin(context.Background()).Token }
 
+// Login returns the user name and the secret in a token, if the target's origin lets people choose their passwords. A hub
+// and the signer of a URL make their tokens themselves.
+func Login(target source.Target, token string) (user, secret string) {
+	switch target.Origin() {
+	case source.S3Origin:
+		return s3.Login(token)
+	case source.RegistryOrigin:
+		return oci.Login(token, target.Repo)
+	default:
+		return "", ""
+	}
+}
+
 // Credential is the calling process's token for one address. It is found when it is first needed, because that may take
 // a request or a program. Only one call of Use may run at a time.
 type Credential struct {

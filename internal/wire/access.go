@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -33,6 +35,28 @@ type Access struct {
 	Grants []Grant `cbor:"4,keyasint,omitempty"`
 	// Named is Caller under that very name. A token that was found invalid elsewhere still gets what is public.
 	Named *Word `cbor:"5,keyasint,omitzero"`
+	// Suspensions are the refusals under other names, or on other nodes' fingerprints of the token, that bear on the question.
+	Suspensions []Suspension `cbor:"6,keyasint,omitempty"`
+}
+
+// Suspension is a refusal that makes every earlier yes void, without being the origin's word on the question's own name.
+type Suspension struct {
+	// Repository limits it to the listings that have this [source.Listing.Repository]. Zero means any listing.
+	Repository source.Owner `cbor:"1,keyasint,omitzero"`
+	// Closed is set if the refusal was of callers with no token, so that it voids a public listing and no grant.
+	Closed bool          `cbor:"2,keyasint,omitzero"`
+	Age    time.Duration `cbor:"3,keyasint,omitzero"`
+}
+
+// MaxSuspensions bounds Access.Suspensions. The latest are sent.
+const MaxSuspensions = 1 << 10
+
+// LatestSuspensions returns as many of the latest suspensions as a message can have, in a fixed order.
+func LatestSuspensions(all []Suspension) []Suspension {
+	slices.SortStableFunc(all, func(x, y Suspension) int {
+		return cmp.Or(cmp.Compare(x.Age, y.Age), slices.Compare(x.Repository[:], y.Repository[:]))
+	})
+	return all[:min(len(all), MaxSuspensions)]
 }
 
 // Word is a yes or a refusal.

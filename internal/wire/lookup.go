@@ -14,8 +14,10 @@ import (
 type Question struct {
 	Target source.Target `cbor:"1,keyasint"`
 	// Credential is a fingerprint of the token, or zero for none.
-	Credential [16]byte     `cbor:"2,keyasint,omitzero"`
-	Kind       QuestionKind `cbor:"3,keyasint,omitzero"`
+	Credential [16]byte `cbor:"2,keyasint,omitzero"`
+	// Login is set if the token has a short password, whose Credential differs from node to node. It is a hash of the user's name.
+	Login [16]byte     `cbor:"9,keyasint,omitzero"`
+	Kind  QuestionKind `cbor:"3,keyasint,omitzero"`
 	// Grace is how long the origin's last yes to the token stands in for it in an outage.
 	Grace time.Duration `cbor:"4,keyasint,omitzero"`
 	// Realm is set for an object store, as in its listings. Other stores may have a bucket of the same name.

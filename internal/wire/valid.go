@@ -68,7 +68,8 @@ func valid(m Message) bool {
 		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil && m.Ownership == nil) != (m.Problem == nil) &&
 			validOwnership(m.Ownership) && validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
-		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants
+		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants &&
+			len(m.Access.Suspensions) <= MaxSuspensions
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:

@@ -58,7 +58,7 @@ var server = sync.OnceValues(func() (string, error) {
 })
 
 // secretOf returns the secret key that goes with an access key.
-func secretOf(user string) string { return "s3cret-of-" + user }
+func secretOf(user string) string { return "long-random-s3cret-of-" + user }
 
 // store is an S3 server with one bucket. Nodes reach it through a relay, which counts the bytes and can misbehave.
 type store struct {

@@ -89,9 +89,9 @@ func TestLoginsAreFoundAsDockerFindsThem(t *testing.T) {
 	}{
 		{config: `{"credHelpers": {"HOST": "test"}}`},
 		{config: `{"credsStore": "test"}`},
-		{config: `{"auths": {"https://HOST/v1/": {"username": "ann", "password": "s3cret-of-ann"}}}`},
+		{config: `{"auths": {"https://HOST/v1/": {"username": "ann", "password": "long-random-s3cret-of-ann"}}}`},
 		{`{"auths": {"HOST": {"username": "ann", "password": "old-s3cret"}}}`, "log in again", denied},
-		{`{"auths": {"127.0.0.1:1": {"username": "ann", "password": "s3cret-of-ann"}}}`, "wants a login", denied},
+		{`{"auths": {"127.0.0.1:1": {"username": "ann", "password": "long-random-s3cret-of-ann"}}}`, "wants a login", denied},
 		{`{"credsStore": "absent"}`, "docker-credential-absent", denied},
 		{`{"auths": {"HOST": {"auth": "czNjcmV0"}}}`, "config.json", denied},
 		{`{"auths": `, "config.json", denied},
@@ -99,7 +99,7 @@ func TestLoginsAreFoundAsDockerFindsThem(t *testing.T) {
 		u := g.Me()
 		g.Must(os.WriteFile(u.Home+"/config.json", []byte(strings.ReplaceAll(test.config, "HOST", g.host)), 0o600))
 		// A link, since a program that this process has just written may still be open in one of its children.
-		g.Must(os.WriteFile(u.Home+"/get", []byte(`echo '{"Username": "ann", "Secret": "s3cret-of-ann"}'`), 0o600))
+		g.Must(os.WriteFile(u.Home+"/get", []byte(`echo '{"Username": "ann", "Secret": "long-random-s3cret-of-ann"}'`), 0o600))
 		g.Must(os.Symlink("/bin/sh", u.Home+"/docker-credential-test"))
 		u = u.With("DOCKER_CONFIG="+u.Home, "PATH="+u.Home)
 		if test.code == 0 {

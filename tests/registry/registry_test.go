@@ -54,7 +54,7 @@ var oras = sync.OnceValues(func() (string, error) {
 	return strings.TrimSpace(string(path)), err
 })
 
-func passwordOf(user string) string { return "s3cret-of-" + user }
+func passwordOf(user string) string { return "long-random-s3cret-of-" + user }
 
 // registry is a real registry, with a token service and a relay in front of it. As with most hosted ones, a blob that the
 // caller may read is a redirect to a store.

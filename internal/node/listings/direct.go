@@ -84,7 +84,8 @@ func (s *Service) checkURL(ctx context.Context, address string, waiting func(rea
 
 // Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.
 func (s *Service) Throttled(repo, token string) bool {
-	return s.gate.throttles.has(recentKey{target: source.Target{Repo: repo}, credential: CredentialOf(token)}, AccessLife)
+	name := source.Target{Repo: repo}
+	return s.gate.throttles.has(recentKey{target: name, credential: s.question(name, token).Credential}, AccessLife)
 }
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on

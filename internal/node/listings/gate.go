@@ -148,6 +148,7 @@ func (g *gate) refused(q wire.Question) {
 	}
 	if q.Credential != (Credential{}) {
 		g.refuse(callerOf(q.Target, q.Credential), now)
+		g.suspend(q, now)
 	}
 	if q.Refusal == wire.RepoRefused || q.Credential == (Credential{}) {
 		g.closeToAll(q.Target, now)
@@ -183,6 +184,7 @@ func (g *gate) access(q wire.Question) wire.Access {
 	}
 	caller := callerOf(q.Target, q.Credential)
 	known := wire.Access{Anyone: word(anyoneAt(q.Target)), Caller: word(caller), Revision: word(revisionOf(q))}
+	known.Suspensions = g.suspensions(q, now)
 	standing := g.standing(caller)
 	if q.Credential != (Credential{}) && !standing.At.IsZero() && !standing.Elsewhere {
 		known.Named = known.Caller

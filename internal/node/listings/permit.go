@@ -81,7 +81,7 @@ func (p *Permit) Pinned() bool {
 }
 
 func (p *Permit) key(commit source.Target) recentKey {
-	return recentKey{target: commit, credential: CredentialOf(commit.OwnToken(p.token))}
+	return recentKey{target: commit, credential: p.service.question(commit, p.token).Credential}
 }
 
 // Check returns nil if the caller may have a sealed file now.

@@ -2,7 +2,6 @@ package listings
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +14,8 @@ import (
 
 func (s *Service) question(target source.Target, token string) wire.Question {
 	token = target.OwnToken(token)
-	q := wire.Question{Target: target, Credential: CredentialOf(token)}
+	q := wire.Question{Target: target}
+	q.Credential, q.Login = s.fingerprints(target, token)
 	if target.Origin().HasPrefixes() {
 		q.Realm = source.RealmOf(s.cfg.Origin.Server(target, token))
 	}
@@ -23,19 +23,6 @@ func (s *Service) question(target source.Target, token string) wire.Question {
 		q.Grace = s.cfg.AccessGrace
 	}
 	return q
-}
-
-// Credential is a fingerprint of a token, or zero for none.
-type Credential = [16]byte
-
-// CredentialOf returns what nodes call a token, or zero for none. It does not depend on the fleet key, so that who was
-// let in and who was refused outlast a change of that key.
-func CredentialOf(token string) Credential {
-	if token == "" {
-		return Credential{}
-	}
-	sum := sha256.Sum256([]byte("kettle token v2 " + token))
-	return Credential(sum[:])
 }
 
 // lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no

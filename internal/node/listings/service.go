@@ -102,7 +102,9 @@ type Service struct {
 	gate     *gate
 	resolver *resolver
 	saves    *saveQueue
-	samples  *ttlcache.Cache[sample, struct{}]
+	// passwordKey never leaves the machine; see credential.go.
+	passwordKey []byte
+	samples     *ttlcache.Cache[sample, struct{}]
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
 	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
@@ -119,7 +121,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 		return nil, err
 	}
 	gate.served = host.Served
-	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples()}
+	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples(), passwordKey: openPasswordKey(cfg)}
 	s.resolver = &resolver{
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
 		lookUp: s.lookUpAtOrigin, unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
@@ -158,7 +160,7 @@ func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q)
 
 // Standing returns the origin's last known word on a token and a target's name.
 func (s *Service) Standing(target source.Target, token string) access.Standing {
-	return s.gate.ledger.Standing(callerOf(target, CredentialOf(token)))
+	return s.gate.ledger.Standing(callerOf(target, s.question(target, token).Credential))
 }
 
 // HasHad reports whether a listing is public, or this node knows a caller to have been let into it at some time.

@@ -146,6 +146,18 @@ func (l *Ledger) Refuse(caller Caller, at time.Time, keep bool) error {
 	})
 }
 
+// Suspend is Refuse for callers that stand for a group of names or of credentials, and that never get a yes. The yeses which such a
+// refusal voids are recorded under other callers, so every repetition is saved.
+func (l *Ledger) Suspend(at time.Time, callers ...Caller) error {
+	return l.change(func() {
+		for _, caller := range callers {
+			l.refuse(caller, at, false)
+			l.save(caller)
+			l.advance = true
+		}
+	})
+}
+
 // EndGrants durably ends every caller's grants for the scopes that ends chooses. It works on a full disk, where the next start
 // finds the log out of date and ends all grants.
 func (l *Ledger) EndGrants(ends func(scope Owner) bool) error {

@@ -56,18 +56,22 @@ func (r record) address() address {
 // summary is the part of a record that stays in memory: enough to choose which
 // records to read, at four bytes a file.
 type summary struct {
-	owner     source.Owner // as it is while private
-	private   bool
-	commit    string
-	sum       manifest.Hash // of the file list
-	taken     time.Time
-	revisions map[string]time.Time
-	prefixes  []uint32 // of every identifier within the record
+	owner      source.Owner // as it is while private
+	repository Repository   // zero unless the hub gave the listing
+	private    bool
+	commit     string
+	sum        manifest.Hash // of the file list
+	taken      time.Time
+	revisions  map[string]time.Time
+	prefixes   []uint32 // of every identifier within the record
 }
 
 func summarise(r record) summary {
 	s := summary{commit: r.Listing.Commit, sum: r.Listing.Sum(), taken: r.Listing.Taken, revisions: r.Revisions}
 	s.owner, s.private = r.Listing.PrivateOwner(), r.Listing.Private
+	if l := r.Listing; l.Origin() == source.HubOrigin {
+		s.repository = Repository{Name: l.Repo, ID: l.Repository(), Identified: l.Identified()}
+	}
 	for id := range r.identified() {
 		s.prefixes = append(s.prefixes, prefix(id))
 	}

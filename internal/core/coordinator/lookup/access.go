@@ -30,6 +30,17 @@ func (w word) refusedSince(taken time.Time) bool {
 type access struct {
 	anyone, caller, named, revision word
 	grants                          map[source.Owner]time.Time
+	// suspended has the latest time of each suspension. The keys have no Age.
+	suspended map[wire.Suspension]time.Time
+}
+
+// suspension returns the latest suspension of a listing's grants or, if closed is set, of its being public.
+func (a *access) suspension(l *source.Listing, closed bool) word {
+	own, all := a.suspended[wire.Suspension{Repository: l.Repository(), Closed: closed}], a.suspended[wire.Suspension{Closed: closed}]
+	if all.After(own) {
+		own = all
+	}
+	return word{refused: !own.IsZero(), at: own}
 }
 
 // add takes a reply that was written between two times. A yes is dated as early as it can be, and a refusal as late.
@@ -50,6 +61,12 @@ func (a *access) add(m wire.Access, asked, arrived time.Time) {
 	keepLater(&a.caller, m.Caller)
 	keepLater(&a.named, m.Named)
 	keepLater(&a.revision, m.Revision)
+	for _, s := range m.Suspensions {
+		at := arrived.Add(-s.Age)
+		if s.Age = 0; at.After(a.suspended[s]) {
+			a.suspended[s] = at
+		}
+	}
 	for _, g := range m.Grants {
 		if at := asked.Add(-g.Age); at.After(a.grants[g.Scope]) {
 			a.grants[g.Scope] = at
@@ -66,6 +83,11 @@ func (a *access) message(now time.Time) wire.Access {
 		return &wire.Word{Refused: w.refused, Age: now.Sub(w.at)}
 	}
 	m := wire.Access{Anyone: aged(a.anyone), Caller: aged(a.caller), Named: aged(a.named), Revision: aged(a.revision)}
+	for s, at := range a.suspended {
+		s.Age = now.Sub(at)
+		m.Suspensions = append(m.Suspensions, s)
+	}
+	m.Suspensions = wire.LatestSuspensions(m.Suspensions)
 	for scope, at := range a.grants {
 		m.Grants = append(m.Grants, wire.Grant{Scope: scope, Age: now.Sub(at)})
 	}
@@ -77,8 +99,8 @@ func (a *access) message(now time.Time) wire.Access {
 }
 
 // granted returns when the caller was last let into a private listing, or zero if it has not been, or was refused since.
-func (a *access) granted(scope source.Owner) time.Time {
-	if a.caller.refused {
+func (a *access) granted(l *source.Listing, scope source.Owner) time.Time {
+	if a.caller.refused || a.suspension(l, false).at.After(a.grants[scope]) {
 		return time.Time{}
 	}
 	return a.grants[scope]
@@ -141,13 +163,17 @@ func (o *offers) best(a *access) memory {
 	}
 	consider(&best, o.pinned)
 	shutOut := a.named.refusedSince(o.public.taken) && a.named.at.After(a.anyone.at)
+	if o.public.listing != nil {
+		closed := a.suspension(o.public.listing, true)
+		shutOut = shutOut || closed.refusedSince(o.public.taken) && closed.at.After(a.anyone.at)
+	}
 	if !shutOut && !a.anyone.refusedSince(o.public.taken) && !a.revision.refusedSince(o.public.taken) {
 		consider(&best, o.public)
 	}
 	for _, m := range o.private {
 		switch {
 		case a.revision.refusedSince(m.taken):
-		case a.granted(m.scope).IsZero():
+		case a.granted(m.listing, m.scope).IsZero():
 			consider(&ungranted, m)
 		default:
 			consider(&best, m)

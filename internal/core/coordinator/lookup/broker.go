@@ -531,7 +531,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // It is the agents that are silent, and not the origin.
 		case !byID && !b.failsForAll(now, q):
 			return // Somebody has come who may fare better.
-		case l != nil && l.Private && !byID && !b.permit(now, q, r.access.granted(l.Scope()), answer):
+		case l != nil && l.Private && !byID && !b.permit(now, q, r.access.granted(l, l.Scope()), answer):
 			return
 		case l != nil && !l.Private && !found.Pinned && (q.needsToken != nil || b.hidden(now, q)):
 			return // The hub has just said that it is public no longer.

@@ -56,7 +56,7 @@ func (b *Broker) Recall(now time.Time, question wire.Question, reply func(*wire.
 func (b *Broker) recall(now time.Time, question wire.Question, remote bool, done func(time.Time, *recall, *wire.Memory, bool)) {
 	r := &recall{
 		question: question, remote: remote, deadline: now.Add(recallTimeout), done: done,
-		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}},
+		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}, suspended: map[wire.Suspension]time.Time{}},
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
