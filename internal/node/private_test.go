@@ -106,7 +106,8 @@ func TestAReaderOfBothBorrowsAFileAndGivesItToNobody(t *testing.T) {
 		pullAll(s.nodes[:1], model, "owner")
 		pullAll(s.nodes, tuned, "both")
 		borrowed := must(s.nodes[1].tryPull(t.Context(), tuned, "both")).ids["model.bin"]
-		s.wantOriginBytes(sharedSize + s.excused("model.bin", 1))
+		sampled := map[bool]int64{false: 2}[identifiers] // With no _id, each token has read one byte of the model.
+		s.wantOriginBytes(sharedSize + sampled + s.excused("model.bin", 1))
 		for _, n := range s.nodes {
 			for _, target := range []string{tuned, borrowed.String()} {
 				if _, err := n.tryPull(t.Context(), target, "tuner"); err == nil || strings.Contains(err.Error(), model) {

@@ -201,7 +201,7 @@ func TestAnAnswerThatTheSiteReusesDoesNotUndoALaterRefusal(t *testing.T) {
 }
 
 func TestAPullUnderWayEndsWithItsAccess(t *testing.T) {
-	c := cluster.New(t, 0, private)
+	c := cluster.New(t, 0, identified(private))
 	n, me := c.Serve(1)[0], c.Me().With("HF_TOKEN="+token)
 	c.Inject(hub.Fault{Kind: hub.Stall, Path: shard}) // The signed link outlasts the token.
 	wait := me.Start("kettle", "pull", "--data", n.Data, private.Name, "--to", "got", "--timeout", "100s")

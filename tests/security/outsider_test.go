@@ -265,7 +265,7 @@ func TestAMirrorOfASmallFileCostsOneMoreCopy(t *testing.T) {
 			nodes := c.Serve(2)
 			wantPulls(c, nodes[0], map[attempt]bool{{token, original.Name}: true})
 			wantPulls(c, nodes[1], map[attempt]bool{{"", "fan/mirror"}: true})
-			if sent := c.Hub.Sent(cluster.Site); sent != 2*size {
+			if sent := c.Hub.Sent(cluster.Site); sent != 2*size+1 { // The token has read one byte, since the hub gives no _id.
 				t.Errorf("the hub sent %d bytes", sent)
 			}
 		})

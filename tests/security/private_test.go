@@ -127,7 +127,7 @@ func TestAPrivateAdditionServesOnlyThoseWithAccess(t *testing.T) {
 		t.Error("anyone can read", listed)
 	}
 	me.With("HF_TOKEN="+token).Run(0, "kettle", "pull", "--data", n.Data, gated.Name, "--to", "got", "--include", shard)
-	if sent := c.Hub.Sent(cluster.Site); sent != files[0].Size {
+	if sent := c.Hub.Sent(cluster.Site); sent != files[0].Size+sampled {
 		t.Errorf("the hub sent %d bytes of a file that nobody has said is that repository's", sent)
 	}
 }
@@ -143,14 +143,23 @@ func TestAPrivateAdditionSparesTheDownloadOfTheRepositoryThatItNames(t *testing.
 		me.Run(code, "kettle", "add", "--data", nodes[0].Data, "--repo", repo, shard)
 	}
 	me.Run(0, "kettle", "pull", "--data", nodes[1].Data, gated.Name, "--to", "got", "--include", shard)
-	if sent := c.Hub.Sent(cluster.Site); sent > 0 {
+	if sent := c.Hub.Sent(cluster.Site); sent > sampled {
 		t.Errorf("the hub sent %d bytes of a file that was added", sent)
 	}
 	c.Me().Run(denied, "kettle", "pull", "--data", nodes[1].Data, bait.Name)
 }
 
+// sampled is what a token's first lookup reads from a hub that gives no _id: a byte of each large file.
+const sampled = 2
+
+// identified gives a repository an _id. Without one, a token's first lookup reads a byte of each large file, and waits for that.
+func identified(r hub.Repo) hub.Repo {
+	r.Info = map[string]any{"_id": r.Name}
+	return r
+}
+
 func TestAPrivatePullShowsNothingOfItself(t *testing.T) {
-	c := cluster.New(t, 0, private)
+	c := cluster.New(t, 0, identified(private))
 	nodes, owner := c.Serve(2), c.Me().With("HF_TOKEN="+token)
 	other := c.User(aliceUID)
 	lift := c.Inject(hub.Fault{Kind: hub.Stall, Path: shard})

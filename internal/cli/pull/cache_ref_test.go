@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -67,7 +68,13 @@ func TestARememberedCommitDoesNotTakeTheCacheBack(t *testing.T) {
 	cache, remembering := t.TempDir(), nodeAt(earlier)
 	remembering.Remembered = true
 	snapshot := pullInto(t, cache, nodeAt(later), func() {})
-	wantFiles(t, pullInto(t, cache, remembering, func() {}), remembering.Files)
+	data := t.TempDir()
+	defer remembering.Serve(t, data)()
+	_, err := pull.New(pull.Request{Target: repo, Cache: cache, Prune: true}, new(notes)).Run(t.Context(), local.Client{Data: data})
+	if !errcode.Is(err, errcode.Unavailable) {
+		t.Errorf("although only the ref's date orders the commits, the pull ended with %v", err)
+	}
+	wantFiles(t, filepath.Join(filepath.Dir(snapshot), earlier), remembering.Files)
 	wantLater(t, cache, snapshot)
 }
 
