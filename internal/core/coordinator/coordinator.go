@@ -54,9 +54,6 @@ type Config struct {
 	NoLending              bool
 	DeadAfter, GiveUpAfter time.Duration
 
-	// Directory is what earlier coordinators told this node of the machines' names.
-	Directory jobs.Directory
-
 	// Founded and Carry are as in core.Config.
 	Founded func() bool
 	Carry   func(session wire.Link, m wire.Message)
@@ -95,8 +92,6 @@ type Coordinator struct {
 	downloads   []download
 	board       *jobs.Board
 	alarms      []string // warnings about files whose copies have different identifiers
-	// shunned has, by site, the suppliers that its next poll wants others for.
-	shunned map[string][]wire.Addr
 	// checkpoints are waiting for the replicas, oldest first.
 	checkpoints []checkpoint
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
@@ -123,13 +118,11 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		c.inherit(handover)
 	}
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
-	c.shunned = map[string][]wire.Addr{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.board = newBoard(c)
-	roster.LabelsOf = c.board.LabelsOf
 	return c
 }
 
