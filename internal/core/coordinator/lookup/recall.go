@@ -56,7 +56,7 @@ func (b *Broker) Recall(now time.Time, question wire.Question, reply func(*wire.
 func (b *Broker) recall(now time.Time, question wire.Question, remote bool, done func(time.Time, *recall, *wire.Memory, bool)) {
 	r := &recall{
 		question: question, remote: remote, deadline: now.Add(recallTimeout), done: done,
-		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}},
+		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}, suspended: map[wire.Suspension]time.Time{}},
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
@@ -159,7 +159,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 		best := r.offers.best(&r.access)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Pinned: best.pinned, Stranger: r.stranger}
 		found.Access = r.access.message(b.site.WallTime(now))
-		if r.question.Kind == wire.FindOwners {
+		if r.question.Kind == wire.FindOwners || r.question.Kind == wire.FindReader {
 			found.Ownership = &r.ownership
 			r.ownership.Partial = r.ownership.Partial || r.pending > 0
 		}
