@@ -11,8 +11,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// failureMemory is how long an address that has failed a call is tried after the others of its site.
-const failureMemory = time.Minute
+// failureMemory is how long an address that has failed a call is tried after the others of its site. By then the coordinator's
+// polls have found a node that answers, if there is one.
+const failureMemory = 15 * time.Second
 
 // Site sends a request to another site. It tries the site's known nodes in turn, until one answers or [SitePatience] has passed.
 // The error is [ErrSilent], or the handler's own.

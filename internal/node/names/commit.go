@@ -66,21 +66,21 @@ func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason stri
 	return d, err
 }
 
-// serveChange answers a [wire.NameChange].
-func (s *Service) serveChange(ctx context.Context, _ wire.Link, request *wire.NameChange) (reply wire.ChangeReply, _ error) {
-	change, err := registry.ReadChange(request.Command)
-	switch _, own, _ := s.findCoordinator(); {
-	case err != nil:
-	case !request.Relay && change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
-		err = s.errFull()
-	case !request.Relay:
-		err = s.commit(ctx, func(string) {}, change)
-	case own == nil:
-		err = call.ErrNoCoordinator
-	default:
-		reply.Unanswered = own.relay(ctx, *request)
-	}
-	return reply, err
+// serveChange answers a [wire.NameChange]. A member passes it on, since only the coordinator knows whether the voters have room.
+func (s *Service) serveChange(ctx context.Context, _ wire.Link, request *wire.NameChange) (wire.ChangeReply, error) {
+	return viaCoordinator(ctx, s, func(c *coordinator) (reply wire.ChangeReply, _ error) {
+		change, err := registry.ReadChange(request.Command)
+		switch {
+		case err != nil:
+		case request.Relay:
+			reply.Unanswered = c.relay(ctx, *request)
+		case change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
+			err = s.errFull()
+		default:
+			err = s.commit(ctx, func(string) {}, change)
+		}
+		return reply, err
+	}, passOn(s, request))
 }
 
 // relay has the other sites commit a change, and returns those that have not.
