@@ -51,6 +51,8 @@ func exitCode(err error) int {
 		return exitOK
 	case errors.Is(err, errInterrupted):
 		return exitInterrupted
+	case errcode.From(err).Uncheckable:
+		return exitInvalid
 	}
 	switch kindOf(err) {
 	case errcode.Invalid:

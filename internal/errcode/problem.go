@@ -52,6 +52,9 @@ type Error struct {
 	Status int `cbor:"-" json:"-"`
 	// Dropped is set on a change if the origin no longer has the commit at all.
 	Dropped bool `json:"dropped,omitempty"`
+	// Uncheckable is set on corruption that rests only on an ETag which looks like an MD5. The store may have made that up, so the
+	// file may be sound.
+	Uncheckable bool `json:"uncheckable,omitempty"`
 	// Answered is set on a temporary failure that a server has stated, so that the machine has a route to it.
 	Answered bool `json:"answered,omitempty"`
 	// Exhausted is set on a temporary failure for which this machine lacked descriptors, memory or ports. It says nothing

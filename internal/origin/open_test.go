@@ -83,18 +83,17 @@ func echo(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestAURLThatHasChangedSendsNoBytes(t *testing.T) {
-	served := make(chan *httptest.ResponseRecorder, 1)
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		answer := httptest.NewRecorder()
 		answer.Header().Set("ETag", `"v2"`)
 		http.ServeContent(answer, r, "", time.Time{}, bytes.NewReader(content))
-		served <- answer
+		if sent := answer.Body.Len(); sent > 0 {
+			t.Errorf("the server was asked for %d bytes of the new version", sent)
+		}
+		w.Header().Set("ETag", `"v2"`)
 		w.WriteHeader(answer.Code)
 	})
 	_, err := read(t.Context(), newClient(t, server), locate(source.URL, server), "", 10, 10)
-	if sent := (<-served).Body.Len(); sent > 0 {
-		t.Errorf("the server was asked for %d bytes of the new version", sent)
-	}
 	wantKind(t, err, errcode.Changed)
 }
 

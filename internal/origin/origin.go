@@ -126,8 +126,11 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	return c.kinds[loc.Origin()].Open(ctx, loc, token, offset, length)
 }
 
-// PartSizes returns the size of each part of a file whose checksum is of parts.
+// PartSizes returns the size of each part of a file whose checksum is of parts. It asks the store unless the listing has them.
 func (c *Client) PartSizes(ctx context.Context, loc source.Location, token string) ([]int64, error) {
+	if sizes := loc.Parts.Sizes(); sizes != nil {
+		return sizes, nil
+	}
 	kind, ok := c.kinds[loc.Origin()].(interface {
 		PartSizes(context.Context, source.Location, string) ([]int64, error)
 	})

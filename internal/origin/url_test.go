@@ -250,7 +250,7 @@ func TestAPageIsKnownByItsFirstBytes(t *testing.T) {
 				w.Header().Set("Content-Type", "application/octet-stream")
 				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(page))
 			})
-			for name, want := range map[string]errcode.Kind{"model.nemo": errcode.Unavailable, "index.html": "", "README.md": ""} {
+			for name, want := range map[string]errcode.Kind{"model.nemo": errcode.Unavailable, "index.html": errcode.Invalid, "README.md": errcode.Unavailable} {
 				_, err := fetchURL(t, newClient(t, ""), server+"/"+name)
 				wantKind(t, err, want)
 			}

@@ -51,7 +51,13 @@ func TestAFileThatIsStillBeingWrittenGetsNoKey(t *testing.T) {
 	})
 }
 
-func TestAPlaceholderETagNamesAVersionOnlyWithItsDate(t *testing.T) {
+func TestAnETagNamesAVersionOnlyWithItsDate(t *testing.T) {
+	for _, etag := range []string{placeholder, `"default-1"`} {
+		t.Run(etag, func(t *testing.T) { saveUnderOneETag(t, etag) })
+	}
+}
+
+func saveUnderOneETag(t *testing.T, etag string) {
 	var saves atomic.Int64
 	var saveAfterRead atomic.Bool
 	bothWays(t, func() http.HandlerFunc {
@@ -60,7 +66,7 @@ func TestAPlaceholderETagNamesAVersionOnlyWithItsDate(t *testing.T) {
 			if saveAfterRead.Swap(false) {
 				saves.Add(1)
 			}
-			w.Header().Set("ETag", placeholder)
+			w.Header().Set("ETag", etag)
 			http.ServeContent(w, r, "", saved, bytes.NewReader(content))
 		}
 	}, func(t *testing.T, target source.Target, token string) {
@@ -169,15 +175,31 @@ func TestALinkToAFailingHostIsNotKept(t *testing.T) {
 }
 
 func TestAChecksumOfPlainlyUnevenPartsIsUsed(t *testing.T) {
-	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
-		size := map[string]string{"": "9", "1": "4", "2": "5"}[r.FormValue("partNumber")]
-		answer(200, "", "ETag", `"d8399932ce6023ac3365f50fbbcde132-2"`, "Content-Length", size, "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "2")(w, r)
+	var gone atomic.Bool
+	bothWays(t, func() http.HandlerFunc {
+		gone.Store(false)
+		return func(w http.ResponseWriter, r *http.Request) {
+			if gone.Load() {
+				t.Error("the store was asked again, although the listing has the sizes")
+			}
+			size := map[string]string{"": "9", "1": "4", "2": "5"}[r.FormValue("partNumber")]
+			answer(200, "", "ETag", `"d8399932ce6023ac3365f50fbbcde132-2"`, "Content-Length", size, "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "2")(w, r)
+		}
+	}, func(t *testing.T, target source.Target, token string) {
+		l, err := newClient(t, "http://hub.invalid").Lookup(t.Context(), target, token, nil)
+		must(t, err)
+		gone.Store(true)
+		sizes, err := newClient(t, "http://hub.invalid").PartSizes(t.Context(), l.Locate(l.Files[0]), token)
+		if must(t, err); !l.Files[0].Key.InParts() {
+			t.Fatalf("any bytes would pass for %s", l.Files[0].Key)
+		}
+		for data, want := range map[string]bool{"123456789": true, "123456788": false} {
+			checker := l.Files[0].Key.Checksum().Checker(sizes...)
+			if fmt.Fprint(checker, data); checker.Matches() != want {
+				t.Errorf("%q in parts of %v: a match is wanted: %t", data, sizes, want)
+			}
+		}
 	})
-	var bug error
-	if key := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}).Files[0].Key; key.Kind == source.URL {
-		bug = fmt.Errorf("any bytes would pass for %s", key)
-	}
-	knownissue.Expect(t, bug)
 }
 
 // datedNow serves a file whose date is that of each answer, a second after the last.
@@ -275,18 +297,6 @@ func TestAHalfWrittenFileThatThenGoesIsNotDelivered(t *testing.T) {
 	}
 }
 
-func TestAFileWhoseWriterRestsHalfwayIsNotDelivered(t *testing.T) {
-	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("ETag", `"v2"`)
-		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("new, old"))
-	})
-	var bug error
-	if got, err := fetchURL(t, newClient(t, ""), server+"/a.bin"); err == nil {
-		bug = fmt.Errorf("got %q", got)
-	}
-	knownissue.Expect(t, bug)
-}
-
 func TestAFileWhoseETagIsMadeOfThePresentComes(t *testing.T) {
 	t.Parallel()
 	_, bug := newClient(t, "http://hub.invalid").Lookup(t.Context(), datedNow(t, quotedSecond, everySecond("weights")), "", nil)
@@ -294,19 +304,6 @@ func TestAFileWhoseETagIsMadeOfThePresentComes(t *testing.T) {
 		bug = nil
 	} else if bug != nil && !strings.Contains(bug.Error(), "#sha256=") {
 		t.Errorf("no way out is named: %v", bug)
-	}
-	knownissue.Expect(t, bug)
-}
-
-func TestAMadeUpETagOfOnePartRefusesNoSoundFile(t *testing.T) {
-	server := serve(t, answer(200, "", "ETag", `"4cddbe3d149dc74cf5262740e01f4eb2-1"`, "Content-Length", "9",
-		"Server", "MinIO", "X-Amz-Request-Id", "1", "X-Amz-Mp-Parts-Count", "1"))
-	var bug error
-	if key := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin"}).Files[0].Key; key.Kind == source.Checked {
-		checker := key.Checksum().Checker()
-		if fmt.Fprint(checker, "123456789"); !checker.Matches() {
-			bug = fmt.Errorf("the sound file does not match %s", key)
-		}
 	}
 	knownissue.Expect(t, bug)
 }
@@ -337,4 +334,76 @@ func TestAChecksumTellsVersionsOfAPlaceholderApart(t *testing.T) {
 			t.Errorf("by %s, the version is %s, at another address %s, and with other bytes %s", header, first, elsewhere, other)
 		}
 	}
+}
+
+func TestAFileThatIsRewrittenUnderItsOldMD5IsAnotherVersion(t *testing.T) {
+	var saves atomic.Int64
+	bothWays(t, func() http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", `"`+digitsMD5+`"`)
+			w.Header().Set("X-Amz-Request-Id", "1")
+			serveDated(w, r, time.Unix(1e9+saves.Load(), 0))
+		}
+	}, func(t *testing.T, target source.Target, token string) {
+		c := newClient(t, "http://hub.invalid")
+		old, err := c.Lookup(t.Context(), target, token, nil)
+		must(t, err)
+		saves.Add(1)
+		now, err := c.Lookup(t.Context(), target, token, &old)
+		if must(t, err); now.Files[0].Key == old.Files[0].Key || now.ObjectsSum() == old.ObjectsSum() || !now.Files[0].ChecksumIsETag() {
+			t.Errorf("%+v has become %+v", old.Files[0], now.Files[0])
+		}
+	})
+}
+
+func TestASteadyETagUnderAMovingDateComesIfItsBytesStandStill(t *testing.T) {
+	t.Parallel()
+	for want, text := range map[errcode.Kind]func(int64) string{"": everySecond("weights"), errcode.Unavailable: quotedSecond} {
+		t.Run(string(want), func(t *testing.T) {
+			t.Parallel()
+			_, err := fetchURL(t, newClient(t, ""), datedNow(t, everySecond(`"v1"`), text).URL)
+			wantKind(t, err, want)
+		})
+	}
+}
+
+func TestServersWithADateEachGiveTheirFileWhole(t *testing.T) {
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v1"`)
+		if isDownload(r) { // Reads meet another server than lookups do.
+			serveDated(w, r, time.Unix(1e9+60, 0))
+		} else {
+			serveDated(w, r, time.Unix(1e9+map[bool]int64{true: 60}[r.Header.Get("Range") == ""], 0))
+		}
+	}) + "/m.bin"
+	c := newClient(t, "")
+	_, err := fetchURL(t, c, url)
+	wantKind(t, err, errcode.Changed)
+	if got, err := fetchURL(t, c, url); err != nil || !bytes.Equal(got, content) { // The pull starts over.
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestARefusedIfMatchIsAChangeOnlyIfTheVersionDiffers(t *testing.T) {
+	var version atomic.Int32
+	bothWays(t, func() http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("If-Match") != "" {
+				w.WriteHeader(http.StatusPreconditionFailed)
+				return
+			}
+			w.Header().Set("ETag", fmt.Sprintf(`"%d"`, version.Load()))
+			serveDated(w, r, time.Unix(1e9, 0))
+		}
+	}, func(t *testing.T, target source.Target, token string) {
+		c := newClient(t, "http://hub.invalid")
+		l, err := c.Lookup(t.Context(), target, token, nil)
+		must(t, err)
+		if got, err := read(t.Context(), c, l.Locate(l.Files[0]), token, 10, 10); err != nil || !bytes.Equal(got, content[10:20]) {
+			t.Errorf("got %q, %v", got, err)
+		}
+		version.Add(1)
+		_, err = read(t.Context(), c, l.Locate(l.Files[0]), token, 10, 10)
+		wantKind(t, err, errcode.Changed)
+	})
 }

@@ -7,10 +7,12 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
+	"encoding/hex"
 	"hash"
 	"hash/crc32"
 	"hash/crc64"
 	"math"
+	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,8 +67,9 @@ func (a Algorithm) New() hash.Hash {
 	return nil
 }
 
-// MaxPartSize bounds Checksum.PartSize.
-const MaxPartSize = math.MaxUint32
+// ListedParts is the Checksum.PartSize of a file whose parts differ in size, or are too large for that field. Such a file
+// is checked with the sizes in [Entry.Parts].
+const ListedParts = math.MaxUint32
 
 // Checksum is what a server says that a file's bytes add up to. The zero value says nothing.
 type Checksum struct {
@@ -103,6 +106,12 @@ func (k Key) Checksum() Checksum {
 
 // InParts reports whether the key has a checksum of parts.
 func (k Key) InParts() bool { return k.Kind == Checked && k.Checksum().PartSize > 0 }
+
+// ChecksumIsETag reports whether an entry's checksum is an MD5 that its ETag spells.
+func (e Entry) ChecksumIsETag() bool {
+	sum := e.Key.Checksum()
+	return e.Key.Kind == Checked && sum.Algorithm == SumMD5 && strings.HasPrefix(strings.ToLower(e.ETag), `"`+hex.EncodeToString(sum.Value[:]))
+}
 
 // Checker holds the bytes that are written to it against a checksum.
 type Checker struct {

@@ -72,8 +72,11 @@ type Entry struct {
 	ETag string `json:"etag,omitempty"`
 	// Via is a hash of the place to which the URL redirected, if the ETag means something only there. See [Key.At].
 	Via string `json:"via,omitempty"`
-	// Modified is the file's date, if the ETag is a placeholder that names no version without it. See [Key.At] too.
+	// Modified is the Last-Modified date that a key by address was made from, if the origin gave one. Some servers keep
+	// a file's ETag when the file is rewritten, so the date is part of the version. See [Key.At] too.
 	Modified string `json:"modified,omitempty"`
+	// Parts has the sizes of the parts that the key's checksum covers, if the key says [ListedParts].
+	Parts Parts `json:"parts,omitempty"`
 	// Unranged is set when the origin is known to ignore Range.
 	Unranged bool `json:"unranged,omitempty"`
 }
@@ -117,7 +120,7 @@ func (l Listing) ReplyBytes() int64 {
 func (l Listing) FilesBytes() (size int64) {
 	const entrySize = 200
 	for _, e := range l.Files {
-		size += entrySize + int64(len(e.Path))
+		size += entrySize + int64(len(e.Path)+len(e.Parts))
 	}
 	for _, u := range l.Unfit {
 		size += entrySize + int64(len(u.Path))

@@ -54,8 +54,19 @@ func Fit(listed []Entry) (files []Entry, unfit []Unfit) {
 // ErrUnsettled means that a later listing may do.
 var ErrUnsettled = errors.New("objects are being written to the prefix")
 
-// Archived is the Unfit.Rule of an object that its store keeps offline.
-const Archived = "the object is archived, so restore it first"
+// These are the Unfit.Rule of an object whose name is sound, but which its store does not serve as Kettle needs.
+const (
+	Archived    = "the object is archived, so restore it first"
+	Unsized     = "the store gives no size for the object, as for one that it unpacks, so upload it without Content-Encoding"
+	Unversioned = "the store gives no strong ETag, and a change could not be noticed, so upload the object through the S3 API"
+	TooLarge    = "the object is over 4 TiB, so split it"
+	WebPage     = "the answer is a web page with no checksum, and may be a proxy's, so check AWS_ENDPOINT_URL and any proxy"
+)
+
+// OfContent reports whether the object is at fault, and not its name.
+func (u Unfit) OfContent() bool {
+	return slices.Contains([]string{Archived, Unsized, Unversioned, TooLarge, WebPage}, u.Rule)
+}
 
 // Refuse returns an error if a filter chooses something unfit. Leaving that out would pass a part off as the whole.
 func (l Listing) Refuse(f Filter) error {
@@ -66,7 +77,7 @@ func (l Listing) Refuse(f Filter) error {
 			return errcode.New(errcode.Unavailable, "%s: %w, such as %.200q; wait for that to end, or leave them out with --exclude"+
 				" (an upload in parts that was abandoned counts for an hour, unless it is aborted)",
 				l.URL, ErrUnsettled, u.Path)
-		case u.Rule == Archived:
+		case u.OfContent():
 			return errcode.New(errcode.Invalid, "%s: %.200q: %s, or leave it out with --exclude", l.URL, u.Path, u.Rule)
 		default:
 			return errcode.New(errcode.Invalid, "%s: its paths cannot all be names of files: %.200q: %s; leave that out with --exclude",

@@ -19,14 +19,14 @@ import (
 )
 
 func TestAnObjectInUnevenPartsIsHeldToThoseParts(t *testing.T) {
-	pullUneven(t, true, 6000, 5000, 7000, 3000) // The first and the last suggest that all are alike.
+	pullUneven(t, 6000, 5000, 7000, 3000) // The first and the last suggest that all are alike.
 }
 
-func TestASoundObjectInPlainlyUnevenPartsComes(t *testing.T) {
-	pullUneven(t, false, 3000, 5000, 6000, 7000)
+func TestAnObjectInPlainlyUnevenPartsIsHeldToThoseParts(t *testing.T) {
+	pullUneven(t, 3000, 5000, 6000, 7000)
 }
 
-func pullUneven(t *testing.T, withDamage bool, sizes ...int) {
+func pullUneven(t *testing.T, sizes ...int) {
 	c := cluster.New(t, 0)
 	var content, sums []byte
 	for i, size := range sizes {
@@ -57,15 +57,15 @@ func pullUneven(t *testing.T, withDamage bool, sizes ...int) {
 	for _, bucket := range []string{"s3://models", server.URL + "/public"} {
 		damaged.Store(false)
 		for _, name := range []string{"sound", "mended", "awaited"} {
-			damagedOnce.Store(withDamage && name == "mended")
+			damagedOnce.Store(name == "mended")
 			refusals.Store(map[string]int32{"awaited": 5}[name])
 			if got, err := os.ReadFile(me.Run(0, "kettle", "pull", bucket+"/"+name, "--to", t.TempDir()).Stdout); !bytes.Equal(got, content) {
 				t.Errorf("%s/%s gives other bytes (%v)", bucket, name, err)
 			}
 		}
-		if withDamage {
-			damaged.Store(true)
-			me.Run(8, "kettle", "pull", bucket+"/damaged.bin", "--to", t.TempDir())
+		damaged.Store(true) // Every read has the same damage, so a made-up ETag would look just the same.
+		if r := me.Run(2, "kettle", "pull", bucket+"/damaged.bin", "--to", t.TempDir()); !strings.Contains(r.Stderr, "cannot be checked") {
+			t.Error(r.Stderr)
 		}
 	}
 	file := filepath.Join(t.TempDir(), "added.bin")

@@ -12,7 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -100,14 +99,16 @@ func (a *audit) search(ctx context.Context) error {
 			break
 		}
 	}
-	advice := ""
-	if key := a.job.Location.Key; key.Kind == source.Checked && key.Checksum().Algorithm == source.SumMD5 {
-		advice = "; the file may be sound if this is an S3 store whose ETags are not MD5s, such as MinIO with --no-compat: " +
-			"then pull it by s3:// with KETTLE_S3_ETAGS=opaque, or add #sha256=DIGEST to its http(s) URL"
+	if !a.differed && a.job.Location.ChecksumIsETag() {
+		why := errcode.New(errcode.Corrupt, "%s cannot be checked: two reads gave the same bytes, but its ETag is not their MD5. "+
+			"Either a proxy damages every read, or the store's ETags are not MD5s, as with MinIO's --no-compat and files written behind a gateway; "+
+			"in that case pull it by s3:// with KETTLE_S3_ETAGS=opaque, or add #sha256=DIGEST to its http(s) URL", a.job.Location.Path)
+		why.Uncheckable = true
+		return why
 	}
 	return errcode.New(errcode.Corrupt,
 		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+
-			"tell whoever runs it, or the proxy in front of it%s", a.job.Location.Path, advice)
+			"tell whoever runs it, or the proxy in front of it", a.job.Location.Path)
 }
 
 // followLayer reads again the pieces that differ from a sealed copy's. It leaves sealing to the caller.

@@ -12,7 +12,7 @@ import (
 // address, which may hold a secret.
 func ParseURL(text string) (*url.URL, error) {
 	u, err := url.Parse(text)
-	if err != nil || !isHTTP(u) {
+	if err != nil || !IsHTTP(u) {
 		return nil, errcode.New(errcode.Invalid, "the URL is malformed; it must look like https://HOST/PATH")
 	}
 	if u.User != nil {
@@ -22,7 +22,8 @@ func ParseURL(text string) (*url.URL, error) {
 	return u, nil
 }
 
-func isHTTP(u *url.URL) bool {
+// IsHTTP reports whether a URL names a server by HTTP or HTTPS.
+func IsHTTP(u *url.URL) bool {
 	return (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != ""
 }
 

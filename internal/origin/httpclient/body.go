@@ -96,3 +96,8 @@ func (w *watched) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// EndsByClosing reports whether only the end of its connection marks the end of a response's body. A cut then looks like the end.
+func EndsByClosing(resp *http.Response) bool {
+	return resp.ContentLength == UnknownLength && len(resp.TransferEncoding) == 0
+}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 )
@@ -22,6 +24,8 @@ const (
 	answerTimeout = 10 * time.Second
 	// idleConnections is how many connections to one host are kept for reuse.
 	idleConnections = 64
+	// maxUnevenFiles bounds the files whose part sizes a client remembers.
+	maxUnevenFiles = 256
 )
 
 // Config says how to reach the origins.
@@ -47,6 +51,8 @@ type Client struct {
 	patience, slowPatience time.Duration
 	origins                source.Origins
 	answered               func(status int)
+	// unevenParts has the lists that [Client.Complete] has gathered, by the version whose checksum covers them.
+	unevenParts *ttlcache.Cache[source.Key, source.Parts]
 }
 
 // New returns a client. It honours the variables of environment.go.
@@ -76,6 +82,7 @@ func New(config Config) *Client {
 			IdleConnTimeout:        90 * time.Second,
 		},
 	}
+	c.unevenParts = ttlcache.New(ttlcache.WithCapacity[source.Key, source.Parts](maxUnevenFiles))
 	c.slow, c.patience, c.slowPatience = newSlowServers(), answerTimeout, slowAnswerTimeout
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jellydator/ttlcache/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -14,9 +15,6 @@ import (
 )
 
 // The checksum of an object that was uploaded in parts is of use only with their sizes, which take a request each.
-
-// mostParts is ten times what S3 allows an object.
-const mostParts = 100_000
 
 // AskPart returns the answer to a HEAD of one of an object's parts, counting from 1. It fails only for trouble that may
 // pass, since a key that came and went with the store's health would split the swarm.
@@ -43,7 +41,7 @@ func (ask AskPart) part(ctx context.Context, part int) (size int64, parts int, _
 	}
 	Progress(ctx)
 	parts, _ = strconv.Atoi(resp.Header.Get("X-Amz-Mp-Parts-Count"))
-	if resp.StatusCode >= http.StatusMultipleChoices || parts < 1 || parts > mostParts {
+	if resp.StatusCode >= http.StatusMultipleChoices || parts < 1 || parts > source.MaxUploadParts {
 		return 0, 0, nil
 	}
 	return max(resp.ContentLength, 0), parts, nil
@@ -58,12 +56,15 @@ func (ask AskPart) size(ctx context.Context, part, parts int) (int64, error) {
 	return size, err
 }
 
-// Complete gives a result of [Checksum] its size of a part, or returns zero. All parts but the last must be able to have one
-// size, as every common tool makes them.
-func (ask AskPart) Complete(ctx context.Context, sum source.Checksum, parts int, size int64) (_ source.Checksum, err error) {
+// Complete gives a result of [Checksum] its size of a part. The file's key must be its URL key. The checksum is zero if the store
+// does not tell the sizes. Common tools make all parts but the last of one size, so the first and the last are asked about.
+// If those two show that the parts are uneven, Complete asks about every part, and returns the list.
+func (c *Client) Complete(ctx context.Context, ask AskPart, sum source.Checksum, parts int, file source.Entry,
+) (_ source.Checksum, _ source.Parts, err error) {
 	if parts == 0 {
-		return sum, nil
+		return sum, "", nil
 	}
+	size := file.Key.Size
 	first, last := size, size
 	// Some stores mark an ETag that is no MD5 by calling it that of one part. They know of no such part.
 	if parts > 1 || sum.Algorithm == source.SumMD5 {
@@ -72,11 +73,25 @@ func (ask AskPart) Complete(ctx context.Context, sum source.Checksum, parts int,
 	if parts > 1 && first > 0 {
 		last, err = ask.size(ctx, parts, parts)
 	}
-	if last <= 0 || last > first || first > source.MaxPartSize || first*int64(parts-1)+last != size {
-		return source.Checksum{}, err
+	if first <= 0 || last <= 0 {
+		return source.Checksum{}, "", err
 	}
-	sum.PartSize = uint32(first)
-	return sum, nil
+	if last <= first && first < source.ListedParts && first*int64(parts-1)+last == size {
+		sum.PartSize = uint32(first)
+		return sum, "", nil
+	}
+	sum.PartSize = source.ListedParts
+	version := file.Key.With(sum)
+	if known := c.unevenParts.Get(version); known != nil {
+		return sum, known.Value(), nil
+	}
+	sizes, err := ask.Sizes(ctx, file)
+	if errcode.Is(err, errcode.Changed) { // Its sizes do not add up. If the object has been replaced, the first read shows that.
+		return source.Checksum{}, "", nil
+	} else if err != nil {
+		return source.Checksum{}, "", err
+	}
+	return sum, c.unevenParts.Set(version, source.PartsOf(sizes), ttlcache.NoTTL).Value(), nil
 }
 
 // Sizes returns the size of every part of a file. It fails with Changed if the store does not give those of that version.

@@ -108,7 +108,7 @@ func checkWhole(r Request, resp *http.Response, file source.Entry, length int64)
 	return nil
 }
 
-// checkVersion holds a response against the ETag that a file was listed with.
+// checkVersion holds a response against the ETag and the date that a file was listed with.
 // Nothing else stops two versions from being stitched together: a URL key has
 // no digest, and CDNs may ignore If-Match.
 func checkVersion(r Request, resp *http.Response, file source.Entry) error {

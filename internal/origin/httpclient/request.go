@@ -34,6 +34,8 @@ type Request struct {
 	IfMatch string
 	// IfNoneMatch, if set, is an ETag for which the server need send no body.
 	IfNoneMatch string
+	// IfModifiedSince, if not zero, is a date for which the server need send no body.
+	IfModifiedSince time.Time
 	// Header has further headers. They may be signed for this one URL, so a request that has any follows no redirect.
 	Header http.Header
 	// Secret is anything in Header that errors must not quote.
@@ -91,7 +93,7 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 			return resp, nil
 		}
 		at, err = resp.Location()
-		if err != nil || !isHTTP(at) {
+		if err != nil || !IsHTTP(at) {
 			Discard(resp)
 			return nil, r.Garbled("a redirect that leads nowhere")
 		}
@@ -122,6 +124,9 @@ func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Reque
 	}
 	if r.IfNoneMatch != "" {
 		header.Set("If-None-Match", r.IfNoneMatch)
+	}
+	if !r.IfModifiedSince.IsZero() {
+		header.Set("If-Modified-Since", r.IfModifiedSince.UTC().Format(http.TimeFormat))
 	}
 	return (&http.Request{Method: r.Method, URL: to, Header: header}).WithContext(ctx)
 }

@@ -8,18 +8,34 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// PlaceholderDate returns source.Entry.Modified for a response.
-func PlaceholderDate(h http.Header) string {
+// Modified returns source.Entry.Modified for a response.
+func Modified(h http.Header) string {
 	modified, err := http.ParseTime(h.Get("Last-Modified"))
-	if err != nil || !source.IsPlaceholder(StrongETag(h)) {
+	if err != nil {
 		return ""
 	}
 	return modified.UTC().Format(time.RFC3339)
 }
 
-// IsVersion reports whether a response is of the version that was listed.
+// IsVersion reports whether a response can be of the version that was listed. The ETag must be the listed one. So must the date,
+// unless a checksum will show other bytes anyway. A response may omit the date, except beside a placeholder ETag.
 func IsVersion(h http.Header, file source.Entry) bool {
-	return StrongETag(h) == file.ETag && (file.Modified == "" || PlaceholderDate(h) == file.Modified)
+	date := Modified(h)
+	dateCounts := file.Modified != "" && file.Key.Kind == source.URL && (date != "" || source.IsPlaceholder(file.ETag))
+	return StrongETag(h) == file.ETag && (!dateCounts || date == file.Modified)
+}
+
+// Versioned returns an entry whose URL key is completed with the response's date and the origin's checksum, which may be zero.
+// It reports false if the origin gives nothing that changes with the file: only a placeholder ETag.
+func Versioned(file source.Entry, h http.Header, sum source.Checksum) (_ source.Entry, ok bool) {
+	file.Modified = Modified(h)
+	file.Key = file.Key.At(file.Modified).With(sum)
+	return file, !source.IsPlaceholder(file.ETag) || file.Modified != "" || sum.Algorithm != 0
+}
+
+// FromStore reports whether a response says that an object store has sent it.
+func FromStore(h http.Header) bool {
+	return h.Get("X-Amz-Request-Id")+h.Get("X-Goog-Generation")+h.Get("X-Ms-Request-Id") != "" || h.Get("Server") == "AmazonS3"
 }
 
 // JustWritten reports whether a response's file could be written again without getting another date.

@@ -8,24 +8,24 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// checksum returns the checksum of a file that has answered a probe, or zero. Set heads if its server answers a HEAD.
+// checksum is [httpclient.Client.Complete] for a file that has answered a probe. Set heads if its server answers a HEAD.
 func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.Response, file source.Entry, heads bool,
-) (source.Checksum, error) {
+) (source.Checksum, source.Parts, error) {
 	sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp))
 	if sum.Algorithm == 0 && heads && resp.StatusCode == http.StatusPartialContent { // Some come only with the whole file.
 		r.Method, r.Range = http.MethodHead, ""
 		whole, err := c.askAgain(ctx, r)
 		if err != nil {
-			return sum, err
+			return sum, "", err
 		}
 		if whole.StatusCode == http.StatusOK && httpclient.IsVersion(whole.Header, file) && via(r, whole) == file.Via {
 			sum, parts = httpclient.Checksum(whole, httpclient.FromS3(whole))
 		}
 	}
 	if parts > 0 && r.Presigned { // Its signature allows no question about a part.
-		return source.Checksum{}, nil
+		return source.Checksum{}, "", nil
 	}
-	return c.partsAt(r, resp).Complete(ctx, sum, parts, file.Key.Size)
+	return c.http.Complete(ctx, c.partsAt(r, resp), sum, parts, file)
 }
 
 // partsAt asks about parts at the place that gave a response, since a redirect would lose the question.

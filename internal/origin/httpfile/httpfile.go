@@ -113,25 +113,33 @@ type probed struct {
 // probe asks for a file's first byte, which unlike HEAD shows whether ranges work and is allowed by links signed for GET.
 // The key of an unversioned file has at most a size.
 //
-// Many servers make their ETag of a file's size and its time in seconds, so a second write in the same second keeps it.
+// A date has whole seconds, and many servers make their ETag of it, so a second write in the same second keeps the version.
 // A file that has just been written is therefore asked for again once that second is over.
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (probed, error) {
 	const mostPauses = 3
 	file, fresh, err := c.probeOnce(ctx, r, address)
+	first := file
 	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
 		pause(ctx, time.Second)
 		before := file
 		file, fresh, err = c.probeOnce(ctx, r, address)
-		fresh = fresh && (file.ETag != before.ETag || file.Modified != before.Modified)
+		replacedInOneStep := file.ETag != before.ETag && (r.Presigned || file.Key.Kind == source.Checked)
+		fresh = fresh && !sameVersion(file.Entry, before.Entry) && !replacedInOneStep
 	}
 	if err != nil || !fresh {
 		return file, err
+	}
+	if file.ETag == first.ETag && file.Key.Size == first.Key.Size && !source.IsPlaceholder(file.ETag) {
+		file.Key = source.Key{Size: file.Key.Size} // The server may date every answer now. A whole download finds out.
+		return file, nil
 	}
 	return file, httpclient.Unsettled(r.Fail(errcode.Unavailable,
 		"the file is being written; waiting for that to end (if its server only makes up new ETags, add #sha256=DIGEST to the URL)"))
 }
 
-// probeOnce sets fresh if the key rests on an ETag alone, and the file has just been written.
+func sameVersion(a, b source.Entry) bool { return a.ETag == b.ETag && a.Modified == b.Modified }
+
+// probeOnce sets fresh if the key is by address, and the file has just been written.
 func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address string) (_ probed, fresh bool, _ error) {
 	r.Range = httpclient.FirstByte
 	resp, stated := c.glance(ctx, r)
@@ -154,14 +162,13 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 	if err != nil || file.Key.Kind != source.URL {
 		return file, false, err
 	}
-	sum, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead)
-	if file.Key = file.Key.With(sum); sum.Algorithm == 0 && source.IsPlaceholder(file.ETag) {
-		file.Modified = httpclient.PlaceholderDate(resp.Header)
-		if file.Key = file.Key.At(file.Modified); file.Modified == "" {
-			file.Key = source.Key{Size: file.Key.Size}
-		}
+	sum, parts, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead)
+	entry.Parts = parts
+	var versioned bool
+	if file.Entry, versioned = httpclient.Versioned(entry, resp.Header, sum); !versioned {
+		file.Key = source.Key{Size: file.Key.Size}
 	}
-	return file, httpclient.JustWritten(resp.Header) && file.Key.Kind == source.URL && (!r.Presigned || file.Modified != ""), err
+	return file, versioned && httpclient.JustWritten(resp.Header), err
 }
 
 // describeProbed reads the answer to a probe.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"path"
@@ -16,29 +17,45 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Without a digest, only its looks tell a page for signing in, or a notice of maintenance, from the file.
+// A proxy or a server may send a login form or a maintenance notice, with status 200, in place of any file. Nothing tells that
+// page from one that was asked for. So a web page is delivered only if a digest or a checksum vouches for it.
 
 var (
-	pageExtensions = []string{".html", ".htm", ".xhtml", ".shtml", ".php", ".asp", ".aspx", ".jsp"}
+	pageExtensions   = []string{".html", ".htm", ".xhtml", ".shtml"}
+	scriptExtensions = []string{".php", ".asp", ".aspx", ".jsp"}
+	// Texts of these kinds may begin with a tag.
 	textExtensions = []string{
 		"", ".txt", ".md", ".mdx", ".rst", ".xml", ".jinja", ".jinja2", ".j2", ".tmpl", ".tpl", ".template",
 		".vue", ".svelte", ".astro", ".hbs", ".mustache", ".ejs", ".erb", ".liquid", ".njk", ".twig", ".cshtml", ".razor",
 	}
 
-	pageStart = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`(?is)^\x{feff}?\s*(<\?xml.*?\?>\s*)?(<!--.*?-->\s*)*<(!doctype\s+html|html|head|body|meta|title|script)[\s>]`)
+	documentStart = startsWithTag(`!doctype\s+html|html`)
+	fragmentStart = startsWithTag(`head|body|meta|title|script`)
+	commonTag     = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?i)<(html|head|body|meta|title|script|style|link|iframe|form|table|center|div|span|pre|h[1-6]|p|a|br|hr)[\s/>]`)
 	})
 )
 
+func startsWithTag(tags string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?is)^\x{feff}?\s*(<\?xml.*?\?>\s*)?(<!--.*?-->\s*)*<(` + tags + `)[\s>]`)
+	})
+}
+
 func extension(r httpclient.Request) string { return strings.ToLower(path.Ext(fileName(r.URL))) }
+
+// namesPage reports whether a URL has the name of a web page, or of a script that may make one.
+func namesPage(r httpclient.Request) bool {
+	return slices.Contains(pageExtensions, extension(r)) || slices.Contains(scriptExtensions, extension(r))
+}
 
 // misled reports whether a request for what is no page has been redirected to another name.
 func misled(r httpclient.Request, resp *http.Response) bool {
-	return fileName(r.URL) != fileName(resp.Request.URL) && !slices.Contains(pageExtensions, extension(r))
+	return fileName(r.URL) != fileName(resp.Request.URL) && !namesPage(r)
 }
 
 // checkPage refuses a response whose headers show that it is not the file. Servers guess text/html for many texts, so a
-// name that says nothing gets the benefit of the doubt, unless it has been misled.
+// name that says nothing is left to [sniff], unless the request has been misled.
 func checkPage(r httpclient.Request, resp *http.Response) error {
 	name := fileName(r.URL)
 	if httpclient.IsHTML(resp.Header) && resp.StatusCode < http.StatusMultipleChoices && (misled(r, resp) || source.IsDataFile(name)) {
@@ -53,22 +70,39 @@ func isMessage(r httpclient.Request, resp *http.Response, body []byte) bool {
 		strings.Contains(resp.Header.Get("Content-Type"), "json") && bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) && json.Valid(body)
 }
 
-// sniff refuses a file that starts as a web page does, whatever its headers say, unless its name allows for that. Behind a proxy, whose
-// own page the whole site would be given, the name of a text does not allow for the headers of a page too. It
+// isPage reports whether a body with the given start is a web page. The type alone says little, since scripts send text/html by default.
+func isPage(r httpclient.Request, resp *http.Response, start []byte) bool {
+	namesText := slices.Contains(textExtensions, extension(r)) && !misled(r, resp)
+	typedAsPage := httpclient.IsHTML(resp.Header) && strings.HasPrefix(http.DetectContentType(start), "text/")
+	return documentStart().Match(start) || !namesText && fragmentStart().Match(start) || typedAsPage && commonTag().Match(start)
+}
+
+// sniff refuses a web page. Set checked if the file has a checksum: it may then be a page if its name allows for that. Sniff
 // returns the body, which must be from the file's start, or else closes it.
-func (c *Client) sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser) (io.ReadCloser, error) {
-	suspect := httpclient.IsHTML(resp.Header) && c.http.Proxy(resp.Request.URL) != ""
-	if ext := extension(r); !misled(r, resp) && (slices.Contains(pageExtensions, ext) || !suspect && slices.Contains(textExtensions, ext)) {
+func sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser, checked bool) (io.ReadCloser, error) {
+	if checked && !misled(r, resp) && (namesPage(r) || slices.Contains(textExtensions, extension(r))) {
 		return body, nil
 	}
 	const enough = 1 << 10
 	buffered := bufio.NewReaderSize(body, enough)
-	if start, _ := buffered.Peek(enough); pageStart().Match(start) || isMessage(r, resp, start) { // The body gives any error again.
-		_ = body.Close()
-		return nil, r.Garbled(httpclient.ErrorPage)
+	start, err := buffered.Peek(enough) // The body gives any error again.
+	page := isPage(r, resp, start)
+	// The rest of a cut body is asked for without its start, so a start that may be a page's must not be kept.
+	cutInTag := err != nil && !errors.Is(err, io.EOF) && bytes.HasPrefix(bytes.TrimLeft(start, "\ufeff \t\r\n"), []byte("<"))
+	const advice = "if you want that page, add #sha256=DIGEST to the URL"
+	switch {
+	case page && slices.Contains(pageExtensions, extension(r)): // To wait would not help.
+		err = r.Misconfigured("this is a web page, which cannot be told from one that a proxy sends in its place; " + advice)
+	case page && !source.IsDataFile(fileName(r.URL)):
+		err = r.Garbled("%s (%s)", httpclient.ErrorPage, advice)
+	case page, isMessage(r, resp, start):
+		err = r.Garbled(httpclient.ErrorPage)
+	case !cutInTag:
+		return struct {
+			io.Reader
+			io.Closer
+		}{buffered, body}, nil
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{buffered, body}, nil
+	_ = body.Close()
+	return nil, err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -26,6 +27,8 @@ const (
 	maxConfirms  = 16
 )
 
+var errSignedForGet = errors.New("a presigned URL allows no HEAD")
+
 // Open implements origin.Origin.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
 ) (io.ReadCloser, error) {
@@ -34,10 +37,9 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		return nil, err
 	}
 	r = r.ForRange(offset, length)
-	r.IfMatch = loc.ETag // Bytes of a newer version would be thrown away, and count against that version's bound.
-	resp, err := c.http.Send(ctx, r)
+	resp, err := c.sendIfUnchanged(ctx, r, loc)
 	if err != nil {
-		return nil, err
+		return nil, c.wanderers.noteChange(loc, err)
 	}
 	body, err := r.ReadRange(resp, loc.Entry, offset, length)
 	if !loc.Key.ByAddress() || err != nil && !errcode.Is(err, errcode.Changed) {
@@ -48,24 +50,48 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		c.wanderers.moved(loc)
 		return nil, r.Changed()
 	}
+	c.wanderers.noteDate(loc, resp.Header)
+	checked := loc.Key.Kind == source.Checked
 	if err == nil && offset == 0 {
-		body, err = c.sniff(r, resp, body)
+		body, err = sniff(r, resp, body, checked)
 	}
-	if err != nil || r.Presigned && loc.Modified == "" || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
+	if err != nil || checked {
 		return body, c.wanderers.noteChange(loc, err)
 	}
 	confirm := func(makeWay func()) error {
-		return c.wanderers.noteChange(loc, c.confirmVersion(ctx, r, loc.Entry, resp.StatusCode == http.StatusPartialContent, makeWay))
+		err := c.confirmVersion(ctx, r, loc.Entry, resp.StatusCode == http.StatusPartialContent, makeWay)
+		if r.Presigned && errcode.Is(err, errcode.Denied) && !source.IsPlaceholder(loc.ETag) {
+			return nil // A response may outlive its signature. Its own headers had the listed version.
+		}
+		return c.wanderers.noteChange(loc, err)
 	}
 	return httpclient.Confirmed(body, length, confirm), nil
 }
 
+// sendIfUnchanged sends a request with If-Match, since bytes of a newer version would be thrown away, and count against that
+// version's bound. Some servers refuse their own ETag. So a refusal counts as a change only if the server describes another version.
+func (c *Client) sendIfUnchanged(ctx context.Context, r httpclient.Request, loc source.Location) (*http.Response, error) {
+	conditional := r
+	conditional.IfMatch = loc.ETag
+	resp, err := c.http.Send(ctx, conditional)
+	if err != nil || resp.StatusCode != http.StatusPreconditionFailed || loc.ETag == "" {
+		return resp, err
+	}
+	httpclient.Discard(resp)
+	first := r.ForRange(0, 1)
+	if _, err = c.askVersion(ctx, first, http.MethodHead, loc.Entry); err != nil && !errcode.Is(err, errcode.Changed) {
+		_, err = c.askVersion(ctx, first, http.MethodGet, loc.Entry) // Not every server answers a HEAD.
+	}
+	if err != nil {
+		return nil, err
+	}
+	httpclient.Progress(ctx)
+	return c.http.Send(ctx, r)
+}
+
 // confirmVersion fails unless a file still has the listed version. Failing throws bytes away, so it waits for a server that is busy.
 func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, file source.Entry, ranged bool, makeWay func()) error {
-	r.IfMatch, r.IfNoneMatch, r.Range = "", file.ETag, httpclient.FirstByte
-	if file.Modified != "" { // The ETag is that of every version.
-		r.IfNoneMatch = ""
-	}
+	r.Range = httpclient.FirstByte
 	if makeWay == nil {
 		return c.confirmAtOnce(ctx, r, file)
 	}
@@ -112,17 +138,26 @@ func (c *Client) confirmAtOnce(ctx context.Context, r httpclient.Request, file s
 
 // askVersion is one try of confirmVersion. Busy is set if the server is limiting its requests.
 func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method string, file source.Entry) (busy bool, _ error) {
-	r.Method = method
+	if r.Method = method; r.Presigned && method == http.MethodHead {
+		return false, errSignedForGet
+	}
+	// A condition saves a server that ignores Range from sending the file. A 304 need not state the date, so If-None-Match would hide a new one.
+	if file.Modified == "" {
+		r.IfNoneMatch = file.ETag
+	} else if method == http.MethodGet && file.Unranged {
+		r.IfModifiedSince, _ = time.Parse(time.RFC3339, file.Modified)
+	}
 	resp, err := c.http.Send(ctx, r)
 	if err != nil {
 		return false, err
 	}
 	httpclient.Discard(resp)
 	found := resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent
+	unmodified := resp.StatusCode == http.StatusNotModified
 	switch now := httpclient.StrongETag(resp.Header); {
-	case resp.StatusCode == http.StatusNotModified, found && httpclient.IsVersion(resp.Header, file):
+	case unmodified && (now == "" || now == file.ETag), found && httpclient.IsVersion(resp.Header, file):
 		return false, nil
-	case found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+	case unmodified, found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return false, r.Changed()
 	}
 	return isBusy(resp), r.Refused(resp)
@@ -135,8 +170,8 @@ type Body interface {
 	Current() bool
 }
 
-// Download reads a whole file with one unranged GET. Stated is as in [UnversionedError]. A cut body is an error, unless the
-// server gives no size at all, and marks the end only by closing the connection.
+// Download reads a whole file with one unranged GET. Stated is as in [UnversionedError]. A cut body is an error,
+// and so is one whose cut nothing could show.
 func (c *Client) Download(ctx context.Context, target source.Target, token string, stated int64) (Body, error) {
 	r, err := newRequest(target.URL, token, target.Confined)
 	if err != nil {
@@ -155,17 +190,24 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 		return nil, err
 	}
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
-	d := &download{Closer: body, client: c, ctx: ctx, request: r, resp: resp, stated: stated}
-	if d.named = !source.StatedDigest(target.URL).IsZero(); !d.named {
-		if body, err = c.sniff(r, resp, body); err != nil {
+	d := &download{Closer: body, client: c, ctx: ctx, request: r, resp: resp, stated: stated, named: source.StatedDigest(target.URL)}
+	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); sum.Algorithm != 0 && parts == 0 {
+		d.checker = sum.Checker()
+	}
+	if d.named.IsZero() {
+		if body, err = sniff(r, resp, body, d.checker != nil); err != nil {
 			return nil, err
 		}
 	}
+	if d.mayBeCut() && stated == 0 {
+		_ = body.Close()
+		return nil, d.refuseOpenEnd()
+	}
 	d.body = httpclient.ReportProgress(ctx, body)
-	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); sum.Algorithm != 0 && parts == 0 {
-		d.checker = sum.Checker()
+	if d.checker != nil {
 		d.body = io.TeeReader(d.body, d.checker)
-	} else if !d.named && httpclient.JustWritten(resp.Header) {
+	}
+	if !d.named.IsZero() || d.checker == nil && httpclient.JustWritten(resp.Header) {
 		d.digest = sha256.New()
 		d.body = io.TeeReader(d.body, d.digest)
 	}
@@ -181,11 +223,11 @@ type download struct {
 	resp        *http.Response
 	body        io.Reader
 	checker     *source.Checker // or nil
-	digest      hash.Hash       // set if the file has just been written
+	digest      hash.Hash       // set if the URL states a digest, or the file has just been written
+	named       manifest.Hash   // the digest that the URL states, or zero
 	stated, got int64
-	named       bool // the URL states its digest
 	putOff      bool // the server was too busy to say whether the file had changed
-	restless    bool // its date keeps moving, and no ETag shows that it is made up
+	restless    bool // its date keeps moving
 	end         error
 }
 
@@ -206,6 +248,11 @@ func (d *download) judge() error {
 	switch {
 	case d.got < d.stated:
 		return d.request.Garbled("%d of the %d bytes that it had stated", d.got, d.stated)
+	case d.mayBeCut() && d.got != d.stated:
+		return d.refuseOpenEnd()
+	case !d.named.IsZero() && manifest.Hash(d.digest.Sum(nil)) != d.named:
+		return d.request.Fail(errcode.Corrupt, "the server sent %d bytes with another SHA-256", d.got)
+	case !d.named.IsZero():
 	case d.checker != nil && !d.checker.Matches():
 		return d.request.Fail(errcode.Corrupt, "the bytes do not match the checksum that came with them; try again, and if "+
 			"this lasts, check the origin and any proxy before it")
@@ -217,6 +264,17 @@ func (d *download) judge() error {
 		return d.readAgain()
 	}
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
+}
+
+// mayBeCut reports whether only a size that the server has stated elsewhere could show that the body is whole.
+func (d *download) mayBeCut() bool {
+	return httpclient.EndsByClosing(d.resp) && d.named.IsZero() && d.checker == nil
+}
+
+// refuseOpenEnd ends only this machine's pulls, since its proxy may have dropped the length.
+func (d *download) refuseOpenEnd() error {
+	return d.request.Misconfigured("the server gives no length, and ends the file by closing the connection, so a cut download " +
+		"would look complete; add #sha256=DIGEST to the URL, or have the server and any proxy send Content-Length")
 }
 
 // readAgain returns io.EOF if the file has the same bytes a second later.
@@ -244,8 +302,8 @@ func (d *download) readAgain() error {
 // Current implements Body. It takes the same place, and a time or an ETag that is the same.
 func (d *download) Current() bool {
 	sent, r := d.resp.Header, d.request
-	if d.named || sent.Get("Last-Modified")+sent.Get("ETag") == "" {
-		return d.named
+	if !d.named.IsZero() || sent.Get("Last-Modified")+sent.Get("ETag") == "" {
+		return !d.named.IsZero()
 	}
 	for _, method := range []string{http.MethodHead, http.MethodGet} { // Not every server answers a HEAD.
 		if r.Method = method; method == http.MethodGet {
@@ -285,7 +343,7 @@ func (d *download) overwritten() bool {
 		return true
 	case fresh: // A time that is made up will have moved on by then. So will that of a file that is still being written.
 		pause(d.ctx, time.Second)
-		d.restless = sent.Get("ETag") == "" || differs(sent, now, "ETag")
+		d.restless = true
 	case modifiedSince(now, sent):
 		return true
 	}

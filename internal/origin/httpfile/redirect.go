@@ -36,10 +36,9 @@ var (
 // via returns source.Entry.Via for a response.
 func via(r httpclient.Request, resp *http.Response) string {
 	h := resp.Header
-	fromStore := h.Get("X-Amz-Request-Id")+h.Get("X-Goog-Generation")+h.Get("X-Ms-Request-Id") != "" || h.Get("Server") == "AmazonS3"
 	unique := uniqueETag().MatchString(httpclient.StrongETag(h))
 	final := place(resp.Request.URL, unique)
-	if final == place(r.URL, unique) || fromStore && unique {
+	if final == place(r.URL, unique) || httpclient.FromStore(h) && unique {
 		return ""
 	}
 	sum := sha256.Sum256([]byte(final))
@@ -66,6 +65,8 @@ type wanderers struct {
 	left *ttlcache.Cache[string, string] // by URL: the Via that it last moved away from, or keepsMoving
 	// changed has, by URL, the ETag that a read has lately found to be out of date.
 	changed *ttlcache.Cache[string, string]
+	// redated has, by URL, the listed date that a read has lately contradicted under the listed ETag.
+	redated *ttlcache.Cache[string, string]
 }
 
 const keepsMoving = "*"
@@ -76,7 +77,7 @@ func newWanderers() wanderers {
 		return ttlcache.New(ttlcache.WithTTL[string, string](memory), ttlcache.WithCapacity[string, string](most),
 			ttlcache.WithDisableTouchOnHit[string, string]())
 	}
-	return wanderers{newCache(), newCache()}
+	return wanderers{newCache(), newCache(), newCache()}
 }
 
 // moved notes that a file's URL no longer leads where it did when it was listed.
@@ -94,22 +95,32 @@ func (w wanderers) noteChange(loc source.Location, err error) error {
 	return err
 }
 
-// wavers reports whether a URL goes back to an ETag that it had left, as it does if several servers answer for it that have
-// an ETag each. Such a file is downloaded whole too.
+// noteDate takes the headers of a read that has found another version.
+func (w wanderers) noteDate(loc source.Location, h http.Header) {
+	if httpclient.StrongETag(h) == loc.ETag && !httpclient.IsVersion(h, loc.Entry) {
+		w.redated.Set(loc.URL, loc.Modified, ttlcache.DefaultTTL)
+	}
+}
+
+// wavers reports whether a URL goes back to a version that it had left, as it does if several servers answer for it that have
+// an ETag or a date each. Such a file is downloaded whole too.
 func (c *Client) wavers(ctx context.Context, r httpclient.Request, address string, file source.Entry) bool {
 	const probes = 8
+	if left := c.wanderers.redated.Get(address); left != nil && left.Value() == file.Modified {
+		return true
+	}
 	if !c.wanderers.changed.Has(address) || !file.Key.ByAddress() {
 		return false
 	}
-	first, left := file.ETag, false
+	left := false
 	for range probes {
 		again, _, err := c.probeOnce(ctx, r, address)
 		if err != nil {
 			return false
-		} else if left && again.ETag == first {
+		} else if left && sameVersion(again.Entry, file) {
 			return true
 		}
-		left = again.ETag != first
+		left = !sameVersion(again.Entry, file)
 	}
 	c.wanderers.changed.Delete(address) // It has simply changed.
 	return false

@@ -31,13 +31,15 @@ type bucket struct {
 	// address is the bucket's URL, without a final slash. At Amazon it is the same for callers who have set different
 	// regions of one partition.
 	address string
-	// known has the keys of an earlier listing by path, during a lookup.
-	known map[string]source.Key
+	// confined is as in source.Target.
+	confined bool
+	// known has the files of an earlier listing by path, during a lookup.
+	known map[string]source.Entry
 }
 
 // bucket returns the bucket of an s3:// URL, for the holder of a token.
 func (c *Client) bucket(s3URL, token string, confined bool) (bucket, error) {
-	b := bucket{client: c}
+	b := bucket{client: c, confined: confined}
 	b.name, _ = source.SplitS3(s3URL)
 	if json.Unmarshal([]byte(token), &b.account) != nil {
 		return bucket{}, errcode.New(errcode.Invalid, "the request for %s came without S3 settings; "+
@@ -47,6 +49,9 @@ func (c *Client) bucket(s3URL, token string, confined bool) (bucket, error) {
 		return bucket{}, err
 	}
 	switch endpoint, _ := source.NormalizeURL(b.Endpoint); {
+	case b.Endpoint == "" && strings.HasSuffix(b.name, "--x-s3"):
+		return bucket{}, errcode.New(errcode.Invalid, "s3://%s is a directory bucket, which Kettle does not support; "+
+			"copy the files to a general purpose bucket", b.name)
 	case b.Endpoint == "":
 		b.address = "https://" + b.name + ".s3." + partitionDomain(b.Region)
 	case b.VirtualHosts:
@@ -68,9 +73,15 @@ func partitionDomain(region string) string {
 	return amazonDomain(region)
 }
 
+// amazonDomain follows the AWS SDK's partitions.json, which the SDK does not export.
 func amazonDomain(region string) string {
-	if strings.HasPrefix(region, "cn-") {
-		return "amazonaws.com.cn"
+	for prefix, domain := range map[string]string{
+		"cn-": "amazonaws.com.cn", "eusc-": "amazonaws.eu", "eu-isoe-": "cloud.adc-e.uk",
+		"us-iso-": "c2s.ic.gov", "us-isob-": "sc2s.sgov.gov", "us-isof-": "csp.hci.ic.gov",
+	} {
+		if strings.HasPrefix(region, prefix) {
+			return domain
+		}
 	}
 	return "amazonaws.com"
 }
@@ -114,7 +125,7 @@ func (b bucket) request(method, key string) httpclient.Request {
 	}
 }
 
-// send returns the response to a request, unless that is a failure. If the store says that the bucket is in another
+// send returns the response to a request, unless that is a failure. A read may be answered with a link: see [bucket.read]. If the store says that the bucket is in another
 // region, it asks there.
 func (b bucket) send(ctx context.Context, r httpclient.Request) (*http.Response, error) {
 	region := b.client.region(b)
@@ -124,7 +135,7 @@ func (b bucket) send(ctx context.Context, r httpclient.Request) (*http.Response,
 			(resp.StatusCode < http.StatusNotFound || resp.StatusCode == http.StatusServiceUnavailable) { // That may be SlowDown.
 			resp, err = b.repeatAsGet(ctx, region, r, resp)
 		}
-		if err != nil || succeeded(resp) {
+		if err != nil || succeeded(resp) || b.isLink(r, resp) {
 			return resp, err
 		}
 		why := readFailure(resp)
@@ -151,7 +162,7 @@ func (b bucket) repeatAsGet(ctx context.Context, region string, r httpclient.Req
 	switch {
 	case err != nil && denied:
 		return head, ctx.Err()
-	case err == nil && (succeeded(resp) || denied && resp.StatusCode >= http.StatusInternalServerError):
+	case err == nil && (succeeded(resp) || b.isLink(r, resp) || denied && resp.StatusCode >= http.StatusInternalServerError):
 		httpclient.Discard(resp)
 		return head, nil
 	}
@@ -181,5 +192,16 @@ func (b bucket) sendIn(ctx context.Context, region string, r httpclient.Request)
 			return nil, r.Fail(errcode.Invalid, "cannot sign the request: %w", err)
 		}
 	}
-	return b.client.http.Send(ctx, r)
+	resp, err := b.client.http.Send(ctx, r)
+	if err == nil {
+		quoteETag(resp.Header)
+	}
+	return resp, err
+}
+
+// quoteETag adds the quotes that some stores leave out. S3's own clients take either form.
+func quoteETag(h http.Header) {
+	if etag := h.Get("ETag"); etag != "" && !strings.Contains(etag, `"`) && !strings.HasPrefix(etag, "W/") {
+		h.Set("ETag", `"`+etag+`"`)
+	}
 }

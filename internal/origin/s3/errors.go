@@ -2,7 +2,6 @@ package s3
 
 import (
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,7 +12,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-var errArchived = errors.New(source.Archived)
+// unfitError is the source.Unfit.Rule of an object that cannot be offered as a file. The rest of its prefix can.
+type unfitError string
+
+func (e unfitError) Error() string { return string(e) }
 
 // failure is what a store says about a request that it has refused. The rest of its answer is not read, because it may
 // repeat the request's credentials.
@@ -32,9 +34,9 @@ func readFailure(resp *http.Response) failure {
 	return why
 }
 
-// describeFailure spells a status and a server's code. A code that is not a plain word is left out: it may be anything.
+// describeFailure spells a status and a server's code. A code that has more than letters and dots is left out: it may be anything.
 func describeFailure(status int, code string) string {
-	notLetter := func(r rune) bool { return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') }
+	notLetter := func(r rune) bool { return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && r != '.' }
 	if code == "" || len(code) > 64 || strings.ContainsFunc(code, notLetter) {
 		return fmt.Sprint("status ", status)
 	}
@@ -56,7 +58,7 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 	switch why.Code {
 	case "NoSuchBucket":
 		return r.Fail(errcode.RepoNotFound, "%s has no such bucket; check its name and AWS_ENDPOINT_URL", host)
-	case "SlowDown":
+	case "SlowDown", "KMS.ThrottlingException":
 		err := r.Fail(errcode.Throttled, "%s is limiting requests; the pull goes on when it allows", host)
 		err.RetryAfter = time.Second
 		return err
@@ -71,9 +73,11 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 	case "InvalidAccessKeyId", "SignatureDoesNotMatch":
 		return invalid("check the AWS credentials, and that AWS_ENDPOINT_URL names the store that issued them")
 	case "InvalidObjectState":
-		return r.Fail(errcode.Denied, "%s denies access (%s); %w", host, reason, errArchived)
+		return r.Fail(errcode.Denied, "%s denies access (%s); %w", host, reason, unfitError(source.Archived))
 	}
 	switch {
+	case strings.HasPrefix(why.Code, "KMS.") && status == http.StatusBadRequest:
+		return r.Fail(errcode.Invalid, "%s cannot use the object's KMS key (%s); check that the key exists and is enabled", host, reason)
 	case status == http.StatusPreconditionFailed:
 		return r.Changed()
 	case status < http.StatusBadRequest:
@@ -89,6 +93,7 @@ func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) 
 		return denied("no AWS credentials were found, so set AWS_PROFILE, " +
 			"or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	default:
-		return denied("the AWS credentials need s3:GetObject on every object, and s3:ListBucket for a prefix")
+		return denied("the AWS credentials need s3:GetObject on every object, and s3:ListBucket for a prefix; " +
+			"requester-pays buckets are refused in the same way, and Kettle does not support them")
 	}
 }

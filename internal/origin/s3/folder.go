@@ -30,11 +30,33 @@ const maxLists = 5
 
 // objectList is what a list says of a prefix.
 type objectList struct {
-	// etags has each object's ETag as the list spells it, by its path.
-	etags map[string]string
+	// versions has each object's version, by its path.
+	versions map[string]listedVersion
 	// pageEnds has the last path of each page but the last. It means nothing if the paths came unsorted.
 	pageEnds []string
 	unsorted bool
+}
+
+// listedVersion is an object's version as a list gives it.
+type listedVersion struct {
+	etag    string // without its quotes
+	written int64  // in Unix nanoseconds, or zero
+}
+
+func newListedVersion(etag, lastModified string) listedVersion {
+	v := listedVersion{etag: strings.Clone(strings.Trim(etag[:min(len(etag), maxListedETag)], `"`))}
+	if written, err := time.Parse(time.RFC3339, lastModified); err == nil {
+		v.written = written.UnixNano()
+	}
+	return v
+}
+
+// describes reports whether a HEAD has shown the listed version. A HEAD's date has whole seconds.
+func (v listedVersion) describes(o object) bool {
+	if v.written == 0 || o.written.IsZero() {
+		return strings.Trim(o.ETag, `"`) == v.etag && !source.IsPlaceholder(o.ETag)
+	}
+	return strings.Trim(o.ETag, `"`) == v.etag && time.Unix(0, v.written).Sub(o.written).Abs() < time.Second
 }
 
 // onOnePage reports whether some paths all belong on one page.
@@ -46,13 +68,13 @@ func (l objectList) onOnePage(paths []string) bool {
 
 // changesSince returns the paths that have been added, removed or written.
 func (l objectList) changesSince(earlier objectList) (paths []string) {
-	for p, etag := range l.etags {
-		if old, had := earlier.etags[p]; !had || old != etag {
+	for p, version := range l.versions {
+		if old, had := earlier.versions[p]; !had || old != version {
 			paths = append(paths, p)
 		}
 	}
-	for p := range earlier.etags {
-		if _, has := l.etags[p]; !has {
+	for p := range earlier.versions {
+		if _, has := l.versions[p]; !has {
 			paths = append(paths, p)
 		}
 	}
@@ -65,7 +87,7 @@ type object struct {
 	written time.Time // or zero
 	// marker is set if it says itself that it stands for a folder. It then has no key.
 	marker bool
-	// unfit is set if it cannot be offered, and broken is then the rule that its path breaks, if any.
+	// unfit is set if it cannot be offered, and broken is then the rule that it breaks, if any.
 	unfit  bool
 	broken string
 }
@@ -111,7 +133,7 @@ func (b bucket) objectsUnder(ctx context.Context, prefix string) (map[string]obj
 		}
 		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
 		asListed = !slices.ContainsFunc(changed, func(p string) bool {
-			return !objects[p].unfit && strings.Trim(objects[p].ETag, `"`) != strings.Trim(list.etags[p], `"`)
+			return !objects[p].unfit && !list.versions[p].describes(objects[p])
 		})
 		if lists > 1 && len(list.pageEnds) == 0 && asListed {
 			return objects, nil
@@ -132,7 +154,7 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 	var paths []string
 	for _, p := range changed {
 		delete(objects, p)
-		if _, listed := list.etags[p]; !listed {
+		if _, listed := list.versions[p]; !listed {
 			continue
 		}
 		if bad, ok := errors.AsType[*manifest.PathError](manifest.CheckPath(p)); ok { // ../a would ask about another object.
@@ -150,8 +172,8 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 			described[i], err = b.describe(ctx, prefix+paths[i], paths[i])
 			if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
 				described[i], err = object{unfit: true}, nil
-			} else if errors.Is(err, errArchived) {
-				described[i], err = object{unfit: true, broken: errArchived.Error()}, nil
+			} else if rule, unfit := errors.AsType[unfitError](err); unfit {
+				described[i], err = object{unfit: true, broken: string(rule)}, nil
 			}
 			return err
 		})
@@ -188,8 +210,8 @@ func (b bucket) filesAmong(prefix string, objects map[string]object) (files []so
 		return files, unfit, nil
 	case slices.ContainsFunc(unfit, func(u source.Unfit) bool { return u.Rule == "" }):
 		return nil, nil, httpclient.Unsettled(r.Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
-	case len(unfit) > 0 && unfit[0].Rule == source.Archived:
-		return nil, nil, r.Fail(errcode.Invalid, "%.200q: %s", unfit[0].Path, source.Archived)
+	case len(unfit) > 0 && unfit[0].OfContent():
+		return nil, nil, r.Fail(errcode.Invalid, "%.200q: %s", unfit[0].Path, unfit[0].Rule)
 	case len(unfit) > 0:
 		return nil, nil, r.Fail(errcode.Invalid, "the keys cannot all be names of files: %.200q: %s; rename that object, or pull a longer prefix",
 			unfit[0].Path, unfit[0].Rule)

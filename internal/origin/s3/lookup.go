@@ -51,7 +51,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
-	b.known = keysByPath(known)
+	b.known = byPath(known)
 	listing := source.Listing{URL: target.URL, Realm: source.RealmOf(c.Server(target, token)), Private: true, Taken: time.Now()}
 	_, key := source.SplitS3(target.URL)
 	prefix := folderPrefix(key)
@@ -81,6 +81,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
+	limitParts(listing.Files)
 	listing.Commit = listing.ObjectsSum().String()[:commitLength]
 	return listing, nil
 }
@@ -105,7 +106,7 @@ type page struct {
 
 // list reads all the pages of the objects under a prefix.
 func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (l objectList, err error) {
-	l.etags = map[string]string{}
+	l.versions = map[string]listedVersion{}
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
 	pathBytes, latest, tokens := 0, "", map[[sha256.Size]byte]bool{}
 	for range maxPages {
@@ -124,16 +125,13 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 				return l, r.Garbled("a key that is not under the prefix")
 			}
 			if !leftOut(key, path) {
-				if source.IsPlaceholder(object.ETag) {
-					object.ETag += object.LastModified
-				}
 				l.unsorted = l.unsorted || path < latest
 				latest = path
-				l.etags[path] = strings.Clone(object.ETag[:min(len(object.ETag), maxListedETag)])
+				l.versions[path] = newListedVersion(object.ETag, object.LastModified)
 				pathBytes += len(path)
 			}
 		}
-		if len(l.etags) > maxObjects || pathBytes > maxPathBytes {
+		if len(l.versions) > maxObjects || pathBytes > maxPathBytes {
 			break
 		}
 		if !p.IsTruncated {
@@ -183,18 +181,22 @@ func (b bucket) head(ctx context.Context, key string) (*http.Response, error) {
 	return resp, err
 }
 
-// settledHead is head, except that a date which stands for a version is taken only once its second is over.
+// settledHead is head, except that a date is taken only once its second is over: another write in that second could keep both the date
+// and the ETag. A store that has given the object a new ETag meanwhile has shown that its ETags follow the content.
 func (b bucket) settledHead(ctx context.Context, key string) (*http.Response, error) {
 	first, err := b.head(ctx, key)
-	if err != nil || httpclient.PlaceholderDate(first.Header) == "" || !httpclient.JustWritten(first.Header) {
+	if err != nil || !httpclient.JustWritten(first.Header) {
 		return first, err
+	}
+	if _, named := wholeSHA256(first.Header); named {
+		return first, nil
 	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(time.Second):
 	}
 	again, err := b.head(ctx, key)
-	if err == nil && httpclient.PlaceholderDate(again.Header) != httpclient.PlaceholderDate(first.Header) {
+	if err == nil && again.Header.Get("ETag") == first.Header.Get("ETag") && httpclient.Modified(again.Header) != httpclient.Modified(first.Header) {
 		err = httpclient.Unsettled(b.request(http.MethodHead, key).Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
 	}
 	return again, err
@@ -213,8 +215,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 		return object{}, err
 	}
 	r := b.request(http.MethodHead, key)
-	unversioned := r.Fail(errcode.Invalid,
-		"the store gives no strong ETag, so a change could not be noticed; upload the object through the S3 API")
+	unfit := func(rule string) error { return r.Fail(errcode.Invalid, "%w", unfitError(rule)) }
 	size := resp.ContentLength
 	file := object{Entry: source.Entry{Path: path, ETag: httpclient.StrongETag(resp.Header)}}
 	file.marker = isMarker(key, resp)
@@ -222,15 +223,19 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 	switch {
 	case file.marker:
 		return file, nil
-	case resp.StatusCode != http.StatusOK || size < 0:
-		return file, r.Garbled("no size for the object")
+	case resp.StatusCode != http.StatusOK:
+		return file, r.Garbled("status %d for the object", resp.StatusCode)
+	case httpclient.IsHTML(resp.Header) && !vouchedFor(resp):
+		return file, unfit(source.WebPage)
+	case size < 0:
+		return file, unfit(source.Unsized)
 	case size > source.MaxSize:
-		return file, r.Fail(errcode.Invalid, "the object is over %d TiB; split it", source.MaxSize>>40)
+		return file, unfit(source.TooLarge)
 	case file.ETag == "":
-		return file, unversioned
+		return file, unfit(source.Unversioned)
 	}
-	if size > 0 && strings.HasPrefix(resp.Header.Get("X-Amz-Server-Side-Encryption"), "aws:kms") {
-		if err := b.decrypts(ctx, key); err != nil {
+	if size > 0 && mayBeUnreadable(resp.Header) {
+		if err := b.readFirstByte(ctx, key); err != nil {
 			return object{}, err
 		}
 	}
@@ -241,18 +246,30 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 	if file.Key, err = source.URLKey(b.objectURL(key), file.ETag, size); err != nil {
 		return file, r.Fail(errcode.Invalid, "%w", err)
 	}
-	sum, err := b.checksum(ctx, key, file.Entry, resp)
-	if file.Key = file.Key.With(sum); err == nil && sum.Algorithm == 0 && source.IsPlaceholder(file.ETag) {
-		if file.Modified = httpclient.PlaceholderDate(resp.Header); file.Modified == "" {
-			return file, unversioned
-		}
-		file.Key = file.Key.At(file.Modified)
+	sum, parts, err := b.checksum(ctx, key, file.Entry, resp)
+	file.Parts = parts
+	var versioned bool
+	if file.Entry, versioned = httpclient.Versioned(file.Entry, resp.Header, sum); err == nil && !versioned {
+		return file, unfit(source.Unversioned)
 	}
 	return file, err
 }
 
-// decrypts asks for the first byte of an object under KMS. A HEAD need not use the key, whose policy may differ for each object.
-func (b bucket) decrypts(ctx context.Context, key string) error {
+// vouchedFor reports whether the answer to a HEAD has a checksum or a store's own headers, which a proxy's page lacks.
+func vouchedFor(head *http.Response) bool {
+	sum, _ := httpclient.Checksum(head, true)
+	return sum.Algorithm != 0 || httpclient.FromStore(head.Header)
+}
+
+// mayBeUnreadable reports whether a read may fail although a HEAD has succeeded. A HEAD need not use an object's KMS key, and also
+// describes an archived object. Some stores serve their archive classes at once, so only a read can tell.
+func mayBeUnreadable(h http.Header) bool {
+	class := h.Get("X-Amz-Storage-Class")
+	archived := class == "GLACIER" || class == "DEEP_ARCHIVE" || h.Get("X-Amz-Archive-Status") != ""
+	return archived || strings.HasPrefix(h.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
+}
+
+func (b bucket) readFirstByte(ctx context.Context, key string) error {
 	resp, err := retry(ctx, func() (*http.Response, error) { return b.send(ctx, b.request(http.MethodGet, key).ForRange(0, 1)) })
 	if err == nil {
 		httpclient.Discard(resp)

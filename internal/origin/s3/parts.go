@@ -8,29 +8,44 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// checksum returns the checksum in the answer to an object's HEAD, or zero.
-func (b bucket) checksum(ctx context.Context, key string, file source.Entry, head *http.Response) (source.Checksum, error) {
+// maxPartsBytes bounds the lists of part sizes in one listing. A node asks the store for those that are left out.
+const maxPartsBytes = 4 << 20
+
+// checksum is [httpclient.Client.Complete] for the answer to an object's HEAD.
+func (b bucket) checksum(ctx context.Context, key string, file source.Entry, head *http.Response,
+) (source.Checksum, source.Parts, error) {
 	sum, parts := httpclient.Checksum(head, !b.OpaqueETags)
 	if parts == 0 {
-		return sum, nil
+		return sum, "", nil
 	}
-	// The parts of one version never change, so two requests are saved if the rest of an earlier key still fits.
+	// The parts of one version never change, so no request is needed if the rest of an earlier key still fits.
 	earlier, alike := b.known[file.Path], sum
-	if alike.PartSize = earlier.Checksum().PartSize; file.Key.With(alike) == earlier {
-		return alike, nil
+	alike.PartSize = earlier.Key.Checksum().PartSize
+	if same, _ := httpclient.Versioned(file, head.Header, alike); same.Key == earlier.Key {
+		return alike, earlier.Parts, nil
 	}
-	return b.partsOf(key).Complete(ctx, sum, parts, head.ContentLength)
+	return b.client.http.Complete(ctx, b.partsOf(key), sum, parts, file)
 }
 
-func keysByPath(l *source.Listing) map[string]source.Key {
+func byPath(l *source.Listing) map[string]source.Entry {
 	if l == nil {
 		return nil
 	}
-	keys := make(map[string]source.Key, len(l.Files))
+	files := make(map[string]source.Entry, len(l.Files))
 	for _, e := range l.Files {
-		keys[e.Path] = e.Key
+		files[e.Path] = e
 	}
-	return keys
+	return files
+}
+
+// limitParts drops the lists of part sizes that pass maxPartsBytes.
+func limitParts(files []source.Entry) {
+	total := 0
+	for i := range files {
+		if total += len(files[i].Parts); total > maxPartsBytes {
+			files[i].Parts = ""
+		}
+	}
 }
 
 func (b bucket) partsOf(key string) httpclient.AskPart {

@@ -7,15 +7,11 @@ package s3
 
 import (
 	"cmp"
-	"context"
-	"io"
-	"net/http"
 	"strings"
 	"sync"
 
 	"github.com/jellydator/ttlcache/v3"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -71,39 +67,6 @@ func AddressIn(owner, endpoint string) string {
 		return owner
 	}
 	return bucket{name: name, account: a}.addressIn(region)
-}
-
-// Open implements origin.Origin. Every range is asked for on condition that the object still has the listed ETag, and
-// the response is checked against it too, so pieces of two versions cannot meet in one file.
-func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
-) (io.ReadCloser, error) {
-	b, err := c.bucket(loc.URL, token, loc.Confined)
-	if err != nil {
-		return nil, err
-	}
-	key := keyAt(loc)
-	r := b.request(http.MethodGet, key).ForRange(offset, length)
-	r.Header.Set("If-Match", loc.ETag)
-	resp, err := b.send(ctx, r)
-	if errcode.Is(err, errcode.FileNotFound) {
-		return nil, r.Changed() // It was there when it was listed.
-	} else if err != nil {
-		return nil, err
-	}
-	// These are whatever the uploader set. The ETag shows that the bytes are the object's own.
-	resp.Header.Del("Content-Encoding")
-	resp.Header.Del("Content-Type")
-	body, err := r.ReadRange(resp, loc.Entry, offset, length)
-	if err != nil || loc.Modified == "" {
-		return body, err
-	}
-	return httpclient.Confirmed(body, length, func(func()) error { // Such a store reads a file that may be written in place.
-		now, err := b.head(ctx, key)
-		if errcode.Is(err, errcode.FileNotFound) || err == nil && !httpclient.IsVersion(now.Header, loc.Entry) {
-			return r.Changed()
-		}
-		return err
-	}), nil
 }
 
 // keyAt returns the key of a location's object.

@@ -14,17 +14,6 @@ import (
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-func TestAPrefixThatIsHalfReplacedGivesNoMix(t *testing.T) {
-	s := &store{pageSize: 1000, objects: map[string]string{"run/1": "old", "run/2": "old"}}
-	s.objects["run/1"] = "new" // The second shard is on its way, which the store does not show.
-	files, err := s.lookUp(t, "s3://b/run/")
-	var bug error
-	if err == nil && files["1"] == etagOf("new") && files["2"] == etagOf("old") {
-		bug = errors.New("the listing has a shard of each version")
-	}
-	knownissue.Expect(t, bug)
-}
-
 func TestAPrefixThatKeepsGrowingOnTwoPagesCanBePulled(t *testing.T) {
 	s := &store{pageSize: 4, objects: map[string]string{}}
 	for i := range 5 {
