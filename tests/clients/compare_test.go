@@ -26,7 +26,7 @@ func compare(t *testing.T, drive driver, differs map[string]string) {
 	}
 	direct := run(startFullHub(c).url)
 	behind := startFullHub(c)
-	n := c.Me().Serve("--hub", behind.url)
+	n := c.Me().Serve("--hub", behind.url, "--allow-writes-from", "127.0.0.0/8")
 	through := run(n.URL)
 
 	for _, call := range slices.Sorted(maps.Keys(direct)) {

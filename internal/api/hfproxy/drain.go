@@ -2,10 +2,7 @@ package hfproxy
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 )
@@ -94,17 +91,9 @@ func (m *Mirror) isStopping() bool {
 	}
 }
 
-// sendAway returns the error status after which this client will retry. For a GET, huggingface_hub 1.x retries only a
-// 429, and 0.x only a 503.
+// sendAway tells the client to come back after a restart.
 func (x *exchange) sendAway() refusal {
 	x.sentAway = true
-	seconds := int(restartPause.Seconds())
-	r := refusal{status: http.StatusServiceUnavailable, message: "the Kettle node is stopping or restarting; try again soon"}
-	x.set("Retry-After", strconv.Itoa(seconds))
 	x.set("Connection", "close")
-	if agent := x.r.UserAgent(); strings.Contains(agent, "hf_hub/") && !strings.Contains(agent, "hf_hub/0.") {
-		r.status = http.StatusTooManyRequests
-		x.set("RateLimit", fmt.Sprintf(`"restart";r=0;t=%d`, seconds))
-	}
-	return r
+	return x.askToWait(restartPause, "restart", "the Kettle node is stopping or restarting; try again soon")
 }

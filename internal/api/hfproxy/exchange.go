@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"regexp"
 	"slices"
@@ -169,6 +171,8 @@ func (x *exchange) fail(err error) {
 		r = x.sendAway()
 	case errors.Is(err, listings.ErrOwnName):
 		r = refusal{status: http.StatusForbidden, message: err.Error()}
+	case !ok && errcode.From(err).RetryAfter > 0:
+		r = x.askToWait(errcode.From(err).RetryAfter, "hub", errcode.From(err).Message)
 	case !ok:
 		r = refuse(errcode.From(err), x.token() == "")
 	}
@@ -177,6 +181,19 @@ func (x *exchange) fail(err error) {
 	}
 	x.set("X-Error-Message", r.message)
 	x.reply(r.status, map[string]string{"error": r.message})
+}
+
+// askToWait returns the refusal after which this client waits for a pause, and asks again. For a GET, huggingface_hub 1.x retries
+// only a 429, and 0.x only a 503. The policy names the limit.
+func (x *exchange) askToWait(pause time.Duration, policy, message string) refusal {
+	seconds := int(math.Ceil(pause.Seconds()))
+	r := refusal{status: http.StatusServiceUnavailable, message: message}
+	x.set("Retry-After", strconv.Itoa(seconds))
+	if agent := x.r.UserAgent(); strings.Contains(agent, "hf_hub/") && !strings.Contains(agent, "hf_hub/0.") {
+		r.status = http.StatusTooManyRequests
+		x.set("RateLimit", fmt.Sprintf(`%q;r=0;t=%d`, policy, seconds))
+	}
+	return r
 }
 
 func refuse(why *errcode.Error, anonymous bool) refusal {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"strings"
 	"sync"
@@ -91,7 +92,7 @@ func (w *world) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- n.Run(ctx) }()
-	m := New(n, Config{Data: w.data, Hub: w.front.URL})
+	m := New(n, Config{Data: w.data, Hub: w.front.URL, WritesFrom: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}})
 	m.timing = w.timing
 	w.mirror = m
 	server := httptest.NewServer(m)

@@ -104,7 +104,8 @@ func TestAPrivateResumeIsRefusedWhileTheAPIsQuotaIsSpent(t *testing.T) {
 	w.do("GET "+branchURL, "Authorization: Bearer good", "Range: bytes=0-999")
 	spent.Store(false)
 	w.restart()
-	w.expect(w.do("GET "+branchURL, "Authorization: Bearer good", "Range: bytes=1000-"), 206, content[1000:])
+	w.expect(w.do("GET "+branchURL, "Authorization: Bearer good", "Range: bytes=1000-1999"), 206, content[1000:2000])
+	w.expectRefusal(w.do("GET "+branchURL, "Authorization: Bearer good", "Range: bytes=1000-"), 409, "")
 }
 
 func TestIfMatchIsHonoured(t *testing.T) {

@@ -44,6 +44,8 @@ type sending struct {
 	Named time.Time
 	// Begins is set if the client starts from nothing, and Exempt if it may not be refused.
 	Begins, Exempt bool
+	// Resumes is set if the client asks for all the rest of the file, from past its start.
+	Resumes bool `json:",omitzero"`
 	// Listed is set if Begins rests on a listing of the version, and is that listing's Named.
 	Listed time.Time `json:",omitzero"`
 }
@@ -59,6 +61,8 @@ type sent struct {
 	Version manifest.Hash `json:"version"`
 	Named   time.Time     `json:"named"`
 	At      time.Time     `json:"at"`
+	// Changed is when this version took the place of another that had been sent, or zero. It is never after At.
+	Changed time.Time `json:"changed,omitzero"`
 }
 
 func (s sent) recent() bool { return time.Since(s.At) < sentMemory+sentRenewal }
@@ -122,14 +126,21 @@ func (l *ledger) decide(s sending, changes map[manifest.Hash]sent) bool {
 	if !last.recent() {
 		last = s.earlier
 	}
+	changed := last.Changed
+	if last.Version != s.Version && last.recent() {
+		changed = time.Now()
+	}
+	if s.Resumes && !s.Exempt && time.Since(changed) < sentMemory {
+		return false
+	}
 	olderWasSent := last.Version != s.Version && !last.Named.After(s.Named) && last.recent()
 	if olderWasSent && (!s.Begins || !s.Listed.IsZero() && s.Listed.Before(last.Named)) {
 		return s.Exempt
 	}
-	l.record(s.Name, s, changes)
+	l.record(s.Name, s, changed, changes)
 	for _, name := range []manifest.Hash{s.Alias, s.Common} {
 		if !name.IsZero() {
-			l.record(name, s, changes)
+			l.record(name, s, changed, changes)
 		}
 	}
 	return true
@@ -142,13 +153,18 @@ func (l *ledger) lastSent(name manifest.Hash) sent {
 	return sent{}
 }
 
-func (l *ledger) record(name manifest.Hash, s sending, changes map[manifest.Hash]sent) {
+func (l *ledger) record(name manifest.Hash, s sending, changed time.Time, changes map[manifest.Hash]sent) {
 	last, now := l.lastSent(name), time.Now()
 	if last.Version == s.Version && last.Named.After(s.Named) {
 		s.Named = last.Named
 	}
-	l.last.Set(name, sent{s.Version, s.Named, now}, ttlcache.NoTTL)
-	if last.Version != s.Version || last.At.Before(now.Truncate(sentRenewal)) {
+	if last.Version != s.Version && last.recent() { // Under this name, another caller may have been sent another version.
+		changed = now
+	} else if last.Changed.After(changed) {
+		changed = last.Changed
+	}
+	l.last.Set(name, sent{s.Version, s.Named, now, changed}, ttlcache.NoTTL)
+	if last.Version != s.Version || !changed.Equal(last.Changed) || last.At.Before(now.Truncate(sentRenewal)) {
 		changes[name] = l.lastSent(name)
 	}
 }

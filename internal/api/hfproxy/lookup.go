@@ -215,6 +215,14 @@ func (m *Mirror) resolve(q question) work[answer] {
 		defer cancel()
 		began := time.Now()
 		listing, remembered, err := m.askNode(timed, q)
+		if ranOut := !isFinal(err) && timed.Err() != nil && ctx.Err() == nil; ranOut && q.file == "" && m.node.Throttled(q.target.Repo, q.token) {
+			// The site waits out the hub's limit, but a client can be kept only so long. The hub says how long it must stay away.
+			direct, cancel := context.WithTimeout(ctx, m.timing.detail)
+			defer cancel()
+			if _, _, why := m.node.ResolveAfresh(direct, q.target, q.token); errcode.Is(why, errcode.Throttled) {
+				err = why
+			}
+		}
 		if !isFinal(err) {
 			return err
 		}

@@ -30,7 +30,7 @@ import (
 type Config struct {
 	// Data is the node's data folder, and Hub the URL of its hub.
 	Data, Hub string
-	// WritesFrom are the networks whose callers may change things on the hub, besides loopback.
+	// WritesFrom are the networks whose callers may change things on the hub. Loopback counts only if it is among them.
 	WritesFrom []netip.Prefix
 }
 
@@ -125,6 +125,8 @@ func (x *exchange) route(parts []string) error {
 		return x.serveAPI(p)
 	case p.api && p.verb == "xet-read-token":
 		return errNoXet
+	case x.postsQuestion(p, parts):
+		return x.relay(p)
 	case !reads(x.r.Method) || slices.Contains(parts, "xet-write-token"):
 		return x.relayWrite(p)
 	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):

@@ -1,12 +1,9 @@
 package hfproxy
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestTheNextPageStaysBehindAProxysTLS(t *testing.T) {
@@ -25,9 +22,8 @@ func TestTheNextPageStaysBehindAProxysTLS(t *testing.T) {
 func TestAProxyOnTheSameMachineMakesNoCallerLocal(t *testing.T) {
 	w := newWorld(t)
 	w.answer("/api/repos/create", http.StatusOK)
-	var bug error
-	if w.do("POST /api/repos/create", goodToken, "X-Forwarded-For: 192.0.2.1").StatusCode != http.StatusForbidden {
-		bug = errors.New("another machine's write was relayed")
+	w.mirror.writesFrom = nil // as by default
+	for _, header := range []string{"X-Forwarded-For: 192.0.2.1", "Accept: */*"} {
+		w.expectRefusal(w.do("POST /api/repos/create", goodToken, header), http.StatusForbidden, "")
 	}
-	knownissue.Expect(t, bug)
 }

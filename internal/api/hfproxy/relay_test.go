@@ -112,15 +112,22 @@ func TestWritesAreRelayedOnlyForAllowedCallers(t *testing.T) {
 	w := newWorld(t)
 	w.mirror.writesFrom = []netip.Prefix{netip.MustParsePrefix("10.42.0.0/16")}
 	const commit, xet = "/api/models/org/model/commit/main", "/api/models/org/model/xet-write-token/main"
-	for _, path := range []string{commit, xet, "/api/whoami-v2"} {
+	const bucket = "/api/buckets/org/name/"
+	for _, path := range []string{commit, xet, "/api/whoami-v2", "/oauth/token", bucket + "paths-info", "/org/model.git/git-upload-pack"} {
 		w.echo(path)
 	}
 	for _, c := range []struct {
 		from, method, path string
 		want               int
 	}{
-		{"127.0.0.1:1", "POST", commit, 200},
-		{"[::1]:1", "POST", commit, 200},
+		{"127.0.0.1:1", "POST", commit, 403},
+		{"[::1]:1", "POST", commit, 403},
+		{"127.0.0.1:1", "POST", "/oauth/token", 200},
+		{"10.43.0.1:1", "POST", "/oauth/token", 403},
+		{"10.43.0.1:1", "POST", bucket + "paths-info", 200},
+		{"10.43.0.1:1", "POST", bucket + "batch", 403},
+		{"10.43.0.1:1", "POST", "/org/model.git/git-upload-pack", 200},
+		{"10.43.0.1:1", "POST", "/org/model.git/git-receive-pack", 403},
 		{"[::ffff:10.42.3.4]:1", "POST", commit, 200},
 		{"10.43.0.1:1", "POST", commit, 403},
 		{"10.43.0.1:1", "DELETE", commit, 403},

@@ -24,14 +24,17 @@ import (
 )
 
 // "wget -c" and "curl -C -" ask a branch for the rest of a file without saying which version they have, and check no hash.
-// One rule refuses them: a range by a branch that starts past 0, with no validator, gets 409 if this machine has sent an
-// older version by that branch within a week, and has not since sent the new version's start. The whole file would be no
-// answer, since wget skips as much of that as it has, and appends the rest.
+// So a range by a branch that starts past 0, with no validator, gets 409 in two cases:
 //
-// Listing the new version by the branch counts as its start, unless the branch had the sent version after that.
-// HfFileSystem lists a file and then reads its footer first.
+//   - It is open-ended, as theirs are, and this machine has sent another version by that branch within a week, or has gone on
+//     to this version within a week. One client's start says nothing about another client's part, so no request lifts that.
+//   - This machine has sent an older version by that branch within a week, and has not since sent the new version's start.
+//     Listing the new version by the branch counts as its start, unless the branch had the sent version after that.
+//     HfFileSystem lists a file and then reads its footer first, by a closed range.
 //
-// journal/resumes-by-one-rule.md says what the rule lets through, and why.
+// The whole file would be no answer, since wget skips as much of that as it has, and appends the rest.
+//
+// journal/resumes-by-one-rule.md and journal/no-start-frees-a-resume.md say what the rule lets through, and why.
 
 const (
 	// ResumesPattern is where [Mirror.ServeResumes] belongs, on the connections of jobs alone.
@@ -104,6 +107,7 @@ func (t *transfer) sending() sending {
 		return sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret))
 	}
 	s := sending{Name: name(""), Version: t.version(), Named: t.listing.Taken, Exempt: namesVersion(t.r, etagOf(t.entry))}
+	s.Resumes = t.span.open && t.span.start > 0
 	if earlier, found := t.earlier[convert.ServedName(t.target, t.entry.Path)]; found && earlier.Key != t.entry.Key.String() {
 		s.earlier.At = earlier.At.Add(24 * time.Hour) // It was dated once a day.
 	}
@@ -162,7 +166,7 @@ func (t *transfer) admit() error {
 		return nil
 	}
 	return refusal{status: http.StatusConflict, message: fmt.Sprintf(
-		"this file has changed since it was last downloaded by the name of its branch, and two versions must not be mixed; "+
+		"this file has changed since it was downloaded by the name of its branch, and two versions must not be mixed; "+
 			"download it from its first byte, or use %s", filePath(t.listing, t.entry.Path))}
 }
 

@@ -47,14 +47,18 @@ func TestACarelessResumeAcrossAPushIsRefused(t *testing.T) {
 	}
 }
 
-func TestANewDownloadOfAChangedFileOutlastsABreak(t *testing.T) {
+func TestANewDownloadOfAChangedFileGoesOnByClosedRanges(t *testing.T) {
 	w := newWorld(t)
 	w.do("GET " + branchURL)
 	for _, start := range []string{"Accept: */*", "Range: bytes=0-", "Range: bytes=0-0"} {
 		content := w.push(shardSize)
 		w.do("GET "+branchURL, start)
 		w.restart()
-		w.expect(w.do("GET "+branchURL, "Range: bytes=1000-"), 206, content[1000:])
+		w.expect(w.do("GET "+branchURL, fmt.Sprint("Range: bytes=1000-", shardSize-1)), 206, content[1000:])
+		refused := w.do("GET "+branchURL, "Range: bytes=1000-") // This may as well be the resume of an older part.
+		if w.expectRefusal(refused, 409, ""); !strings.Contains(refused.body, w.pinnedURL()) {
+			t.Errorf("the commit's address is not named: %s", refused.body)
+		}
 	}
 }
 
@@ -176,7 +180,7 @@ func TestAJobDoesNotResumeWhatTheDaemonBegan(t *testing.T) {
 		t.Errorf("a resume got %d", got)
 	}
 	later("/api/models/org/model/tree/main", "")
-	if got := later(branchURL, "bytes=10-"); got != http.StatusPartialContent {
+	if got := later(branchURL, "bytes=10-99"); got != http.StatusPartialContent {
 		t.Errorf("a reader that had listed the file got %d", got)
 	}
 }
@@ -185,8 +189,11 @@ func TestAPushStopsNoLongJobAndTheDaemonDoesNotResumeWhatThatBegan(t *testing.T)
 	w := newWorld(t, patient)
 	long := w.job(time.Now().Add(-time.Hour), w.mirror.ServeResumes)
 	w.do("GET " + branchURL)
-	if got := long(branchURL, "bytes=10-"); got != http.StatusPartialContent {
-		t.Errorf("the job's own resume got %d", got)
+	if got := long(branchURL, "bytes=10-"); got != http.StatusConflict {
+		t.Errorf("a resume of what the daemon may have begun got %d", got)
+	}
+	if got := long(branchURL, "bytes=10-99"); got != http.StatusPartialContent {
+		t.Errorf("the job's own range got %d", got)
 	}
 	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=10-"), 409, "")
 }

@@ -13,6 +13,8 @@ type span struct {
 	start, end, size int64
 	// ranged is set if the answer is a 206.
 	ranged bool
+	// open is set if the range names no last byte, as in "bytes=100-".
+	open bool
 }
 
 func whole(size int64) span { return span{end: size, size: size} }
@@ -28,10 +30,10 @@ func spanOf(r *http.Request, etag string, size int64) span {
 	}
 	from, fromErr := strconv.ParseUint(first, 10, 63)
 	to, toErr := strconv.ParseUint(last, 10, 63)
-	s := span{start: int64(from), end: size, size: size, ranged: true}
+	s := span{start: int64(from), end: size, size: size, ranged: true, open: last == ""}
 	switch {
 	case size == 0: // It is sent whole, but a resume must still be known for one.
-		return span{start: s.start}
+		return span{start: s.start, open: s.open}
 	case fromErr == nil && last == "":
 	case fromErr == nil && toErr == nil && from <= to:
 		s.end = min(int64(to), size-1) + 1

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -36,7 +37,32 @@ func TestAnotherClientsStartFreesNoResume(t *testing.T) {
 	w.expect(w.do("GET "+branchURL, "Range: bytes=0-999"), 206, old[:1000])
 	pushed := w.push(shardSize)
 	w.expect(w.do("GET "+branchURL, "User-Agent: another"), 200, pushed)
-	knownissue.Expect(t, w.resumeOldPart(pushed))
+	w.do("GET /api/models/org/model/tree/main")
+	w.must(w.resumeOldPart(pushed))
+	w.restart()
+	w.must(w.resumeOldPart(pushed))
+	w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=1000-"), 206, pushed[1000:])
+}
+
+func TestAnOpenRangeIsRefusedForAWeekAfterAChange(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ string, open func() *ledger) {
+		l, rest := open(), resume(1, 2)
+		rest.Resumes = true
+		l.admit(t.Context(), begin(1, 1))
+		time.Sleep(sentMemory / 2)
+		for range 7 { // A steady use of the new version neither ends the week nor prolongs it.
+			if !l.admit(t.Context(), begin(1, 2)) || l.admit(t.Context(), rest) {
+				t.Fatal("a start is refused, or a resume is let through")
+			}
+			time.Sleep(24*time.Hour - time.Second)
+		}
+		if open().admit(t.Context(), rest) {
+			t.Error("a restart has lost the change")
+		}
+		if time.Sleep(time.Minute); !l.admit(t.Context(), rest) {
+			t.Error("the refusal outlasts its week")
+		}
+	})
 }
 
 func TestAPrivateResumeUnderAnotherTokenIsRefusedWhileTheAPIsQuotaIsSpent(t *testing.T) {

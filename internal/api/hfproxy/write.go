@@ -25,10 +25,10 @@ const (
 )
 
 var (
-	errForeignWrite = refusal{
+	errWriteNotAllowed = refusal{
 		status: http.StatusForbidden,
-		message: "this Kettle node relays changes to the hub only for its own machine; unset HF_ENDPOINT, " +
-			"or have its operator add your network with --allow-writes-from",
+		message: "this Kettle node relays no changes to the hub from your address; unset HF_ENDPOINT for this command, " +
+			"or have its operator add your network with --allow-writes-from, such as 127.0.0.0/8 for its own machine",
 	}
 	errBatchDownload = refusal{
 		status:  http.StatusForbidden,
@@ -39,7 +39,7 @@ var (
 // relayWrite relays a request that may change something on the hub.
 func (x *exchange) relayWrite(p place) error {
 	if !x.mayWrite() {
-		return errForeignWrite
+		return errWriteNotAllowed
 	}
 	if strings.HasSuffix(x.r.URL.Path, "/info/lfs/objects/batch") {
 		var batch struct{ Operation string }
@@ -79,16 +79,28 @@ func (x *exchange) checkNamesInBody() error {
 	return err
 }
 
-// mayWrite reports whether the caller is on this machine, or on a network that the operator has allowed. From anywhere
-// else a token that can write would cross the network in the clear.
+// mayWrite reports whether the caller is a job on the daemon's socket, or is on a network that the operator has allowed. From anywhere
+// else a token that can write may have crossed the network in the clear. Loopback shows nothing, since a proxy on this machine calls from there.
 func (x *exchange) mayWrite() bool {
 	if _, local := x.r.Context().Value(http.LocalAddrContextKey).(*net.UnixAddr); local {
 		return true
 	}
-	caller, err := netip.ParseAddrPort(x.r.RemoteAddr)
-	ip := caller.Addr().Unmap().WithZone("")
-	allows := func(network netip.Prefix) bool { return network.Contains(ip) }
-	return err == nil && (ip.IsLoopback() || slices.ContainsFunc(x.writesFrom, allows))
+	return slices.ContainsFunc(x.writesFrom, func(network netip.Prefix) bool { return network.Contains(x.callerIP()) })
+}
+
+// callerIP is invalid for a caller on a Unix socket.
+func (x *exchange) callerIP() netip.Addr {
+	caller, _ := netip.ParseAddrPort(x.r.RemoteAddr)
+	return caller.Addr().Unmap().WithZone("")
+}
+
+// postsQuestion reports whether a request is a POST that changes no repository: a question about a bucket's files or a model card, or a
+// fetch by git. Logging in is one too, but its answer is a token, which is sent in the clear only over loopback.
+func (x *exchange) postsQuestion(p place, parts []string) bool {
+	ofBucket := len(parts) == 5 && parts[0] == "api" && parts[1] == "buckets" && parts[4] == "paths-info"
+	fetches := !p.api && parts[len(parts)-1] == "git-upload-pack"
+	logsIn := (x.r.URL.Path == "/oauth/token" || x.r.URL.Path == "/oauth/device") && x.callerIP().IsLoopback()
+	return x.r.Method == http.MethodPost && (ofBucket || fetches || logsIn || x.r.URL.Path == "/api/validate-yaml")
 }
 
 // renameHub puts the mirror's address in place of the hub's, in the answers from which Python reads a repository's

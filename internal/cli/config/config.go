@@ -53,7 +53,7 @@ type Settings struct {
 	Endpoint string
 	// EndpointNames are host names by which callers may address the endpoint.
 	EndpointNames []string
-	// WritesFrom are the networks whose changes to the hub the endpoint relays, besides loopback.
+	// WritesFrom are the networks whose changes to the hub the endpoint relays.
 	WritesFrom Networks
 	// Origins are the servers whose URLs any user may pull.
 	Origins []string
@@ -121,7 +121,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
 	// Lets other hosts, such as pods, upload through the endpoint; there is no gain to measure. Off because the endpoint has no
 	// key or encryption. Set it for a network that you trust. The relay is in journal/an-endpoint-for-the-whole-machine.md.
-	f.Var(&s.WritesFrom, "allow-writes-from", "relay uploads and other changes to the hub for callers in `NETWORK`, such as 10.42.0.0/16, besides loopback; repeatable")
+	f.Var(&s.WritesFrom, "allow-writes-from", "relay uploads and other changes to the hub for callers in `NETWORK`, such as 10.42.0.0/16, or 127.0.0.0/8 for this machine; repeatable")
 	// Lets ordinary users pull bare URLs and S3; there is no gain to measure. Off because they could read whatever the daemon can
 	// reach. List the servers that every user may read. See journal/other-users.md.
 	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
