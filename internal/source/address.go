@@ -55,6 +55,9 @@ func ParseAddress(text string) (Address, error) {
 
 // parseHF reads what follows hf://, as huggingface_hub's file system does.
 func parseHF(text string) (Address, error) {
+	if first, _, _ := strings.Cut(strings.Trim(text, "/"), "/"); first == bucketKind {
+		return Address{}, errBucket("hf://" + text)
+	}
 	kind, parts := cutKind(strings.Split(strings.Trim(text, "/"), "/"))
 	length := min(2, len(parts))
 	if strings.Contains(parts[0], "@") {

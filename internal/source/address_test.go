@@ -112,3 +112,16 @@ func TestHubOwnersAreOnlyThoseThatAURLCanBeAbout(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketOfTheHubIsNotReadAsAModel(t *testing.T) {
+	for _, text := range []string{"hf://buckets/org/name", "hf://buckets/org/name/a.bin", "hf://buckets/org", "buckets/org", "buckets/org/name"} {
+		if address, err := ParseAddress(text); err == nil || !strings.Contains(err.Error(), "storage bucket") {
+			t.Errorf("%s gives %+v, %v", text, address, err)
+		}
+	}
+	for _, url := range []string{"https://huggingface.co/buckets/org/resolve/main/a.bin", "https://huggingface.co/buckets/org"} {
+		if address, err := ParseAddress(url); err != nil || address.OnHub("https://huggingface.co").Repo != "" {
+			t.Errorf("%s is read as a repository (%v)", url, err)
+		}
+	}
+}

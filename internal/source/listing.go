@@ -77,6 +77,8 @@ type Entry struct {
 	Modified string `json:"modified,omitempty"`
 	// Parts has the sizes of the parts that the key's checksum covers, if the key says [ListedParts].
 	Parts Parts `json:"parts,omitempty"`
+	// OwnerOnly is set if the publisher gave the file a mode that closes it to other users. A pull then gives it to its caller alone.
+	OwnerOnly bool `json:"owner_only,omitempty"`
 	// Unranged is set when the origin is known to ignore Range.
 	Unranged bool `json:"unranged,omitempty"`
 }

@@ -51,6 +51,9 @@ func ParseTarget(text string) (Target, error) {
 		}
 		return Target{ID: id}, nil
 	}
+	if strings.HasPrefix(text, bucketKind+"/") {
+		return Target{}, errBucket(text)
+	}
 	repo, revision, pinned := strings.Cut(text, "@")
 	if name, variant, ok := strings.Cut(repo, ":"); ok && validRepo(name) { // as llama.cpp and Ollama spell a choice of files
 		return Target{}, errcode.New(errcode.Invalid, "%q is not a target: for that quantization give %s --include %q, and for a revision %q",
@@ -86,6 +89,14 @@ const modelKind = "models"
 
 var repoKinds = []string{"datasets", "kernels", "spaces"}
 
+// bucketKind begins the names of the hub's storage buckets, so no organisation has that name.
+const bucketKind = "buckets"
+
+func errBucket(text string) error {
+	return errcode.New(errcode.Invalid, "%q is a storage bucket of the hub, which Kettle cannot read by that address; "+
+		"use s3:// with the hub's S3 gateway, or download it with `hf buckets` and offer it with `kettle add`", text)
+}
+
 // SplitRepo returns a repository's kind as the hub's API spells it, such as "models" or "datasets", and the rest of
 // its name.
 func SplitRepo(repo string) (kind, name string) {
@@ -99,7 +110,7 @@ func SplitRepo(repo string) (kind, name string) {
 func validRepo(repo string) bool {
 	_, repo = SplitRepo(repo)
 	org, name, hasOrg := strings.Cut(repo, "/")
-	return validName(org) && (!hasOrg || validName(name))
+	return validName(org) && (!hasOrg || validName(name) && org != bucketKind)
 }
 
 func validName(name string) bool {

@@ -340,9 +340,9 @@ func (p *Pull) skipPlaced(ctx context.Context, remote *local.Pull) (want []int, 
 
 // source describes how a file is to be delivered, without what only the node can say.
 func (p *Pull) source(e source.Entry, private bool) Source {
-	weights := local.IsWeights(e)
+	weights := local.IsWeights(e) && (private || !e.OwnerOnly) // Everyone may read the node's inode of a public file.
 	return Source{
-		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
+		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private || e.OwnerOnly,
 		Own: p.request.Copy, Distrust: p.request.Force, path: e.Path, oneOfMany: len(p.plan.Files) > maxPlacingSmall,
 		folders: p.folders, custody: &p.custody, hashers: p.hashers,
 	}

@@ -2,6 +2,7 @@ package oci
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"path"
 	"slices"
@@ -23,6 +24,7 @@ var namesByType = map[string]string{
 	"application/vnd.ollama.image.model":            "model.gguf",
 	"application/vnd.ollama.image.projector":        "mmproj.gguf",
 	"application/vnd.ollama.image.adapter":          "adapter.gguf",
+	"application/vnd.ollama.image.draft":            "draft.gguf",
 	"application/vnd.ollama.image.template":         "template",
 	"application/vnd.ollama.image.prompt":           "template",
 	"application/vnd.ollama.image.system":           "system",
@@ -30,6 +32,7 @@ var namesByType = map[string]string{
 	"application/vnd.ollama.image.messages":         "messages",
 	"application/vnd.ollama.image.license":          "LICENSE",
 	"application/vnd.docker.ai.gguf.v3":             "model.gguf",
+	"application/vnd.docker.ai.safetensors":         "model.safetensors",
 	"application/vnd.docker.ai.mmproj":              "mmproj.gguf",
 	"application/vnd.docker.ai.chat.template.jinja": "chat_template.jinja",
 	"application/vnd.docker.ai.license":             "LICENSE",
@@ -53,6 +56,7 @@ func layOut(r httpclient.Request, m spec.Manifest) (files []source.Entry, unfit 
 	for _, layer := range layers {
 		digest, usable := sha256Of(layer)
 		file := source.Entry{Path: statedPath(layer), Key: source.Key{Kind: source.SHA256, Digest: digest, Size: layer.Size}}
+		file.OwnerOnly = isClosedToOthers(layer)
 		if name := namesByType[layer.MediaType]; file.Path == "" && name != "" {
 			counts[name]++
 			file.Path = numbered(name, counts[name], totals[name])
@@ -84,15 +88,36 @@ func layOut(r httpclient.Request, m spec.Manifest) (files []source.Entry, unfit 
 	return nil, nil, unusable(r, "it has no layers")
 }
 
+// titleOllamaLayers gives each of Ollama's layers its "name" as a title. The specification has no such field, so the manifest's text is read again.
+func titleOllamaLayers(m *spec.Manifest, text []byte) {
+	var named struct{ Layers []struct{ Name string } }
+	if json.Unmarshal(text, &named) != nil || len(named.Layers) != len(m.Layers) {
+		return
+	}
+	for i, layer := range m.Layers {
+		if name := named.Layers[i].Name; name != "" && statedPath(layer) == "" && strings.HasPrefix(layer.MediaType, "application/vnd.ollama.") {
+			m.Layers[i].Annotations = map[string]string{spec.AnnotationTitle: name}
+		}
+	}
+}
+
 func statedPath(layer spec.Descriptor) string {
 	a := layer.Annotations
 	return strings.TrimPrefix(cmp.Or(a["org.cncf.model.filepath"], a["org.cnai.model.filepath"], a[spec.AnnotationTitle]), "./")
 }
 
+// isClosedToOthers reports whether ModelPack's metadata gives a layer a mode by which its group, or everyone else, may not read it.
+func isClosedToOthers(layer spec.Descriptor) bool {
+	const readByAll = 0o044
+	var metadata struct{ Mode uint32 } // Zero is that of a tool which has set none.
+	text := cmp.Or(layer.Annotations["org.cncf.model.file.metadata+json"], layer.Annotations["org.cnai.model.file.metadata+json"])
+	return json.Unmarshal([]byte(text), &metadata) == nil && metadata.Mode != 0 && metadata.Mode&readByAll != readByAll
+}
+
 // numbered returns a name for the nth layer of one kind: LICENSE, LICENSE-2 and so on.
 func numbered(name string, n, total int) string {
-	if name == "model.gguf" && total > 1 { // These are shards, and llama.cpp finds them only by such names.
-		return fmt.Sprintf("model-%05d-of-%05d.gguf", n, total)
+	if strings.HasPrefix(name, "model.") && total > 1 { // These are shards, and loaders find them only by such names.
+		return fmt.Sprintf("model-%05d-of-%05d%s", n, total, path.Ext(name))
 	}
 	if n == 1 {
 		return name

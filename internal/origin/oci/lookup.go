@@ -175,6 +175,7 @@ func (s *session) read(ctx context.Context, r httpclient.Request, revision strin
 	case source.IsCommit(revision) && d.commit != revision, states && d.commit != stated:
 		return d, r.Garbled("a manifest that does not have its digest")
 	}
+	titleOllamaLayers(&d.Manifest, text)
 	return d, nil
 }
 

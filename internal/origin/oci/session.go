@@ -77,8 +77,27 @@ func (s *session) sendBy(ctx context.Context, r httpclient.Request, path string,
 	} else if strings.HasPrefix(path, manifestPath("")) {
 		request.Header.Set("Accept", manifestTypes)
 	}
-	client := auth.Client{Client: s.http.Standard(r), Cache: s.bearers, Credential: auth.StaticCredential(s.host, s.login)}
-	return client.Do(request)
+	hops := &lastAnswer{RoundTripper: s.http.Standard(r).Transport}
+	client := auth.Client{Client: &http.Client{Transport: hops}, Cache: s.bearers, Credential: auth.StaticCredential(s.host, s.login)}
+	resp, err := client.Do(request)
+	if service, answered := errors.AsType[*remote.ErrorResponse](err); answered && hops.header != nil && httpclient.IsTrouble(service.StatusCode) {
+		return nil, r.Refused(&http.Response{StatusCode: service.StatusCode, Header: hops.header, Request: &http.Request{URL: service.URL}})
+	}
+	return resp, err
+}
+
+// lastAnswer keeps the headers of the latest response to one request's hops. The library's error about a token service has no Retry-After.
+type lastAnswer struct {
+	http.RoundTripper
+	header http.Header
+}
+
+func (l *lastAnswer) RoundTrip(hop *http.Request) (*http.Response, error) {
+	resp, err := l.RoundTripper.RoundTrip(hop)
+	if err == nil {
+		l.header = resp.Header
+	}
+	return resp, err
 }
 
 // lacks reports whether the registry says that it has no such version.
