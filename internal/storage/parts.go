@@ -22,15 +22,17 @@ func WithPartSizes(ctx context.Context, sizes PartSizes) context.Context {
 
 // checkChecksum is checkDigest for a Checked key.
 func checkChecksum(ctx context.Context, key source.Key, data io.ReaderAt) error {
-	checker := key.Checksum().Checker()
-	if err := stream(ctx, checker, data, 0, key.Size); err != nil || checker.Matches() {
-		return err
+	if sum := key.Checksum(); sum.PartSize != source.ListedParts {
+		checker := sum.Checker()
+		if err := stream(ctx, checker, data, 0, key.Size); err != nil || checker.Matches() {
+			return err
+		}
 	}
 	if learn, ok := ctx.Value(partSizesKey{}).(PartSizes); ok && key.InParts() {
 		if sizes, err := learn(ctx); err != nil {
 			return cmp.Or(ctx.Err(), error(SealWriteError{err}))
 		} else if len(sizes) > 0 && slices.Min(sizes) > 0 {
-			checker = key.Checksum().Checker(sizes...)
+			checker := key.Checksum().Checker(sizes...)
 			if err := stream(ctx, checker, data, 0, key.Size); err != nil || checker.Matches() {
 				return err
 			}

@@ -132,16 +132,18 @@ func (f *File) proveClaims(ctx context.Context, h header, claims []Claim) (*tabl
 
 // salvage hashes data whose claims have been lost. It returns a complete table if the data matches the file's digest,
 // and nil if it does not. A URL key has no digest, so the one that was saved when it was sealed is used.
+// So it is for a checksum of parts, whose sizes may not be at hand.
 func (f *File) salvage(ctx context.Context, data io.ReaderAt, h header) (*table, error) {
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil, nil
 	}
 	t, err := survey(ctx, data, f.layout, f.annex())
 	sum, _ := t.sum()
-	if err == nil {
+	bySavedSum := f.key.Kind == source.URL || f.key.InParts() && !h.sum.IsZero()
+	if err == nil && !bySavedSum {
 		err = checkDigest(ctx, f.key, data, sum)
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, ErrDigest) || err == nil && f.key.Kind == source.URL && sum != h.sum {
+	if errors.Is(err, io.EOF) || errors.Is(err, ErrDigest) || err == nil && bySavedSum && sum != h.sum {
 		return nil, nil
 	}
 	if err != nil {

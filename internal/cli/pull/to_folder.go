@@ -394,7 +394,7 @@ func (f *folder) isAsListed(ctx context.Context, l leftover) bool {
 		case !e.Root.IsZero():
 			return storage.Content{Size: size, Root: e.Root}.IsIn(ctx, file, nil)
 		case e.Key.Kind == source.Checked:
-			checker := e.Key.Checksum().Checker()
+			checker := e.Key.Checksum().Checker(e.Parts.Sizes()...)
 			_, err := io.Copy(checker, file)
 			return checker.Matches(), err
 		}
