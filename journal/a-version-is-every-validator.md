@@ -32,7 +32,8 @@ The first two were judged on paper. Identifiers are a function of content, so no
 ## What stays
 
 An object with a SHA-256 of the whole keeps its content key, by which unchanged files are shared between steps and with the hub. A store that states a stale SHA-256 is believed, as a hub is.
-The fault model says so. To doubt it would cost every such object a copy for each prefix.
+That is a known issue, and not a limit of every system: the date shows the rewrite. A key by address would cure it, at the cost of a copy of every such object for each prefix.
+To keep the sharing, a site would have to remember at which date each object had proved its digest. Neither was built.
 
 ## Uneven parts
 

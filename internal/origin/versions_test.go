@@ -407,3 +407,23 @@ func TestARefusedIfMatchIsAChangeOnlyIfTheVersionDiffers(t *testing.T) {
 		wantKind(t, err, errcode.Changed)
 	})
 }
+
+func TestAnObjectThatIsRewrittenUnderItsOldSHA256IsAnotherVersion(t *testing.T) {
+	var saves atomic.Int64
+	store := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v1"`)
+		w.Header().Set("X-Amz-Checksum-Sha256", digitsSHA256)
+		serveDated(w, r, time.Unix(1e9+saves.Load(), 0))
+	})
+	key := func() source.Key {
+		l, err := newClient(t, "http://hub.invalid").Lookup(t.Context(), source.Target{URL: "s3://bucket/a.bin"}, signedIn(store), nil)
+		must(t, err)
+		return l.Files[0].Key
+	}
+	var bug error
+	old := key()
+	if saves.Add(1); key() == old {
+		bug = errors.New("a stored copy of the old bytes would be delivered")
+	}
+	knownissue.Expect(t, bug)
+}
