@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/call"
@@ -101,6 +103,9 @@ type Service struct {
 	gate     *gate
 	resolver *resolver
 	saves    *saveQueue
+	// passwordKey never leaves the machine; see credential.go.
+	passwordKey []byte
+	samples     *ttlcache.Cache[sample, struct{}]
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
 	// comparisons has the coordinator's replies to each that is under way, by its ID.
@@ -117,10 +122,10 @@ func Open(cfg Config, host Host) (*Service, error) {
 		return nil, err
 	}
 	gate.served = host.Served
-	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate}
+	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples(), passwordKey: openPasswordKey(cfg)}
 	s.resolver = &resolver{
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
-		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
+		lookUp: s.lookUpAtOrigin, unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
 	}
 	s.saves = newSaveQueue(s.resolver)
 	return s, nil
@@ -156,7 +161,7 @@ func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q)
 
 // Standing returns the origin's last known word on a token and a target's name.
 func (s *Service) Standing(target source.Target, token string) access.Standing {
-	return s.gate.ledger.Standing(callerOf(target, CredentialOf(token)))
+	return s.gate.ledger.Standing(callerOf(target, s.question(target, token).Credential))
 }
 
 // HasHad reports whether a listing is public, or this node knows a caller to have been let into it at some time.
