@@ -58,7 +58,7 @@ type Host interface {
 // Node.
 type JobWorker interface {
 	// Status starts or renews the jobs for the orders in a poll, and returns the node's reply to it.
-	Status(poll *wire.JobPoll) *wire.NodeStatus
+	Status(poll *wire.JobPoll) *wire.JobReport
 	// Heard is given each JobStatus and Summary that the coordinator sends to this node.
 	Heard(msg wire.Message)
 }

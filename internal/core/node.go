@@ -9,7 +9,7 @@
 // The rest is in this package:
 //
 //   - what the node has and wants of each file (holding.go), and which files stay open (openfiles.go);
-//   - what it tells the coordinator (report.go, and inventory.go for files that are only stored);
+//   - what it tells the coordinator (report.go, status.go, and inventory.go for files that are only stored);
 //   - the lookups that it waits for (question.go), and whether the hub answers it (route.go);
 //   - the leases that it accepts (lease.go), and what it remembers of their cost (receipt.go);
 //   - what it remembers of the files of paused members (paused.go);
@@ -126,6 +126,7 @@ type Node struct {
 
 	keeps   uint64 // as in wire.Report
 	drained bool   // likewise
+	status  wire.MemberStatus
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
@@ -300,7 +301,7 @@ func (n *Node) reconcile() {
 	}
 	if session := n.election.Session(); session != n.reporter.session || n.sessions != n.election.Sessions() {
 		n.sessions = n.election.Sessions()
-		n.reporter = reporter{session: session, first: true}
+		n.reporter = reporter{session: session, first: true, status: n.status}
 		if session != nil {
 			if handover := n.replica.Handover(); handover != nil && n.coordinator == nil {
 				session.Send(handover)

@@ -23,6 +23,7 @@ type reporter struct {
 	saving  bool      // likewise
 	changed []*holding
 	returns []wire.Return
+	status  wire.MemberStatus // the parts that have yet to be reported
 
 	inventory inventory
 }
@@ -57,7 +58,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Keeps: n.keeps, Drained: n.drained,
+		Keeps: n.keeps, Drained: n.drained, Status: r.status,
 		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(), Saving: n.election.Saving(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()

@@ -171,7 +171,7 @@ func chatter(i int, held source.Key, from wire.Addr) []wire.Message {
 		&wire.Memory{Question: q, Listing: listing}, &wire.Withdraw{}, &wire.ReplicateAck{Round: uint64(i)},
 		&wire.Call{Request: wire.Body{Value: &wire.Surplus{Keys: []source.Key{held}}}}, &wire.Reply{}, &wire.Survey{}, &wire.Summary{Site: fmt.Sprint(i)},
 		&wire.Order{ID: uint64(i + 1), Target: q.Target, Withdrawn: true}, &wire.JobStatus{Order: uint64(i), Site: fmt.Sprint(i)},
-		&wire.JobPoll{Survey: true}, &wire.NodeStatus{Outlines: []wire.Outline{{ID: uint64(i)}}},
+		&wire.JobPoll{Survey: true}, &wire.JobReport{Outlines: []wire.Outline{{ID: uint64(i)}}},
 	)
 }
 

@@ -44,7 +44,6 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	in.courier.Closed(link)
 	if link.Purpose() == wire.ForCalls {
 		in.calls.Closed(link)
-		in.names.Closed(link)
 		return
 	}
 	if link.Purpose() == wire.ForTable {

@@ -377,6 +377,9 @@ func (m machine) Flush() time.Time {
 	m.node.tellCalls(m.Node)
 	m.node.tellTable(m.Node)
 	m.node.tellOrders(m.Node)
+	if m.TakeKeepersChanged() {
+		m.node.names.KeepersChanged()
+	}
 	return due
 }
 

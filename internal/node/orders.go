@@ -90,15 +90,6 @@ func (n ordersHost) Repositories(ctx context.Context, org source.Organisation, t
 // Has implements orders.Host.
 func (n ordersHost) Has(files []source.Entry) bool { return namesHost(n).Has(files) }
 
-// Roster implements orders.Host.
-func (n ordersHost) Roster(ctx context.Context) ([]wire.Addr, []wire.Addr, error) {
-	var members, present []wire.Addr
-	if err := n.loop.CallWithin(ctx, func() { members, present = n.roster.listed, n.core.Present() }); err != nil {
-		return nil, nil, err
-	}
-	return members, present, nil
-}
-
 // Get implements orders.Host.
 func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.Observer) error {
 	order, resolve := task.Order(task.Filter.Include, task.Filter.Exclude), jobs.Resolver(n.Resolve)

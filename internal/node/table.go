@@ -62,6 +62,9 @@ func (n *Node) Init(ctx context.Context, waiting func(reason string)) (founded b
 
 // Present implements names.Host.
 func (n namesHost) Present(ctx context.Context) ([]wire.Addr, error) {
-	_, present, err := ordersHost(n).Roster(ctx)
-	return present, err
+	var present []wire.Addr
+	if err := n.loop.CallWithin(ctx, func() { present = n.core.Present() }); err != nil {
+		return nil, err
+	}
+	return present, nil
 }

@@ -39,7 +39,7 @@ func calls() []callKind {
 		defineCall(&BindTag{}, Repeatable),
 		defineCall(&ReferTag{}, Repeatable),
 
-		defineCall(&NameReport{}, Repeatable),
+		defineCall(&NameGreeting{}, Repeatable),
 		defineCall(&NameNotice{}, Repeatable),
 		defineCall(&NameSearch{}, Repeatable),
 

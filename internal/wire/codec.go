@@ -51,7 +51,7 @@ var frames = [...]Message{
 
 	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Uplink{}, 56: Bringing{}, 57: Exported{},
 
-	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
+	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: JobReport{}, 74: Survey{}, 75: Summary{},
 
 	82: InventoryRequest{},
 

@@ -11,7 +11,7 @@ import (
 const (
 	// MaxOrders is how many orders a site takes at once.
 	MaxOrders = 16
-	// MaxReleases is how many releases a NodeStatus or a Summary describes.
+	// MaxReleases is how many releases a JobReport or a Summary describes.
 	MaxReleases = 12
 	// MaxOutlined is how many files of a release are outlined: the largest.
 	MaxOutlined = 256
@@ -111,7 +111,7 @@ type Progress struct {
 	Why string `cbor:"6,keyasint,omitzero" json:"why,omitempty"`
 }
 
-// JobPoll asks a member for its NodeStatus. It is sent only while there is an Order or a Survey.
+// JobPoll asks a member for its JobReport. It is sent only while there is an Order or a Survey.
 type JobPoll struct {
 	// Orders are those that select the member.
 	Orders []Order `cbor:"1,keyasint,omitempty"`
@@ -120,8 +120,8 @@ type JobPoll struct {
 	Outline []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// NodeStatus is what a member says about itself: as a session starts, to each JobPoll, and when a job ends.
-type NodeStatus struct {
+// JobReport is a member's progress with prefetches and pulls. It is sent as a session starts, in answer to each JobPoll, and when a job ends.
+type JobReport struct {
 	// Received counts since the daemon started. Rates are recent, in bytes a second.
 	Received status.Bytes `cbor:"3,keyasint,omitzero"`
 	Rates    status.Bytes `cbor:"4,keyasint,omitzero"`
@@ -199,7 +199,7 @@ func (m *JobPoll) valid() bool {
 	return upTo(MaxOrders, m.Orders, Order.Valid) && len(m.Outline) <= MaxReleases
 }
 
-func (c *NodeStatus) valid() bool {
+func (c *JobReport) valid() bool {
 	return validBytes(c.Received) && validBytes(c.Rates) &&
 		upTo(MaxOrders, c.Jobs, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)

@@ -53,7 +53,7 @@ func limitOf(m any) int {
 		return MaxResult + SmallMessage
 	case Remind, Heartbeat: // They may have a whole directory.
 		return MaxDirectoryText + 8<<20
-	case Have, Order, JobPoll, NodeStatus:
+	case Have, Order, JobPoll, JobReport:
 		return 2 << 20
 	case Layer:
 		return SmallMessage + maxPieces*34

@@ -165,9 +165,9 @@ type NameState struct {
 	Namespaces []Namespace `cbor:"4,keyasint,omitempty"`
 }
 
-// NameReport is what a member tells its coordinator as it joins. A keeper repeats it as a heartbeat.
-type NameReport struct {
-	Keeper     Keeper      `cbor:"1,keyasint"`
+// NameGreeting asks the coordinator for its notice, and gives it the member's namespaces.
+type NameGreeting struct {
+	Member     Addr        `cbor:"1,keyasint"`
 	Namespaces []Namespace `cbor:"2,keyasint,omitempty"`
 	// Informed is set if the sender has already learnt the fleet's namespaces.
 	Informed bool `cbor:"3,keyasint,omitzero"`
@@ -175,22 +175,22 @@ type NameReport struct {
 	Notice uint64 `cbor:"4,keyasint,omitzero"`
 }
 
-func (*NameReport) returns(NameNotice) {}
+func (*NameGreeting) returns(NameNotice) {}
 
 // NameNotice is what a coordinator tells its members, whenever that changes.
 type NameNotice struct {
-	// Version is a digest of the rest, and zero if that is empty. A reply to a report that has the same Version leaves
+	// Version is a digest of the rest, and zero if that is empty. A reply to a greeting that has the same Version leaves
 	// Wanted and Warnings out.
 	Version    uint64      `cbor:"1,keyasint,omitzero"`
 	Namespaces []Namespace `cbor:"2,keyasint,omitempty"`
 	// Wanted are the keys of the bindings that have no keeper. A member that has the files of one reports that.
 	Wanted   []uint64 `cbor:"3,keyasint,omitempty"`
 	Warnings []string `cbor:"4,keyasint,omitempty"`
-	// Informed is as in NameReport.
+	// Informed is as in NameGreeting.
 	Informed bool `cbor:"5,keyasint,omitzero"`
 }
 
-func (*NameNotice) returns(NameReport) {}
+func (*NameNotice) returns(NameGreeting) {}
 
 // Namespace is one that some node has in its settings. Age is how long ago that node last said so.
 type Namespace struct {
@@ -370,8 +370,8 @@ func (s NameState) valid() bool {
 
 func (k Keeper) valid() bool { return validAddr(k.Addr) && short(k.Site) && short(k.Rack) }
 
-func (r *NameReport) valid() bool {
-	return r.Keeper.valid() && all(r.Namespaces, Namespace.valid)
+func (r *NameGreeting) valid() bool {
+	return validAddr(r.Member) && all(r.Namespaces, Namespace.valid)
 }
 
 func (n *NameNotice) valid() bool { return all(n.Namespaces, Namespace.valid) }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -99,8 +98,7 @@ func (o StandingOrder) Covers(site string) bool {
 // OrderCall is a call about standing orders. It sets one of the fields after Reach.
 type OrderCall struct {
 	// Reach is ReachSite if the receiver's coordinator must answer, and ReachFleet if that of every site must.
-	Reach  Reach        `cbor:"1,keyasint,omitzero"`
-	Report *OrderReport `cbor:"2,keyasint,omitzero"`
+	Reach Reach `cbor:"1,keyasint,omitzero"`
 	// Look is the key of an order, about which the receiver is to ask the origin. It is repeated while the reply is pending.
 	Look  uint64 `cbor:"3,keyasint,omitzero"`
 	Tally bool   `cbor:"4,keyasint,omitzero"`
@@ -162,16 +160,6 @@ func (v Snapshot) Order(include, exclude []string) Order {
 	return o
 }
 
-// OrderReport is what a member tells its coordinator, whenever that changes.
-type OrderReport struct {
-	Machine MachineInfo `cbor:"1,keyasint"`
-	// States has the orders that select it, by key.
-	States map[uint64]OrderState `cbor:"2,keyasint,omitempty"`
-	// Process tells the machine's daemons apart, and Serial rises with each report of one.
-	Process uint64 `cbor:"3,keyasint,omitzero"`
-	Serial  uint64 `cbor:"4,keyasint,omitzero"`
-}
-
 // OrderState is how far one machine is with a standing order.
 type OrderState struct {
 	// Goal is a digest of what the machine takes the order to ask for.
@@ -191,10 +179,6 @@ type OrderTally struct {
 	Done     int `cbor:"6,keyasint,omitzero" json:"done"`
 	// Behind has the worst of the rest.
 	Behind []Machine `cbor:"7,keyasint,omitempty" json:"behind,omitempty"`
-}
-
-func (c *OrderCall) valid() bool {
-	return c.Report == nil || c.Report.Machine.valid() && all(slices.Collect(maps.Values(c.Report.States)), OrderState.valid)
 }
 
 func (r OrderReply) valid() bool {

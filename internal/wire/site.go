@@ -249,6 +249,8 @@ type Report struct {
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
 	// Keeps is a digest of the member's kept files, such as additions and pins, or zero if it has none. Machines with one digest keep the same.
 	Keeps uint64 `cbor:"46,keyasint,omitzero"`
+	// Status has the parts of the member's status that the session has not reported yet.
+	Status MemberStatus `cbor:"11,keyasint,omitzero"`
 	// Drained is set if the member is being retired.
 	Drained bool `cbor:"61,keyasint,omitzero"`
 	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.

@@ -35,7 +35,7 @@ func valid(m Message) bool {
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
 			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) && all(m.Suspects, validAddr) &&
-			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) &&
+			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) && m.Status.valid() &&
 			len(m.Receipts) <= MaxReceipts && all(m.Receipts, Receipt.valid)
 	case *Receipt:
 		return m.valid()

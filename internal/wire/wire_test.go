@@ -103,7 +103,7 @@ var examples = []Message{
 	&order,
 	&JobStatus{Order: 1, Site: "a", Others: []string{"b"}, Machines: []Machine{machine}},
 	&JobPoll{Orders: []Order{order}, Survey: true, Outline: []uint64{1}},
-	&NodeStatus{
+	&JobReport{
 		Releases: []Job{{ID: 1, Progress: machine.Progress, Received: status.Bytes{Site: 1}}},
 		Outlines: []Outline{{ID: 1, Files: []OutlinedFile{{Path: "a", Key: key}}}},
 	},

@@ -13,7 +13,8 @@
 //
 // This package introduces peers to each other (mesh.go), has stored files hashed again (prover.go), says who must keep
 // a file (keeper.go), compares the copies of files that have no digest (identifier.go), tells the site what
-// paused members hold (paused.go), probes the hub (hub.go), and answers the members' calls (calls.go).
+// paused members hold (paused.go), keeps each member's status (status.go), probes the hub (hub.go),
+// and answers the members' calls (calls.go).
 //
 // A new coordinator rebuilds most of this from reports. The budget cannot be rebuilt, so it is copied to the next
 // members in the line of succession before any lease is sent (replicate.go). Package membership elects the coordinator,
@@ -91,6 +92,7 @@ type Coordinator struct {
 	comparisons compare.Table
 	downloads   []download
 	board       *jobs.Board
+	statuses    statuses
 	alarms      []string // warnings about files whose copies have different identifiers
 	// checkpoints are waiting for the replicas, oldest first.
 	checkpoints []checkpoint
@@ -118,6 +120,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		c.inherit(handover)
 	}
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
+	c.statuses.byMember = map[wire.Addr]wire.MemberStatus{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
@@ -221,7 +224,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.lookups.Remembered(now, from.Addr, m)
 	case *wire.Probe:
 		c.hub.Reached(now, from.Addr)
-	case *wire.NodeStatus:
+	case *wire.JobReport:
 		c.board.ReceiveStatus(from.Addr, m)
 	case *wire.CommandResult:
 		c.board.Result(from.Addr, m)

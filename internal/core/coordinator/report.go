@@ -22,7 +22,9 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 		c.tracker.SetRack(m, from.Rack)
 		m.Spot = from.Spot
 		c.forgetSession(m)
+		c.statuses.forget(from.Addr)
 	}
+	c.statuses.hear(from.Addr, r.Status)
 	c.tracker.Accuse(m, r.Banned, r.Suspects)
 	c.tracker.SetStalled(m, r.Stalled)
 	if c.tracker.UpdateInventory(m, r.Inventory) {
@@ -137,6 +139,7 @@ func (c *Coordinator) forgetSession(m *availability.Member) {
 func (c *Coordinator) applyRosterChanges() {
 	for _, change := range c.roster.Changes() {
 		m := c.tracker.Member(change.Addr)
+		c.statuses.notePresence(change.Addr)
 		switch change.Presence {
 		case membership.Present:
 			c.tracker.SetPresent(m, true)
@@ -147,6 +150,7 @@ func (c *Coordinator) applyRosterChanges() {
 			if change.Presence == membership.Dead {
 				c.table.MarkDead(m)
 				c.tracker.MarkDead(m)
+				c.statuses.forget(m.Addr)
 			} else {
 				c.tracker.SetDormant(m)
 				c.table.MarkDormant(m)

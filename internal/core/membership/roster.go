@@ -168,6 +168,13 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 	}
 }
 
+// Entries yields every member that is known to exist: those in line, less the seeds that are only presumed, and then the newcomers.
+func (r *Roster) Entries() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		r.all(func(m *Entry) bool { return m.role == presumedVoter || yield(m) })
+	}
+}
+
 // Unheard returns the members that are awaited and silent, and have never had a session with this coordinator.
 func (r *Roster) Unheard() []wire.Addr { return r.memos.unheard.of(r, r.listUnheard) }
 

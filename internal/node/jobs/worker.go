@@ -71,7 +71,7 @@ func (c *Worker) locked(f func(now time.Time)) {
 }
 
 // Status carries out a job poll's orders, and describes the node. Only the loop calls it.
-func (c *Worker) Status(m *wire.JobPoll) *wire.NodeStatus {
+func (c *Worker) Status(m *wire.JobPoll) *wire.JobReport {
 	c.polled = nil
 	for _, order := range m.Orders {
 		if c.obey(order) {
@@ -87,8 +87,8 @@ func (c *Worker) announce() {
 	c.loop.Post(func() { c.cfg.Send(c.describe(&wire.JobPoll{Survey: c.surveyed})) })
 }
 
-func (c *Worker) describe(m *wire.JobPoll) *wire.NodeStatus {
-	reply := &wire.NodeStatus{Received: c.host.Received()}
+func (c *Worker) describe(m *wire.JobPoll) *wire.JobReport {
+	reply := &wire.JobReport{Received: c.host.Received()}
 	c.locked(func(now time.Time) {
 		reply.Rates = status.Bytes{
 			Origin: c.origin.Read(now, reply.Received.Origin),

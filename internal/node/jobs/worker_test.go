@@ -39,7 +39,7 @@ type node struct {
 	pulls    chan pull
 	reserved atomic.Int64 // files
 	damaged  atomic.Bool
-	unasked  atomic.Pointer[wire.NodeStatus]
+	unasked  atomic.Pointer[wire.JobReport]
 }
 
 type pull struct {
@@ -51,7 +51,7 @@ func start(t *testing.T) *node {
 	n := &node{t: t, loop: looptest.Start(t), outcome: make(chan error), pulls: make(chan pull, 100)}
 	n.Worker = jobs.NewWorker(jobs.Config{
 		Fingerprint: auth.NewKey().Fingerprint, Log: slog.New(slog.DiscardHandler),
-		Send: func(m wire.Message) { n.unasked.Store(m.(*wire.NodeStatus)) },
+		Send: func(m wire.Message) { n.unasked.Store(m.(*wire.JobReport)) },
 	}, n.loop.Queue, n)
 	return n
 }
@@ -93,7 +93,7 @@ func (n *node) Has([]source.Entry) bool { return !n.damaged.Load() }
 func (*node) Received() status.Bytes { return status.Bytes{} }
 
 // poll answers a job poll, once everything has come to rest.
-func (n *node) poll(m wire.JobPoll) (reply *wire.NodeStatus) {
+func (n *node) poll(m wire.JobPoll) (reply *wire.JobReport) {
 	synctest.Wait()
 	if err := n.loop.Call(func() { reply = n.Status(&m) }); err != nil {
 		n.t.Fatal(err)

@@ -17,7 +17,7 @@ func (s *Service) handleCalls() {
 	call.Handle(s.calls, s.serveBind)
 	handleAsCoordinator(s, (*coordinator).refer)
 
-	handleAsCoordinator(s, (*coordinator).serveReport)
+	handleAsCoordinator(s, (*coordinator).serveGreeting)
 	call.Handle(s.calls, s.serveNotice)
 	call.Handle(s.calls, func(ctx context.Context, _ wire.Link, query *wire.NameSearch) (wire.SearchReply, error) {
 		return s.search(ctx, *query), nil
@@ -55,9 +55,9 @@ func (s *Service) serveBind(ctx context.Context, _ wire.Link, request *wire.Bind
 	return wire.BindReply{Bound: &bound}, nil
 }
 
-func (s *Service) serveNotice(_ context.Context, _ wire.Link, notice *wire.NameNotice) (wire.NameReport, error) {
+func (s *Service) serveNotice(_ context.Context, _ wire.Link, notice *wire.NameNotice) (wire.NameGreeting, error) {
 	s.takeNotice(*notice, nil)
-	return *s.report(), nil
+	return *s.greeting(), nil
 }
 
 func (s *Service) serveKeep(_ context.Context, _ wire.Link, request *wire.KeepCopy) (reply wire.KeepReply, err error) {
@@ -71,13 +71,6 @@ func (s *Service) serveKeep(_ context.Context, _ wire.Link, request *wire.KeepCo
 	}
 	_, reply.Crowded = errors.AsType[crowdedError](err)
 	return reply, err
-}
-
-// Closed takes the end of a ForCalls link.
-func (s *Service) Closed(link wire.Link) {
-	if _, own, _ := s.findCoordinator(); own != nil {
-		own.hungUp(link)
-	}
 }
 
 func peerOf(k wire.Keeper) call.Peer { return call.Peer{Addr: k.Addr, Site: k.Site} }

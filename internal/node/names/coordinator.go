@@ -14,7 +14,7 @@ import (
 )
 
 // coordinator is what a node does for published releases while it coordinates its site. It saves nothing and decides no
-// name, so two at once do no harm, and a new one needs only the keepers' next reports.
+// name, so two at once do no harm, and a new one needs only the members' statuses.
 type coordinator struct {
 	*Service
 	ctx   context.Context // It ends with the role.
@@ -28,8 +28,6 @@ type coordinator struct {
 	meetings meetings
 
 	guard sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
-	// reports are those of the members that have any copy.
-	reports map[wire.Addr]report
 	// lasting and absent are the last answer of Host.Lasting.
 	lasting map[wire.Addr]wire.Keeper
 	absent  bool
@@ -41,18 +39,11 @@ type coordinator struct {
 	told    map[wire.Addr]uint64
 }
 
-// report is the last word of one keeper.
-type report struct {
-	wire.Keeper
-	at   time.Time
-	link wire.Link // on which it reports
-}
-
 // newCoordinator is called with Service.mu held.
 func newCoordinator(s *Service) *coordinator {
 	return &coordinator{
 		Service: s, ctx: s.term, began: time.Now(), wake: make(chan struct{}, 1), posted: make(chan struct{}, 1),
-		reports: map[wire.Addr]report{}, sites: map[string]*poller{}, told: map[wire.Addr]uint64{}, missed: map[wire.Addr]time.Time{},
+		sites: map[string]*poller{}, told: map[wire.Addr]uint64{}, missed: map[wire.Addr]time.Time{},
 		current: s.notice, // Its warnings stand until the keepers have reported.
 	}
 }
@@ -97,55 +88,38 @@ func (c *coordinator) countMembers(ctx context.Context) error {
 	return nil
 }
 
-func (c *coordinator) hearNamespaces(from wire.NameReport) {
+func (c *coordinator) hearNamespaces(from wire.NameGreeting) {
 	c.learnNamespaces(from.Namespaces)
 	if from.Informed {
 		c.greet()
 	}
 }
 
-// hear records a member's report. The link is nil for this node's own.
-func (c *coordinator) hear(from wire.NameReport, link wire.Link) {
-	c.hearNamespaces(from)
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	addr := from.Keeper.Addr
-	last := c.reports[addr]
-	if c.reports[addr] = (report{from.Keeper, time.Now(), link}); len(from.Keeper.Copies) == 0 {
-		delete(c.reports, addr)
-	}
-	if !slices.Equal(last.Copies, from.Keeper.Copies) {
-		signal(c.wake)
+// KeepersChanged says that the result of Host.Keepers has changed. It does not block.
+func (s *Service) KeepersChanged() {
+	if _, own, _ := s.findCoordinator(); own != nil {
+		signal(own.wake)
 	}
 }
 
-// hungUp forgets a keeper whose link has closed, so that one which has crashed is missed at once.
-func (c *coordinator) hungUp(link wire.Link) {
+// ownKeepers returns this site's present members that have copies.
+func (c *coordinator) ownKeepers() []wire.Keeper {
+	nodes, _ := c.host.Keepers(c.ctx) // It fails only as the role ends.
 	c.guard.Lock()
 	defer c.guard.Unlock()
-	if c.reports[link.Peer()].link == link {
-		delete(c.reports, link.Peer())
-		signal(c.wake)
-	}
-}
-
-// ownKeepers returns the reports of this site's keepers that answer. The caller holds guard.
-func (c *coordinator) ownKeepers() (nodes []wire.Keeper) {
-	maps.DeleteFunc(c.reports, func(_ wire.Addr, r report) bool { return time.Since(r.at) > reportLife })
-	for addr, r := range c.reports {
-		if _, counts := c.lasting[addr]; counts { // All members are marked as spot.
-			r.Spot, r.Makeshift = false, r.Spot
+	for i, node := range nodes {
+		if _, counts := c.lasting[node.Addr]; counts { // All members are marked as spot.
+			nodes[i].Spot, nodes[i].Makeshift = false, node.Spot
 		}
-		nodes = append(nodes, r.Keeper)
 	}
 	return nodes
 }
 
-// keepers returns the reports of the fleet's keepers that answer, and the other sites' samples of further machines.
+// keepers returns the fleet's keepers that answer, and the other sites' samples of further machines.
 func (c *coordinator) keepers() []wire.Keeper {
+	nodes := c.ownKeepers()
 	c.guard.Lock()
 	defer c.guard.Unlock()
-	nodes := c.ownKeepers()
 	for _, p := range c.sites {
 		nodes = append(nodes, p.keepers...)
 	}
@@ -167,11 +141,12 @@ func (c *coordinator) index() *registry.CopyIndex {
 
 // keepersForOtherSites returns this site's keepers, and a few lasting members at random.
 func (c *coordinator) keepersForOtherSites() []wire.Keeper {
+	keepers := c.ownKeepers()
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	spare := slices.Collect(maps.Values(c.lasting))
 	rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
-	return append(c.ownKeepers(), spare[:min(len(spare), 2*maxSample)]...)
+	return append(keepers, spare[:min(len(spare), 2*maxSample)]...)
 }
 
 // place says who has a release, and who should be asked to keep it.

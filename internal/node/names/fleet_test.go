@@ -40,6 +40,8 @@ type machine struct {
 	voter    *replica.Service
 	// hidden keeps it out of the coordinator's list of lasting machines.
 	hidden bool
+	// stated is that part of its status.
+	stated wire.CopyStatus
 	// roster and side are what it was last told: the members, and those of them that are present.
 	roster, side []*machine
 	// sent counts its messages on ForCalls links.
@@ -254,6 +256,7 @@ func (f *fleet) kill(machines ...*machine) {
 		links, off := m.links, m.off
 		m.Service, m.voter, m.links, m.off = nil, nil, nil, nil
 		f.mu.Unlock()
+		defer m.SetCopies(wire.CopyStatus{})
 		for _, link := range links {
 			link.Close()
 		}
@@ -454,7 +457,7 @@ func (e *wireEnd) end(cause wire.Cause) {
 	switch {
 	case e.ended || e.service == nil:
 	case e.purpose == wire.ForCalls:
-		e.post(func() { e.service.calls.Closed(e); e.service.Closed(e) })
+		e.post(func() { e.service.calls.Closed(e) })
 	default:
 		e.post(func() { e.voter.Closed(e, cause) })
 	}

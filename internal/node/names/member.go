@@ -84,6 +84,7 @@ func (s *Service) learnNamespaces(namespaces []wire.Namespace) {
 func (s *Service) noteListed(name string, heard time.Time) {
 	if s.listed[name].IsZero() {
 		signal(s.wake)
+		signal(s.regreet)
 		signal(s.copies.wake)
 		if s.own != nil {
 			signal(s.own.wake)
@@ -94,17 +95,27 @@ func (s *Service) noteListed(name string, heard time.Time) {
 	}
 }
 
-// report returns what this node has to tell its coordinator.
-func (s *Service) report() *wire.NameReport {
-	keeper := s.copies.report()
+func (s *Service) greeting() *wire.NameGreeting {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &wire.NameReport{Keeper: keeper, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
+	return &wire.NameGreeting{Member: s.cfg.Self, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
 }
 
-// takeNotice takes in what a coordinator has said, unasked or in answer to a report. It leaves out an answer that
+// stateCopies keeps this node's copies in its status, until the service stops.
+func (s *Service) stateCopies() {
+	var said []wire.Copy
+	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
+		if keeper := s.copies.report(); !slices.Equal(said, keeper.Copies) {
+			said = keeper.Copies
+			s.host.SetCopies(wire.CopyStatus{Bytes: keeper.Bytes, Copies: said})
+		}
+		wait = s.tick(beatPause) // A copy can also become stalled by the mere passing of time.
+	}
+}
+
+// takeNotice takes in what a coordinator has said, unasked or in answer to a greeting. It leaves out an answer that
 // another notice has overtaken, since either may be the later one.
-func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) (taken bool) {
+func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameGreeting) (taken bool) {
 	s.learnNamespaces(notice.Namespaces)
 	if notice.Informed {
 		s.greet()
@@ -120,51 +131,39 @@ func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameReport) 
 	return notice.Version == s.notice.Version
 }
 
-// follow reports to the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are
-// any, it also reports often enough that they do not lapse, and to a new coordinator that seems not to know of them. Only a
-// keeper sends heartbeats.
+// follow greets the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are any, it
+// also does so often enough that they do not lapse, and when a new coordinator seems not to know of them.
 func (s *Service) follow() {
 	var (
-		said  []wire.Copy // what the coordinator has heard
-		due   time.Time   // when to report, even if nothing has changed
+		due   time.Time // when to greet in any case
 		last  context.Context
 		check time.Time // when a new coordinator should have sent its notice
 	)
-	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
+	for wait := time.Duration(0); pause(s.ctx, wait, s.regreet); {
 		addr, _, term := s.findCoordinator()
 		spread := callSpacing * time.Duration(s.observed().Size+1)
 		if term != last {
-			last, said, check = term, nil, time.Now().Add(beatPause+2*spread+rand.N(spread))
+			last, check = term, time.Now().Add(beatPause+2*spread+rand.N(spread))
 		}
 		next := due
 		if !s.noticed() && check.Before(due) {
 			next = check
 		}
-		report := s.report()
+		greeting := s.greeting()
 		switch wait = time.Until(next); {
-		case !addr.IsValid(), report.Informed && len(report.Namespaces) == 0:
-			said, wait = nil, namespaceLife
+		case !addr.IsValid(), greeting.Informed && len(greeting.Namespaces) == 0:
+			wait = namespaceLife
 			continue
-		case wait > 0 && report.Informed && slices.Equal(said, report.Keeper.Copies):
+		case wait > 0 && greeting.Informed:
 			continue
 		}
-		brief, cancel := context.WithTimeout(s.ctx, s.reportTimeout())
-		notice, err := call.Coordinator(brief, s.calls, report)
+		brief, cancel := context.WithTimeout(s.ctx, s.greetingTimeout())
+		notice, err := call.Coordinator(brief, s.calls, greeting)
 		cancel()
-		taken := false
-		if err == nil {
-			taken = s.takeNotice(notice, report)
-			said = report.Keeper.Copies
-		}
-		switch {
-		case len(report.Keeper.Copies) > 0 && err != nil:
-			wait = retryPatience
-		case len(report.Keeper.Copies) > 0:
-			wait = beatPause
-		case !taken || !s.informed(): // The coordinator may think that this node has its notice.
-			wait = retryPatience + rand.N(spread)
-		default:
+		if err == nil && s.takeNotice(notice, greeting) && s.informed() {
 			wait = namespaceLife/5 + rand.N(namespaceLife/10)
+		} else { // The coordinator may think that this node has its notice.
+			wait = retryPatience + rand.N(spread)
 		}
 		due = time.Now().Add(wait)
 	}
@@ -177,8 +176,8 @@ func (s *Service) noticed() bool {
 	return s.noticedIn == s.term
 }
 
-// reportTimeout is longer for the first report, since a coordinator that has just started asks the other sites first.
-func (s *Service) reportTimeout() time.Duration {
+// greetingTimeout is longer for the first greeting, since a coordinator that has just started asks the other sites first.
+func (s *Service) greetingTimeout() time.Duration {
 	if s.informed() {
 		return memberTimeout
 	}

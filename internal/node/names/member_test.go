@@ -127,19 +127,3 @@ func TestAMemberThatGetsTwoNoticesAtOnceEndsWithTheLatest(t *testing.T) {
 		}
 	})
 }
-
-// A keeper that is stopping has ended its session, and can still answer a call.
-func TestAKeeperThatHasHungUpIsNotRevivedByItsAnswerToANotice(t *testing.T) {
-	t.Parallel()
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		keepers := slices.DeleteFunc(keepersOf(site), func(m *machine) bool { return m == site[0] })
-		keepers[0].Observe(Site{})
-		keepers[0].calls.HangUp()
-		time.Sleep(retryPatience)
-		_, own, _ := site[0].findCoordinator()
-		own.tell(f.t.Context(), keepers[0].config.Self)
-		if slices.ContainsFunc(own.keepers(), func(k wire.Keeper) bool { return k.Addr == keepers[0].config.Self }) {
-			f.t.Error("it counts as a keeper")
-		}
-	})
-}

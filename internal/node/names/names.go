@@ -8,7 +8,7 @@
 //	sync.go         making two nodes' tables equal
 //	calls.go        the handlers of calls
 //	member.go       namespaces, and what a member tells its coordinator
-//	coordinator.go  the keepers' reports, and placing a copy
+//	coordinator.go  the site's keepers, and placing a copy
 //	notice.go       what a coordinator tells its members
 //	sites.go        keeping in touch with other sites
 //	repair.go       replacing lost copies, and trimming spare ones
@@ -95,6 +95,10 @@ type Host interface {
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
 	// Present returns all the members that are. Only a coordinator knows them.
 	Present(ctx context.Context) ([]wire.Addr, error)
+	// Keepers returns the present members that have copies, by their statuses. Only a coordinator knows them.
+	Keepers(ctx context.Context) ([]wire.Keeper, error)
+	// SetCopies replaces that part of this node's status. It does not block.
+	SetCopies(wire.CopyStatus)
 	// Secure returns once the files are verified and durable, share no inode with a user's file, and are safe from any
 	// eviction that began before the call. It calls moved whenever they get further. Intact reports whether they still
 	// seem to be as they were then.
@@ -132,8 +136,8 @@ type Service struct {
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// wake has the service see whether it has anything new to report.
-	wake chan struct{}
+	// wake has the service see whether its copies have changed, and regreet whether to greet its coordinator.
+	wake, regreet chan struct{}
 	// greeted is closed once the fleet has told this node its namespaces.
 	greeted  chan struct{}
 	greet    func() // closes it, once
@@ -171,7 +175,7 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 	s := &Service{
 		cfg: cfg, host: host, calls: calls, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
 		table: table, replica: replica, recalled: map[string]wire.Position{}, listed: map[string]time.Time{},
-		finds: finds{wake: make(chan struct{}, 1)},
+		finds: finds{wake: make(chan struct{}, 1)}, regreet: make(chan struct{}, 1),
 	}
 	promises, err := s.folder.Promises()
 	if err != nil {
@@ -211,6 +215,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
+		s.spawn(s.stateCopies)
 		s.spawn(s.copies.maintain)
 		s.spawn(s.copies.watch)
 		s.searchCache()
@@ -242,7 +247,7 @@ func (s *Service) Observe(site Site) {
 	if was.Coordinator == site.Coordinator {
 		return
 	}
-	defer signal(s.wake)
+	defer signal(s.regreet)
 	if s.own == nil && (!site.Coordinator.IsValid() || site.Coordinator == s.termOf) {
 		return
 	}

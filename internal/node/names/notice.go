@@ -13,9 +13,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// serveReport takes a member's report, and returns the notice for it. It first waits a while to learn the namespaces.
-func (c *coordinator) serveReport(ctx context.Context, link wire.Link, from *wire.NameReport) (wire.NameNotice, error) {
-	c.hear(*from, link)
+// serveGreeting takes a member's greeting, and returns the notice for it. It first waits a while to learn the namespaces.
+func (c *coordinator) serveGreeting(ctx context.Context, _ wire.Link, from *wire.NameGreeting) (wire.NameNotice, error) {
+	c.hearNamespaces(*from)
 	pause(ctx, siteTimeout, c.greeted)
 	notice := c.noticeNow()
 	if notice.Version == from.Notice {
@@ -23,7 +23,7 @@ func (c *coordinator) serveReport(ctx context.Context, link wire.Link, from *wir
 	}
 	c.guard.Lock()
 	defer c.guard.Unlock()
-	c.told[from.Keeper.Addr] = notice.Version
+	c.told[from.Member] = notice.Version
 	return *notice, nil
 }
 
@@ -84,7 +84,7 @@ func (c *coordinator) announce() {
 		var telling errgroup.Group
 		telling.SetLimit(maxFanOut)
 		for _, addr := range c.untold() {
-			if !c.needsNotice(addr) { // It has reported meanwhile.
+			if !c.needsNotice(addr) { // It has greeted this node meanwhile.
 				continue
 			}
 			telling.Go(func() error {
@@ -122,11 +122,11 @@ func (c *coordinator) needsNotice(addr wire.Addr) bool {
 // tell gives a member the notice, and takes its namespaces.
 func (c *coordinator) tell(ctx context.Context, addr wire.Addr) {
 	notice := c.noticeNow()
-	report, err := ask(ctx, c.Service, c.member(addr), notice, memberTimeout)
+	greeting, err := ask(ctx, c.Service, c.member(addr), notice, memberTimeout)
 	if err != nil {
 		return
 	}
-	c.hearNamespaces(report) // Its copies count only while it reports by itself, on a link whose end is noticed.
+	c.hearNamespaces(greeting)
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	c.told[addr] = notice.Version

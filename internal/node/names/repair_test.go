@@ -417,7 +417,7 @@ func TestEveryMemberWarnsOfALostKeeperUntilItIsReplaced(t *testing.T) {
 	onSite(t, 7, func(f *fleet, site []*machine) {
 		time.Sleep(time.Minute)
 		f.move(1, keepersOf(site)[1])
-		for i, wait := range []time.Duration{reportLife + beatPause + time.Second, time.Minute} {
+		for i, wait := range []time.Duration{beatPause + time.Second, time.Minute} {
 			time.Sleep(wait)
 			for _, m := range site {
 				if m.zone == 0 && (len(m.warnings()) > 0) != (i == 0) {

@@ -7,10 +7,8 @@ import (
 )
 
 const (
-	// beatPause spaces a keeper's reports, a coordinator's rounds of repair, and its polls of each other site. A keeper
-	// that has not reported for reportLife no longer counts.
-	beatPause  = 2 * time.Second
-	reportLife = 5 * beatPause / 2
+	// beatPause spaces a keeper's looks at the states of its copies, a coordinator's rounds of repair, and its polls of each other site.
+	beatPause = 2 * time.Second
 	// callSpacing spaces what all members tell a new coordinator, and what a coordinator tells all members. So neither
 	// comes to more than 500 calls a second, whatever the size of the site.
 	callSpacing = 2 * time.Millisecond

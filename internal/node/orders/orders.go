@@ -72,8 +72,10 @@ type Host interface {
 	Drained() bool
 	// Lasting returns the members that are not marked as spot. Only a coordinator knows them.
 	Lasting(ctx context.Context) ([]wire.Addr, error)
-	// Roster returns the members of the site that are not dead, and those of them that answer. Only a coordinator knows them.
-	Roster(ctx context.Context) (members, present []wire.Addr, _ error)
+	// Members returns the members of the site that are not dead. Only a coordinator knows them.
+	Members(ctx context.Context) ([]wire.Member, error)
+	// SetOrders replaces that part of this member's status. It does not block.
+	SetOrders(wire.OrderStatus)
 }
 
 // Task is some files of one version.
@@ -100,7 +102,6 @@ type Service struct {
 	host   Host
 	copies *copies
 	scouts *scouts
-	board  board
 	// news has a value when there may be something to report, and moved when the coordinator has changed.
 	news, moved chan struct{}
 
@@ -112,14 +113,11 @@ type Service struct {
 type site struct {
 	coordinator wire.Addr
 	size        int
-	// term counts the changes of coordinator.
-	term int
 }
 
 // Open reads what the disk says. From then on Kept protects what the orders cover. Run must follow.
 func Open(cfg Config, fleet Fleet, host Host) *Service {
 	s := &Service{cfg: cfg, fleet: fleet, host: host, news: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
-	s.board.reports = map[wire.Addr]wire.OrderReport{}
 	s.copies, s.scouts = openCopies(s), newScouts(s)
 	return s
 }
@@ -139,8 +137,6 @@ func (s *Service) Observe(coordinator wire.Addr, size int) {
 	defer s.mu.Unlock()
 	if s.site.size = size; coordinator != s.site.coordinator {
 		s.site.coordinator = coordinator
-		s.site.term++
-		signal(s.news)
 		signal(s.moved)
 	}
 }
@@ -154,8 +150,6 @@ func (s *Service) observed() site {
 // Serve answers a call from this node or another.
 func (s *Service) Serve(ctx context.Context, call wire.OrderCall) (reply wire.OrderReply, err error) {
 	switch {
-	case call.Report != nil:
-		s.hear(ctx, *call.Report)
 	case call.Look != 0:
 		reply = s.scouts.serveLook(ctx, call.Look)
 	case call.Tally:

@@ -126,21 +126,3 @@ func TestAnOrderForAnOrganisationTakesWhatAppears(t *testing.T) {
 		s.machines[1].wantKept("later", "m-recent", "m-unveiled")
 	})
 }
-
-func TestAReportThatComesLateDoesNotReplaceItsSuccessor(t *testing.T) {
-	onSite(t, 2, func(s *testSite) {
-		s.keep(branch, 1, 0)
-		coordinator, member := s.machines[0].service, s.machines[1].service.cfg.Self.Addr
-		old := coordinator.board.of([]wire.Addr{member})[member]
-		s.push("b")
-		coordinator.hear(s.t.Context(), old)
-		if tally := s.tally(); tally.Done != 2 {
-			t.Errorf("after a late report the tally is %+v", tally)
-		}
-		old.Process++
-		coordinator.hear(s.t.Context(), old)
-		if tally := s.tally(); tally.Done != 1 {
-			t.Errorf("after a restarted daemon's first report the tally is %+v", tally)
-		}
-	})
-}

@@ -75,17 +75,6 @@ func (s *Service) askToVouch(ctx context.Context, holder wire.Addr, id uint64) b
 	}
 }
 
-// holders answers [wire.OrderCall.Holders].
-func (s *Service) holders(ctx context.Context, order uint64) (holders []wire.Addr, _ error) {
-	lasting, err := s.host.Lasting(ctx)
-	for addr, r := range s.board.of(lasting) {
-		if state, known := r.States[order]; known && state.Phase == wire.Done && len(holders) < maxBehind {
-			holders = append(holders, addr)
-		}
-	}
-	return holders, err
-}
-
 // vouch answers [wire.OrderCall.Vouch].
 func (c *copies) vouch(id uint64, waited time.Duration) (reply wire.OrderReply) {
 	if c.host.Drained() {

@@ -120,8 +120,7 @@ func (s *scouts) watch(ctx context.Context, o registry.Order) {
 // choose returns a selected machine that answers, if there is one. After a failure it may return this one instead, since a
 // firewall may keep it from calling any other.
 func (s *scouts) choose(ctx context.Context, o registry.Order, failed bool) wire.Addr {
-	_, present, _ := s.host.Roster(ctx) // Without it there is nobody to choose.
-	candidates := s.board.selected(s.cfg.Site, o, present)
+	candidates := s.selected(ctx, o)
 	const ownTurns = 4
 	switch {
 	case len(candidates) == 0:

@@ -52,6 +52,7 @@ type machine struct {
 	stuck    map[string]bool
 	failures map[string]error
 	silent   bool
+	status   wire.MemberStatus
 	// room, if set, is how many versions fit.
 	room int
 	// seconds is how long a version takes to arrive.
@@ -207,15 +208,19 @@ func (s *testSite) Repositories(context.Context, source.Organisation, string) (r
 	return repos, nil
 }
 
-func (s *testSite) Roster(context.Context) (members, present []wire.Addr, _ error) {
+func (s *testSite) Members(context.Context) (members []wire.Member, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, m := range s.machines {
-		if members = append(members, m.service.cfg.Self.Addr); !m.silent {
-			present = append(present, m.service.cfg.Self.Addr)
-		}
+		info := m.service.cfg.Self
+		info.Silent, info.Labelled = m.silent, true
+		members = append(members, wire.Member{MachineInfo: info, Status: m.status})
 	}
-	return members, present, nil
+	return members, nil
+}
+
+func (m *machine) SetOrders(orders wire.OrderStatus) {
+	m.locked(func() { m.status.Orders, m.calls = &orders, m.calls+1 })
 }
 
 func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err error) {

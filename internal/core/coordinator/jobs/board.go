@@ -76,7 +76,7 @@ type Config struct {
 // Board is the coordinator's side of orders and surveys.
 type Board struct {
 	cfg      Config
-	statuses map[wire.Addr]*wire.NodeStatus
+	statuses map[wire.Addr]*wire.JobReport
 	outlines map[uint64]wire.Outline
 	orders   []*order
 	viewers  []*subscription
@@ -116,7 +116,7 @@ func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Co
 // NewBoard returns an empty board.
 func NewBoard(cfg Config) *Board {
 	return &Board{
-		cfg: cfg, statuses: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{}, routes: map[uint64]*subscription{},
+		cfg: cfg, statuses: map[wire.Addr]*wire.JobReport{}, outlines: map[uint64]wire.Outline{}, routes: map[uint64]*subscription{},
 	}
 }
 
@@ -185,7 +185,7 @@ func (b *Board) view(s *subscription) {
 }
 
 // ReceiveStatus records a member's reply to a poll, or its news that a job has ended.
-func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
+func (b *Board) ReceiveStatus(from wire.Addr, node *wire.JobReport) {
 	kept := *node
 	kept.Outlines = nil
 	b.statuses[from] = &kept
@@ -272,7 +272,7 @@ func (b *Board) poll(recipients []Recipient) {
 
 // lacking returns the releases whose outlines a member should be asked for. Each missing outline is asked of the first
 // member in the round that has the release.
-func (b *Board) lacking(node *wire.NodeStatus, seen map[uint64]bool) (ids []uint64) {
+func (b *Board) lacking(node *wire.JobReport, seen map[uint64]bool) (ids []uint64) {
 	for _, job := range node.Releases {
 		if !seen[job.ID] && b.outlines[job.ID].ID == 0 {
 			b.outlines[job.ID] = wire.Outline{}

@@ -42,7 +42,7 @@ type member struct {
 	link
 	jobs.Logbook
 	addr      wire.Addr
-	node      wire.NodeStatus
+	node      wire.JobReport
 	described wire.Description
 	silent    bool
 	orders    []wire.Order // of the last job poll

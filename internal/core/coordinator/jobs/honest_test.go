@@ -22,7 +22,7 @@ func TestPeersAcceptWhatIsSaidOfAnyRequestOrError(t *testing.T) {
 	}
 	long := strings.Repeat("é", 100_000)
 	for name, m := range map[string]wire.Message{
-		"a release of 400 TiB": &wire.NodeStatus{Jobs: []wire.Job{huge.Describe(now)}},
+		"a release of 400 TiB": &wire.JobReport{Jobs: []wire.Job{huge.Describe(now)}},
 		"a long problem":       &wire.Answer{Problem: errcode.New(errcode.Unavailable, "%s; try again", long)},
 		"any long error":       &wire.Report{Returns: []wire.Return{{Problem: errcode.From(fmt.Errorf("redirected to %s", long))}}},
 	} {

@@ -98,7 +98,7 @@ func (j *Job) Fail(now time.Time, why string) {
 	j.ended = now
 }
 
-// Describe returns the job's entry in the member's NodeStatus.
+// Describe returns the job's entry in the member's JobReport.
 func (j *Job) Describe(now time.Time) wire.Job {
 	d := wire.Job{ID: j.id}
 	var waiting string

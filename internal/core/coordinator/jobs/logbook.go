@@ -87,7 +87,7 @@ func (l *Logbook) prune(now time.Time) {
 }
 
 // Fill adds to a member's reply the releases and outlines that the poll asks for.
-func (l *Logbook) Fill(now time.Time, node *wire.NodeStatus, m *wire.JobPoll) {
+func (l *Logbook) Fill(now time.Time, node *wire.JobReport, m *wire.JobPoll) {
 	if !m.Survey {
 		return
 	}

@@ -28,7 +28,7 @@ func (b *Board) summary(recipients []Recipient) *wire.Summary {
 	}
 	byRelease := map[uint64]*participants{}
 	for place, m := range recipients {
-		node := cmp.Or(b.statuses[m.Addr], &wire.NodeStatus{})
+		node := cmp.Or(b.statuses[m.Addr], &wire.JobReport{})
 		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: b.name(m.Addr)})))
 		s.Received = s.Received.Plus(node.Received)
 		if m.Link == nil {
