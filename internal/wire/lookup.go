@@ -14,8 +14,10 @@ import (
 type Question struct {
 	Target source.Target `cbor:"1,keyasint"`
 	// Credential is a fingerprint of the token, or zero for none.
-	Credential [16]byte     `cbor:"2,keyasint,omitzero"`
-	Kind       QuestionKind `cbor:"3,keyasint,omitzero"`
+	Credential [16]byte `cbor:"2,keyasint,omitzero"`
+	// Login is set if the token has a short password, whose Credential differs from node to node. It is a hash of the user's name.
+	Login [16]byte     `cbor:"9,keyasint,omitzero"`
+	Kind  QuestionKind `cbor:"3,keyasint,omitzero"`
 	// Grace is how long the origin's last yes to the token stands in for it in an outage.
 	Grace time.Duration `cbor:"4,keyasint,omitzero"`
 	// Realm is set for an object store, as in its listings. Other stores may have a bucket of the same name.
@@ -24,7 +26,7 @@ type Question struct {
 	Hub string `cbor:"8,keyasint,omitzero"`
 	// Refusal may be set for FindPin. Every node takes note of it.
 	Refusal Refusal `cbor:"20,keyasint,omitzero"`
-	// Key and Owner are set for FindOwners.
+	// Key and Owner are set for FindOwners and FindReader.
 	Key   source.Key   `cbor:"6,keyasint,omitzero"`
 	Owner source.Owner `cbor:"7,keyasint,omitzero"`
 }
@@ -42,6 +44,8 @@ const (
 	AnnouncePin
 	// FindOwners asks to whom a private file belongs. Its answer is an Ownership.
 	FindOwners
+	// FindReader asks whether the question's token has ever been granted the scope in Owner. If so, the answer's Ownership has Key.
+	FindReader
 )
 
 // OfMemory reports whether the question is answered only from what nodes have saved, and is never put to the origin.

@@ -56,6 +56,7 @@ var replacements = []step{
 	{"its URLs with a query", 5, closeSecretQueries},
 
 	// Access and listings:
+	{"its grants", 5, endUncheckedGrants},
 
 	// The site's members:
 	{"its directory of machines", 5, convertMachines},
