@@ -35,7 +35,7 @@ func valid(m Message) bool {
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
 			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) && all(m.Suspects, validAddr) &&
-			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) &&
+			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid) && m.Status.valid() &&
 			len(m.Receipts) <= MaxReceipts && all(m.Receipts, Receipt.valid)
 	case *Receipt:
 		return m.valid()
@@ -66,7 +66,8 @@ func valid(m Message) bool {
 		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil && m.Ownership == nil) != (m.Problem == nil) &&
 			validOwnership(m.Ownership) && validAliases(m.Aliases) && validStore(m.Store)
 	case *Memory:
-		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants
+		return validListing(m.Listing) && validAliases(m.Aliases) && validOwnership(m.Ownership) && len(m.Access.Grants) <= MaxGrants &&
+			len(m.Access.Suspensions) <= MaxSuspensions
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:

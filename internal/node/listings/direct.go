@@ -24,7 +24,7 @@ func (s *Service) ResolveAfresh(ctx context.Context, target source.Target, token
 		return s.resolveRepo(ctx, target, token, func(string) {})
 	}
 	began := time.Now()
-	listing, err = s.cfg.Origin.Lookup(ctx, target, token, nil)
+	listing, err = s.lookUpAtOrigin(ctx, target, token, nil)
 	listing.Asked = cmp.Or(listing.Asked, began)
 	listing.Allowed = listing.Asked
 	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, s.doubt(ctx, target, token, err))
@@ -84,7 +84,8 @@ func (s *Service) checkURL(ctx context.Context, address string, waiting func(rea
 
 // Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.
 func (s *Service) Throttled(repo, token string) bool {
-	return s.gate.throttles.has(recentKey{target: source.Target{Repo: repo}, credential: CredentialOf(token)}, AccessLife)
+	name := source.Target{Repo: repo}
+	return s.gate.throttles.has(recentKey{target: name, credential: s.question(name, token).Credential}, AccessLife)
 }
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
