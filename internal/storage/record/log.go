@@ -147,10 +147,6 @@ func (l *Log) setAside(size int64) {
 // its room out again.
 func (l *Log) replaceBySpare(parts ...[]byte) error {
 	spare, old := l.path+spareSuffix, l.path+oldSuffix
-	// The spare may have been the log until a rename that is not durable yet.
-	if err := l.fs.SyncDir(filepath.Dir(l.path)); err != nil {
-		return err
-	}
 	file, err := l.fs.Open(spare, vfs.Update)
 	if err != nil {
 		return err
@@ -163,7 +159,9 @@ func (l *Log) replaceBySpare(parts ...[]byte) error {
 	if err := l.fs.Rename(spare, l.path); err != nil {
 		return err
 	}
-	_ = l.fs.Rename(old, spare)
+	if l.fs.SyncDir(filepath.Dir(l.path)) == nil { // A power cut could otherwise leave the old file as both the log and its spare.
+		_ = l.fs.Rename(old, spare)
+	}
 	return nil
 }
 

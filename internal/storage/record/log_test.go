@@ -95,7 +95,12 @@ func TestAPowerCutLeavesTheOldLinesOrTheNewOnAFullDiskToo(t *testing.T) {
 		}
 		fsys.SetHook(func(vfstest.Op) error {
 			for seed := range uint64(8) {
-				_, intact, damaged := readLog(t, fsys.Crash(seed), reserve)
+				after := fsys.Crash(seed)
+				live, _ := after.Stat(logPath)
+				if spare, err := after.Stat(logPath + ".spare"); err == nil && spare.Inode == live.Inode {
+					t.Fatal("after a power cut the log is its own spare, and would be written over in place")
+				}
+				_, intact, damaged := readLog(t, after, reserve)
 				if damaged > 0 || !slices.Equal(intact, texts(version, version+3)) && !slices.Equal(intact, texts(version+1, version+4)) {
 					t.Fatalf("after version %d, a power cut leaves %d lines and %d damaged ones", version, len(intact), damaged)
 				}
