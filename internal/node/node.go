@@ -215,7 +215,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log}); err != nil {
 		return nil, err
 	}
-	remembered, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
+	remembered, err := catalog.Open(disk, filepath.Join(cfg.Data, "catalog"))
 	if err != nil {
 		return nil, err
 	}

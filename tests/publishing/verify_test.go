@@ -75,7 +75,7 @@ func TestAnAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) {
 func TestAnEarlierBuildsAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) {
 	unpublishAnAddition(t, func(f *fleet, n *cluster.Node) {
 		n.Stop()
-		listings, err := catalog.Open(filepath.Join(n.Data, "catalog"))
+		listings, err := catalog.Open(vfs.OS{}, filepath.Join(n.Data, "catalog"))
 		f.Must(err)
 		for item := range listings.All() {
 			f.Must(listings.Forget(item))

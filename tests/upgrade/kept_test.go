@@ -221,7 +221,7 @@ func TestAnEarlierRecordOfPinsThatIsDamagedKeepsEverything(t *testing.T) {
 }
 
 func TestAFolderOnAFullDiskIsConverted(t *testing.T) {
-	eachFormat(t, func(t *testing.T, commit string) {
+	everyFormat(t, func(t *testing.T, commit string) {
 		c := cluster.New(t, 0, model("org/cached"), model("org/pinned"))
 		c.User(60002) // skips the test without root
 		disk, me := c.Me().Running(commit), c.Me()

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +17,8 @@ type fullSite struct {
 	added, ordered string
 	// held is a folder that the second machine holds.
 	held string
+	// additions is how many each machine should have.
+	additions []int
 }
 
 func newFullSite(t *testing.T) *fullSite {
@@ -26,6 +27,7 @@ func newFullSite(t *testing.T) *fullSite {
 	bait := hub.Repo{Name: "thief/bait", Files: []hub.File{{Path: "loot", Size: private.Files[1].Size, Content: "private"}}}
 	s := &fullSite{Cluster: cluster.New(t, 0, private, bait, model("org/pinned"), model("org/held"), model("org/ordered"),
 		model("org/unordered"), model("org/cached"))}
+	s.additions = []int{3, 0, 0, 0}
 	s.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})
 	for range 4 {
 		s.Me().Running(cluster.Format4).Serve("--namespace", "team")
@@ -71,7 +73,7 @@ func (s *fullSite) check() {
 	}
 	for i, n := range s.Nodes {
 		list := kettle(n, 0, "ls").Stdout
-		if want := []int{3, 0, 0, 0}[i]; strings.Count(list, "  added by") != want || strings.Contains(list, "org/cached") {
+		if want := s.additions[i]; strings.Count(list, "  added by") != want || strings.Contains(list, "org/cached") {
 			s.Errorf("machine %d should have %d additions and no cache:\n%s", i, want, list)
 		}
 		if list := kettle(n, 0, "ls", "--json").Stdout; strings.Count(list, `"ordered":true`) != 3 {
@@ -127,6 +129,27 @@ func (s *fullSite) checkNames() {
 	}
 }
 
+func (s *fullSite) upgradeAtOnce() {
+	for _, n := range s.Nodes {
+		n.Kill()
+	}
+	for _, n := range s.Nodes {
+		n.Upgrade()
+	}
+}
+
+// convertAgain upgrades the site, and then restarts each machine after a command in its store.
+func (s *fullSite) convertAgain(command string) {
+	s.upgradeAtOnce()
+	s.Gather()
+	for _, n := range s.Nodes {
+		n.Stop()
+		n.Run(0, "sh", "-c", `cd "$0"/store && `+command, n.Data)
+		n.Boot()
+		awaitReady(s.Cluster, n)
+	}
+}
+
 func TestASiteOfFormat4LosesNothingInItsUpgrade(t *testing.T) {
 	t.Parallel()
 	roll := func(s *fullSite, nodes []*cluster.Node) {
@@ -143,22 +166,11 @@ func TestASiteOfFormat4LosesNothingInItsUpgrade(t *testing.T) {
 			slices.Reverse(nodes)
 			roll(s, nodes)
 		},
-		"after a power cut": func(s *fullSite) {
-			for _, n := range s.Nodes {
-				n.Kill()
-			}
-			for _, n := range s.Nodes {
-				n.Upgrade()
-			}
-		},
-		"and a second conversion, as if the first had been cut off": func(s *fullSite) {
-			roll(s, s.Nodes)
-			s.Gather()
-			for _, n := range s.Nodes {
-				n.Stop()
-				n.Run(0, "touch", fmt.Sprint(n.Data, "/store/upgrading-4"))
-				n.Boot()
-			}
+		"after a power cut": (*fullSite).upgradeAtOnce,
+		"and a second conversion, as if the first had been cut off": func(s *fullSite) { s.convertAgain("touch upgrading-4") },
+		"and a second conversion, for lack of the format file": func(s *fullSite) {
+			s.convertAgain("rm format")
+			s.additions = []int{3, 1, 1, 1} // What a machine has pulled by identifier may then be its own.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

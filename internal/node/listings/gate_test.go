@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -27,7 +28,7 @@ func gateIn(t *testing.T, data string) *gate {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listings, err := catalog.Open(filepath.Join(data, "catalog"))
+	listings, err := catalog.Open(vfs.OS{}, filepath.Join(data, "catalog"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,8 +8,6 @@ package catalog
 import (
 	"errors"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,16 +45,9 @@ type Catalog struct {
 	unread map[string]bool
 }
 
-// Open returns the catalog in dir, creating the folder if need be. It reads
+// Open returns the catalog in dir, creating that folder if need be. It reads
 // nothing until it is asked.
-func Open(dir string) (*Catalog, error) {
-	if err := os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700); err != nil {
-		return nil, vfs.Problem(err)
-	}
-	return openOn(vfs.OS{}, filepath.Clean(dir))
-}
-
-func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
+func Open(filesystem vfs.FS, dir string) (*Catalog, error) {
 	c := &Catalog{
 		fs: filesystem, dir: dir, groups: map[string]map[address]summary{}, unread: map[string]bool{}, unsynced: map[string]bool{},
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 var branch = source.Target{Repo: "org/model", Revision: "main"}
@@ -69,7 +70,7 @@ func must(t testing.TB, err error) {
 
 func open(t testing.TB, dir string) *Catalog {
 	t.Helper()
-	c, err := Open(dir)
+	c, err := Open(vfs.OS{}, dir)
 	must(t, err)
 	return c
 }

@@ -18,7 +18,7 @@ func TestPowerCutKeepsEveryConfirmedSave(t *testing.T) {
 	var confirmed, saving source.Listing
 	cut := func(op vfstest.Op) error {
 		for seed := range uint64(20) {
-			c, err := openOn(filesystem.Crash(seed), "/catalog")
+			c, err := Open(filesystem.Crash(seed), "/catalog")
 			must(t, err)
 			if got, _ := c.Search(branch, every); !cmp.Equal(got, confirmed) && !cmp.Equal(got, saving) {
 				t.Fatalf("seed %d, cut before %v: got %+v, want %+v", seed, op, got, confirmed)
@@ -28,7 +28,7 @@ func TestPowerCutKeepsEveryConfirmedSave(t *testing.T) {
 	}
 	filesystem.SetHook(cut)
 
-	c, err := openOn(filesystem, "/catalog")
+	c, err := Open(filesystem, "/catalog")
 	must(t, err)
 	sealed, _ := seal(listing(1, 10), 0, 2)
 	for _, saving = range []source.Listing{listing(1, 10), sealed, listing(2, 20)} {
@@ -40,7 +40,7 @@ func TestPowerCutKeepsEveryConfirmedSave(t *testing.T) {
 
 func TestFullDiskIsReported(t *testing.T) {
 	filesystem := vfstest.New()
-	c, err := openOn(filesystem, "/catalog")
+	c, err := Open(filesystem, "/catalog")
 	must(t, err)
 	filesystem.SetFree(0)
 	if err := c.Save(branch, listing(1, 10), nil); !errcode.Is(err, errcode.NoSpace) {
@@ -51,13 +51,13 @@ func TestFullDiskIsReported(t *testing.T) {
 func TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten(t *testing.T) {
 	for _, verb := range []string{"Open", "ReadAt"} {
 		filesystem := vfstest.New()
-		c, err := openOn(filesystem, "/catalog")
+		c, err := Open(filesystem, "/catalog")
 		must(t, err)
 		sealed, ids := seal(listing(1, 10), 0, 2)
 		must(t, c.Save(branch, sealed, ids))
 		want, id := part(t, sealed, 0, 2)
 
-		c, err = openOn(filesystem, "/catalog")
+		c, err = Open(filesystem, "/catalog")
 		must(t, err)
 		filesystem.SetHook(func(op vfstest.Op) error {
 			if op.Verb == verb && path.Base(op.Name) != draftName {
@@ -78,7 +78,7 @@ func TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten(t *testing.T)
 
 func TestASaveIsNotConfirmedByWhatAFailedOneLeft(t *testing.T) {
 	filesystem := vfstest.New()
-	c, err := openOn(filesystem, "/catalog")
+	c, err := Open(filesystem, "/catalog")
 	must(t, err)
 	filesystem.SetHook(func(op vfstest.Op) error {
 		if op.Verb == "SyncDir" {

@@ -15,7 +15,7 @@ import (
 
 // OpenStore opens the store of a data folder of any format.
 func OpenStore(disk vfs.FS, data string) (*storage.Store, error) {
-	if err := checkStore(data); err != nil {
+	if err := checkStore(disk, data); err != nil {
 		return nil, err
 	}
 	return storage.Open(disk, filepath.Join(data, "store"))
@@ -23,7 +23,7 @@ func OpenStore(disk vfs.FS, data string) (*storage.Store, error) {
 
 // checkStore refuses a folder with additions that have yet to be converted, if its store is not there.
 // The store has the folder's format, so the rest would pass for converted, and the only record of each addition would be swept away.
-func checkStore(data string) error {
+func checkStore(disk vfs.FS, data string) error {
 	absent := func(name string) bool {
 		_, err := os.Stat(filepath.Join(data, name))
 		return errors.Is(err, fs.ErrNotExist)
@@ -32,7 +32,7 @@ func checkStore(data string) error {
 	if later || !absent("store/content") || absent("catalog") {
 		return nil
 	}
-	listings, err := catalog.Open(filepath.Join(data, "catalog"))
+	listings, err := catalog.Open(disk, filepath.Join(data, "catalog"))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
 // Formats 1 and 2 kept in each private listing the credentials that had been given it, and took a file's root in a listing
@@ -25,11 +24,11 @@ import (
 const byHistory = "~"
 
 func convertAccess(f Folder) error {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	listings, err := openCatalog(f)
 	if err != nil {
 		return err
 	}
-	cfg := access.Config{Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
+	cfg := access.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
 	for _, r := range f.Store.Inventory() {
 		cfg.Files = append(cfg.Files, r.Key)
 	}

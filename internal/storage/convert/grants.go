@@ -1,11 +1,8 @@
 package convert
 
 import (
-	"path/filepath"
-
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
 // endUncheckedGrants ends the grants that may open more than the hub has allowed.
@@ -14,7 +11,7 @@ import (
 // such a pull as a grant for the whole repository. Format 4 kept those grants, and copied them between machines. They look like
 // any reader's, so a grant survives only if a listing here shows that it is of another kind.
 func endUncheckedGrants(f Folder) error {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	listings, err := openCatalog(f)
 	if err != nil {
 		return err
 	}
@@ -25,7 +22,7 @@ func endUncheckedGrants(f Folder) error {
 			sound[item.Scope()] = true
 		}
 	}
-	cfg := access.Config{Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
+	cfg := access.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
 	for _, r := range f.Store.Inventory() {
 		cfg.Files = append(cfg.Files, r.Key)
 	}

@@ -55,6 +55,10 @@ func keepPinsAndAdditions(f Folder) error {
 	return nil
 }
 
+func openCatalog(f Folder) (*catalog.Catalog, error) {
+	return catalog.Open(f.FS, filepath.Join(f.Data, "catalog"))
+}
+
 func openKept(f Folder) *kept.Table {
 	return kept.Open(kept.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Keys, Changed: func([]catalog.Copy) {}})
 }
@@ -65,7 +69,7 @@ func union(a, b []source.Key) []source.Key {
 
 // readCatalog returns every listing. It fails if one cannot be read, since that may be an addition's.
 func readCatalog(f Folder) ([]catalog.Item, error) {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	listings, err := openCatalog(f)
 	if err != nil {
 		return nil, err
 	}

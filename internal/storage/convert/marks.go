@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
 // markAdditions marks the listings of format 1, which did not say what was added. Any with no origin may be an addition's, even
@@ -20,7 +19,7 @@ func markAdditions(f Folder) error {
 			return err
 		}
 	}
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	listings, err := openCatalog(f)
 	if err != nil {
 		return err
 	}

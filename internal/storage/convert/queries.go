@@ -1,7 +1,6 @@
 package convert
 
 import (
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
 
@@ -24,7 +22,7 @@ func mayHideSecret(l source.Listing) bool {
 
 // closeSecretQueries closes the listings in the catalog, the copies of those listings in pins, and their files.
 func closeSecretQueries(f Folder) error {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	listings, err := openCatalog(f)
 	if err != nil {
 		return err
 	}
@@ -49,7 +47,7 @@ func closeSecretQueries(f Folder) error {
 	if !slices.ContainsFunc(all, mayHideSecret) {
 		return nil
 	}
-	ledger, err := access.Open(access.Config{Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.Has, Remembers: listings.Any})
+	ledger, err := access.Open(access.Config{FS: f.FS, Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.Has, Remembers: listings.Any})
 	if err != nil {
 		return err
 	}

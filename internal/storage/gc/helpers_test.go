@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -57,7 +58,7 @@ func onMachine(t *testing.T, limits gc.Config, test func(*testing.T, *machine)) 
 		m.cfg.Data, m.cfg.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
 		m.cfg.Store = must(storage.Open(m.disk, "/store"))
 		defer m.cfg.Store.Close()
-		m.cfg.Catalog = must(catalog.Open(filepath.Join(m.cfg.Data, "catalog")))
+		m.cfg.Catalog = must(catalog.Open(vfs.OS{}, filepath.Join(m.cfg.Data, "catalog")))
 		m.restart()
 		test(t, m)
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 var mainBranch = source.Target{Repo: "org/model", Revision: "main"}
@@ -38,7 +39,7 @@ func (m *machine) delivered(names ...string) manifest.Hash {
 
 // reopen restarts the machine with another hub.
 func (m *machine) reopen(hub string) {
-	m.cfg.Catalog = must(catalog.Open(filepath.Join(m.cfg.Data, "catalog")))
+	m.cfg.Catalog = must(catalog.Open(vfs.OS{}, filepath.Join(m.cfg.Data, "catalog")))
 	m.cfg.Catalog.UseHub(hub)
 	m.restart()
 }
