@@ -20,11 +20,12 @@ func newGiveUpCommand() *cobra.Command {
 its majority waits, because the rest may be running behind a firewall. If they are
 gone for good, run this once, on any machine that is left. It also ends the wait
 for a paused machine that holds the only copy of a file, for missing seeds, and
-for machines that have left and might know a tag or an identifier.
+for machines that have left and might know an identifier. It cannot overrule the
+voters on published names: if those lack a quorum, see "kettle recover".
 
 Do not run it on both sides of a network split: each side would fetch its own
-copy of every release, and could bind a tag differently. A machine that returns
-is a member again. Only root and the daemon's own user may run this.
+copy of every release. A machine that returns is a member again. Only root and
+the daemon's own user may run this.
 ` + exitHelp,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runGiveUp(cmd, opts) },

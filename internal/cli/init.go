@@ -14,13 +14,13 @@ func newInitCommand() *cobra.Command {
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "init",
-		Short: "Found a new site, so that it can keep published names",
-		Long: `Say that this site is new, and has no published names yet. Run it once for each
-site, on any machine, when most of its daemons are running. Until then the site
-neither binds nor denies a tag, because machines with empty disks cannot tell a
-new site from one whose other machines are out of reach. Pulls, additions and
-standing orders do not need it, nor does a site that an earlier release set up.
-But a site with a namespace vouches for no list of orders until it is founded.
+		Short: "Found a new site, so that it can keep names and orders",
+		Long: `Say that this site is new. Run it once for each site, on any machine, when most of
+its daemons are running. Until then the site takes no standing order, binds no
+tag, and denies no tag or identifier, because machines with empty disks cannot
+tell a new site from one whose other machines are out of reach. Pulls and
+additions do not need it, nor does a site that had names or orders under an
+earlier release.
 
 On a site that has been founded, it changes nothing and exits 0. But do not run it
 from a script at every start: machines that have lost their disks would found a

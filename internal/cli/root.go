@@ -81,7 +81,7 @@ crosses each site's link to the hub about once.`,
 	addGroup(root, "Getting files onto many machines:", newPrefetchCommand(), newKeepCommand(), newUnkeepCommand())
 	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newUnpublishCommand())
 	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
-		newNodesCommand(), newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
+		newNodesCommand(), newDoctorCommand(), newDrainCommand(), newGiveUpCommand(), newRecoverCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
 	for _, cmd := range root.Commands() {

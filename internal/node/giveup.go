@@ -69,7 +69,7 @@ func (n *Node) checkKey(ctx context.Context) error {
 			if addr == n.cfg.Listen || !n.transport.IsStranger(ctx, addr) {
 				return nil
 			}
-			return errcode.New(errcode.Invalid, "nothing was given up, since %s answers and may be running the site, but %s; "+
+			return errcode.New(errcode.Invalid, "nothing was changed, since %s answers and may be running the site, but %s; "+
 				"if it has left this fleet, stop it or block its port, and run this again", addr, wire.Stranger)
 		})
 	}

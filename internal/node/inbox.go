@@ -47,7 +47,7 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 		return
 	}
 	if link.Purpose() == wire.ForTable {
-		in.table.Closed(link, cause)
+		in.table.Closed(link)
 		return
 	}
 	if link.Purpose() == wire.ForRanges {

@@ -68,6 +68,7 @@ func (n *testNode) wantOneInodeBesides(delivered string) {
 }
 
 func (n *testNode) keep(target string) {
+	n.site.found()
 	order := wire.StandingOrder{Target: must(source.ParseTarget(target)).String(), Newest: 1, Interval: time.Minute}
 	order.Hosts = wire.Hosts{n.cfg.Listen.String()}
 	ctx, cancel := context.WithTimeout(n.site.t.Context(), patience)

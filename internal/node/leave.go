@@ -17,10 +17,8 @@ const slowDiskLeaveWait = time.Minute
 const leastLeaveWait = 4 * time.Second
 
 // AboutToStop says that the daemon has been told to stop. The time until Run's context ends then counts toward [core.LeaveWait].
-// Its vote on names is handed over meanwhile.
 func (n *Node) AboutToStop() {
 	n.stopping.CompareAndSwap(nil, new(time.Now()))
-	n.table.BeginLeaving()
 }
 
 // leaveWait returns how much longer the node looks for somebody to hear its goodbye.

@@ -408,7 +408,6 @@ func (n *Node) Run(ctx context.Context) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
 		n.AboutToStop()
-		n.table.Leave() // It needs the links, and so the loop.
 		stop()
 	})()
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {

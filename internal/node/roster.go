@@ -64,21 +64,6 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 	}
 }
 
-// missing returns the members that are not among those present, and the machines that have left with kept files.
-func (r *rosterFile) missing(present []wire.Addr) []wire.Addr {
-	here := make(map[wire.Addr]bool, len(present))
-	for _, addr := range present {
-		here[addr] = true
-	}
-	missing := slices.Clone(r.listed)
-	for _, machine := range r.left {
-		if machine.Sole && machine.Absence == wire.Away {
-			missing = append(missing, machine.Addr)
-		}
-	}
-	return slices.DeleteFunc(missing, func(addr wire.Addr) bool { return here[addr] })
-}
-
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) (done bool) {
 	r.note(record)

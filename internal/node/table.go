@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -19,8 +21,8 @@ const censusPause = 2 * names.TickTime
 func openTable(n *Node, table names.Table) (err error) {
 	cfg := n.cfg
 	n.table, err = replica.Open(replica.Config{
-		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Spot: cfg.Spot, BootstrapExpect: cfg.BootstrapExpect,
-		Seeds: func() []wire.Addr { return n.reloaded.Load().Join }, Log: cfg.Log,
+		Data: cfg.Data, Site: cfg.Site, Self: wire.Voter{Machine: n.machine, Addr: cfg.Listen, Rack: cfg.Rack, Spot: cfg.Spot},
+		GiveUpAfter: cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter), Log: cfg.Log,
 		MakeRoom: func(ctx context.Context, bytes int64) error {
 			return n.collector.WithRoomFor(ctx, bytes, func() error { return n.store.Spare(bytes) })
 		},
@@ -44,13 +46,8 @@ func (n *Node) tellTable(node *core.Node) {
 	n.tableSite = tableSite{coordinator, time.Now()}
 	site := names.Site{Coordinator: coordinator, Size: node.SiteSize()}
 	if coordinates {
-		site.Members, site.Retired = node.Present(), node.Retired()
+		site.Members, site.Outdated = node.Present(), n.transport.Outdated()
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
-		edition, lasting := n.roster.edition, len(node.Lasting())
-		site.Departed = max(edition.PeakVoters-lasting, 0)
-		vanished := min(edition.Vanished+max(edition.Size.Voters-lasting, 0), site.Departed)
-		site.Divided = names.CouldGoOn(vanished, edition.PeakVoters)
-		site.Missing, site.Outdated = n.roster.missing(site.Members), n.transport.Outdated()
 	}
 	n.table.Observe(site)
 }
@@ -58,6 +55,14 @@ func (n *Node) tellTable(node *core.Node) {
 // Init implements local.Founder.
 func (n *Node) Init(ctx context.Context, waiting func(reason string)) (founded bool, _ error) {
 	return n.table.Init(ctx, waiting)
+}
+
+// Recover implements local.Founder. A machine with the wrong fleet key would take its whole site for lost, so that is checked first.
+func (n *Node) Recover(ctx context.Context, lost []wire.Addr, waiting func(reason string)) (founded bool, _ error) {
+	if err := n.checkKey(ctx); err != nil {
+		return false, err
+	}
+	return n.table.Recover(ctx, lost, waiting)
 }
 
 // Present implements names.Host.

@@ -65,7 +65,7 @@ var frames = [...]Message{
 
 	128: MachineQuery{}, 129: MachineList{}, 130: Command{}, 131: CommandResult{}, 132: Holdups{},
 
-	140: TablePing{}, 141: TableRaft{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
+	140: TableCall{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
 
 	146: Call{}, 147: Reply{},
 }

@@ -120,8 +120,6 @@ type NameSync struct {
 	Keepers bool `cbor:"4,keyasint,omitzero"`
 	// Save has it also put its table on its disk.
 	Save bool `cbor:"6,keyasint,omitzero"`
-	// Position is that of the sender's site, for another site to remember.
-	Position Position `cbor:"5,keyasint,omitzero"`
 }
 
 func (*NameSync) returns(SyncReply) {}
@@ -135,25 +133,19 @@ type SyncReply struct {
 	News bool `cbor:"2,keyasint,omitzero"`
 	// Unanswered are the sites within the request's reach that were not heard from, or not all who could say otherwise.
 	Unanswered []string `cbor:"3,keyasint,omitempty"`
-	// Divided are the sites that have lost so many machines that those may be going on with another table.
-	Divided []string `cbor:"4,keyasint,omitempty"`
-	// LostSeeds are some seeds of the site Seedless, if so many are absent that they may be keeping orders as a new site.
-	LostSeeds []Addr   `cbor:"5,keyasint,omitempty"`
-	Seedless  string   `cbor:"6,keyasint,omitzero"`
+	// Unfounded are those that have answered, but have had no `kettle init`. They may be wiped machines of a site that has orders.
+	Unfounded []string `cbor:"4,keyasint,omitempty"`
 	Keepers   []Keeper `cbor:"7,keyasint,omitempty"`
 	// Full is set if the sender's site binds no tags, because its voters' disks are full.
 	Full bool `cbor:"8,keyasint,omitzero"`
 	// Heir says that the sender has saved its table as it was asked to, and is neither drained nor marked as spot.
 	Heir bool `cbor:"9,keyasint,omitzero"`
-	// Position is as in NameSync, and Recalled the latest that the sender has heard of the asker's site. It tells machines
-	// with empty disks that their site has had voters.
-	Position Position `cbor:"10,keyasint,omitzero"`
-	Recalled Position `cbor:"11,keyasint,omitzero"`
+	// Founded is set if the sender knows that its site has been founded.
+	Founded bool `cbor:"10,keyasint,omitzero"`
 }
 
 func (r *SyncReply) valid() bool {
-	return r.State.valid() && validSites(r.Unanswered) && validSites(r.Divided) &&
-		upTo(maxSites, r.LostSeeds, validAddr) && short(r.Seedless) && all(r.Keepers, Keeper.valid)
+	return r.State.valid() && validSites(r.Unanswered) && validSites(r.Unfounded) && all(r.Keepers, Keeper.valid)
 }
 
 // NameState describes a node's table, and may carry a part of it.

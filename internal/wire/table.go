@@ -1,139 +1,109 @@
 package wire
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
-// This file has the messages of ForTable links, by which a site keeps its table of names.
+// This file has the messages of ForTable links, by which a site keeps its table of names. See docs/reference/voters.md.
 
 const (
 	// MaxRecord bounds one record of the table, and the answer to a command.
 	MaxRecord = 64 << 10
 	// MaxTableCommand bounds a command.
 	MaxTableCommand = 1 << 20
-	// maxTableVoters bounds a list of voters or candidates.
-	maxTableVoters = 32
+	// MaxVoters bounds a register.
+	MaxVoters = 63
 	// maxTableCount leaves room to count on.
 	maxTableCount = 1 << 62
 )
 
-// Epoch names one Raft group. A site starts the next when most of the last one's daemons have ended.
-type Epoch struct {
+// Term is one leader's time in office.
+type Term struct {
 	Number uint64 `cbor:"1,keyasint,omitzero" json:"number"`
-	// Founder is the run that started it, which is odd. It is one less in a site that has not been founded.
-	Founder uint64 `cbor:"2,keyasint,omitzero" json:"founder"`
+	// Draw is random, so that no two leaders have the same term.
+	Draw uint64 `cbor:"2,keyasint,omitzero" json:"draw"`
 }
 
-// Founded reports whether an epoch descends from `kettle init`, or from a release that needed none. Only then does it keep names.
-func (e Epoch) Founded() bool { return e.Founder%2 == 1 }
-
-// Compare orders epochs, the earlier first. Those that are founded are later than all others.
-func (e Epoch) Compare(other Epoch) int {
-	return cmp.Or(cmp.Compare(e.Founder%2, other.Founder%2), cmp.Compare(e.Number, other.Number), cmp.Compare(e.Founder, other.Founder))
+// Compare orders terms, the earlier first.
+func (t Term) Compare(other Term) int {
+	return cmp.Or(cmp.Compare(t.Number, other.Number), cmp.Compare(t.Draw, other.Draw))
 }
 
-// Incarnation is one run of a machine's daemon.
-type Incarnation struct {
-	Addr Addr `cbor:"1,keyasint" json:"addr"`
-	// Run is drawn at each start, and is the daemon's ID in Raft.
-	Run uint64 `cbor:"2,keyasint" json:"run"`
-	// Disk is drawn when a machine starts without a saved table. It tells a wiped disk, and not an old or a copied one.
-	Disk uint64 `cbor:"3,keyasint" json:"disk"`
-}
-
-// Provenance says where a data folder has come from, as far as its daemon can tell.
-type Provenance uint8
-
-// The provenances, from the most trusted to the least.
-const (
-	// Original is a folder that a daemon has used before, and Unmarked one that seems to be new.
-	Original Provenance = iota
-	Unmarked
-	// Copied is a copy of a folder whose daemon had stopped. It may be a backup.
-	Copied
-	// Cloned is a copy of a folder that was in use, and may still be.
-	Cloned
-)
-
-// Position is a committed entry of an epoch's log, and the voters as of that entry. It is zero before the first epoch.
+// Position orders the proposals of a site. It is zero on a machine that knows of no founding.
 type Position struct {
-	Epoch  Epoch         `cbor:"1,keyasint,omitzero" json:"epoch"`
-	Index  uint64        `cbor:"2,keyasint,omitzero" json:"index"`
-	Term   uint64        `cbor:"3,keyasint,omitzero" json:"term"`
-	Voters []Incarnation `cbor:"4,keyasint,omitempty" json:"voters,omitempty"`
-	// Outgoing are the former voters during a change, when a majority of each list must agree.
-	Outgoing []Incarnation `cbor:"5,keyasint,omitempty" json:"outgoing,omitempty"`
-	// Content is the same for two positions only if the log has gained no record between them. It is zero if that is unknown.
-	Content uint64 `cbor:"6,keyasint,omitzero" json:"content,omitzero"`
+	// Founding rises with each `kettle init` and `kettle recover`.
+	Founding uint64 `cbor:"1,keyasint,omitzero" json:"founding"`
+	Term     Term   `cbor:"2,keyasint,omitzero" json:"term"`
+	Index    uint64 `cbor:"3,keyasint,omitzero" json:"index"`
+	// Pending is set until the leader has confirmed the proposal.
+	Pending bool `cbor:"4,keyasint,omitzero" json:"pending,omitzero"`
 }
 
 // After reports whether a position is later than another.
 func (p Position) After(other Position) bool {
-	return cmp.Or(p.Epoch.Compare(other.Epoch), cmp.Compare(p.Index, other.Index)) > 0
+	order := cmp.Or(cmp.Compare(p.Founding, other.Founding), p.Term.Compare(other.Term), cmp.Compare(p.Index, other.Index))
+	return order > 0 || order == 0 && other.Pending && !p.Pending
+}
+
+// Voter is a machine's place on a register.
+type Voter struct {
+	Machine MachineID `cbor:"1,keyasint" json:"machine"`
+	Addr    Addr      `cbor:"2,keyasint" json:"addr"`
+	Rack    string    `cbor:"3,keyasint,omitzero" json:"rack,omitzero"`
+	Spot    bool      `cbor:"4,keyasint,omitzero" json:"spot,omitzero"`
+}
+
+// Register lists the voters of a site.
+type Register struct {
+	// ID is drawn for each new list.
+	ID uint64 `cbor:"1,keyasint,omitzero" json:"id"`
+	// Voters are left out of a message if the receiver has the list with that ID.
+	Voters []Voter `cbor:"2,keyasint,omitempty" json:"voters,omitempty"`
+}
+
+// Proposal is one change of the table or of the register. A machine that has a proposal has every record that was confirmed before it.
+type Proposal struct {
+	Position Position `cbor:"1,keyasint" json:"position"`
+	Register Register `cbor:"2,keyasint" json:"register"`
+	// Former is the register that a pending proposal replaces, if any. Records are those that it adds to the table.
+	Former  []Voter  `cbor:"3,keyasint,omitempty" json:"former,omitempty"`
+	Records [][]byte `cbor:"4,keyasint,omitempty" json:"records,omitempty"`
+	// Chain is a hash of the confirmed records, which tells a full disk whether it has missed any.
+	Chain uint64 `cbor:"5,keyasint,omitzero" json:"chain"`
 }
 
 // Standing is what a machine says of itself.
 type Standing struct {
-	Self Incarnation `cbor:"1,keyasint"`
-	// Was is the address under which its disk voted, if that was another.
-	Was  Addr   `cbor:"2,keyasint,omitzero"`
-	Rack string `cbor:"3,keyasint,omitzero"`
-	Spot bool   `cbor:"4,keyasint,omitzero"`
-	// Retiring is set if it is stopping or drained, and Failing if it cannot save. Either way it should not vote.
-	Retiring bool `cbor:"5,keyasint,omitzero"`
-	Failing  bool `cbor:"6,keyasint,omitzero"`
-	// Position is the latest that it knows of. Withheld is set if its table lacks entries before that, since they are not
-	// known to be durable. Saved is the last index of that epoch on its disk.
-	Position Position `cbor:"7,keyasint,omitzero"`
-	Withheld bool     `cbor:"8,keyasint,omitzero"`
-	Saved    uint64   `cbor:"9,keyasint,omitzero"`
-	// Promised is the epoch before which this run takes part in none. Floor is the highest number that its disk has promised.
-	Promised Epoch  `cbor:"10,keyasint,omitzero"`
-	Floor    uint64 `cbor:"11,keyasint,omitzero"`
-	// Leader and Term are set by a voter that has a leader.
-	Leader Addr   `cbor:"12,keyasint,omitzero"`
-	Term   uint64 `cbor:"13,keyasint,omitzero"`
-	// Provenance is that of its data folder, until it has caught up as a voter.
-	Provenance Provenance `cbor:"14,keyasint,omitzero"`
-	// Led is set if its daemon has known a leader since it started.
-	Led bool `cbor:"15,keyasint,omitzero"`
-	// Stayed is set if its disk has known a leader, and its machine has said no goodbye since.
-	Stayed bool `cbor:"16,keyasint,omitzero"`
-	// Inherited is set if its table is from a release that had no epochs, until it knows a founded one.
-	Inherited bool `cbor:"17,keyasint,omitzero"`
-	// Full is set if its disk has room only in the table's reserve.
-	Full bool `cbor:"30,keyasint,omitzero"`
-	// Restored is set while Position is still the one that it has found in a copied data folder.
-	Restored bool `cbor:"31,keyasint,omitzero"`
+	Self Voter `cbor:"1,keyasint"`
+	// Run is drawn at each start of the daemon.
+	Run     uint64 `cbor:"2,keyasint"`
+	Drained bool   `cbor:"3,keyasint,omitzero"`
+	// Failing is set if its disk cannot save, and Full if the disk has room only in the table's reserve.
+	Failing bool `cbor:"4,keyasint,omitzero"`
+	Full    bool `cbor:"5,keyasint,omitzero"`
+	// Position and Register are those of its latest proposal. Accepted is set if that proposal is pending, and is on its disk.
+	Position Position `cbor:"6,keyasint,omitzero"`
+	Register uint64   `cbor:"7,keyasint,omitzero"`
+	Accepted bool     `cbor:"8,keyasint,omitzero"`
+	// Promised is the latest term that it knows of, and Round the latest round of that term. PromiseSaved is set if its disk has the term.
+	Promised     Term   `cbor:"9,keyasint,omitzero"`
+	Round        uint64 `cbor:"10,keyasint,omitzero"`
+	PromiseSaved bool   `cbor:"11,keyasint,omitzero"`
+	// CaughtUp is set once a leader has vouched for this run, and Enrolled once the disk has saved that for any run. A disk that is not
+	// enrolled counts as empty.
+	CaughtUp bool `cbor:"12,keyasint,omitzero"`
+	Enrolled bool `cbor:"13,keyasint,omitzero"`
+	// Inherited is set if an earlier release kept names or orders on its disk, until it knows of a founding.
+	Inherited bool `cbor:"14,keyasint,omitzero"`
 }
 
-// TablePing gives the sender's standing.
-type TablePing struct {
-	Standing Standing `cbor:"1,keyasint"`
-	// Ask asks for one in return.
-	Ask bool `cbor:"2,keyasint,omitzero"`
-	// Unfollowed is set if the sender has no TableFollow of the receiver's.
-	Unfollowed bool `cbor:"3,keyasint,omitzero"`
-	// Promise is an epoch that the coordinator is about to start.
-	Promise Epoch `cbor:"4,keyasint,omitzero"`
-	// Nominates is set if Candidates are the coordinator's best members to be voters, even if there are none.
-	Nominates  bool   `cbor:"5,keyasint,omitzero"`
-	Candidates []Addr `cbor:"6,keyasint,omitempty"`
-}
-
-// TableRaft carries a message of etcd's Raft library, in that library's encoding.
-type TableRaft struct {
-	Epoch   Epoch  `cbor:"1,keyasint"`
-	Message []byte `cbor:"2,keyasint"`
-}
+// TableCall asks a member to follow its coordinator.
+type TableCall struct{}
 
 // Cursor says how much of one machine's table another has been sent.
 type Cursor struct {
 	// Journal names a list of records that only grows, and Offset is a place in it.
 	Journal uint64 `cbor:"1,keyasint,omitzero"`
 	Offset  uint64 `cbor:"2,keyasint,omitzero"`
-	// Version is set at the end of the list. It changes with anything that TableRows would say.
+	// Version is set at the end of the list. It changes with anything that TableRows would say to every follower.
 	Version uint64 `cbor:"3,keyasint,omitzero"`
 }
 
@@ -146,6 +116,18 @@ type TableFollow struct {
 	Cursor Cursor `cbor:"4,keyasint,omitzero"`
 	// Once asks for an answer at once, and replaces nothing.
 	Once bool `cbor:"5,keyasint,omitzero"`
+	// Awaited comes with Standing.Inherited. It has the machines on which the earlier release may have confirmed a change. One whose ID
+	// is not known has only its address.
+	Awaited []Voter `cbor:"6,keyasint,omitempty"`
+}
+
+// Ballot is what a leader asks of a voter, or of a machine that it wants as one.
+type Ballot struct {
+	// Term is to be promised, and Round to be repeated in the machine's standing.
+	Term  Term   `cbor:"1,keyasint"`
+	Round uint64 `cbor:"2,keyasint"`
+	// Vouched says that the machine's run is caught up once it has taken this message.
+	Vouched bool `cbor:"3,keyasint,omitzero"`
 }
 
 // TableRows answers the TableFollow with the same Serial.
@@ -153,84 +135,68 @@ type TableRows struct {
 	Serial  uint64   `cbor:"1,keyasint"`
 	Records [][]byte `cbor:"2,keyasint,omitempty"`
 	Cursor  Cursor   `cbor:"3,keyasint"`
-	// Position is set with Cursor.Version, when the receiver has every record up to it.
-	Position Position `cbor:"4,keyasint,omitzero"`
-	Leader   Addr     `cbor:"5,keyasint,omitzero"`
-	// Trouble tells the operator why there is no leader.
-	Trouble string `cbor:"6,keyasint,omitzero"`
+	// Proposal and Ballot come only with Cursor.Version, when the receiver has the sender's whole table.
+	Proposal *Proposal `cbor:"4,keyasint,omitempty"`
+	Ballot   *Ballot   `cbor:"5,keyasint,omitempty"`
+	// Leads is set if the sender can answer reads. Trouble tells the operator why it cannot do that, or cannot confirm a change.
+	Leads   bool   `cbor:"6,keyasint,omitzero"`
+	Trouble string `cbor:"7,keyasint,omitzero"`
 }
 
-// TableRequest asks the leader to decide a command, or with none only to say how far the table has got. The coordinator
-// passes it on. It is repeated until a TableAnswer comes.
+// TableRequest asks the leader to decide a command, or with none only to say how far the table has got. It is repeated until
+// a TableAnswer comes.
 type TableRequest struct {
-	From    Incarnation `cbor:"1,keyasint"`
-	ID      uint64      `cbor:"2,keyasint"`
-	Subject string      `cbor:"3,keyasint,omitzero"`
-	Command []byte      `cbor:"4,keyasint,omitempty"`
-	// GiveUp is the operator's word that the machines which do not answer are lost.
-	GiveUp bool `cbor:"5,keyasint,omitzero"`
-	// Init is the operator's word that the site is new.
-	Init bool `cbor:"6,keyasint,omitzero"`
-	// Epoch is the asker's. The leader of an earlier one must not answer.
-	Epoch Epoch `cbor:"7,keyasint,omitzero"`
+	ID      uint64 `cbor:"1,keyasint"`
+	Subject string `cbor:"2,keyasint,omitzero"`
+	Command []byte `cbor:"3,keyasint,omitempty"`
+	// GiveUp asks that the voters which do not answer leave the register now, if the rest have a quorum for that.
+	GiveUp bool `cbor:"4,keyasint,omitzero"`
+	// Founding is the time of a `kettle init`, or with Lost of a `kettle recover`, in milliseconds.
+	Founding uint64 `cbor:"5,keyasint,omitzero"`
+	// Lost has the addresses of disks that will never return. Port 0 stands for any.
+	Lost []Addr `cbor:"6,keyasint,omitempty"`
 }
 
-// TableAnswer answers a TableRequest. It holds once the asker's table has reached the entry with Epoch and Index.
+// TableAnswer answers a TableRequest. It holds once the asker has reached Position.
 type TableAnswer struct {
-	To     Incarnation `cbor:"1,keyasint"`
-	ID     uint64      `cbor:"2,keyasint"`
-	Epoch  Epoch       `cbor:"3,keyasint"`
-	Index  uint64      `cbor:"4,keyasint"`
-	Answer []byte      `cbor:"5,keyasint,omitempty"`
+	ID       uint64   `cbor:"1,keyasint"`
+	Position Position `cbor:"2,keyasint,omitzero"`
+	// Answer is the verdict on a command, or the reason why a recovery is refused.
+	Answer []byte `cbor:"3,keyasint,omitempty"`
 }
 
-func (TablePing) limit() int    { return SmallMessage }
-func (TableFollow) limit() int  { return SmallMessage }
-func (TableRows) limit() int    { return 2 << 20 }
+func (TableFollow) limit() int  { return 1 << 20 }
+func (TableRows) limit() int    { return 4 << 20 }
 func (TableRequest) limit() int { return MaxTableCommand + SmallMessage }
 func (TableAnswer) limit() int  { return MaxRecord + SmallMessage }
 
-// The two highest IDs are reserved by the Raft library.
-func (i Incarnation) valid() bool { return validAddr(i.Addr) && i.Run != 0 && i.Run < maxTableCount }
-
-func validVoters(voters []Incarnation) bool {
-	for i, v := range voters {
-		if i >= maxTableVoters || !v.valid() || slices.ContainsFunc(voters[:i], func(o Incarnation) bool { return o.Run == v.Run }) {
-			return false
-		}
-	}
-	return true
-}
-
-// Valid reports whether a position is zero, or one from which a Raft group can start.
-func (p Position) Valid() bool {
-	if p.Epoch == (Epoch{}) {
-		return p.Index == 0 && len(p.Voters)+len(p.Outgoing) == 0
-	}
-	return max(p.Epoch.Number, p.Index, p.Term) < maxTableCount && min(p.Epoch.Number, p.Index, p.Term) > 0 &&
-		len(p.Voters) > 0 && validVoters(p.Voters) && validVoters(p.Outgoing)
-}
-
 func unsetOrValid(a Addr) bool { return a == Addr{} || validAddr(a) }
 
-func (s Standing) valid() bool {
-	return s.Self.valid() && short(s.Rack) && s.Position.Valid() && unsetOrValid(s.Leader) &&
-		max(s.Floor, s.Promised.Number) < maxTableCount
+func (v Voter) valid() bool { return validAddr(v.Addr) && short(v.Rack) }
+
+func (p Position) valid() bool { return max(p.Founding, p.Term.Number, p.Index) < maxTableCount }
+
+func validRecords(records [][]byte) bool {
+	return all(records, func(record []byte) bool { return len(record) <= MaxRecord })
 }
 
-func (p *TablePing) valid() bool {
-	return p.Standing.valid() && p.Promise.Number < maxTableCount && upTo(maxTableVoters, p.Candidates, validAddr)
+func (p *Proposal) valid() bool {
+	return p.Position.valid() && validRecords(p.Records) &&
+		upTo(MaxVoters, p.Register.Voters, Voter.valid) && upTo(MaxVoters, p.Former, Voter.valid)
 }
 
-func (f *TableFollow) valid() bool { return f.Standing.valid() }
+func (f *TableFollow) valid() bool {
+	s := f.Standing
+	return s.Self.valid() && s.Position.valid() && s.Promised.Number < maxTableCount && all(f.Awaited, Voter.valid)
+}
 
 func (r *TableRows) valid() bool {
-	return r.Position.Valid() && unsetOrValid(r.Leader) && short(r.Trouble) &&
-		all(r.Records, func(record []byte) bool { return len(record) <= MaxRecord })
+	return short(r.Trouble) && validRecords(r.Records) &&
+		(r.Proposal == nil || r.Proposal.valid()) && (r.Ballot == nil || r.Ballot.Term.Number < maxTableCount)
 }
 
 func (r *TableRequest) valid() bool {
-	return r.From.valid() && short(r.Subject) && len(r.Command) <= MaxTableCommand
+	return short(r.Subject) && len(r.Command) <= MaxTableCommand && r.Founding < maxTableCount
 }
 
-func (a *TableAnswer) valid() bool { return a.To.valid() && len(a.Answer) <= MaxRecord }
+func (a *TableAnswer) valid() bool { return len(a.Answer) <= MaxRecord }

@@ -419,7 +419,7 @@ func (r *record) errand(c *call, during span) bool {
 			return i != c.on && !r.crowded(i, during) && !r.mayBeDrained(i, during)
 		})
 		return second && !contested && !r.mayBeDrained(c.on, c.span) && !r.unpublished(c.Target, c.span) && r.whole(c.on, during) &&
-			r.speaks(r.trial.Machines[c.on].Site, during) && !r.awaitsRegister(c, during) && !r.awaitsFounding(c, during)
+			r.speaks(r.trial.Machines[c.on].Site, during) && !r.awaitsRecovery(c, during) && !r.awaitsFounding(c, during)
 	}
 	return false
 }

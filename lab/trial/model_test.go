@@ -239,9 +239,10 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.last.Do, x.last.By, x.last.code, x.last.got = "pull", "id", 0, map[string]string{shard: "second"}
 		}},
 		{"a publish that waits for a seed", "its floor", func(x *story) { x.publishWithout(true) }},
-		{"one that waits for it after the rest have restarted", "", func(x *story) { x.publishAfter("restart", "kettle give-up") }},
-		{"one that waits after they have restarted in turn", "its floor", func(x *story) {
-			x.publishAfter("throttle", "kettle give-up")
+		{"one that waits for it after the rest have restarted", "", func(x *story) { x.publishAfter("restart", "kettle recover") }},
+		{"one that waits after they have restarted in turn, with all three on", "its floor", func(x *story) {
+			x.publishAfter("throttle", "kettle recover")
+			x.events = slices.DeleteFunc(x.events, func(e *happening) bool { return slices.Contains(power, e.Do) })
 			x.fault("restart", 50*s, 51*s, 0)
 			x.fault("restart", 60*s, 61*s, 1)
 		}},
@@ -253,7 +254,7 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.fault("wipe", 60*s, 61*s, 0)
 		}},
 		{"one that does not say what to run", "its floor", func(x *story) { x.publishAfter("restart", "why") }},
-		{"one that waits although they were only slow", "its floor", func(x *story) { x.publishAfter("throttle", "kettle give-up") }},
+		{"one that waits although they were only slow", "its floor", func(x *story) { x.publishAfter("throttle", "kettle recover") }},
 		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/names/quorum"
 )
 
 // This file is the part of the model that is about published names and identifiers. A fault may make an answer late, or
@@ -127,19 +129,18 @@ func (r *record) speaks(site int, during span) bool {
 	})
 }
 
-// awaitsRegister reports whether a call says that it waits for the operator, and may: a machine of its site is off and not drained, and
-// it left only one, or two others have since been down together. Those are most of the voters that a trial's site then has.
-func (r *record) awaitsRegister(c *call, during span) bool {
-	site := r.trial.Machines[c.on].Site
-	return strings.Contains(c.said, "kettle give-up") && slices.ContainsFunc(r.events, func(off *happening) bool {
-		inSite := slices.ContainsFunc(off.On, func(i int) bool { return slices.Contains(r.trial.site(site), i) })
-		if !inSite || !slices.Contains(power, off.Do) || off.Do == "retire" || !off.overlaps(during) {
-			return false
-		}
-		left := r.on(site, span{off.from, off.from + time.Second})
-		endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug"})
-		return len(left) < 2 || r.downTogether(left, 2, span{off.from, during.to}, endings...)
-	})
+// awaitsRecovery reports whether a call says that it waits for the operator, and may. That takes too few voters with their disks to
+// save a change, or else too few to restart, when so many were down together that no majority stayed caught up.
+func (r *record) awaitsRecovery(c *call, during span) bool {
+	site, sofar := r.trial.Machines[c.on].Site, span{0, during.to}
+	voters := len(slices.DeleteFunc(r.trial.site(site), func(i int) bool { return r.happened(i, during, "retire") }))
+	on := r.on(site, during)
+	intact := slices.DeleteFunc(slices.Clone(on), func(i int) bool { return r.happened(i, sofar, amnesia...) })
+	spare, spareCaughtUp := len(on)-quorum.Write(voters), len(on)-quorum.Majority(voters)
+	cannotSave := spare < 0 || r.downTogether(on, spare+1, sofar, amnesia...)
+	endings := slices.Concat(restarts, amnesia, []string{"crash", "unplug", "shut-down"})
+	cannotRestart := len(intact) < quorum.Read(voters) && r.downTogether(on, spareCaughtUp+1, sofar, endings...)
+	return strings.Contains(c.said, "kettle recover") && (cannotSave || cannotRestart)
 }
 
 // awaitsFounding reports whether a call says that its site needs `kettle init`, and may: the machines that are on lost their tables together.

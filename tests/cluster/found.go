@@ -1,6 +1,6 @@
 package cluster
 
-// Found runs `kettle init` on the first node. Until then the site denies no identifier.
+// Found runs `kettle init` on the first node. Until then the site denies no identifier, and takes no order.
 func (c *Cluster) Found() {
 	c.Helper()
 	c.founded = true

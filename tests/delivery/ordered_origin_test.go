@@ -15,6 +15,7 @@ func TestADrainAnswersForAnOrderedIdentifierThatCameFromAnOrigin(t *testing.T) {
 		c.Me().Serve("--label", "keeps=yes")
 	}
 	c.Settle()
+	c.Found()
 	on := func(i int) cluster.User { return c.Me().With("KETTLE_DATA=" + c.Nodes[i].Data) }
 	on(0).Run(0, "kettle", "init")
 	got := c.TempDir()
@@ -25,6 +26,7 @@ func TestADrainAnswersForAnOrderedIdentifierThatCameFromAnOrigin(t *testing.T) {
 	c.Me().Serve() // It takes over the table.
 	c.Me().Serve()
 	c.Settle()
+	c.Found()
 	on(0).Run(0, "kettle", "drain")
 	on(1).Run(0, "kettle", "drain")
 	on(2).Run(2, "kettle", "drain") // The hub may have replaced the files.

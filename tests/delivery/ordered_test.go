@@ -32,7 +32,9 @@ func onASmallDisk(t *testing.T) (*cluster.Cluster, cluster.User) {
 	root := c.Me()
 	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=20m"))
 	t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
-	return c, root.With("KETTLE_DATA=" + root.Serve("--bootstrap-expect", "1").Data)
+	n := root.Serve("--bootstrap-expect", "1")
+	c.Found()
+	return c, root.With("KETTLE_DATA=" + n.Data)
 }
 
 func order(c *cluster.Cluster, u cluster.User, target string) {
@@ -111,6 +113,7 @@ func TestAMachineIsDrainedWhileOthersKeepItsOrderedIdentifier(t *testing.T) {
 		c.Me().Serve("--label", "keeps=yes")
 	}
 	c.Settle()
+	c.Found()
 	on := func(i int) cluster.User { return c.Me().With("KETTLE_DATA=" + c.Nodes[i].Data) }
 	path := filepath.Join(c.TempDir(), "weights")
 	on(0).Run(0, "sh", "-c", `echo weights >"$0"`, path)
@@ -134,6 +137,7 @@ func TestAnOrderedFileIsPinnedByItsIdentifier(t *testing.T) {
 	c := cluster.New(t, 0)
 	adder, keeper := c.Me().Serve(), c.Me().Serve("--label", "keeps=yes")
 	c.Settle()
+	c.Found()
 	adder.Run(0, "sh", "-c", "echo weights >model.bin")
 	id, me := adder.Run(0, "kettle", "add", "--data", adder.Data, "model.bin").Stdout, keeper.With("KETTLE_DATA="+keeper.Data)
 	me.Run(0, "kettle", "keep", id, "--label", "keeps=yes")
@@ -169,6 +173,7 @@ func TestAnOrderForOneFileOfSeveralKeepsItsIdentifier(t *testing.T) {
 	c := cluster.New(t, 0)
 	adder, keeper := c.Me().Serve(), c.Me().Serve("--label", "keeps=yes")
 	c.Settle()
+	c.Found()
 	me := adder.With("KETTLE_DATA=" + adder.Data)
 	me.Run(0, "sh", "-c", "mkdir own; echo a >own/a; echo b >own/b")
 	id := me.Run(0, "kettle", "add", "own").Stdout
@@ -185,6 +190,7 @@ func TestAnOrderForOneFileOfSeveralKeepsItsIdentifier(t *testing.T) {
 func TestTheMachineThatAddedAnOrderedIdentifierIsDrainedForGood(t *testing.T) {
 	c := cluster.New(t, 0)
 	adder := c.Serve(3)[2]
+	c.Found()
 	me := adder.With("KETTLE_DATA=" + adder.Data)
 	me.Run(0, "sh", "-c", "echo weights >model.bin")
 	id := me.Run(0, "kettle", "add", "model.bin").Stdout
@@ -202,6 +208,7 @@ func TestAnOrderedFileOfARemovedRepositoryIsPulledInAnOutage(t *testing.T) {
 	me := c.Me().With("KETTLE_DATA=" + c.Me().Serve("--bootstrap-expect", "1").Data)
 	me.Run(0, "kettle", "pull", repo.Name, "--to", "got")
 	id := strings.Fields(me.Run(0, "kettle", "hash", "got/x/"+shard).Stdout)[0]
+	c.Found()
 	order(c, me, id)
 	me.Run(0, "kettle", "rm", repo.Name)
 	c.Nodes[0].Restart()

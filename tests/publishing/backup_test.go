@@ -44,7 +44,7 @@ func TestAMachineThatIsRestoredFromAColdBackupDeniesNoLaterTag(t *testing.T) {
 	f.expect(last, "team/policy@v2", "two")
 }
 
-// The third machine keeps nothing when it leaves, so the backups do not name it.
+// The third machine is off when the backups are made, and stays on their register.
 func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *testing.T) {
 	f := start(t, 3, 0, "--bootstrap-expect", "2")
 	back, third := f.here[:2], f.here[2]
@@ -71,7 +71,7 @@ func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *test
 		n.Run(0, "cp", "-af", filepath.Join(n.Home, "backup")+"/.", n.Data)
 		n.Boot()
 	}
-	f.Await("they say why they wait", func() bool { return strings.Contains(back[0].Status(), "been restored") })
+	f.Await("they say why they wait", func() bool { return strings.Contains(back[0].Status(), "bring back the disks of "+third.Listen) })
 	f.kettle(unavailable, back[0], "pull", "team/policy@v3", "--to", f.Me().Home, "--timeout", "8s")
 
 	third.Boot()
@@ -79,22 +79,22 @@ func TestBackupsOfEveryVoterThatAreWrittenOverTheirFoldersDenyNoLaterTag(t *test
 	f.expect(back[0], "team/policy@v2", "two")
 }
 
-func TestASiteThatLacksItsSeedsDeniesNoNameUntilTheyAreGivenUp(t *testing.T) {
+func TestGiveUpTakesALostMachineOffTheRegister(t *testing.T) {
 	f := start(t, 5, 0, "--bootstrap-expect", "2")
 	asker := f.here[4]
 	f.awaitVoters(f.here)
-	f.Await("all five vote on names", func() bool { return len(f.voters(asker)) == 5 })
 	for i, n := range f.here[:2] {
 		n.Kill()
-		f.Await("it is dead", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 4-i })
-		f.Await("it has no vote on names", func() bool { return !slices.Contains(f.voters(asker), n) })
+		f.awaitVoters(f.here[i+1:])
+		if !slices.Contains(f.voters(asker), n) {
+			t.Error("a voter was dropped with no successor")
+		}
+		f.kettle(0, asker, "give-up")
+		if slices.Contains(f.voters(asker), n) {
+			t.Error("a voter that was given up is still on the register")
+		}
 	}
-	f.Await("the site is in doubt", func() bool {
-		r := asker.Start("kettle", "tags", "--data", asker.Data, "team/policy")()
-		return r.Code == unavailable && strings.Contains(r.Stderr, "have vanished")
-	})
-	f.kettle(0, asker, "give-up")
-	f.Await("the site denies an unknown name", func() bool { return answersForNames(asker) })
+	f.publish(asker, "one", "team/policy@v1")
 }
 
 func TestASiteThatHasRetiredAMachineMayMoveToNewDisks(t *testing.T) {

@@ -92,6 +92,7 @@ func TestALostReleaseIsReportedAndNeverHalfPulled(t *testing.T) {
 		n.Boot()
 	}
 	f.Await("status warns", func() bool { return strings.Contains(keepers[0].Status(), "whole copy of team/policy@v1") })
+	f.recover(keepers[0], keepers...)
 	f.refused(unavailable, keepers[0], "pull team/policy --timeout 2s", "no machine that has team/policy@v1 answers")
 	f.refused(unavailable, keepers[0], "pull "+id[:12]+" --timeout 2s", "no machine that has team/policy@v1 answers")
 	f.refused(invalid, keepers[0], "publish "+f.write(checkpoint("two"))+" team/policy@v1", id)
@@ -218,8 +219,8 @@ func TestUnpublishWaitsForTwoDisks(t *testing.T) {
 		f.Must(os.Mkdir(log(n), 0o700))
 	}
 	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s")
-	f.Await("status names the step", func() bool { return strings.Contains(f.here[2].Status(), "kettle give-up") })
-	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "kettle give-up")
+	f.Await("status names the step", func() bool { return strings.Contains(f.here[2].Status(), "kettle recover") })
+	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 6s", "kettle recover")
 
 	f.Must(os.Remove(log(f.here[1])))
 	f.kettle(0, f.here[2], "unpublish", "team/policy@v1")
@@ -232,6 +233,7 @@ func TestUnpublishWaitsForTwoDisks(t *testing.T) {
 		n.Boot()
 	}
 	f.Settle()
+	f.recover(f.here[2], f.here[2])
 	f.refused(notFound, f.here[2], "pull team/policy@v1", "unpublished")
 }
 
@@ -416,15 +418,14 @@ func TestACoordinatorThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
-// Both machines that fail may be among the three voters. The site then needs the lost one back, if only with an empty disk, unless
-// it has had the time to replace it.
+// One voter of four loses its disk, and another restarts.
 func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {
 	t.Parallel()
-	t.Run("at once, and the lost machine returns", func(t *testing.T) { publishThroughFaults(t, true) })
-	t.Run("in turn, and it stays off", func(t *testing.T) { publishThroughFaults(t, false) })
+	t.Run("the lost machine returns", func(t *testing.T) { publishThroughFaults(t, true) })
+	t.Run("it stays off", func(t *testing.T) { publishThroughFaults(t, false) })
 }
 
-func publishThroughFaults(t *testing.T, atOnce bool) {
+func publishThroughFaults(t *testing.T, returns bool) {
 	f := start(t, 4, 0, "--upload-rate", "512KiB")
 	publisher := f.here[3]
 	receiver := func(among []*cluster.Node) (found *cluster.Node) {
@@ -443,15 +444,8 @@ func publishThroughFaults(t *testing.T, atOnce bool) {
 	f.wipe(lost)
 	others := without(f.here, publisher, lost)
 	receiver(others)
-	if atOnce {
-		publisher.Restart()
+	if publisher.Restart(); returns {
 		lost.Boot()
-	} else {
-		f.Await("it has no vote", func() bool {
-			voters := f.voters(publisher)
-			return len(voters) == 3 && !slices.Contains(voters, lost)
-		})
-		publisher.Restart()
 	}
 	if r := publishing(); r.Code != 0 {
 		t.Fatalf("%+v", r)

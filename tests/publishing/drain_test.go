@@ -89,6 +89,7 @@ func TestADrainHandsOverAPulledCopyThatIsTheLast(t *testing.T) {
 	}
 	f.Settle()
 	f.Await("status warns", func() bool { return strings.Contains(leaving.Status(), "whole copy of team/policy@v1") })
+	f.recover(leaving, keepers...)
 	f.kettle(0, leaving, "drain")
 	f.wipe(leaving)
 	f.expect(keepers[0], "team/policy", "one")
@@ -148,7 +149,7 @@ func TestADrainFailsForAPinnedRepositoryThatIsAlsoPublished(t *testing.T) {
 }
 
 func TestADrainFailsForAPinnedPartOfAReleaseWhoseKeepersAreLost(t *testing.T) {
-	f := start(t, 5, 0, patient...)
+	f := start(t, 7, 0, patient...) // The rest keep their quorum.
 	id := f.publish(f.here[4], "one", "team/policy@v1")
 	keepers := f.awaitTwo(id, f.here)
 	leaving := without(f.here, keepers...)[0]
@@ -224,6 +225,7 @@ func TestADrainHandsOverADownloadedCopyThatHasAnEmptyFile(t *testing.T) {
 		n.Boot()
 	}
 	f.Settle()
+	f.recover(leaving, keepers...)
 	f.kettle(0, leaving, "drain")
 	f.wipe(leaving)
 	f.expect(keepers[0], "team/policy", "one")

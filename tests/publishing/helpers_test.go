@@ -36,8 +36,6 @@ var impostor = hub.Repo{Name: "team/policy", Files: []hub.File{{Path: "config.js
 type fleet struct {
 	*cluster.Cluster
 	here, there []*cluster.Node
-	// thinned is set by a test in which a third of a site vanishes, and nobody gives that up.
-	thinned bool
 }
 
 func start(t *testing.T, here, there int, flags ...string) *fleet {

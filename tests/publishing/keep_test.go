@@ -24,6 +24,7 @@ func plainSite(t *testing.T, size int, flags []string, repos ...hub.Repo) *fleet
 		f.here = append(f.here, f.Me().Serve(flags...))
 	}
 	f.Settle()
+	f.Found()
 	return f
 }
 

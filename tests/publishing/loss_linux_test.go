@@ -90,6 +90,7 @@ func TestUnpublishFreesAFullDisk(t *testing.T) {
 	t.Cleanup(func() { _ = syscall.Unmount(full.Data, syscall.MNT_DETACH) })
 	full.Boot()
 	f.Settle()
+	f.recover(full, full)
 	for _, n := range f.here { // It is run first on another machine, and then on the full one.
 		f.publish(full, "one", "team/policy@v1")
 		log, err := os.OpenFile(filepath.Join(full.Data, "names/table"), os.O_WRONLY|os.O_APPEND, 0)
@@ -136,6 +137,7 @@ func TestAKeepersCopyForAHoldLeavesKeepFreeAlone(t *testing.T) {
 	t.Cleanup(func() { _ = syscall.Unmount(n.Data, syscall.MNT_DETACH) })
 	n.Restart("--keep-free", "13MiB")
 	f.Settle()
+	f.recover(n, n)
 	f.publish(n, "one", "team/policy@v1")
 	f.refused(noSpace, n, "path team/policy@v1", "--keep-free")
 

@@ -21,11 +21,23 @@ func (f *fleet) awaitVoters(nodes []*cluster.Node) {
 			saved := state.ReadRoster(n.Data, cluster.Site)
 			return len(saved.Members) == len(nodes) && saved.Edition.Number != 0
 		})
-		f.Await("the site answers for names", func() bool {
-			r := askForNoSuchTag(n)
-			return r.Code == notFound || f.thinned && strings.Contains(r.Stderr, "have vanished")
+		f.Await("the site answers for names", func() bool { return answersForNames(n) })
+		f.Await("they all vote on names", func() bool { return len(without(nodes, f.voters(n)...)) == 0 })
+	}
+}
+
+// recover waits until a node's status names some lost machines and the step, and takes that step.
+func (f *fleet) recover(n *cluster.Node, lost ...*cluster.Node) {
+	f.Helper()
+	args := []string{"--lost"}
+	for _, gone := range lost {
+		args = append(args, gone.Listen)
+		f.Await("status names the machine and the step", func() bool {
+			_, step, _ := strings.Cut(n.Status(), "`kettle recover --lost")
+			return strings.Contains(step, gone.Listen)
 		})
 	}
+	f.kettle(0, n, "recover", args...)
 }
 
 // cutPower kills some nodes so that none outlives another.
@@ -53,9 +65,10 @@ func reversed(nodes []*cluster.Node) []*cluster.Node {
 func TestASiteThatHasLostItsSeedNeedsNoOperator(t *testing.T) {
 	f := start(t, 4, 0, "--bootstrap-expect", "2")
 	f.publish(f.here[2], "one", "team/policy@v1")
+	f.awaitVoters(f.here)
 	n := f.here[3]
-	each(f.here[:2], (*cluster.Node).Stop)
-	f.awaitVoters(f.here[2:])
+	f.here[0].Stop()
+	f.awaitVoters(f.here[1:])
 	f.refused(notFound, n, "pull team/policy@v2")
 	f.publish(f.here[2], "two", "team/policy@v2")
 	if said := f.expect(n, "team/policy", "two"); strings.Contains(said, "did not answer") {
@@ -74,32 +87,28 @@ func (f *fleet) voters(n *cluster.Node) []*cluster.Node {
 	})
 }
 
-// fiveVoters returns a site of eight that has published v1, with its voters and the rest. Every machine has pulled that.
-func fiveVoters(t *testing.T) (f *fleet, voters, rest []*cluster.Node) {
-	f = start(t, 8, 0, "--bootstrap-expect", "5")
-	f.Await("there are five voters", func() bool { return len(f.voters(f.here[0])) == 5 })
+// sixVoters returns a site of six that has published v1. Every machine has pulled that.
+func sixVoters(t *testing.T) *fleet {
+	f := start(t, 6, 0, "--bootstrap-expect", "4")
 	f.publish(f.here[0], "one", "team/policy@v1")
 	for _, n := range f.here {
 		f.expect(n, "team/policy", "one")
 	}
-	voters = f.voters(f.here[0])
-	return f, voters, without(f.here, voters...)
+	f.awaitVoters(f.here)
+	return f
 }
 
-func TestAfterAPowerCutOneMachineOfEightIsWaitedForUntilItIsGivenUp(t *testing.T) {
-	f, voters, rest := fiveVoters(t)
+func TestAfterAPowerCutOneMachineOfSixIsNotWaitedFor(t *testing.T) {
+	f := sixVoters(t)
 	cutPower(f.here)
-	each(without(f.here, rest[0]), (*cluster.Node).Boot)
-	f.Await("the site names that machine and the step", func() bool {
-		return strings.Contains(rest[1].Status(), "and "+rest[0].Listen+" may know more; bring it back, or run `kettle give-up`")
-	})
-	f.kettle(0, rest[1], "give-up")
-	f.publish(rest[1], "two", "team/policy@v2")
-	f.expect(voters[0], "team/policy", "two")
+	each(f.here[:5], (*cluster.Node).Boot)
+	f.publish(f.here[1], "two", "team/policy@v2")
+	f.expect(f.here[2], "team/policy", "two")
 }
 
 func TestStatusAndDoctorSayWhatToDoWhenMostVotersAreGoneForGood(t *testing.T) {
-	f, voters, rest := fiveVoters(t)
+	f := sixVoters(t)
+	voters, rest := f.here, f.here[4:]
 	n := rest[0]
 	doctor := func() string { return n.Start("kettle", "doctor", "--data", n.Data)().Stdout }
 	for _, said := range []string{f.kettle(0, n, "status").Stdout, doctor()} {
@@ -110,19 +119,22 @@ func TestStatusAndDoctorSayWhatToDoWhenMostVotersAreGoneForGood(t *testing.T) {
 		}
 	}
 
-	cutPower(voters[:3])
+	cutPower(voters[:4])
 	for _, say := range []func() string{n.Status, doctor} {
 		f.Await("it names a lost voter and the step", func() bool {
-			_, trouble, _ := strings.Cut(say(), "published names wait")
-			return strings.Contains(trouble, voters[0].Listen) && strings.Contains(trouble, "kettle give-up")
+			_, trouble, _ := strings.Cut(say(), "published names and orders wait")
+			return strings.Contains(trouble, voters[0].Listen) && strings.Contains(trouble, "kettle recover")
 		})
 	}
 	if said := f.expect(n, "team/policy", "one"); !strings.Contains(said, "Site here did not answer") {
 		t.Errorf("the pull does not warn:\n%s", said)
 	}
-	f.publishTimesOut(n, "two", "team/policy@v2", "kettle give-up")
-
 	f.kettle(0, n, "give-up")
+	f.publishTimesOut(n, "two", "team/policy@v2", "kettle recover")
+
+	f.refused(invalid, n, "recover", "--lost")
+	f.refused(invalid, n, "recover --lost "+voters[0].Listen, voters[3].Listen)
+	f.recover(n, voters[:4]...)
 	f.refused(invalid, rest[1], "publish "+f.write(checkpoint("two"))+" team/policy@v1", "for good")
 	f.publish(rest[1], "two", "team/policy@v2")
 	f.expect(voters[4], "team/policy", "two")
@@ -152,15 +164,15 @@ func TestPullsTagsAndPublishingOutlastTheEventsOfASitesLife(t *testing.T) {
 		"a scale-down to two machines, and their restart": {4, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			each(site, stop)
 			each(site[2:], boot)
-			f.Await("status names the step", func() bool { return strings.Contains(site[3].Status(), "may know more") })
+			f.recover(site[3], site[:2]...)
 			f.kettle(0, site[3], "give-up")
 			return site[2:]
 		}},
 		"losing machines one at a time": {4, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			for ; len(site) > 2; site = site[1:] {
 				site[0].Kill()
-				f.thinned = len(site) == 3
 				f.awaitVoters(site[1:])
+				f.kettle(0, site[1], "give-up")
 			}
 			return site
 		}},
@@ -174,26 +186,28 @@ func TestPullsTagsAndPublishingOutlastTheEventsOfASitesLife(t *testing.T) {
 			each(reversed(site), boot)
 			return site
 		}},
-		"a new disk for the seed of a site of two": {2, func(f *fleet, site []*cluster.Node) []*cluster.Node {
+		"a new disk for the seed of a site of three": {3, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			f.wipe(site[0])
 			site[0].Boot()
 			return site
 		}},
-		"a new disk for the other": {2, func(f *fleet, site []*cluster.Node) []*cluster.Node {
+		"a new disk in a site of two": {2, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			f.wipe(site[1])
 			site[1].Boot()
+			f.recover(site[1], site[1])
 			return site
 		}},
 		"giving up a lost majority": {3, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			cutPower(site[:2])
 			f.Await("status names the step", func() bool { return strings.Contains(site[2].Status(), "kettle give-up") })
 			f.kettle(0, site[2], "give-up")
+			f.recover(site[2], site[:2]...)
 			return site[2:]
 		}},
-		"giving up the last machine of a shutdown": {3, func(f *fleet, site []*cluster.Node) []*cluster.Node {
+		"losing the last machine of a shutdown": {3, func(f *fleet, site []*cluster.Node) []*cluster.Node {
 			each(site, stop)
 			each(site[:2], boot)
-			f.Await("status names the step", func() bool { return strings.Contains(site[1].Status(), "kettle give-up") })
+			f.recover(site[1], site[2])
 			f.kettle(0, site[1], "give-up")
 			return site[:2]
 		}},

@@ -22,7 +22,7 @@ func TestAnIdentifierIsNotUnknownWhileASiteDoesNotAnswer(t *testing.T) {
 	f.expect(f.here[0], id, "one")
 }
 
-func TestAfterAPowerCutThatAVoterDoesNotSurviveNamesWaitForGiveUp(t *testing.T) {
+func TestAfterAPowerCutThatAVoterDoesNotSurviveNamesWaitForRecover(t *testing.T) {
 	f := start(t, 3, 0)
 	lost := without(f.here, f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), f.here)...)[0]
 	for _, n := range f.here {
@@ -36,13 +36,13 @@ func TestAfterAPowerCutThatAVoterDoesNotSurviveNamesWaitForGiveUp(t *testing.T) 
 		n.Boot()
 	}
 	f.Await("status names the machine and the step", func() bool {
-		_, warning, _ := strings.Cut(left[1].Status(), "published names wait for their voters")
-		return strings.Contains(warning, lost.Listen) && strings.Contains(warning, "kettle give-up")
+		_, warning, _ := strings.Cut(left[1].Status(), "wait for their voters")
+		return strings.Contains(warning, lost.Listen) && strings.Contains(warning, "kettle recover")
 	})
 	if said := f.expect(left[1], "team/policy", "one"); !strings.Contains(said, "Site here did not answer") {
 		t.Errorf("the pull does not warn:\n%s", said)
 	}
-	f.kettle(0, left[1], "give-up")
+	f.recover(left[1], lost)
 	f.publish(left[1], "two", "team/policy@v2")
 	f.expect(left[0], "team/policy", "two")
 }

@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 
@@ -9,17 +8,14 @@ import (
 )
 
 func TestVotersThatHungAndWereGivenUpGiveNoOldAnswer(t *testing.T) {
-	f := start(t, 3, 0, "--bootstrap-expect", "2")
-	hung, last := f.here[:2], f.here[2]
+	f := start(t, 6, 0, "--bootstrap-expect", "2")
+	hung, rest, last := f.here[:2], f.here[2:], f.here[2]
 	f.publish(hung[0], "one", "team/policy@v1")
 	f.awaitVoters(f.here)
 	each(hung, func(n *cluster.Node) { n.Signal(syscall.SIGSTOP) })
-	f.Await("status names the step", func() bool { return strings.Contains(last.Status(), "kettle give-up") })
 	f.kettle(0, last, "give-up")
-	newcomer := f.Me().Serve("--join", last.Listen)
 	f.publish(last, "two", "team/policy@v2")
 
-	rest := []*cluster.Node{last, newcomer}
 	cutPower(rest)
 	each(hung, func(n *cluster.Node) { n.Signal(syscall.SIGCONT) })
 	f.refused(unavailable, hung[0], "pull team/policy@v2")

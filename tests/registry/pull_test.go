@@ -115,6 +115,7 @@ func TestEveryCommandFollowsATag(t *testing.T) {
 		g.as("daemon").Serve()
 	}
 	g.Settle()
+	g.Found()
 	n, other, name := g.Nodes[0], g.Nodes[1], g.name("lab/model")
 	kettle := func(n *cluster.Node, code int, args ...string) string {
 		return n.Run(code, "kettle", append([]string{args[0], "--data", n.Data}, args[1:]...)...).Stdout

@@ -57,6 +57,10 @@ func upgradeNames(c *cluster.Cluster, commit string, off int) {
 	for _, n := range back {
 		n.Upgrade()
 	}
+	for _, lost := range site[len(back):] { // An earlier release may have confirmed a tag on it and one other disk.
+		c.Await("status names it", func() bool { return strings.Contains(back[0].Status(), "kettle recover --lost "+lost.Listen) })
+		kettle(back[0], 0, "recover", "--lost", lost.Listen)
+	}
 	for _, n := range back {
 		kettle(n, 0, "gc", "--unused-for", "1ns") // Only kept copies outlast that.
 	}

@@ -179,6 +179,9 @@ func (s *sequence) unpin() {
 func (s *sequence) keep() {
 	target := s.available()
 	s.Log("keep", target)
+	if s.upgraded {
+		s.Found()
+	}
 	kettle(s.nodes[0], 0, "keep", target, "--host", s.nodes[0].Listen, "--timeout", "1m")
 	s.kept[reason{"keep", target}] = true
 	s.awaitOrders()

@@ -106,6 +106,8 @@ func describeChange(r request) (command, release string) {
 		return "drain", ""
 	case r.Init:
 		return "init", ""
+	case len(r.Lost) > 0:
+		return fmt.Sprint("recover --lost ", r.Lost), ""
 	case r.GiveUp:
 		return "give-up", ""
 	}

@@ -83,6 +83,7 @@ type request struct {
 	Tags         string             `json:"tags,omitempty"`
 	Drain        *drainRequest      `json:"drain,omitempty"`
 	Init         bool               `json:"init,omitempty"`
+	Lost         []wire.Addr        `json:"lost,omitempty"` // asks for a recovery
 	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`

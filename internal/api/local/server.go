@@ -236,8 +236,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.add(ctx, *r.Add)
 	case r.Publish != nil, r.Unpublish != "", r.Retire != nil, r.Tags != "", r.Drain != nil, r.Expand != nil:
 		return x.names(ctx, r.request)
-	case r.Init:
-		return x.found(ctx)
+	case r.Init, len(r.Lost) > 0:
+		return x.found(ctx, r.Lost)
 	case r.GiveUp:
 		return x.giveUp(ctx)
 	case r.Manage != nil:

@@ -9,7 +9,7 @@ func checkVoters(names status.Names) Finding {
 	}
 	if !names.Leader.IsValid() {
 		return find("voters", Warning, "%s; they have no leader, so publish and unpublish wait. Start those that are off. "+
-			"If most are gone for good, make sure that they are stopped, and run `kettle give-up`", names)
+			"If their disks are lost for good, run `kettle recover`", names)
 	}
 	return find("voters", OK, "%s", names)
 }

@@ -1,8 +1,11 @@
 package names
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"hash/fnv"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -10,18 +13,16 @@ import (
 
 // Note is what a disk says besides its records.
 type Note struct {
-	// Site is the one to which the rest applies.
-	Site string `json:"site"`
-	// Owner is the address under which the disk votes, and Disk its number there.
-	Owner wire.Addr `json:"owner"`
-	Disk  uint64    `json:"disk"`
-	// Floor is the highest number of an epoch that it has promised.
-	Floor uint64 `json:"floor,omitzero"`
-	// Position is the entry up to which it has every record.
-	Position wire.Position `json:"position"`
-	// Stayed and Inherited are as in [wire.Standing]. A conversion sets only the latter.
-	Stayed    bool `json:"stayed,omitzero"`
-	Inherited bool `json:"inherited,omitzero"`
+	// Site and Machine say whose note it is. A conversion leaves out what it does not know.
+	Site    string         `json:"site"`
+	Machine wire.MachineID `json:"machine"`
+	// Promised, Enrolled and Inherited are as in [wire.Standing], and Awaited as in [wire.TableFollow].
+	Promised  wire.Term    `json:"promised,omitzero"`
+	Enrolled  bool         `json:"enrolled,omitzero"`
+	Inherited bool         `json:"inherited,omitzero"`
+	Awaited   []wire.Voter `json:"awaited,omitempty"`
+	// Latest is the latest proposal. The disk has every record that was confirmed before it.
+	Latest wire.Proposal `json:"latest,omitzero"`
 }
 
 // Stored is what a disk has. Its note is zero if it is empty or damaged.
@@ -29,8 +30,7 @@ type Stored struct {
 	Records [][]byte
 	Note    Note
 	// Lines counts the records and all notes, the outdated ones included.
-	Lines      int
-	Provenance wire.Provenance
+	Lines int
 	// Unsynced, if set, is why all this may not outlast a power cut.
 	Unsynced error
 }
@@ -39,67 +39,72 @@ type Stored struct {
 type Write struct {
 	Records [][]byte
 	Note    Note
-	// Least are those of Records on which the note rests. A full disk saves only these.
+	// Least are the records on which the note rests. A full disk has a little room in reserve, so that its site can still unpublish, and
+	// spends that only on these. Other records, such as those of other sites, wait in memory, since their sources have them too.
 	Least [][]byte
 	// All, unless it is nil, has every record that the disk needs. It may take the place of those that the disk has.
 	All [][]byte
-	// CaughtUp is set if the note has this run as a voter. A copy of a disk then counts as an original.
-	CaughtUp bool
-	// Settled is set if a copy of a running disk has a place of its own on the register. It then counts as a mere backup, and may move.
-	Settled bool
 }
 
-// tableCopy is this machine's table. Invariant: it has every record of the log up to position.
+// ErrFull ends a write that has saved its note and its Least records, and perhaps no others.
+var ErrFull = errors.New("the disk is full, and takes only the voters' own changes")
+
+// savedWhole reports whether a write that ended with err has saved all its records.
+func (w Write) savedWhole(err error) bool {
+	return err == nil || errors.Is(err, ErrFull) && slices.EqualFunc(w.Least, w.Records, bytes.Equal)
+}
+
+// tableCopy is this machine's table, and what the machine has told leaders.
 type tableCopy struct {
-	table    Table
-	position wire.Position
+	// table has every record that was confirmed before latest, and none that is only pending.
+	table  Table
+	latest wire.Proposal
 	// journal lists records from which the table can be rebuilt. It only grows until it is compacted and gets a new ID.
 	journal   [][]byte
 	journalID uint64
 	// marks has, for each digest that the table has had, the length of the journal then.
-	marks    map[uint64]int
-	register register
+	marks map[uint64]int
 
-	stayed, inherited bool
-	owner             wire.Addr
-	disk, floor       uint64
-	provenance        wire.Provenance
-	unsaved           [][]byte
-	// restored is as in [wire.Standing].
-	restored bool
-	// owed are those of unsaved that have come in entries of the log. leaptTo is the last position that was reached without those.
-	owed    [][]byte
-	leaptTo wire.Position
+	// These are as in [wire.Standing]. The term of latest is never after promised.
+	promised                      wire.Term
+	round                         uint64
+	caughtUp, enrolled, inherited bool
+	awaited                       []wire.Voter
+
+	onDisk  Note
+	unsaved [][]byte
+	// owed are the confirmed records that the disk lacks. They are known only while no proposal was skipped since the last whole write.
+	owed              [][]byte
+	skips, skipsSaved int
 	// full is set from ErrFull until a write has succeeded.
 	full bool
 	// recordsSaved counts the records that have left unsaved.
 	recordsSaved uint64
-	writing      *Write // nil unless one is under way, since wroteAt
-	wroteAt      ticks
-	owedThen     int // how many of owed it has
-	onDisk       Note
-	// failure is that of the last write, at failedAt.
-	failure  error
-	failedAt ticks
+	writing      *writing // nil unless a write is under way
+	// failure is that of the last write, which ended at endedAt.
+	failure error
+	endedAt ticks
 	// lines is about how many the disk has, and compacted how many it had when it was last compacted.
 	lines, compacted int
 }
 
+// writing is a write, with the length of owed and the value of skips when it began.
+type writing struct {
+	Write
+	began       ticks
+	owed, skips int
+}
+
 func (r *Replica) load(table Table, stored Stored) {
-	old := stored.Note
-	if old.Site != r.cfg.Site { // The machine has moved to another site, and brings only its records.
-		stored.Note = Note{Inherited: old.Inherited && old.Site == ""}
+	note := stored.Note
+	if cmp.Or(note.Site, r.cfg.Site) != r.cfg.Site || cmp.Or(note.Machine, r.cfg.Self.Machine) != r.cfg.Self.Machine {
+		note = Note{} // The table is from another site or machine, and brings only its records.
 	}
 	r.tableCopy = tableCopy{
-		table: table, position: stored.Note.Position, journalID: r.draw(), marks: map[uint64]int{},
-		owner: cmp.Or(stored.Note.Owner, r.cfg.Self), disk: cmp.Or(stored.Note.Disk, r.draw()), floor: stored.Note.Floor,
-		onDisk: stored.Note, lines: stored.Lines, provenance: stored.Provenance, stayed: stored.Note.Stayed, inherited: stored.Note.Inherited,
-		register: newRegister(),
+		table: table, latest: note.Latest, journalID: r.draw(), marks: map[uint64]int{},
+		promised: note.Promised, enrolled: note.Enrolled, inherited: note.Inherited, awaited: note.Awaited,
+		onDisk: note, lines: stored.Lines,
 	}
-	if stored.Provenance == wire.Unmarked && stored.Note.Disk != 0 { // The table has been copied by itself.
-		r.provenance = wire.Cloned
-	}
-	r.restored = r.provenance >= wire.Copied
 	for _, record := range stored.Records {
 		r.enter(record)
 	}
@@ -107,13 +112,12 @@ func (r *Replica) load(table Table, stored Stored) {
 		r.compacted++
 	}
 	if stored.Unsynced != nil { // It is all written again.
-		r.onDisk, r.unsaved, r.failure = Note{Floor: r.floor}, slices.Clone(r.journal), stored.Unsynced
-		r.leaptTo = r.position
-	}
-	if old.Site != r.cfg.Site && r.cfg.Self.IsValid() {
-		r.depart(old, stored.Records)
+		r.onDisk, r.unsaved, r.failure = Note{Enrolled: note.Enrolled}, slices.Clone(r.journal), stored.Unsynced
+		r.skips++
 	}
 }
+
+func (r *Replica) founded() bool { return r.latest.Position.Founding > 0 || r.inherited }
 
 // Learn merges records that need no agreement, such as those of other sites. They spread to the site even without a leader.
 func (r *Replica) Learn(records ...[]byte) {
@@ -130,92 +134,91 @@ func (r *Replica) enter(record []byte) (changed bool) {
 	if len(record) > wire.MaxRecord || !r.table.Merge(record) {
 		return false
 	}
-	r.register.merge(record, r.cfg.Site)
 	r.journal = append(r.journal, record)
 	r.marks[r.table.Digest()] = len(r.journal)
 	return true
 }
 
-// Position returns the entry up to which the table has every record.
-func (r *Replica) Position() wire.Position { return r.position }
+// take makes a proposal the latest, unless this machine has a later one. The table must have all that the sender's had.
+func (r *Replica) take(p wire.Proposal) (taken bool) {
+	if p.Register.ID == r.latest.Register.ID {
+		p.Register = r.latest.Register
+	}
+	if !p.Position.After(r.latest.Position) || len(p.Register.Voters) == 0 {
+		return false
+	}
+	switch p.Chain {
+	case r.latest.Chain:
+	case chainAfter(r.latest):
+		r.owed = append(r.owed, r.latest.Records...)
+	default:
+		r.skips++
+	}
+	r.latest, r.inherited, r.awaited = p, false, nil
+	r.promise(p.Position.Term)
+	return true
+}
 
-// reach notes that the table has every record up to a position. A later epoch ends this machine's part in an earlier one.
-func (r *Replica) reach(position wire.Position) {
-	if !position.After(r.position) {
+// chainAfter returns the [wire.Proposal.Chain] that a proposal has once it is confirmed.
+func chainAfter(p wire.Proposal) uint64 {
+	if len(p.Records) == 0 {
+		return p.Chain
+	}
+	h := fnv.New64a()
+	_, _ = h.Write(binary.BigEndian.AppendUint64(bytes.Join(p.Records, []byte{0}), p.Chain)) // It never fails.
+	return h.Sum64()
+}
+
+// promise has this machine's answers count for no earlier term from now on.
+func (r *Replica) promise(term wire.Term) {
+	if term.Compare(r.promised) > 0 {
+		r.promised, r.round = term, 0
+	}
+}
+
+// vote takes a ballot. The machine must have the table and the proposal that its leader had.
+func (r *Replica) vote(b wire.Ballot) {
+	if r.promise(b.Term); r.promised != b.Term {
 		return
 	}
-	if from := r.committed(); position.After(from) && !sameContent(from, position) {
-		r.leaptTo = position
-	}
-	if position.Epoch != r.position.Epoch {
-		r.leaveGroup()
-	}
-	r.position, r.restored = position, false
-	if r.group != nil {
-		r.release(position.Index)
+	r.round = max(r.round, b.Round)
+	if b.Vouched {
+		r.caughtUp, r.enrolled = true, true
 	}
 }
 
-// forgetPosition leaves a restored disk with only its records, as if it had come from another site.
-func (r *Replica) forgetPosition() {
-	r.position, r.onDisk.Position = wire.Position{}, wire.Position{}
-	if r.writing != nil {
-		r.writing.Note.Position = wire.Position{}
-	}
-}
-
-// committed returns the latest position that this machine knows of. Its disk is given every record up to that.
-func (r *Replica) committed() wire.Position {
-	if r.group != nil && r.group.applied.After(r.position) {
-		return r.group.applied
-	}
-	return r.position
-}
-
-// note returns what the disk should say now.
-func (r *Replica) note() Note {
-	p := r.committed()
-	wasOwn := func(v wire.Incarnation) bool { return placeOf(v) == place{r.owner, r.disk} }
-	if !slices.ContainsFunc(p.Voters, wasOwn) && !slices.ContainsFunc(p.Outgoing, wasOwn) || listed(p, r.self.Run) && len(p.Outgoing) == 0 {
-		r.owner = r.cfg.Self
-	}
-	r.stayed = !r.retiring && (r.stayed || r.told.leader.IsValid())
-	r.inherited = r.inherited && !p.Epoch.Founded()
-	return Note{Site: r.cfg.Site, Owner: r.owner, Disk: r.disk, Floor: r.floor, Position: p, Stayed: r.stayed, Inherited: r.inherited}
-}
-
-// failing reports whether the last write has failed, or this one seems to hang. A disk that has been slow from the start is waited for.
+// failing reports whether the last write has failed, or this one seems to hang.
 func (r *Replica) failing() bool {
-	return r.failure != nil || r.knewLeader && r.writing != nil && r.now-r.wroteAt > hungTime
+	return r.failure != nil || r.writing != nil && r.now-r.writing.began > hungTime
 }
 
 // save starts a write if the disk is behind.
 func (r *Replica) save() {
-	note := r.note()
-	due := len(r.unsaved) > 0
+	rested := r.now-r.endedAt >= retryTime
+	recordsDue := len(r.unsaved) > 0
 	if r.full {
-		due = r.now-r.failedAt >= retryTime // There may be room again.
+		recordsDue = rested // There may be room again.
 	}
-	settled := r.provenance == wire.Cloned && r.owner == r.cfg.Self && r.register.has(r.self) && r.knewLeader
-	behind := due || settled || note.Floor > r.onDisk.Floor || note.Position.After(r.onDisk.Position) || note.Stayed != r.onDisk.Stayed
-	if r.writing != nil || !behind || r.failure != nil && r.now-r.failedAt < retryTime {
+	noteDue := r.promised != r.onDisk.Promised || r.latest.Position != r.onDisk.Latest.Position || r.enrolled != r.onDisk.Enrolled
+	if r.writing != nil || !recordsDue && !noteDue && r.failure == nil || r.failure != nil && !rested {
 		return
 	}
-	// A clone stays one until it has its own place on the register, or it would take its original's.
-	caughtUp := listed(note.Position, r.self.Run) && (r.provenance != wire.Cloned || r.register.has(r.self))
-	r.writing = &Write{Records: slices.Clip(r.unsaved), Note: note, CaughtUp: caughtUp, Settled: settled}
-	if r.writing.Least = r.writing.Records; r.mayDefer() {
-		r.writing.Least = slices.Clip(r.owed)
+	w := Write{Records: slices.Clip(r.unsaved), Least: slices.Clip(r.owed), Note: Note{
+		Site: r.cfg.Site, Machine: r.cfg.Self.Machine, Promised: r.promised, Enrolled: r.enrolled,
+		Inherited: r.inherited, Awaited: r.awaited, Latest: r.latest,
+	}}
+	if r.skips != r.skipsSaved {
+		w.Least = w.Records
 	}
-	r.wroteAt, r.owedThen = r.now, len(r.owed)
 	compacting := r.lines > 2*r.compacted+spareLines
 	if compacting {
 		r.compact()
 	}
 	if compacting || r.failure != nil { // The file may be gone.
-		r.writing.All = r.allRecords()
+		w.All = append([][]byte{}, r.journal...)
 	}
-	r.host.Save(*r.writing)
+	r.writing = &writing{w, r.now, len(r.owed), r.skips}
+	r.host.Save(w)
 }
 
 // compact drops the records that later ones have outdated from the journal.
@@ -225,36 +228,17 @@ func (r *Replica) compact() {
 	r.lines, r.compacted = len(r.journal), len(r.journal)
 }
 
-func (r *Replica) allRecords() [][]byte {
-	all := append([][]byte{}, r.journal...)
-	if r.group != nil {
-		for _, entry := range r.group.withheld {
-			all = append(all, entry.records...)
-		}
-	}
-	return all
-}
-
 // Saved takes the end of a write. One that has failed is tried again.
 func (r *Replica) Saved(err error) {
-	written := r.writing
-	r.writing, r.failure, r.failedAt = nil, err, r.now
+	w := r.writing
+	r.writing, r.failure, r.endedAt = nil, err, r.now
 	if full := errors.Is(err, ErrFull); full || err == nil {
-		r.onDisk, r.owed, r.failure, r.full = written.Note, r.owed[r.owedThen:], nil, full
-		if written.Settled {
-			r.provenance = wire.Copied
-		}
+		r.onDisk, r.owed, r.skipsSaved, r.failure, r.full = w.Note, r.owed[w.owed:], w.skips, nil, full
 	}
-	if written.SavedWhole(err) {
-		r.unsaved = r.unsaved[len(written.Records):]
-		r.recordsSaved += uint64(len(written.Records))
-		r.lines += len(written.Records) + 1
-		if written.CaughtUp {
-			r.provenance = wire.Original
-		}
-	}
-	if leader := r.leader(); leader.IsValid() {
-		r.ping(leader, wire.TablePing{})
+	if w.savedWhole(err) {
+		r.unsaved = r.unsaved[len(w.Records):]
+		r.recordsSaved += uint64(len(w.Records))
+		r.lines += len(w.Records) + 1
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,11 +77,17 @@ type trial struct {
 	*site
 	history []porcupine.Operation
 	clock   int64
-	// bad has the machines whose disks have been wiped or rolled back in this round, and lists the voters that it has had.
-	bad   map[wire.Addr]bool
-	lists [][]wire.Incarnation
+	// old has the disks that have been rolled back or cloned in this round. The register has at least fewest voters throughout it.
+	old    map[wire.MachineID]bool
+	fewest int
 	// images has the earlier states of each disk.
-	images map[*machine][]names.Stored
+	images map[wire.MachineID][]names.Stored
+	// clones are switched off for good at the end of the round.
+	clones []*machine
+	// moves counts the addresses that have been used up, and recoveries the rounds that needed the operator.
+	moves, recoveries int
+	// wiped is set if a disk has been lost in this round.
+	wiped  bool
 	stormy bool
 }
 
@@ -120,16 +128,21 @@ func (t *trial) call(m *machine, c call) {
 	}
 }
 
-// fault does something to a machine, which is often the leader or the coordinator, or to the whole site.
+// fault does something to a machine, which is often the coordinator, or to the whole site.
 func (t *trial) fault() {
 	m := t.any()
-	switch aim := t.random.IntN(4); {
-	case aim == 0 && m.daemon != nil && m.Status().Leader.IsValid():
-		m = t.at(m.Status().Leader)
-	case aim == 1 && m.daemon != nil && m.coordinator != nil:
+	if t.random.IntN(2) == 0 && m.daemon != nil && slices.Contains(t.machines, m.coordinator) {
 		m = m.coordinator
 	}
-	switch kind := t.random.IntN(27); {
+	switch kind := t.random.IntN(30); {
+	case kind == 29:
+		t.clone(m)
+	case kind == 28 && m.daemon != nil && len(t.old) <= 1:
+		t.fewest = min(t.fewest, 2)
+		m.do(func() { m.GiveUp() })
+	case kind == 27 && m.daemon != nil && len(t.old) == 0:
+		t.fewest = 1
+		m.do(func() { m.SetDrained(true) })
 	case kind == 26:
 		m.mute = true
 	case kind >= 24:
@@ -148,11 +161,10 @@ func (t *trial) fault() {
 		m.resume()
 	case kind < 12:
 		m.paused = true
-	case kind < 15:
-		m.leave()
+	case kind < 14:
+		m.pretender = true
 	case kind < 16:
 		m.full = true
-		t.spoil(m)
 	case kind < 18:
 		m.cutPower()
 	default:
@@ -162,7 +174,7 @@ func (t *trial) fault() {
 }
 
 func (t *trial) stopAll() {
-	stop := []func(*machine){(*machine).cutPower, (*machine).kill, (*machine).leave}[t.random.IntN(3)]
+	stop := []func(*machine){(*machine).cutPower, (*machine).kill}[t.random.IntN(2)]
 	spread := t.upTo(time.Second) * time.Duration(t.random.IntN(2))
 	for _, m := range t.machines {
 		t.after(t.upTo(spread+1), func() {
@@ -176,10 +188,8 @@ func (t *trial) stopAll() {
 
 // sawWrite may set a fault on the heels of a change of voters, or of a promise.
 func (t *trial) sawWrite(m *machine, w names.Write) {
-	p := w.Note.Position
-	t.lists = append(t.lists, p.Voters, p.Outgoing)
-	if delicate := w.Note.Floor != m.disk.Note.Floor || !slices.Equal(p.Voters, m.disk.Note.Position.Voters) ||
-		len(p.Outgoing) != len(m.disk.Note.Position.Outgoing); delicate && t.random.IntN(20) == 0 {
+	was, now := m.disk.Note, w.Note
+	if delicate := now.Promised != was.Promised || now.Latest.Register.ID != was.Latest.Register.ID; delicate && t.random.IntN(20) == 0 {
 		t.after(t.upTo(10*time.Millisecond+m.slow), func() {
 			if t.stormy {
 				[]func(){t.fault, t.stopAll, t.split}[t.random.IntN(3)]()
@@ -194,49 +204,70 @@ func (t *trial) split() {
 	}
 }
 
-// spoil counts a machine's disk as bad, unless the bad ones would be most of some voters. Then its disk must work.
-func (t *trial) spoil(m *machine) bool {
-	for _, voters := range t.lists {
-		bad := 0
-		for _, v := range voters {
-			if t.bad[v.Addr] || v.Addr == m.cfg.Self {
-				bad++
-			}
-		}
-		if 2*bad > len(voters) {
-			m.full = false
-			return false
-		}
+// mayBeOld counts a machine's disk as old, unless the old ones could then be half of a register. One of two is allowed.
+func (t *trial) mayBeOld(m *machine) bool {
+	id := m.cfg.Self.Machine
+	if !t.old[id] && len(t.old)+1 > max((t.fewest-1)/2, min(t.fewest-1, 1)) {
+		return false
 	}
-	t.bad[m.cfg.Self] = true
+	t.old[id] = true
 	return true
 }
 
+// restart starts a machine that is off. In a storm it may have another address, or an old or empty disk, or have lost its table alone.
 func (t *trial) restart(m *machine) {
 	if m.daemon != nil {
 		return
 	}
-	if images := t.images[m]; t.stormy && len(t.bad) < (len(t.machines)-1)/2 && t.random.IntN(2) == 0 && t.spoil(m) {
-		kept := t.random.IntN(len(images) + 1)
-		if m.disk, t.images[m] = (names.Stored{}), images[:kept]; kept > 0 {
-			m.disk = images[kept-1]
-		}
+	switch images, kind := t.images[m.cfg.Self.Machine], t.random.IntN(16); {
+	case !t.stormy:
+	case kind < 6 && len(images) > 0 && t.mayBeOld(m):
+		m.disk = images[t.random.IntN(len(images))]
+		t.wiped = t.wiped || !m.disk.Note.Enrolled // An image from before its first vote counts as empty.
+	case kind == 6 && t.mayLose(m):
+		m.wipe()
+	case kind == 7 && t.mayLose(m):
+		m.disk = names.Stored{}
+	case kind == 8:
+		t.moves++
+		m.cfg.Self.Addr = address(1000 + t.moves)
 	}
 	m.start()
 }
 
+// mayLose allows one disk to be lost in a round, in place of an old one. So a copy of every confirmed change survives.
+func (t *trial) mayLose(m *machine) bool {
+	if t.wiped || len(t.old) > 0 {
+		return false
+	}
+	t.wiped = true
+	return t.mayBeOld(m)
+}
+
+// clone starts a second machine from an image of a disk, while the first may still run.
+func (t *trial) clone(original *machine) {
+	if t.stormy && len(t.clones) == 0 && t.mayBeOld(original) {
+		m := t.add()
+		m.cfg.Self.Machine, m.disk, m.side = original.cfg.Self.Machine, original.disk, t.random.IntN(2)
+		t.clones = append(t.clones, m)
+		m.start()
+	}
+}
+
 func (t *trial) mend() {
 	for _, m := range t.machines {
-		if m.side, m.shunned, m.mute, m.full = 0, nil, false, false; m.daemon != nil {
+		if m.side, m.shunned, m.mute, m.full, m.pretender = 0, nil, false, false, false; m.daemon != nil {
 			m.resume()
+			m.do(func() { m.SetDrained(false) })
 		}
 		t.restart(m)
 	}
 }
 
-// round has faults for a while, and then wants the site to heal by itself.
+// round has faults for a while, and then wants the site to heal. It may need the operator only if a disk was lost or cloned.
 func (t *trial) round() {
-	t.stormy, t.bad, t.lists = true, map[wire.Addr]bool{}, [][]wire.Incarnation{t.machines[0].Position().Voters}
+	t.stormy, t.wiped, t.old = true, false, map[wire.MachineID]bool{}
+	t.fewest, t.images = len(t.machines[0].Status().Voters), map[wire.MachineID][]names.Stored{}
 	gap := []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}[t.random.IntN(3)]
 	for _, m := range t.machines {
 		m.unroutable = t.random.IntN(4) == 0
@@ -246,29 +277,45 @@ func (t *trial) round() {
 		t.fault()
 		t.run(t.upTo(2 * gap))
 		m := t.any()
-		t.images[m] = append(t.images[m], m.disk)
+		t.images[m.cfg.Self.Machine] = append(t.images[m.cfg.Self.Machine], m.disk)
 	}
 	t.stormy = false
 	for _, m := range t.machines {
 		m.slow = 0
 	}
-	for range 5 { // Machines that are leaving end meanwhile.
+	for range 10 { // Restarts and links that were under way end meanwhile.
 		t.mend()
 		t.run(time.Second)
 	}
-	t.mend()
+	if m := t.machines[0]; (t.wiped || len(t.clones) > 0) && !t.within(20*time.Second, m.isHealthy) {
+		t.recoveries++
+		if refusal := m.recover(m.missing()...); refusal != "" {
+			t.Fatal(refusal, t)
+		}
+	}
+	for _, m := range t.clones {
+		t.retire(m)
+	}
+	t.clones = nil
+	t.machines[0].must("give-up", t.machines[0].GiveUp) // Voters that were wiped or have moved may have had no successor.
 	t.settle(t.machines...)
 }
 
+// retire drains a machine, and removes it.
+func (t *trial) retire(m *machine) {
+	m.do(func() { m.SetDrained(true) })
+	t.await("the clone is off the register", func() bool { return m.isHealthy() && !m.Votes() })
+	m.kill()
+	t.machines = t.machines[:len(t.machines)-1]
+}
+
 func runTrial(t *testing.T, seed uint64) *trial {
-	size := 2 + int(seed%7)
-	tr := &trial{site: newSite(t, seed, size, 1+int(seed/7%3)), images: map[*machine][]names.Stored{}}
+	tr := &trial{site: newSite(t, seed, []int{2, 3, 3, 4, 5, 7, 12}[seed%7])}
 	tr.onWrite = tr.sawWrite
 	for i, m := range tr.machines {
-		m.cfg.Rack, m.cfg.BootstrapExpect = fmt.Sprint(i%3), size/2+1
-		m.start()
+		m.cfg.Self.Rack = fmt.Sprint(i % int(1+seed/7%3))
 	}
-	tr.settle(tr.machines...)
+	tr.found()
 	tr.work()
 	for range 4 {
 		tr.round()
@@ -282,7 +329,8 @@ func runTrial(t *testing.T, seed uint64) *trial {
 	return tr
 }
 
-// The faults are crashes, power cuts, goodbyes, splits, firewalls, pauses, full disks, and wiped or rolled-back minorities of the voters.
+// The faults are crashes, power cuts, splits, firewalls, pauses, rival coordinators, full disks, drains, give-ups, moves, wipes, and
+// rolled-back or cloned minorities of the voters.
 func TestHistoriesAreLinearizableUnderFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -309,20 +357,58 @@ func TestATrialReplaysFromItsSeed(t *testing.T) {
 	}
 }
 
-// settle waits until some machines, and no others, have as many voters as they should, and have saved one table.
+// found starts every machine, runs `kettle init`, and lets the site settle.
+func (s *site) found() *site {
+	s.Helper()
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.run(2 * time.Second)
+	s.machines[0].init()
+	s.settle(s.machines...)
+	return s
+}
+
+// must makes a request, and returns its answer.
+func (m *machine) must(what string, ask func() uint64) (answer []byte) {
+	m.Helper()
+	done := false
+	m.do(func() { m.answers[ask()] = func(a []byte) { answer, done = a, true } })
+	m.await(what+" is answered", func() bool { return done })
+	return answer
+}
+
+func (m *machine) recover(lost ...wire.Addr) (refusal string) {
+	m.Helper()
+	return string(m.must("recover", func() uint64 { return m.Recover(time.UnixMilli(m.now.Milliseconds()), lost) }))
+}
+
+// missing returns the addresses that a machine's warning tells the operator to give to `kettle recover`.
+func (m *machine) missing() (addrs []wire.Addr) {
+	_, hosts, _ := strings.Cut(m.Status().Trouble, "`kettle recover --lost ")
+	for host := range strings.FieldsSeq(strings.TrimSuffix(hosts, "`")) {
+		addrs = append(addrs, netip.MustParseAddrPort(host))
+	}
+	return addrs
+}
+
+func (m *machine) isHealthy() bool { return m.Status().Leader.IsValid() && m.Status().Trouble == "" }
+
+// settle waits until some machines have saved one table, and for a while have had one register, with no other machine on it.
 func (s *site) settle(machines ...*machine) {
 	s.Helper()
-	want := min(len(machines), 5)
-	if want == 4 {
-		want = 3
-	}
+	var register uint64
+	var since time.Duration
 	s.await("the voters settle", func() bool {
-		first := machines[0].Position()
-		return len(first.Voters) == want && len(first.Outgoing) == 0 && !slices.ContainsFunc(machines, func(m *machine) bool {
-			return m.Position().After(first) || first.After(m.disk.Note.Position) || !m.Status().Leader.IsValid() ||
-				m.table.Digest() != machines[0].table.Digest()
-		}) && !slices.ContainsFunc(first.Voters, func(v wire.Incarnation) bool {
-			return !slices.Contains(machines, s.at(v.Addr)) || !s.at(v.Addr).Runs(v)
+		first := machines[0].disk.Note.Latest
+		equal := !slices.ContainsFunc(machines, func(m *machine) bool {
+			return m.disk.Note.Latest.Position != first.Position || !m.isHealthy() || m.table.Digest() != machines[0].table.Digest()
+		})
+		if first.Register.ID != register {
+			register, since = first.Register.ID, s.now
+		}
+		return equal && !first.Position.Pending && s.now-since > 2*time.Second && !slices.ContainsFunc(first.Register.Voters, func(v wire.Voter) bool {
+			return !slices.Contains(machines, s.at(v.Addr)) || s.at(v.Addr).cfg.Self != v
 		})
 	})
 }

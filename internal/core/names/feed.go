@@ -7,7 +7,7 @@ import (
 )
 
 // A follower leaves one request with the machine that it follows, which answers when it has news. So nobody polls, a slow
-// follower holds one message at most, and changes that come meanwhile travel together.
+// follower holds one message at most, and changes that come meanwhile travel together. A voter's next request is also its vote.
 
 // feed is this machine's side of following and of being followed.
 type feed struct {
@@ -15,23 +15,23 @@ type feed struct {
 	serial   uint64
 	upstream upstream
 
-	// version changes with told, which is the end of the last TableRows.
+	// version changes with told, which is what every follower should know.
 	version uint64
 	told    news
-	// Followers whose requests are unanswered are parked if they have this version, and otherwise waiting.
-	parked, waiting []*peer
+	// followers are the peers that have made a request on their present links. Those in waiting may lack this version.
+	followers, waiting []*peer
 	// inFlight counts the bytes that followers have yet to acknowledge.
 	inFlight int
 }
 
 type news struct {
-	journalID, length, index uint64
-	epoch                    wire.Epoch
-	leader                   wire.Addr
-	trouble                  string
+	journalID, length uint64
+	position          wire.Position
+	leads             bool
+	trouble           string
 }
 
-// upstream is the machine that this one follows.
+// upstream is the coordinator, as its follower sees it.
 type upstream struct {
 	addr wire.Addr
 	// serial is that of the unanswered request, or zero. Standing and digest are what that said.
@@ -39,10 +39,10 @@ type upstream struct {
 	standing wire.Standing
 	digest   uint64
 	cursor   wire.Cursor
-	// answered is set if leader and trouble have come from it. Otherwise that has not been so since lostAt.
+	// answered is set if leads and trouble have come from it. Otherwise that has not been so since lostAt.
 	answered bool
 	lostAt   ticks
-	leader   wire.Addr
+	leads    bool
 	trouble  string
 	// dialAt is when this machine stops waiting to be called.
 	dialAt ticks
@@ -57,28 +57,21 @@ type follower struct {
 	fedAt  ticks
 	// pulled is the digest that its table had when this machine last fetched that.
 	pulled uint64
-	// merged is its run, once this machine has had all of its table.
-	merged uint64
-	// isListed is set while it is in parked or waiting.
-	isListed bool
 }
 
-func (f *follower) unacknowledged(now ticks) bool {
-	return f.follow != nil && !f.queued && now-f.fedAt > lostTime
+// silentFor reports whether a follower has let an answer go unacknowledged for so long.
+func (f *follower) silentFor(limit, now ticks) bool {
+	return f.follow != nil && !f.queued && now-f.fedAt > limit
 }
 
-// follow makes sure that the machine to follow has a request, with this one's present standing.
+// follow makes sure that the coordinator has a request, with this machine's present standing.
 func (r *Replica) follow() {
-	up := &r.upstream
-	addr := r.site.Coordinator
-	if r.convener != nil {
-		addr = r.upstreamLeader()
-	}
+	up, addr := &r.upstream, r.site.Coordinator
 	if addr != up.addr {
 		r.loseUpstream()
 		up.addr, up.cursor = addr, wire.Cursor{}
 	}
-	if !addr.IsValid() || addr == r.cfg.Self {
+	if !addr.IsValid() || r.coordinator != nil {
 		return
 	}
 	if r.awaitsCall() {
@@ -86,7 +79,7 @@ func (r *Replica) follow() {
 		return
 	}
 	standing, digest := r.standing(), r.table.Digest()
-	if up.serial != 0 && digest == up.digest && !differs(standing, up.standing) {
+	if up.serial != 0 && digest == up.digest && standing == up.standing {
 		return
 	}
 	if !up.answered {
@@ -94,7 +87,7 @@ func (r *Replica) follow() {
 	}
 	r.serial++
 	to := r.peer(addr)
-	if r.send(to, &wire.TableFollow{Serial: r.serial, Standing: standing, Digest: digest, Cursor: up.cursor}) {
+	if r.send(to, &wire.TableFollow{Serial: r.serial, Standing: standing, Digest: digest, Cursor: up.cursor, Awaited: r.awaited}) {
 		up.serial, up.standing, up.digest = r.serial, standing, digest
 		if up.cursor.Version == 0 {
 			to.expect(r.now)
@@ -105,17 +98,14 @@ func (r *Replica) follow() {
 // awaitsCall reports whether this machine leaves it to the coordinator to make their link. If all members of a large site
 // followed a new one at once, they would delay the reports for which its first leases wait.
 func (r *Replica) awaitsCall() bool {
-	if r.peer(r.upstream.addr).link != nil || r.now >= r.upstream.dialAt || r.convener != nil || len(r.requests) > 0 {
-		return false
-	}
-	return !slices.Contains(r.site.Seeds, r.cfg.Self) && !slices.Contains(addrs(r.position.Voters), r.cfg.Self)
+	return r.peer(r.upstream.addr).link == nil && r.now < r.upstream.dialAt && len(r.requests) == 0 && !r.Votes()
 }
 
-// differs reports whether two standings differ in what a coordinator acts on.
-func differs(a, b wire.Standing) bool {
-	return a.Self != b.Self || a.Retiring != b.Retiring || a.Failing != b.Failing || a.Promised != b.Promised || a.Floor != b.Floor ||
-		a.Full != b.Full ||
-		a.Stayed != b.Stayed || a.Led != b.Led || a.Leader != b.Leader || a.Term != b.Term || !slices.Equal(a.Position.Voters, b.Position.Voters)
+// called takes a coordinator's word that it has no request of this machine's.
+func (r *Replica) called(by *peer) {
+	if by.addr == r.upstream.addr {
+		r.upstream.serial = 0
+	}
 }
 
 func (r *Replica) loseUpstream() {
@@ -123,59 +113,59 @@ func (r *Replica) loseUpstream() {
 	if up.answered {
 		up.lostAt = r.now
 	}
-	up.serial, up.answered = 0, false
+	up.serial, up.answered, up.leads = 0, false, false
 	patience := int64(r.site.Size / dialsPerTick)
 	up.dialAt = r.now + ticks(patience+r.random.Int64N(patience+1))
 }
 
 func (r *Replica) takeRows(m *wire.TableRows) {
-	if r.convener != nil && m.Serial == r.convener.pull.serial {
+	if r.coordinator != nil && m.Serial == r.coordinator.pull.serial {
 		r.takePulled(m)
 	}
 	up := &r.upstream
-	if m.Serial != up.serial {
+	if m.Serial != up.serial || up.serial == 0 {
 		return
 	}
-	if r.group != nil && m.Position.Epoch == r.position.Epoch {
-		r.release(m.Position.Index) // Otherwise their records would be saved twice.
+	if r.Learn(m.Records...); m.Proposal != nil {
+		r.take(*m.Proposal)
 	}
-	r.Learn(m.Records...)
-	if r.restored && m.Leader.IsValid() && isOfLostSite(r.position, m.Position) {
-		r.forgetPosition()
+	if m.Ballot != nil {
+		r.vote(*m.Ballot)
 	}
-	r.reach(m.Position)
-	if m.Leader != up.leader {
+	r.noteRejoined(m.Leads && m.Cursor.Version != 0, m.Ballot != nil)
+	if m.Leads && !up.leads {
 		defer r.repeatRequests(0)
 	}
-	up.serial, up.cursor, up.answered, up.leader, up.trouble = 0, m.Cursor, true, m.Leader, m.Trouble
+	up.serial, up.cursor, up.answered, up.leads, up.trouble = 0, m.Cursor, true, m.Leads, m.Trouble
 }
 
 func (r *Replica) followed(from *peer, m *wire.TableFollow) {
-	r.noteStanding(from, m.Standing)
-	r.refreshNews()
-	if m.Once {
-		r.send(from, r.rows(m))
+	if m.Standing.Self.Addr != from.addr { // Anyone on the path can forward a connection, and one machine must not count as two.
 		return
+	}
+	if r.refreshNews(); m.Once {
+		r.send(from, r.rows(m, r.latest))
+		return
+	}
+	first := from.follow == nil
+	if first {
+		r.followers = append(r.followers, from)
 	}
 	r.inFlight -= from.owed
 	from.follow, from.queued, from.owed = m, true, 0
-	switch {
-	case !r.isCurrent(m.Cursor):
+	if !r.isCurrent(m.Cursor) {
 		r.waiting = append(r.waiting, from)
-	case !from.isListed:
-		from.isListed = true
-		r.parked = append(r.parked, from)
 	}
-	if r.convener != nil {
-		r.compare(from)
+	if r.coordinator != nil {
+		r.heardFollower(from, first)
 	}
 }
 
 func (r *Replica) dropFollower(p *peer) {
-	r.inFlight -= p.owed
-	if p.isListed {
-		r.parked = slices.DeleteFunc(r.parked, func(other *peer) bool { return other == p })
+	if p.follow != nil {
+		r.followers = slices.DeleteFunc(r.followers, func(other *peer) bool { return other == p })
 	}
+	r.inFlight -= p.owed
 	p.follower = follower{}
 }
 
@@ -183,38 +173,48 @@ func (r *Replica) isCurrent(c wire.Cursor) bool {
 	return c == wire.Cursor{Journal: r.journalID, Offset: uint64(len(r.journal)), Version: r.version}
 }
 
-// refreshNews starts a new version if there is something to tell.
-func (r *Replica) refreshNews() {
-	now := news{journalID: r.journalID, length: uint64(len(r.journal)), epoch: r.position.Epoch, index: r.position.Index}
-	if now.leader, now.trouble = r.outlook(); now == r.told {
-		return
+// announced returns the proposal for followers that do not vote. They are spared the pending ones of a leader in office.
+func (r *Replica) announced() wire.Proposal {
+	if r.leader != nil && r.leader.inOffice() {
+		return r.leader.confirmed
 	}
-	r.told, r.knewLeader = now, r.knewLeader || now.leader.IsValid()
-	r.version++
-	for _, p := range r.parked {
-		p.isListed = false
-	}
-	r.waiting, r.parked = append(r.waiting, r.parked...), nil
+	return r.latest
 }
 
-// serveFollowers answers the requests for which there is news, as far as maxUnacknowledged allows.
+// refreshNews starts a new version if there is something to tell.
+func (r *Replica) refreshNews() {
+	now := news{journalID: r.journalID, length: uint64(len(r.journal)), position: r.announced().Position}
+	if c := r.coordinator; c != nil {
+		now.leads, now.trouble = c.leads, c.trouble
+	}
+	if now != r.told {
+		r.told, r.waiting = now, slices.Clone(r.followers)
+		r.version++
+	}
+}
+
+// serveFollowers answers the requests for which there is news. Voters go first, and the rest as far as maxUnacknowledged allows.
 func (r *Replica) serveFollowers() {
-	r.refreshNews()
+	if r.refreshNews(); r.leader != nil {
+		r.sendBallots()
+	}
 	for len(r.waiting) > 0 && r.inFlight < maxUnacknowledged {
 		p := r.waiting[0]
-		r.waiting = r.waiting[1:]
-		if !p.queued || r.isCurrent(p.follow.Cursor) {
-			continue
+		if r.waiting = r.waiting[1:]; p.queued && !r.isCurrent(p.follow.Cursor) {
+			r.feedTo(p, r.rows(p.follow, r.announced()))
 		}
-		rows := r.rows(p.follow)
-		p.queued, p.owed, p.fedAt = false, size(rows.Records), r.now
-		r.inFlight += p.owed
-		r.send(p, rows)
 	}
+}
+
+func (r *Replica) feedTo(p *peer, rows *wire.TableRows) {
+	p.queued, p.owed, p.fedAt = false, size(rows.Records), r.now
+	r.inFlight += p.owed
+	r.send(p, rows)
 }
 
 // rows returns the next records that an asker may lack. It lacks none of those that once made up a table with its digest.
-func (r *Replica) rows(ask *wire.TableFollow) *wire.TableRows {
+// The proposal follows the last record, if it is news.
+func (r *Replica) rows(ask *wire.TableFollow, proposal wire.Proposal) *wire.TableRows {
 	start := r.marks[ask.Digest]
 	if ask.Cursor.Journal == r.journalID {
 		start = max(start, int(min(ask.Cursor.Offset, uint64(len(r.journal)))))
@@ -225,10 +225,15 @@ func (r *Replica) rows(ask *wire.TableFollow) *wire.TableRows {
 	}
 	rows := &wire.TableRows{
 		Serial: ask.Serial, Records: r.journal[start:end:end], Cursor: wire.Cursor{Journal: r.journalID, Offset: uint64(end)},
-		Leader: r.told.leader, Trouble: r.told.trouble,
+		Leads: r.told.leads, Trouble: r.told.trouble,
 	}
-	if end == len(r.journal) {
-		rows.Cursor.Version, rows.Position = r.version, r.position
+	if end < len(r.journal) {
+		return rows
+	}
+	if rows.Cursor.Version = r.version; proposal.Position.After(ask.Standing.Position) {
+		if rows.Proposal = &proposal; proposal.Register.ID == ask.Standing.Register {
+			proposal.Register.Voters = nil
+		}
 	}
 	return rows
 }

@@ -1,173 +1,206 @@
 package names
 
 import (
-	"bytes"
-	"encoding/binary"
 	"slices"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// lead is the state of one term as leader. Invariant: the leader decides commands only when its whole log is durable and in
-// its table. So a decision is committed right after the entries that it saw, or not at all.
-type lead struct {
-	term  uint64
-	since ticks
-	// durable is the last index that most voters have saved.
-	durable uint64
-	// roll, unless it is nil, has the machines that have spoken since the roll was called at rollAt.
-	roll     map[wire.Addr]bool
-	rollAt   ticks
-	pingedAt ticks
+// leader is the coordinator's attempt to lead for one term. It goes through three stages.
+//
+//  1. It has no term, and waits until enough voters are present.
+//  2. It has a term. Enough voters save their promises of that term and hand over what they have, and the same runs then answer
+//     another round. So there was one moment at which all of them held the promise.
+//  3. It is elected. Its first proposal repeats whatever was pending, and once that is confirmed it is in office.
+//
+// The attempt ends as soon as any voter knows of a later term.
+type leader struct {
+	term    wire.Term
+	began   ticks // when it chose the term
+	elected bool
+	// founding is set while it makes a new founding. Every wanted machine must then take part, and no earlier voter.
+	founding uint64
+	// confirmed is the last proposal that it has confirmed.
+	confirmed wire.Proposal
+	// round is the last that it has begun, and complete the last that enough voters have answered.
+	round, complete uint64
+	roundBegan      ticks
+	// promisedIn has, for each run, the round during which its promise was first seen on its disk.
+	promisedIn map[uint64]uint64
 
-	// commands wait to be decided, and reads for the next round in which the voters confirm the leader.
-	commands, reads []*task
-	// confirming are the reads of the round that is under way.
-	confirming []*task
-	round      uint64
-	// decided wait until their indexes are durable.
-	decided []*task
-	// known has the requests in all of those lists.
-	known map[taskID]bool
+	// wanted is what the register should be.
+	wanted []wire.Voter
+	// asked are the followers that get ballots. They have the askedIDs: those of the voters, and of the wanted machines.
+	asked    []*peer
+	askedIDs map[wire.MachineID]bool
+	// due is set if something has happened that may let it go on, and reviewDue if wanted should be chosen again first.
+	due, reviewDue bool
+
+	queue
 }
 
-type taskID struct{ run, id uint64 }
-
-type task struct {
-	*wire.TableRequest
-	via    wire.Addr
-	index  uint64
-	answer []byte
+func newLeader() *leader {
+	return &leader{promisedIn: map[uint64]uint64{}, reviewDue: true, queue: queue{known: map[taskID]*task{}}}
 }
 
-func newLead(term uint64, now ticks) *lead {
-	return &lead{term: term, since: now, pingedAt: now - pingTime, known: map[taskID]bool{}}
+func (l *leader) inOffice() bool { return l.confirmed.Position.Founding > 0 }
+
+// heardBefore reports whether a run had saved its promise before a round began.
+func (l *leader) heardBefore(s *wire.Standing, round uint64) bool {
+	in, promised := l.promisedIn[s.Run]
+	return promised && in < round
 }
 
-func (l *lead) enqueue(via wire.Addr, m *wire.TableRequest) {
-	id := taskID{m.From.Run, m.ID}
-	if l.known[id] || len(l.known) >= maxQueued {
+// hasAnswered reports whether a run has answered the present round.
+func (l *leader) hasAnswered(s *wire.Standing) bool {
+	return s.Promised == l.term && s.Round == l.round
+}
+
+// ballotFor returns what to ask of a run. It is vouched for once a round is complete that began after its promise: no later
+// leader had taken office by then, so the run has forgotten nothing that this leader does not give it.
+func (l *leader) ballotFor(s *wire.Standing) wire.Ballot {
+	return wire.Ballot{Term: l.term, Round: l.round, Vouched: l.elected && l.heardBefore(s, l.complete)}
+}
+
+// lead takes every step that the leader can take now.
+func (r *Replica) lead() {
+	c := r.coordinator
+	for r.voteForSelf(); r.leader.due || r.leader.reviewDue; r.voteForSelf() {
+		l := r.leader
+		if l.due = false; l.reviewDue {
+			r.review()
+		}
+		l.asked = slices.DeleteFunc(l.asked, func(p *peer) bool { return p.follow == nil })
+		switch {
+		case l.term == wire.Term{}:
+			r.chooseTerm()
+		case r.promised != l.term || r.anyAsked(func(s *wire.Standing) bool { return s.Promised.Compare(l.term) > 0 }):
+			r.leader = newLeader()
+		default:
+			r.advanceRound()
+			r.advanceProposal()
+		}
+		if c.assessDue {
+			r.assess()
+		}
+	}
+	r.noteRejoined(c.leads, slices.Contains(r.leader.asked, c.self))
+}
+
+// voteForSelf has the coordinator act as its own follower.
+func (r *Replica) voteForSelf() {
+	l, self := r.leader, r.coordinator.self
+	if l.term != (wire.Term{}) {
+		r.vote(l.ballotFor(&wire.Standing{Run: r.run}))
+	}
+	if standing := r.standing(); self.follow == nil || self.follow.Standing != standing {
+		self.follow, l.due = &wire.TableFollow{Standing: standing, Awaited: r.awaited}, true
+	}
+}
+
+// chooseTerm waits for a quorum first, so that a machine which is cut off does not unseat its site's leader when it returns.
+func (r *Replica) chooseTerm() {
+	l := r.leader
+	if !r.enough(toWrite, canSave) {
 		return
 	}
-	l.known[id] = true
-	if t := (&task{TableRequest: m, via: via}); len(m.Command) == 0 {
-		l.reads = append(l.reads, t)
-	} else {
-		l.commands = append(l.commands, t)
+	highest := r.promised.Number
+	for _, p := range r.followers {
+		highest = max(highest, p.follow.Standing.Promised.Number)
+	}
+	l.term, l.began, l.round, l.due = wire.Term{Number: highest + 1, Draw: r.draw()}, r.now, 1, true
+}
+
+// advanceRound notes new promises, completes the present round if it can, and begins another if one is due.
+func (r *Replica) advanceRound() {
+	l, newcomers := r.leader, false
+	for _, p := range l.asked {
+		s := &p.follow.Standing
+		if _, known := l.promisedIn[s.Run]; !known && s.Promised == l.term && s.PromiseSaved && r.hasAllOf(p) {
+			l.promisedIn[s.Run], newcomers = l.round, true
+		}
+	}
+	if !l.elected {
+		l.elected = r.mayTakeOver()
+	}
+	if l.elected && l.complete < l.round && r.enough(toRead, l.hasAnswered) {
+		l.complete = l.round
+		r.finishReads()
+	}
+	if newcomers || l.complete == l.round && (len(l.reads) > 0 || r.now-l.roundBegan >= roundTime) {
+		l.round, l.roundBegan, l.due = l.round+1, r.now, true
 	}
 }
 
-func (l *lead) roundID() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.round)
+// mayTakeOver reports whether the second stage is over. A coordinator that has restarted also gives the other members a moment to hand
+// over their tables. The rule does not need those, but they may save a tag when too many disks are old.
+func (r *Replica) mayTakeOver() bool {
+	l := r.leader
+	awaitsStragglers := !r.caughtUp && len(r.coordinator.unheard) > 0 && r.now-l.began < stragglerTime
+	return !awaitsStragglers && r.enough(toWrite, func(s *wire.Standing) bool { return l.hasAnswered(s) && l.heardBefore(s, l.round) })
 }
 
-func (l *lead) noteReads(states []raft.ReadState) {
-	for _, state := range states {
-		if bytes.Equal(state.RequestCtx, l.roundID()) {
-			for _, t := range l.confirming {
-				t.index = state.Index
-			}
-			l.decided, l.confirming = append(l.decided, l.confirming...), nil
+// advanceProposal confirms the pending proposal if it can, or makes the next.
+func (r *Replica) advanceProposal() {
+	l, next := r.leader, r.latest
+	accepted := func(s *wire.Standing) bool { return s.Promised == l.term && s.Position == next.Position && s.Accepted }
+	switch {
+	case !l.elected:
+	case l.founding != 0:
+		r.proposeFounding()
+	case next.Position.Term != l.term:
+		r.propose(next)
+	case next.Position.Pending:
+		if r.enough(toWrite, accepted) {
+			r.confirm()
+		}
+	case !r.enough(toWrite, canSave): // A command that nobody waits for any more should not take effect much later.
+	case r.mayChangeRegister():
+		next.Former, next.Register = next.Register.Voters, wire.Register{ID: r.draw(), Voters: l.wanted}
+		r.propose(next)
+	default:
+		if next.Records = r.decide(); len(l.decided) > 0 {
+			r.propose(next)
 		}
 	}
 }
 
-// advanceLead answers what is durable, and starts the next read and the next entry.
-func (r *Replica) advanceLead() {
-	g, l := r.group, r.group.lead
-	if g.applied.Term != l.term { // Earlier terms may have committed more than this node has applied.
+func (r *Replica) propose(p wire.Proposal) {
+	p.Position = wire.Position{Founding: p.Position.Founding, Term: r.leader.term, Index: p.Position.Index + 1, Pending: true}
+	r.take(p)
+	r.leader.due = true
+}
+
+// confirm enters the pending records into the table, from where they reach every member, and answers their commands.
+func (r *Replica) confirm() {
+	l, p := r.leader, r.latest
+	r.Learn(p.Records...)
+	p.Position.Pending = false
+	l.confirmed = wire.Proposal{Position: p.Position, Register: p.Register, Chain: chainAfter(p)}
+	r.take(l.confirmed)
+	r.finishCommands()
+	l.due, l.reviewDue, r.coordinator.assessDue = true, l.reviewDue || len(p.Former) > 0, true
+}
+
+// sendBallots answers the asked followers that lack anything.
+func (r *Replica) sendBallots() {
+	l := r.leader
+	if l.term == (wire.Term{}) {
 		return
 	}
-	l.durable = max(l.durable, min(g.applied.Index, r.savedByMost(g.applied.Voters), r.savedByMost(g.applied.Outgoing)))
-	r.release(l.durable)
-	l.decided = slices.DeleteFunc(l.decided, func(t *task) bool {
-		if t.index <= l.durable {
-			r.reply(t)
+	for _, p := range l.asked {
+		if !p.queued || p == r.coordinator.self {
+			continue
 		}
-		return t.index <= l.durable
-	})
-	// The library ends a round only on another voter's answer, so one that outlasts all other voters must be begun again.
-	alone := len(g.applied.Voters)+len(g.applied.Outgoing) == 1
-	if len(l.reads) > 0 && len(l.confirming) == 0 || len(l.confirming) > 0 && alone {
-		l.confirming, l.reads = append(l.confirming, l.reads...), nil
-		l.round++
-		g.node.ReadIndex(l.roundID())
-	}
-	last, _ := g.log.LastIndex()
-	if last == g.applied.Index && g.node.BasicStatus().LeadTransferee == raft.None && !r.changeVoters() && last == l.durable {
-		r.decide()
-	}
-}
-
-// savedByMost returns the last index that most of some voters have saved.
-func (r *Replica) savedByMost(voters []wire.Incarnation) uint64 {
-	applied := r.group.applied
-	if len(voters) == 0 {
-		return applied.Index
-	}
-	saved := make([]uint64, len(voters))
-	for i, v := range voters {
-		if s, _ := r.fresh(v.Addr); s.Self == v && s.Position.Epoch == applied.Epoch {
-			saved[i] = s.Saved
+		s := &p.follow.Standing
+		ballot := l.ballotFor(s)
+		if r.isCurrent(p.follow.Cursor) && l.hasAnswered(s) && !r.latest.Position.After(s.Position) && (s.CaughtUp || !ballot.Vouched) {
+			continue
 		}
-	}
-	slices.Sort(saved)
-	return saved[len(saved)-majority(len(saved))]
-}
-
-// decide puts the outcomes of waiting commands into one entry. A refusal waits for that entry too, which shows that no later
-// leader had decided otherwise.
-func (r *Replica) decide() {
-	g, l := r.group, r.group.lead
-	if len(l.commands) == 0 {
-		return
-	}
-	var batch [][]byte
-	bytes, subjects := 0, map[string]bool{}
-	l.commands = slices.DeleteFunc(l.commands, func(t *task) bool {
-		if subjects[t.Subject] || bytes >= batchSize {
-			return false
+		rows := r.rows(p.follow, r.latest)
+		if rows.Cursor.Version != 0 {
+			rows.Ballot = &ballot
 		}
-		subjects[t.Subject] = true
-		records := [][]byte{t.Command}
-		if !isRegisterRecord(t.Command) {
-			records, t.answer = r.table.Decide(t.Command)
-		}
-		batch, bytes = append(batch, records...), bytes+size(records)
-		t.index = g.applied.Index + 1
-		l.decided = append(l.decided, t)
-		return true
-	})
-	check(g.node.Propose(encode(batch)))
-}
-
-func (r *Replica) reply(t *task) {
-	delete(r.group.lead.known, taskID{t.From.Run, t.ID})
-	m := &wire.TableAnswer{To: t.From, ID: t.ID, Epoch: r.position.Epoch, Index: t.index, Answer: t.answer}
-	if t.via == r.cfg.Self {
-		r.answered(m)
-	} else {
-		r.send(r.peer(t.via), m)
-	}
-}
-
-// pingVoters keeps the leader in touch with the voters and the candidates, and tells those who follow it that it still leads.
-func (r *Replica) pingVoters() {
-	l := r.group.lead
-	if r.now-l.pingedAt < pingTime {
-		return
-	}
-	l.pingedAt = r.now
-	others := r.acquaintances()
-	if r.convener == nil {
-		for _, p := range r.parked {
-			others = append(others, p.addr)
-		}
-		others = append(others, r.site.Coordinator)
-	}
-	for _, addr := range distinct(others) {
-		r.ping(addr, wire.TablePing{Ask: true})
+		r.feedTo(p, rows)
 	}
 }

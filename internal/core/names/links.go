@@ -24,13 +24,8 @@ type peer struct {
 	established bool
 	// overdue is when an answer must have come, or zero if none is expected.
 	overdue ticks
-	// endedAt is when its last link ended, and cause why, unless it has been heard since.
+	// endedAt is when its last link ended.
 	endedAt ticks
-	cause   wire.Cause
-
-	// standing is zero unless it has spoken since then. It last did at heardAt.
-	standing wire.Standing
-	heardAt  ticks
 	follower
 }
 
@@ -72,12 +67,12 @@ func (r *Replica) use(link wire.Link) {
 func (r *Replica) heardOn(link wire.Link) *peer {
 	r.use(link)
 	p := r.peer(link.Peer())
-	p.link, p.established, p.overdue, p.cause = link, true, 0, wire.Broken
+	p.link, p.established, p.overdue = link, true, 0
 	return p
 }
 
 // Closed takes the end of a ForTable link.
-func (r *Replica) Closed(link wire.Link, cause wire.Cause) {
+func (r *Replica) Closed(link wire.Link) {
 	if _, open := r.used[link]; !open {
 		return
 	}
@@ -91,20 +86,12 @@ func (r *Replica) Closed(link wire.Link, cause wire.Cause) {
 		return
 	}
 	r.dropFollower(p)
-	urgent := p.established && r.leads() && slices.Contains(addrs(r.group.applied.Voters), addr)
-	*p = peer{addr: addr, heardAt: p.heardAt, endedAt: r.now, cause: cause}
-	if urgent { // A voter that has crashed should be replaced before the next one does.
-		p.endedAt -= redialTime
-		r.pingPeer(p, wire.TablePing{Ask: true})
-	}
-	if addr == r.leader() {
-		r.group.suspectLeader(r.random)
-	}
+	*p = peer{addr: addr, endedAt: r.now}
 }
 
 func (r *Replica) close(link wire.Link) {
 	link.Close()
-	r.Closed(link, wire.Broken)
+	r.Closed(link)
 }
 
 // hangUp closes the link to a machine. The next message dials at once.
@@ -125,7 +112,7 @@ func (r *Replica) tendLinks() {
 		p := r.peers[link.Peer()]
 		current := p != nil && p.link == link
 		needed := current && (p.follow != nil || p.addr == r.upstream.addr || p.addr == r.lastCoordinator)
-		silent := current && p.established && (p.overdue != 0 && r.now > p.overdue || p.unacknowledged(r.now))
+		silent := current && p.established && (p.overdue != 0 && r.now > p.overdue || p.silentFor(lostTime, r.now))
 		if open && (silent || !needed && r.now-used > idleTime) {
 			r.close(link)
 		}

@@ -1,248 +1,177 @@
 package names
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/core/names/quorum"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// The register lists the site's lasting disks, whether their machines run or not. It says who must be heard before disks alone may
-// start an epoch, and whether spot machines may vote. The coordinator enters each member. A disk leaves only when its machine is
-// drained or given up, is marked as spot, joins another site, or comes back with an empty one.
+// This file chooses the voters. No choice can make an answer wrong, since a change of the register needs quorums of both lists.
+// The choice decides which faults the site outlasts.
+
+// preference orders the candidates of one rack.
+type preference int
+
+const (
+	sitting preference = iota
+	newcomer
+	sittingButFull
+	newcomerButFull
+	absent
+	// displaced is a voter whose address answers with another disk, or with one that cannot save.
+	displaced
+)
+
+type candidate struct {
+	wire.Voter
+	preference preference
+	// depth counts the better candidates in its rack.
+	depth int
+}
+
+// review goes through the members, chooses the voters that the site should have, and decides whom to ask.
+func (r *Replica) review() {
+	c, l := r.coordinator, r.leader
+	c.reviewedAt, c.assessDue, l.reviewDue = r.now, true, false
+	c.members, c.unheard = make(map[wire.Addr]bool, len(r.site.Members)), nil
+	for _, addr := range r.site.Members {
+		if c.members[addr] = true; addr != c.self.addr && !r.hasAllOf(r.peer(addr)) {
+			c.unheard = append(c.unheard, addr)
+		}
+	}
+	r.considerInheritance()
+	voters := r.latest.Register.Voters
+	if l.founding != 0 {
+		l.wanted = r.chooseVoters(nil)
+	} else if l.wanted = voters; l.inOffice() {
+		l.wanted = r.chooseVoters(voters)
+	}
+	l.askedIDs = map[wire.MachineID]bool{}
+	for _, v := range slices.Concat(voters, r.latest.Former, l.wanted) {
+		l.askedIDs[v.Machine] = true
+	}
+	l.asked = slices.DeleteFunc(r.machines(), func(p *peer) bool { return !l.askedIDs[p.follow.Standing.Self.Machine] })
+}
+
+// machines returns this machine and its followers.
+func (r *Replica) machines() []*peer { return append([]*peer{r.coordinator.self}, r.followers...) }
+
+// chooseVoters returns the register that should follow another.
 //
-// Its changes are records of the table, which passes on those that it does not understand. So they need no leader, and copies merge.
-
-// registerPrefix starts each such record.
-const registerPrefix = `{"disks":`
-
-type registerRecord struct {
-	Disks []registration `json:"disks"`
-	Site  string         `json:"site"`
-	// Departed changes nothing by itself, since it may come ahead of that disk's other records.
-	Departed departure `json:"departed,omitzero"`
-}
-
-func (c registerRecord) encode() []byte {
-	record, err := json.Marshal(c)
-	check(err)
-	return record
-}
-
-// place is a disk at an address. Clones of one disk have a place each.
-type place struct {
-	Addr wire.Addr `json:"addr"`
-	Disk uint64    `json:"disk"`
-}
-
-func placeOf(machine wire.Incarnation) place { return place{machine.Addr, machine.Disk} }
-
-type registration struct {
-	place
-	// Generation rises with each change. It is odd while the disk is on the register.
-	Generation uint64 `json:"generation"`
-	// Spot machines are on the register only while no other is.
-	Spot bool `json:"spot,omitzero"`
-	// Rack is its machine's.
-	Rack string `json:"rack,omitzero"`
-}
-
-func (e registration) stands() bool { return e.Generation%2 == 1 }
-
-// struck returns the change that takes a disk off the register.
-func (e registration) struck() registration {
-	return registration{place: e.place, Generation: (e.Generation | 1) + 1}
-}
-
-type register struct {
-	latest map[place]registration
-	// disks are those of them that stand, in order of address.
-	disks []registration
-	// addresses counts those that each disk has had.
-	addresses map[uint64]int
-	// departed has the disks that have turned up in other sites, and the last generation that each is certain to have left behind.
-	departed map[place]uint64
-}
-
-func newRegister() register {
-	return register{latest: map[place]registration{}, addresses: map[uint64]int{}, departed: map[place]uint64{}}
-}
-
-func isRegisterRecord(record []byte) bool { return bytes.HasPrefix(record, []byte(registerPrefix)) }
-
-// merge takes in any record of the table.
-func (g *register) merge(record []byte, site string) {
-	var changes registerRecord
-	if !isRegisterRecord(record) || json.Unmarshal(record, &changes) != nil || changes.Site != site {
-		return
+// An absent voter is replaced if another machine can take its place. Otherwise it stays until it is given up, so that a few goodbyes do
+// not leave the site's names on a few disks. The register does not grow meanwhile, since that would only raise its quorums.
+func (r *Replica) chooseVoters(voters []wire.Voter) []wire.Voter {
+	fit, away, allPresent := r.candidates(voters)
+	if isLasting := func(c candidate) bool { return !c.Spot }; slices.ContainsFunc(slices.Concat(fit, away), isLasting) {
+		isSpot := func(c candidate) bool { return c.Spot }
+		fit, away = slices.DeleteFunc(fit, isSpot), slices.DeleteFunc(away, isSpot)
 	}
-	if changes.Departed.Addr.IsValid() {
-		g.noteDeparture(changes.Departed)
+	most := wire.MaxVoters
+	if !allPresent {
+		most = len(voters)
 	}
-	for _, e := range changes.Disks {
-		old, known := g.latest[e.place]
-		if !e.Addr.IsValid() ||
-			cmp.Or(cmp.Compare(e.Generation, old.Generation), trueFirst(e.Spot, old.Spot), cmp.Compare(e.Rack, old.Rack)) <= 0 {
+	roomy := slices.DeleteFunc(slices.Clone(fit), func(c candidate) bool { return c.preference >= sittingButFull })
+	if len(roomy) >= 2 && len(roomy) < quorum.Write(min(len(fit), most)) { // Otherwise every change would need a full disk.
+		fit = roomy
+	}
+	chosen := spread(fit, most)
+	if len(chosen) < len(voters) {
+		if len(fit) >= 2 { // They must have a quorum. Fewer wait for an absent voter, so that no change rests on one disk.
+			most = min(most, len(fit)*3/2)
+		}
+		chosen = spread(append(fit, away...), most)
+	}
+	if len(chosen) == 0 { // Every machine is drained, and the last must keep the table.
+		return []wire.Voter{r.cfg.Self}
+	}
+	return chosen
+}
+
+// candidates returns the machines that are fit to vote, and the absent voters that have not been given up. A voter that has only just
+// gone counts as fit.
+func (r *Replica) candidates(voters []wire.Voter) (fit, away []candidate, allPresent bool) {
+	c, found, moved := r.coordinator, make([]bool, len(voters)), map[wire.MachineID]bool{}
+	for _, p := range r.machines() {
+		s := &p.follow.Standing
+		if !r.present(p) || !c.members[p.addr] && p != c.self || s.Failing && !s.Drained {
 			continue
 		}
-		if g.latest[e.place] = e; !known {
-			g.addresses[e.Disk]++
+		preference := newcomer
+		if i := slices.IndexFunc(voters, func(v wire.Voter) bool { return samePlace(v, s.Self) }); i >= 0 {
+			found[i], preference = true, sitting
+		} else if seatOf(voters, s.Self) >= 0 { // It takes the place of the voter with its ID, unless that is present too.
+			moved[s.Self.Machine] = true
 		}
-		i, found := slices.BinarySearchFunc(g.disks, e, func(a, b registration) int {
-			return cmp.Or(a.Addr.Compare(b.Addr), cmp.Compare(a.Disk, b.Disk))
-		})
-		if found {
-			g.disks = slices.Delete(g.disks, i, i+1)
+		if s.Full {
+			preference += sittingButFull
 		}
-		if e.stands() {
-			g.disks = slices.Insert(g.disks, i, e)
-		}
-	}
-}
-
-func (g *register) has(machine wire.Incarnation) bool { return g.latest[placeOf(machine)].stands() }
-
-func (g *register) hasLasting() bool {
-	return slices.ContainsFunc(g.disks, func(e registration) bool { return !e.Spot })
-}
-
-// isNew reports whether a machine's disk takes the place of any other at its address, which is then lost. One that has moved
-// there does not, but a copy does whose original is still where it was.
-func (g *register) isNew(s *wire.Standing, at map[wire.Addr]*wire.Standing) bool {
-	if original := at[s.Was]; s.Was.IsValid() {
-		return original != nil && original.Self.Disk == s.Self.Disk
-	}
-	elsewhere := g.addresses[s.Self.Disk]
-	if _, here := g.latest[placeOf(s.Self)]; here {
-		elsewhere--
-	}
-	return elsewhere == 0
-}
-
-func (r *Replica) registerRecord(changes ...registration) []byte {
-	return registerRecord{Disks: changes, Site: r.cfg.Site}.encode()
-}
-
-func (r *Replica) changeRegister(changes []registration) {
-	for some := range slices.Chunk(changes, maxRegistered) {
-		r.Learn(r.registerRecord(some...))
-	}
-}
-
-// enrol brings the register up to date with the members that the coordinator hears.
-func (r *Replica) enrol(machines []wire.Standing) {
-	g := &r.register
-	at := make(map[wire.Addr]*wire.Standing, len(machines))
-	lasting := g.hasLasting()
-	for i, s := range machines {
-		at[s.Self.Addr], lasting = &machines[i], lasting || !s.Spot && !s.Retiring
-	}
-	var changes []registration
-	// left has the registrations of each disk that is not at its address. If its clones are not either, nobody can say which has moved.
-	left := map[uint64][]registration{}
-	for _, e := range g.disks {
-		switch s := at[e.Addr]; {
-		case e.Spot && lasting, s != nil && s.Self.Disk != e.Disk && g.isNew(s, at), (s == nil || s.Retiring) && r.hasLeft(e):
-			changes = append(changes, e.struck())
-		case s == nil || s.Self.Disk != e.Disk:
-			left[e.Disk] = append(left[e.Disk], e)
-		case s.Spot != e.Spot || s.Rack != e.Rack || g.hasDeparted(e):
-			changes = append(changes, registration{e.place, e.Generation + 2, s.Spot, s.Rack})
+		if !s.Drained {
+			fit = append(fit, candidate{Voter: s.Self, preference: preference})
 		}
 	}
-	room := maxRegistered - len(g.disks)
-	for _, s := range machines {
-		old := left[s.Self.Disk]
-		if g.has(s.Self) || s.Retiring || s.Spot && lasting || room <= 0 && len(old) == 0 && !listed(r.position, s.Self.Run) {
+	earlier := c.absentSince
+	c.absentSince = map[wire.Voter]ticks{}
+	for i, v := range voters {
+		if found[i] || moved[v.Machine] {
 			continue
 		}
-		changes = append(changes, registration{placeOf(s.Self), g.latest[placeOf(s.Self)].Generation + 1, s.Spot, s.Rack})
-		if room--; len(old) == 1 && s.Provenance != wire.Cloned { // The original of a clone may still be in use.
-			changes = append(changes, old[0].struck())
+		since, known := earlier[v]
+		if !known {
+			since = r.now
+		}
+		switch c.absentSince[v] = since; {
+		case r.isGivenUp(v, since):
+		case r.now-since < replaceTime:
+			fit = append(fit, candidate{Voter: v, preference: sitting})
+		case c.members[v.Addr]:
+			away = append(away, candidate{Voter: v, preference: displaced})
+		default:
+			away = append(away, candidate{Voter: v, preference: absent})
 		}
 	}
-	r.changeRegister(changes)
+	return fit, away, len(c.absentSince) == 0
 }
 
-// hasLeft reports whether a disk can leave the register without resigning: it is in another site, or it is drained, and a machine of
-// 0.2.0 never resigns. That takes a leader, since without one the disk may know more than the site.
-func (r *Replica) hasLeft(e registration) bool {
-	return (slices.Contains(r.site.Retired, e.Addr) || r.register.hasDeparted(e) && r.position.Epoch.Founded()) &&
-		r.led() && !slices.Contains(addrs(r.position.Voters, r.position.Outgoing), e.Addr)
+// isGivenUp reports whether a voter that has been absent since some time should leave the register, even with no successor.
+func (r *Replica) isGivenUp(v wire.Voter, since ticks) bool {
+	outwaited := r.cfg.GiveUpAfter > 0 && r.now-since >= ticks(r.cfg.GiveUpAfter/TickTime)
+	return outwaited || since <= r.coordinator.givenUpAt || slices.Contains(r.site.Barred, v.Machine)
 }
 
-// Racks returns the rack of each machine on the register. The membership knows only those of the members that its coordinator has heard.
-func (r *Replica) Racks() map[wire.Addr]string {
-	racks := map[wire.Addr]string{}
-	for _, e := range r.register.disks {
-		racks[e.Addr] = e.Rack
+// spread chooses up to most voters, evenly from the racks, and returns them in order of address. With three racks or more it chooses
+// so few that no rack has over a third of them, since the site must outlast the loss of any rack.
+func spread(pool []candidate, most int) (voters []wire.Voter) {
+	slices.SortFunc(pool, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.preference, b.preference), a.Addr.Compare(b.Addr), cmp.Compare(a.Machine, b.Machine))
+	})
+	racks := map[string]int{}
+	for i, c := range pool {
+		pool[i].depth = racks[c.Rack]
+		racks[c.Rack]++
 	}
-	return racks
+	slices.SortStableFunc(pool, func(a, b candidate) int { return cmp.Compare(a.depth, b.depth) })
+	n := min(len(pool), most)
+	for len(racks) >= 3 && n > 3 && pool[n-1].depth >= n/3 {
+		n--
+	}
+	for _, c := range pool[:n] {
+		voters = append(voters, c.Voter)
+	}
+	slices.SortFunc(voters, func(a, b wire.Voter) int { return cmp.Or(a.Addr.Compare(b.Addr), cmp.Compare(a.Machine, b.Machine)) })
+	return voters
 }
 
-// strikeAbsent takes the disks that no member has off the register, on the operator's word.
-func (r *Replica) strikeAbsent() {
-	var changes []registration
-	for _, e := range r.register.disks {
-		there := r.self
-		if e.Addr != r.cfg.Self {
-			there = r.peer(e.Addr).standing.Self
-		}
-		if !slices.Contains(r.site.Members, e.Addr) || there.Run != 0 && there.Disk != e.Disk {
-			changes = append(changes, e.struck())
-		}
-	}
-	r.changeRegister(changes)
-}
+// isReady reports whether a machine may be put on the register: it has the whole table, and its disk says so.
+func isReady(s *wire.Standing) bool { return s.CaughtUp && s.Enrolled && !s.Failing }
 
-// Resign has the voters take this machine off the register, as [Replica.Propose] would. It must be retiring, or it is entered again.
-func (r *Replica) Resign() (id uint64) {
-	own, entered := r.register.latest[placeOf(r.self)]
-	changes := []registration{registration{place: placeOf(r.self), Generation: own.Generation}.struck()}
-	// A disk that has moved while it was retiring has not been entered here. It leaves its old place by the rule of enrol.
-	old := slices.DeleteFunc(slices.Clone(r.register.disks), func(e registration) bool { return e.Disk != r.disk })
-	if !entered && len(old) == 1 && r.provenance != wire.Cloned {
-		changes = append(changes, old[0].struck())
+// mayChangeRegister reports whether the register should change, every new voter is ready, and the new register has a quorum.
+func (r *Replica) mayChangeRegister() bool {
+	voters, wanted := r.latest.Register.Voters, r.leader.wanted
+	if slices.Equal(voters, wanted) {
+		return false
 	}
-	record := r.registerRecord(changes...)
-	r.Learn(record) // A leader of 0.2.0 refuses the command, but passes the record on.
-	return r.Propose("", record)
-}
-
-// Relieved reports whether the site would wait for this machine's disk neither as a voter's, nor for the register.
-func (r *Replica) Relieved() (ofVote, ofRegister bool) {
-	p := r.committed()
-	r.ping(r.owner, wire.TablePing{Ask: true}) // If the voter there still runs, this disk is only a copy of its own.
-	original, _ := r.fresh(r.owner)
-	own := func(v wire.Incarnation) bool {
-		return v.Disk == r.disk && (v.Addr == r.cfg.Self || v.Addr == r.owner && v != original.Self)
-	}
-	return !slices.ContainsFunc(slices.Concat(p.Voters, p.Outgoing, r.position.Voters, r.position.Outgoing), own), !r.register.has(r.self)
-}
-
-// Alone reports whether the site has no other machine, running or not.
-func (r *Replica) Alone() bool {
-	return r.convener != nil && len(r.site.Members) == 1 && r.site.Majority && len(r.position.Voters) <= 1 && r.led() &&
-		!slices.ContainsFunc(r.register.disks, func(e registration) bool { return e.Disk != r.disk })
-}
-
-// WhyUnrelieved says what a drained machine that still votes is waiting for.
-func (r *Replica) WhyUnrelieved() string {
-	const votes = "this machine still votes on published names; if that lasts, "
-	var others []wire.Addr
-	for _, e := range r.register.disks {
-		if !slices.Contains(addrs(r.position.Voters), e.Addr) {
-			others = append(others, e.Addr)
-		}
-	}
-	const lastOnes = votes + "start another lasting machine of the site, or to retire the whole site, "
-	switch {
-	case len(others) > 0:
-		return votes + "bring back " + list(distinct(others)) + orGiveUp
-	case len(r.position.Voters) > 1: // To stop a voter would leave this one without a majority.
-		return lastOnes + "run `kettle drain --undo` on one voter, drain and stop all other machines, and drain that one last"
-	}
-	return lastOnes + "stop all its other machines"
+	t, unready := r.count(wanted, isReady)
+	return t.CanWrite() && !slices.ContainsFunc(unready, func(v wire.Voter) bool { return !slices.Contains(voters, v) })
 }

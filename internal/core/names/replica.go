@@ -1,29 +1,19 @@
-// Package names keeps one table, of published names, agreed among the machines of a site.
+// Package names keeps one table, of published names and standing orders, agreed among the machines of a site.
 //
-// Every machine has a copy, in memory and on disk. Up to five are also voters, and order the changes with etcd's Raft.
-// Every member follows the site's coordinator, which follows the voters' leader, so a change reaches all in two hops.
+// Every machine has a copy, in memory and on disk, and follows the site's coordinator. The coordinator is also the leader: it decides
+// each command, and confirms the outcome once enough voters have saved it. The voters are the machines on the register.
+// No disk is trusted by itself, since it may be old, copied or empty. docs/reference/voters.md has the rule, and package quorum its numbers.
 //
-// Raft trusts its disks, and a machine here may start with an old, copied or empty one. So Raft runs in memory only, and
-// each start of a daemon is a new ID in it, which the leader adds once it has caught up. Disks get committed entries, and
-// an entry is durable once most voters have saved it. Only then does it enter any table, or is its sender answered.
-//
-// When most voters' daemons have ended, as in a power cut, their group is over. The coordinator then hears from every
-// voter, joins their tables, and starts a new group, the next epoch. A durable entry is on most of their disks, so a
-// minority of bad ones loses nothing. Since those voters may be of an earlier time, it also hears the site's other lasting
-// disks. The first epoch starts in the same way, and keeps names only if the operator has founded the site.
-//
-//	copy.go      this machine's table, and saving it
-//	full.go      saving only what is needed, on a full disk
+//	copy.go      this machine's table and promises, and saving them
 //	feed.go      following, and being followed
-//	requests.go  commands and reads, on their way to the leader and back
-//	group.go     driving Raft
-//	leader.go    deciding commands, and answering once they are durable
-//	voters.go    choosing and changing the voters
-//	register.go  the site's lasting disks
-//	strays.go    those of them that seem to have gone for good
-//	convene.go   starting an epoch
-//	doubt.go     whom that waits for
+//	requests.go  this machine's commands and reads
 //	links.go     the machines that this one talks to
+//	gather.go    the coordinator's calls to its members, and fetching what they have
+//	leader.go    taking office, rounds and proposals
+//	queue.go     the requests that wait at the leader
+//	tally.go     counting voters, and saying who is missing
+//	register.go  choosing the voters
+//	founding.go  `kettle init`, `kettle recover`, and the first start after a conversion
 //
 // The package does no I/O and reads no clock.
 package names
@@ -38,32 +28,26 @@ import (
 
 // Config is a machine's settings.
 type Config struct {
-	Self       wire.Addr
-	Site, Rack string
-	Spot       bool
-	// BootstrapExpect is the fewest machines with which the site may start.
-	BootstrapExpect int
+	Self wire.Voter
+	Site string
+	// GiveUpAfter is how long a voter may be absent before it leaves the register with no successor. Zero means for ever.
+	GiveUpAfter time.Duration
 }
 
 // Site is what the membership knows. All after Size matter only on the coordinator.
 type Site struct {
 	// Coordinator is unset while there is none.
 	Coordinator wire.Addr
-	Seeds       []wire.Addr
 	// Size is about how many machines the site has.
 	Size int
 	// Members are the machines that the coordinator hears, itself included.
 	Members []wire.Addr
 	// Majority is set if they are most of the site, without counting out any machine that was merely silent.
 	Majority bool
-	// Missing are the other members, and the machines that have left with kept files. Outdated answer with an earlier protocol.
-	Missing, Outdated []wire.Addr
-	// Retired are the members, heard or not, that are drained and keep nothing.
-	Retired []wire.Addr
-	// Departed is how many more lasting machines the site has had than it has now, apart from those that were drained or given up.
-	Departed int
-	// Divided is set if so many have vanished without a goodbye that they may be going on as a site of their own.
-	Divided bool
+	// Outdated are the machines that answer with an earlier protocol.
+	Outdated []wire.Addr
+	// Barred are the machines that count as lost at once. Their answers count for nothing, and they leave the register.
+	Barred []wire.MachineID
 }
 
 // Host does a replica's I/O. No method may block, or call the replica.
@@ -77,24 +61,21 @@ type Host interface {
 
 // Status describes the site's voters, as far as this machine knows.
 type Status struct {
+	// Leader is the coordinator, while enough voters answer for a read.
 	Leader wire.Addr
 	Voters []wire.Addr
-	// Trouble says why there is no leader, and what to do. It is empty while that is only an election.
+	// Trouble says why there is no leader, or why it can confirm no change, and what to do. It is empty during an ordinary takeover.
 	Trouble string
-	// Founded is that of this machine's epoch.
+	// Founded is set if the site descends from `kettle init`, or an earlier release kept names or orders in it.
 	Founded bool
-	// Lasting is set if the site has a machine that is not marked as spot, even if none is running.
+	// Founding changes with each `kettle init` and `kettle recover` that takes effect.
+	Founding uint64
+	// Lasting is set if the site has a voter that is not marked as spot, even if none is running.
 	Lasting bool
-	// Divided is as in Site.
-	Divided bool
-	// LostSeeds, on a coordinator, are enough to be keeping orders as a new site.
-	LostSeeds []wire.Addr
 	// Full is set on a coordinator whose voters have room only for a few more changes.
 	Full bool
 	// Failing are the voters that cannot save, on a coordinator.
 	Failing []wire.Addr
-	// Strays, on a coordinator, names the disks that seem to have gone for good, and that a restart of the site would wait for.
-	Strays []string
 }
 
 // Replica is one machine's part in keeping the table. Its owner calls Flush after any other calls, and lets none overlap.
@@ -102,102 +83,63 @@ type Replica struct {
 	cfg    Config
 	host   Host
 	random *rand.Rand
-	self   wire.Incarnation
+	run    uint64
 	site   Site
 	now    ticks
-	// absentSeeds are those that a coordinator does not hear. If they are most, absentDisks are those of the register.
-	absentSeeds, absentDisks []wire.Addr
-	// awaitedTables then counts the members whose tables it has yet to get.
-	awaitedTables int
 	// lastCoordinator is the last that was set.
 	lastCoordinator wire.Addr
 	// active is set once names are known to be in use. Until then the replica sends nothing.
-	active   bool
-	retiring bool
-	// knewLeader is [wire.Standing.Led].
-	knewLeader bool
-	// resumed is set if the disk knew of voters at the start.
-	resumed bool
-	// retiredAt is when retiring was set, and courtedAt when a leader last asked for this machine's standing.
-	retiredAt, courtedAt ticks
-	// candidates are the machines that a coordinator put forward as voters, at nominatedAt.
-	candidates  []wire.Addr
-	nominatedAt ticks
-	// promised is the epoch before which this run takes part in none.
-	promised   wire.Epoch
-	promisedAt ticks
+	active  bool
+	drained bool
+	// rejoining is set from a start with a founded disk until this run has found its place; see [Replica.Rejoining].
+	rejoining bool
 
 	links
 	tableCopy
 	feed
 	requests map[uint64]*request
-	group    *group    // nil unless this run has been a voter in the epoch of its table
-	convener *convener // nil unless this machine coordinates
-	sites    otherSites
+	// Both are nil unless this machine coordinates. The coordinator lasts as long as that role, and the leader for one term at most.
+	coordinator *coordinator
+	leader      *leader
 }
 
 // New returns a replica whose table, which must be empty, has what the disk had. Random must differ at each start.
 func New(cfg Config, table Table, stored Stored, host Host, random *rand.Rand) *Replica {
-	r := &Replica{cfg: cfg, host: host, random: random, links: newLinks(), requests: map[uint64]*request{}, courtedAt: -freshTime}
+	r := &Replica{cfg: cfg, host: host, random: random, links: newLinks(), requests: map[uint64]*request{}}
+	r.run, r.serial = r.draw(), r.draw()
 	r.load(table, stored)
-	r.self = wire.Incarnation{Addr: cfg.Self, Run: r.draw(), Disk: r.disk}
-	r.serial = r.draw()
-	r.resumed = r.position.Index > 0
-	r.active = r.resumed || len(r.journal) > 0
+	r.rejoining = r.founded()
+	r.active = r.founded() || len(r.journal) > 0
 	return r
 }
 
-// draw returns a number that is no other's, and is a valid ID in Raft.
+// draw returns a number that is not zero, and that no other machine draws.
 func (r *Replica) draw() uint64 { return r.random.Uint64()>>3 | 1 }
 
 // Use says that names are in use.
-func (r *Replica) Use() {
-	if !r.active {
-		r.active = true
-		r.noteAbsent()
+func (r *Replica) Use() { r.active = true }
+
+// Rejoining reports whether this daemon has only just restarted, and the site cannot count on its vote yet. If another restarted now,
+// the site might have to wait. It ends in any case, since a site that waits for its voters must still be able to restart.
+func (r *Replica) Rejoining() bool { return r.rejoining && r.now < rejoinTime }
+
+// noteRejoined ends Rejoining if the site has a leader, and that has either made this run a voter or has no use for it.
+func (r *Replica) noteRejoined(leads, wanted bool) {
+	if leads && (!wanted || r.caughtUp && r.Votes()) {
+		r.rejoining = false
 	}
 }
 
-// Active reports whether names are known to be in use.
-func (r *Replica) Active() bool { return r.active }
-
-// Rejoining reports whether this daemon has only just restarted, and has yet to hear a leader. If another restarted now, the site might
-// have to wait for its whole register. It ends in any case, since a site that waits for its voters must still be able to restart.
-func (r *Replica) Rejoining() bool { return r.resumed && !r.knewLeader && r.now < rejoinTime }
-
-// SetRetiring says whether the machine is stopping or drained, so that another should have its vote.
-func (r *Replica) SetRetiring(retiring bool) {
-	if retiring && !r.retiring {
-		r.retiredAt = r.now
-	}
-	r.retiring = retiring
-}
-
-// Paused says that the process has not run for some time, while the replica was not idle. After a long pause the operator may
-// have given the machine up, and voters that wake together must not answer for the site. So it goes on as a new run.
-func (r *Replica) Paused(d time.Duration) {
-	if ticks(d/TickTime) >= longPause {
-		r.runAnew()
-	}
-}
-
-// runAnew does to this machine's vote what a restart would.
-func (r *Replica) runAnew() {
-	r.leaveGroup()
-	r.self.Run, r.promised = r.draw(), wire.Epoch{}
-	for _, q := range r.requests {
-		again := *q.message
-		again.From, q.message = r.self, &again
-	}
-}
+// SetDrained says whether the machine is being retired, so that it should leave the register.
+func (r *Replica) SetDrained(drained bool) { r.drained = drained }
 
 // Observe takes the membership's view. The replica keeps its lists.
 func (r *Replica) Observe(site Site) {
 	if site.Coordinator != r.site.Coordinator {
 		r.loseUpstream() // If it is the same one again, its link must show that it still works.
-		r.convener = nil
-		if site.Coordinator == r.cfg.Self {
-			r.convener = &convener{ledAt: r.now, savedAt: r.now}
+		r.coordinator, r.leader = nil, nil
+		if site.Coordinator.IsValid() && site.Coordinator == r.cfg.Self.Addr {
+			r.coordinator, r.leader = newCoordinator(r), newLeader()
 		}
 	}
 	if site.Coordinator.IsValid() && site.Coordinator != r.lastCoordinator {
@@ -205,7 +147,6 @@ func (r *Replica) Observe(site Site) {
 		r.lastCoordinator = site.Coordinator
 	}
 	r.site = site
-	r.noteAbsent()
 }
 
 // Tick lets TickTime pass.
@@ -216,22 +157,16 @@ func (r *Replica) Tick() {
 	r.now++
 	r.tendLinks()
 	r.repeatRequests(retryTime)
-	if leader, _ := r.outlook(); leader.IsValid() && r.promised.Compare(r.position.Epoch) > 0 && r.now-r.promisedAt > lostTime {
-		r.runAnew() // The promised epoch has not come, and this run can never vote in the one that goes on.
-	}
-	if r.group != nil {
-		r.tickGroup()
-	}
-	if r.convener != nil {
-		r.tickConvener()
+	if r.coordinator != nil {
+		r.tickCoordinator()
 	}
 }
 
 // Idle reports whether Tick may be left out until something else happens.
 func (r *Replica) Idle() bool {
-	following := r.convener == nil && r.upstream.answered && len(r.used) == 1
-	bystander := !r.votes() && !r.leader().IsValid() && !r.courted() && r.promised.Compare(r.position.Epoch) <= 0
-	return !r.active || !r.Rejoining() && following && bystander && r.failure == nil && !r.full && len(r.requests) == 0
+	following := r.coordinator == nil && r.upstream.answered && len(r.used) == 1
+	saved := r.writing == nil && r.failure == nil && !r.full
+	return !r.active || following && saved && !r.Rejoining() && len(r.requests) == 0
 }
 
 // Receive takes a message from a ForTable link.
@@ -243,16 +178,14 @@ func (r *Replica) Receive(link wire.Link, m wire.Message) {
 	r.Use()
 	from := r.heardOn(link)
 	switch m := m.(type) {
-	case *wire.TablePing:
-		r.pinged(from, m)
+	case *wire.TableCall:
+		r.called(from)
 	case *wire.TableFollow:
 		r.followed(from, m)
 	case *wire.TableRows:
 		r.takeRows(m)
-	case *wire.TableRaft:
-		r.step(from, m)
 	case *wire.TableRequest:
-		r.route(from.addr, m)
+		r.requested(from.addr, m)
 	case *wire.TableAnswer:
 		r.answered(m)
 	}
@@ -263,13 +196,9 @@ func (r *Replica) Flush() {
 	if !r.active {
 		return
 	}
-	if r.votes() {
-		r.join()
+	if r.coordinator != nil {
+		r.lead()
 	}
-	if r.group != nil {
-		r.advanceGroup()
-	}
-	r.refreshNews()
 	r.save()
 	r.follow()
 	r.serveFollowers()
@@ -278,110 +207,60 @@ func (r *Replica) Flush() {
 
 // Status describes the site's voters.
 func (r *Replica) Status() Status {
-	leader, trouble := r.outlook()
-	status := Status{
-		Leader: leader, Trouble: trouble, Voters: addrs(r.position.Voters),
-		Founded: r.position.Epoch.Founded(), Lasting: r.register.hasLasting(), Divided: r.site.Divided, Full: r.mostVotersAreFull(),
-		Failing: r.votersThat(func(s wire.Standing) bool { return s.Failing }), LostSeeds: r.lostSeeds(),
+	leads, trouble := r.outlook()
+	status := Status{Trouble: trouble, Founded: r.founded(), Founding: r.latest.Position.Founding}
+	if leads {
+		status.Leader = r.site.Coordinator
 	}
-	if r.convener != nil {
-		status.Strays = r.convener.strays
+	for _, v := range r.latest.Register.Voters {
+		status.Voters, status.Lasting = append(status.Voters, v.Addr), status.Lasting || !v.Spot
 	}
-	slices.SortFunc(status.Voters, wire.Addr.Compare)
+	if c := r.coordinator; c != nil {
+		status.Full, status.Failing = c.full, c.failing
+	}
 	return status
 }
 
-// outlook returns the leader, or else why there is none.
-func (r *Replica) outlook() (leader wire.Addr, trouble string) {
+// outlook reports whether the site has a leader, and what is wrong.
+func (r *Replica) outlook() (leads bool, trouble string) {
 	switch {
-	case r.convener != nil && r.led() && !r.convener.overruled:
-		return r.upstreamLeader(), ""
-	case r.convener != nil && r.now-r.convener.ledAt > troubleTime:
-		return wire.Addr{}, r.convener.trouble
-	case r.convener != nil:
-		return wire.Addr{}, ""
+	case r.coordinator != nil:
+		return r.coordinator.leads, r.coordinator.trouble
 	case r.upstream.answered:
-		return r.upstream.leader, r.upstream.trouble
+		return r.upstream.leads, r.upstream.trouble
 	case r.now-r.upstream.lostAt > troubleTime:
-		return wire.Addr{}, "this machine is not in touch with its site's coordinator; run `kettle doctor` on it"
+		return false, "this machine is not in touch with its site's coordinator; run `kettle doctor` on it"
 	}
-	return wire.Addr{}, ""
+	return false, ""
 }
 
 // standing returns what this machine says of itself.
 func (r *Replica) standing() wire.Standing {
-	s := wire.Standing{
-		Self: r.self, Rack: r.cfg.Rack, Spot: r.cfg.Spot, Retiring: r.retiring, Failing: r.failing(),
-		Position: r.committed(), Promised: r.promised, Floor: r.onDisk.Floor, Leader: r.leader(),
-		Provenance: r.provenance, Led: r.knewLeader, Stayed: r.stayed, Inherited: r.inherited, Full: r.full, Restored: r.restored,
-	}
-	s.Withheld = s.Position.After(r.position)
-	if r.owner != r.cfg.Self {
-		s.Was = r.owner
-	}
-	if r.onDisk.Position.Epoch == s.Position.Epoch {
-		s.Saved = r.onDisk.Position.Index
-	}
-	if s.Leader.IsValid() {
-		s.Term = r.group.node.BasicStatus().GetTerm()
-	}
-	return s
-}
-
-// ping sends this machine's standing, with whatever else the message has.
-func (r *Replica) ping(to wire.Addr, m wire.TablePing) {
-	if to == r.cfg.Self {
-		return
-	}
-	r.pingPeer(r.peer(to), m)
-}
-
-func (r *Replica) pingPeer(to *peer, m wire.TablePing) {
-	m.Standing, m.Unfollowed = r.standing(), to.follow == nil
-	if r.send(to, &m) && m.Ask {
-		to.expect(r.now)
+	position := r.latest.Position
+	return wire.Standing{
+		Self: r.cfg.Self, Run: r.run, Drained: r.drained, Failing: r.failing(), Full: r.full,
+		Position: position, Register: r.latest.Register.ID, Accepted: position.Pending && r.onDisk.Latest.Position == position,
+		Promised: r.promised, Round: r.round, PromiseSaved: r.onDisk.Promised == r.promised,
+		CaughtUp: r.caughtUp, Enrolled: r.onDisk.Enrolled, Inherited: r.inherited,
 	}
 }
 
-func (r *Replica) pinged(from *peer, m *wire.TablePing) {
-	r.noteStanding(from, m.Standing)
-	if from.addr == r.site.Coordinator {
-		r.promise(m.Promise)
-	}
-	if m.Unfollowed && from.addr == r.upstream.addr {
-		r.upstream.serial = 0
-	}
-	if m.Nominates {
-		r.candidates, r.nominatedAt = m.Candidates, r.now
-	}
-	if m.Standing.Leader == from.addr {
-		r.courtedAt = r.now
-	}
-	if m.Ask {
-		r.pingPeer(from, wire.TablePing{})
-	}
+// Votes reports whether this machine is on the register, or on the one that is being replaced.
+func (r *Replica) Votes() bool {
+	own := func(v wire.Voter) bool { return samePlace(v, r.cfg.Self) }
+	return slices.ContainsFunc(r.latest.Register.Voters, own) || slices.ContainsFunc(r.latest.Former, own)
 }
 
-func (r *Replica) noteStanding(from *peer, s wire.Standing) {
-	from.standing, from.heardAt = s, r.now
-	if r.leads() && r.group.lead.roll != nil {
-		r.group.lead.roll[from.addr] = true
-	}
-	if r.convener != nil {
-		r.convener.noteLeader(s, r.now)
-		r.convener.heirs = r.convener.heirs || s.Inherited
-	}
+// Alone reports whether the site has no other machine and no other voter.
+func (r *Replica) Alone() bool {
+	return r.coordinator != nil && len(r.site.Members) == 1 && r.site.Majority && len(r.latest.Register.Voters) == 1
 }
 
-// fresh returns what the machine at an address has just said of itself. Anyone on the path can forward a connection, so
-// an answer from another address does not count.
-func (r *Replica) fresh(addr wire.Addr) (wire.Standing, bool) {
-	if addr == r.cfg.Self {
-		return r.standing(), true
+// Racks returns the rack of each voter. The membership knows only those of the members that its coordinator has heard.
+func (r *Replica) Racks() map[wire.Addr]string {
+	racks := map[wire.Addr]string{}
+	for _, v := range r.latest.Register.Voters {
+		racks[v.Addr] = v.Rack
 	}
-	p := r.peers[addr]
-	if p == nil || p.standing.Self.Addr != addr || r.now-p.heardAt > freshTime {
-		return wire.Standing{}, false
-	}
-	return p.standing, true
+	return racks
 }

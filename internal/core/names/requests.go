@@ -3,6 +3,7 @@ package names
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -23,12 +24,19 @@ func (r *Replica) Propose(subject string, command []byte) (id uint64) {
 // Read is answered once this machine's table has everything that any machine of the site had been answered before the call.
 func (r *Replica) Read() (id uint64) { return r.ask(wire.TableRequest{}) }
 
-// GiveUp is Read with the operator's word that the machines which do not answer are lost. They leave the register, and if the
-// site has no leader, it starts an epoch without them.
+// GiveUp has the voters that do not answer leave the register. Like any change, that needs a quorum, and is answered once confirmed.
 func (r *Replica) GiveUp() (id uint64) { return r.ask(wire.TableRequest{GiveUp: true}) }
 
-// Init is Read with the operator's word that the site is new. Only a founded epoch answers it, and one is started if none is known.
-func (r *Replica) Init() (id uint64) { return r.ask(wire.TableRequest{Init: true}) }
+// Init is Read with the operator's word, given at some time, that the site is new. The site is founded if no member knows of a founding.
+func (r *Replica) Init(at time.Time) (id uint64) {
+	return r.ask(wire.TableRequest{Founding: foundingAt(at)})
+}
+
+// Recover is GiveUp with the operator's word that some disks will never return; see [wire.TableRequest.Lost]. If the site lacks a
+// quorum, it is founded again on the machines that answer. An answer that is not empty says why that is refused.
+func (r *Replica) Recover(at time.Time, lost []wire.Addr) (id uint64) {
+	return r.ask(wire.TableRequest{GiveUp: true, Founding: foundingAt(at), Lost: lost})
+}
 
 // Cancel forgets a request. A command may take effect all the same.
 func (r *Replica) Cancel(id uint64) { delete(r.requests, id) }
@@ -36,9 +44,9 @@ func (r *Replica) Cancel(id uint64) { delete(r.requests, id) }
 func (r *Replica) ask(m wire.TableRequest) uint64 {
 	r.Use()
 	r.serial++
-	m.From, m.ID, m.Epoch = r.self, r.serial, r.position.Epoch
-	r.requests[m.ID] = &request{message: &m, sentAt: r.now}
-	r.route(r.cfg.Self, &m)
+	m.ID = r.serial
+	r.requests[m.ID] = &request{message: &m}
+	r.sendRequest(r.requests[m.ID])
 	return m.ID
 }
 
@@ -46,45 +54,23 @@ func (r *Replica) ask(m wire.TableRequest) uint64 {
 func (r *Replica) repeatRequests(age ticks) {
 	for _, id := range slices.Sorted(maps.Keys(r.requests)) {
 		if q := r.requests[id]; q.answer == nil && r.now-q.sentAt >= age {
-			q.sentAt = r.now
-			r.route(r.cfg.Self, q.message)
+			r.sendRequest(q)
 		}
 	}
 }
 
-// route takes a request one step towards the leader, by way of the coordinator.
-func (r *Replica) route(via wire.Addr, m *wire.TableRequest) {
-	if m.GiveUp && r.convener != nil {
-		r.convener.giveUpUntil = r.now + 2*retryTime
-		r.strikeAbsent()
-	}
-	if m.Init && r.convener != nil {
-		r.convener.initUntil = r.now + 2*retryTime
-	}
-	var next wire.Addr
-	switch own := via == r.cfg.Self; {
-	case own && r.convener == nil && (m.GiveUp || m.Init): // They are for the coordinator, even if this machine leads.
-		next = r.site.Coordinator
-	case r.leads() && (m.Epoch.Compare(r.position.Epoch) > 0 || m.Init && !r.position.Epoch.Founded()):
-	case r.leads():
-		r.group.lead.enqueue(via, m)
-	case r.convener != nil && via == m.From.Addr:
-		next = r.upstreamLeader()
-	case own:
-		next = r.site.Coordinator
-	}
-	if next.IsValid() && next != r.cfg.Self {
-		r.send(r.peer(next), m)
+func (r *Replica) sendRequest(q *request) {
+	if q.sentAt = r.now; r.coordinator != nil {
+		r.requested(r.cfg.Self.Addr, q.message)
+	} else if r.site.Coordinator.IsValid() {
+		r.send(r.peer(r.site.Coordinator), q.message)
 	}
 }
 
-// answered takes an answer for this machine, or passes it on to the member that asked.
 func (r *Replica) answered(m *wire.TableAnswer) {
-	if q := r.requests[m.ID]; m.To == r.self && q != nil && q.answer == nil {
+	superseded := m.Position != wire.Position{} && m.Position.Founding < r.latest.Position.Founding
+	if q := r.requests[m.ID]; q != nil && q.answer == nil && !superseded {
 		q.answer = m
-	}
-	if p := r.peers[m.To.Addr]; m.To.Addr != r.cfg.Self && p != nil && p.link != nil {
-		r.send(p, m)
 	}
 }
 
@@ -92,7 +78,7 @@ func (r *Replica) answered(m *wire.TableAnswer) {
 func (r *Replica) finishRequests() {
 	var done []uint64
 	for id, q := range r.requests {
-		if q.answer != nil && !(wire.Position{Epoch: q.answer.Epoch, Index: q.answer.Index}).After(r.position) {
+		if q.answer != nil && r.hasRecordsOf(q.answer.Position) {
 			done = append(done, id)
 		}
 	}
@@ -102,4 +88,11 @@ func (r *Replica) finishRequests() {
 		delete(r.requests, id)
 		r.host.Answered(id, answer)
 	}
+}
+
+// hasRecordsOf reports whether the table has every record up to a confirmed position. The first proposal of a later term may
+// carry the last of those records again, and so shows nothing until it is confirmed.
+func (r *Replica) hasRecordsOf(confirmed wire.Position) bool {
+	latest := r.latest.Position
+	return !confirmed.After(latest) && (!latest.Pending || latest.Term == confirmed.Term || confirmed == wire.Position{})
 }

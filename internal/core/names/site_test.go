@@ -23,19 +23,16 @@ type site struct {
 	events   events
 	serial   int
 	machines []*machine
-	seeds    []wire.Addr
-	// dialled counts links, sent counts messages, and largest is the size of the largest.
-	dialled, sent, largest int
+	// dialled counts links, sent and bytes count messages, and largest is the size of the largest.
+	dialled, sent, bytes, largest int
 	// onWrite, if set, sees each write as it starts.
 	onWrite func(*machine, names.Write)
 	// brisk makes links and disks very fast.
 	brisk bool
-	// unheardSites keeps the machines from hearing that there are no other sites.
-	unheardSites bool
 	// outdated is [names.Site.Outdated].
 	outdated []wire.Addr
-	// retired is [names.Site.Retired].
-	retired []wire.Addr
+	// barred is [names.Site.Barred].
+	barred []wire.MachineID
 }
 
 type machine struct {
@@ -50,8 +47,8 @@ type machine struct {
 	off bool
 	// unroutable makes what cannot reach it fail at once.
 	unroutable bool
-	// stranger gives it a fleet key of its own.
-	stranger bool
+	// pretender has it coordinate beside the real coordinator, and draw some members away.
+	pretender bool
 	// Machines with different sides cannot reach each other.
 	side int
 	// Nothing passes between it and shunned. If it is mute, it cannot dial.
@@ -66,7 +63,6 @@ type daemon struct {
 	table   *table
 	ends    []*end
 	paused  bool
-	ranAt   time.Duration
 	backlog []func()
 	answers map[uint64]func(answer []byte)
 	writing *names.Write
@@ -94,19 +90,32 @@ func (e *events) Pop() any {
 	return last
 }
 
-// newSite returns a site whose machines have yet to start. The first few are its seeds.
-func newSite(t *testing.T, seed uint64, size, seeds int) *site {
+// newSite returns a site whose machines have yet to start.
+func newSite(t *testing.T, seed uint64, size int) *site {
 	s := &site{T: t, random: rand.New(rand.NewPCG(seed, 0))}
-	for i := range size {
-		addr := address(i)
-		s.machines = append(s.machines, &machine{site: s, cfg: names.Config{Self: addr, Site: "here"}})
-		if i < seeds {
-			s.seeds = append(s.seeds, addr)
-		}
+	for range size {
+		s.add()
 	}
 	s.after(0, s.elect)
 	return s
 }
+
+// add returns a new machine, which has yet to start.
+func (s *site) add() *machine {
+	m := &machine{site: s, cfg: names.Config{Self: wire.Voter{Addr: address(len(s.machines))}, Site: "here", GiveUpAfter: giveUpAfter}}
+	m.wipe()
+	s.machines = append(s.machines, m)
+	return m
+}
+
+// wipe gives a machine a new, empty data folder.
+func (m *machine) wipe() {
+	m.disk, m.cfg.Self.Machine = names.Stored{}, wire.MachineID(m.random.Uint64())
+}
+
+func (m *machine) addr() wire.Addr { return m.cfg.Self.Addr }
+
+const giveUpAfter = 10 * time.Minute
 
 func address(i int) wire.Addr {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)
@@ -152,10 +161,10 @@ func (s *site) run(d time.Duration) {
 }
 
 func (s *site) at(addr wire.Addr) *machine {
-	if i := int(addr.Addr().As4()[2])<<8 | int(addr.Addr().As4()[3]); i < len(s.machines) && s.machines[i].cfg.Self == addr {
+	if i := int(addr.Addr().As4()[2])<<8 | int(addr.Addr().As4()[3]); i < len(s.machines) && s.machines[i].addr() == addr {
 		return s.machines[i]
 	}
-	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.cfg.Self == addr }); i >= 0 {
+	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.addr() == addr }); i >= 0 {
 		return s.machines[i]
 	}
 	return &machine{off: true}
@@ -173,17 +182,23 @@ func (s *site) elect() {
 	members, coordinators := map[int][]wire.Addr{}, map[int]*machine{}
 	for _, m := range s.machines {
 		if m.awake() {
-			members[m.side] = append(members[m.side], m.cfg.Self)
+			members[m.side] = append(members[m.side], m.addr())
 			if c := coordinators[m.side]; c == nil || m.coordinator == m && c.coordinator != c {
 				coordinators[m.side] = m
 			}
 		}
 	}
+	pretenders := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.pretender || !m.awake() })
 	for _, m := range s.machines {
 		if !m.awake() {
 			continue
 		}
-		view, chosen := names.Site{Seeds: s.seeds, Size: len(s.machines), Retired: s.retired}, coordinators[m.side]
+		view, chosen := names.Site{Size: len(s.machines), Barred: s.barred}, coordinators[m.side]
+		for _, rival := range pretenders {
+			if m.reaches(rival) && (rival == m || s.random.IntN(2) == 0) {
+				chosen = rival
+			}
+		}
 		if !m.reaches(chosen) {
 			chosen = m
 		}
@@ -194,18 +209,13 @@ func (s *site) elect() {
 			m.coordinator = chosen
 		}
 		if m.coordinator != nil {
-			view.Coordinator = m.coordinator.cfg.Self
+			view.Coordinator = m.coordinator.addr()
 		}
 		if m.coordinator == m {
 			view.Members = slices.DeleteFunc(slices.Clone(members[m.side]), func(addr wire.Addr) bool {
-				return addr != m.cfg.Self && (coordinators[m.side] != m || !m.reaches(s.at(addr)))
+				return addr != m.addr() && (coordinators[m.side] != m && !m.pretender || !m.reaches(s.at(addr)))
 			})
 			view.Majority, view.Outdated = 2*len(view.Members) > len(s.machines), s.outdated
-			for _, other := range s.machines {
-				if !other.awake() || !m.reaches(other) {
-					view.Missing = append(view.Missing, other.cfg.Self)
-				}
-			}
 		}
 		m.do(func() { m.Observe(view) })
 	}
@@ -218,12 +228,9 @@ func (m *machine) start() {
 }
 
 func (m *machine) boot() {
-	d := &daemon{machine: m, table: &table{}, ranAt: m.now, answers: map[uint64]func([]byte){}}
+	d := &daemon{machine: m, table: &table{}, answers: map[uint64]func([]byte){}}
 	d.Replica = names.New(m.cfg, d.table, m.disk, d, rand.New(rand.NewPCG(m.random.Uint64(), 0)))
 	m.daemon, m.off = d, false
-	if !m.unheardSites {
-		d.HeardSites(false, wire.Position{})
-	}
 	var tick func()
 	tick = func() {
 		d.do(func() {
@@ -243,8 +250,6 @@ func (d *daemon) do(f func()) {
 	case d.paused:
 		d.backlog = append(d.backlog, f)
 	default:
-		d.Paused(d.machine.now - d.ranAt)
-		d.ranAt = d.machine.now
 		f()
 		d.Flush()
 	}
@@ -281,29 +286,8 @@ func (m *machine) cutPower() {
 	m.daemon, m.off = nil, true
 }
 
-// leave stops the daemon in good order, which takes a while.
-func (m *machine) leave() {
-	d, deadline := m.daemon, m.now+4*time.Second
-	var check func()
-	check = func() {
-		if m.daemon != d {
-			return
-		}
-		if d.do(func() { d.SetRetiring(true) }); (d.Needed() || d.writing != nil) && m.now < deadline {
-			m.after(20*time.Millisecond, check)
-		} else {
-			m.kill()
-		}
-	}
-	check()
-}
-
 func (m *machine) write(w names.Write) {
-	if m.disk.Note = w.Note; w.CaughtUp {
-		m.disk.Provenance = wire.Original
-	} else if w.Settled {
-		m.disk.Provenance = wire.Copied
-	}
+	m.disk.Note = w.Note
 	if w.All != nil {
 		m.disk.Records, m.disk.Lines, m.disk.Unsynced = w.All, len(w.All), nil
 		return
@@ -368,7 +352,7 @@ func (e *end) Send(m wire.Message) {
 		s.Fatal(err)
 	}
 	if !e.closed {
-		s.sent, s.largest = s.sent+1, max(s.largest, frame.Len())
+		s.sent, s.bytes, s.largest = s.sent+1, s.bytes+frame.Len(), max(s.largest, frame.Len())
 		e.outbox = append(e.outbox, frame.Bytes())
 		e.pump()
 	}
@@ -376,7 +360,7 @@ func (e *end) Send(m wire.Message) {
 
 func (e *end) Close() {
 	e.hangUp()
-	e.owner.machine.after(0, func() { e.owner.do(func() { e.owner.Closed(e, wire.Broken) }) })
+	e.owner.machine.after(0, func() { e.owner.do(func() { e.owner.Closed(e) }) })
 }
 
 func (e *end) hangUp() {
@@ -386,10 +370,10 @@ func (e *end) hangUp() {
 	}
 }
 
-func (e *end) fail(cause wire.Cause) {
+func (e *end) fail() {
 	e.closed, e.outbox = true, nil
 	e.owner.ends = slices.DeleteFunc(e.owner.ends, func(other *end) bool { return other == e })
-	e.owner.do(func() { e.owner.Closed(e, cause) })
+	e.owner.do(func() { e.owner.Closed(e) })
 }
 
 func (e *end) pump() {
@@ -406,16 +390,14 @@ func (e *end) deliver() {
 	case len(e.outbox) == 0 || local.off || blocked && e.closed && local.random.IntN(4) == 0:
 		return
 	case blocked && (e.remote.unroutable || e.other == nil && local.now > e.dialledAt+10*time.Second):
-		e.fail(wire.Broken)
+		e.fail()
 	case blocked:
 		local.after(local.upTo(2*time.Second), e.deliver)
 		return
 	case e.other == nil && e.remote.daemon == nil:
-		e.fail(wire.Refused)
-	case local.stranger || e.remote.stranger:
-		e.fail(wire.Stranger)
+		e.fail()
 	case e.other != nil && e.other.owner != e.remote.daemon:
-		e.fail(wire.Broken)
+		e.fail()
 	default:
 		e.arrive()
 	}
@@ -426,12 +408,12 @@ func (e *end) deliver() {
 func (e *end) arrive() {
 	local := e.owner.machine
 	if e.other == nil {
-		e.other = &end{owner: e.remote.daemon, remote: local, peer: local.cfg.Self, other: e}
+		e.other = &end{owner: e.remote.daemon, remote: local, peer: local.addr(), other: e}
 		e.remote.ends = append(e.remote.ends, e.other)
 	}
 	frame, to := e.outbox[0], e.other
 	if e.outbox = e.outbox[1:]; frame == nil {
-		to.fail(wire.Broken)
+		to.fail()
 		return
 	}
 	m, err := wire.Decode(frame[0], frame[wire.HeaderLength:])
@@ -448,9 +430,8 @@ func (s *site) String() string {
 	text := fmt.Sprintf("at %v:", s.now)
 	for _, m := range s.machines[:min(len(s.machines), 12)] {
 		if text += fmt.Sprintf("\n%v side %d full %v", m.cfg.Self, m.side, m.full); m.daemon != nil {
-			p := m.Position()
-			text += fmt.Sprintf(" paused %v coordinates %v epoch %d index %d joint %v digest %x %+v",
-				m.paused, m.coordinator == m, p.Epoch.Number, p.Index, len(p.Outgoing) > 0, m.table.Digest()&0xffff, m.Status())
+			text += fmt.Sprintf(" paused %v coordinates %v saved %+v digest %x %+v",
+				m.paused, m.coordinator == m, m.disk.Note.Latest.Position, m.table.Digest()&0xffff, m.Status())
 		}
 	}
 	return text

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,7 +24,7 @@ func (s *Service) propose(ctx context.Context, waiting func(reason string), chan
 		answer, err = s.replica.Propose(ctx, change.Subject(), change.Encode())
 	})
 	for pause(ctx, siteTimeout, nil) && s.replica.Status().Leader.IsValid() {
-		waiting("most voters of site " + s.cfg.Site + " have yet to save the change; their disks may be slow or full")
+		waiting("the voters of site " + s.cfg.Site + " have yet to save the change; " + cmp.Or(s.trouble(), "their disks may be slow or full"))
 	}
 	end()
 	if asking.Wait(); err != nil {
@@ -32,7 +33,7 @@ func (s *Service) propose(ctx context.Context, waiting func(reason string), chan
 	return registry.ReadVerdict(answer)
 }
 
-// commit returns once most of the site's voters have some changes on their disks. The changes must need no decision.
+// commit returns once a quorum of the site's voters have some changes on their disks. The changes must need no decision.
 func (s *Service) commit(ctx context.Context, waiting func(reason string), changes ...registry.Change) error {
 	for _, change := range changes {
 		if err := retry(ctx, waiting, func() error {

@@ -50,7 +50,6 @@ func newCoordinator(s *Service) *coordinator {
 
 func (c *coordinator) run() {
 	c.enlist()
-	c.passOnSites()
 	for ok := pause(c.ctx, retryPatience, nil); ok; ok = pause(c.ctx, c.tick(beatPause), c.wake) {
 		c.enlist()
 		if !c.inUse() {

@@ -2,7 +2,6 @@ package names
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp(t *testing.T) {
+func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorRecovers(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.missOne(site)
@@ -22,10 +21,7 @@ func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp(t *testing.T) {
 
 		f.agree(site[:2], site[:2]...) // The third has been given up for dead.
 		f.wantNoVoice(site[0])
-		if said := strings.Join(site[1].warnings(), "\n"); !strings.Contains(said, "kettle give-up") {
-			f.t.Errorf("the warnings are: %s", said)
-		}
-		site[1].giveUp()
+		f.wantWaitFor(site[1], site[1:]...)
 		f.mustPublish(site[0], "v3")
 		f.wantLatest(site[1], "v3")
 	})
@@ -66,7 +62,7 @@ func TestABackupThatIsRestoredAfterAPowerCutHidesNoTag(t *testing.T) {
 		f.start(site[0])
 		f.agree(site[:2], site[:2]...)
 		f.wantNoVoice(site[0])
-		site[0].giveUp()
+		f.wantWaitFor(site[0], site[2])
 		f.mustPublish(site[0], "v3")
 	})
 }
@@ -80,7 +76,7 @@ func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
 			m.config.Data = f.copyDisk(image)
 		}
 		f.boot(site...)
-		f.wantWaitFor(site[0], site[1]) // Two of three disks are lost, and the third may be old.
+		f.wantWaitFor(site[0], site[1:]...) // Two of three disks are lost, and the third may be old.
 		f.missOne(site)
 		f.kill(site...)
 
@@ -92,13 +88,13 @@ func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
 	})
 }
 
-// Copies of two running voters' disks come back at new addresses with the third voter, which has missed v2.
-func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
+// Two copies of one running voter's disk come back at new addresses with a voter that has missed v2.
+func TestCopiesOfOneVotersDiskCountOnce(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		clones := f.addSite("here", 2)
-		for i, m := range clones {
-			m.config.Data = f.copyDisk(site[i+1])
+		for _, m := range clones {
+			m.config.Data = f.copyDisk(site[1])
 		}
 		f.missOne(site)
 		f.kill(site...)
@@ -106,7 +102,7 @@ func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
 		for range 2 {
 			f.startWithout(append(clones, site[0]), 3)
 			f.wantNoVoice(site[0])
-			f.stop(append(clones, site[0])...)
+			f.kill(append(clones, site[0])...)
 		}
 	})
 }
@@ -114,7 +110,7 @@ func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
 func TestASiteThatIsStoppedMayBeCopiedToNewMachines(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.stop(site...)
+		f.kill(site...)
 		moved := f.addSite("here", len(site))
 		for i, m := range moved {
 			m.config.Data = f.copyDisk(site[i])
@@ -123,7 +119,7 @@ func TestASiteThatIsStoppedMayBeCopiedToNewMachines(t *testing.T) {
 		f.mustPublish(moved[1], "v2")
 
 		rest := moved[:2]
-		f.stop(moved[2])
+		f.kill(moved[2])
 		f.agree(rest, rest...)
 		f.kill(rest...)
 		f.boot(rest...)
@@ -144,7 +140,7 @@ func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		for _, m := range site {
-			f.stop(m)
+			f.kill(m)
 		}
 		restore := f.snapshot(site[2])
 		f.boot(site...)
@@ -159,7 +155,7 @@ func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
 // restoreFromAnAbsence has two machines of three come back without v2, since their disks are from a time when the third had left.
 func (f *fleet) restoreFromAnAbsence(site []*machine, expect int, save func(*machine) (restore func())) {
 	back := site[:2]
-	f.stop(site[2])
+	f.kill(site[2])
 	f.agree(back, back...)
 	restoreFirst, restoreSecond := save(back[0]), save(back[1])
 	f.start(site[2])
@@ -214,7 +210,7 @@ func (f *fleet) restoreFromBeforeNames(expect int, save func(*machine) (restore 
 		m.config.Namespaces = nil
 	}
 	f.boot(site...)
-	f.stop(site[2])
+	f.kill(site[2])
 	f.agree(back, back...)
 	restore := save(back[1])
 	site[2].config.Namespaces = namespaces
@@ -239,6 +235,7 @@ func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 			f.wantNoVoice(site[1])
 			f.start(site[2])
 			f.agree(site, site...)
+			f.wantWaitFor(site[1], site[:2]...)
 			f.wantLatest(site[1], "v2")
 		})
 	}
@@ -274,15 +271,15 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
 	for _, c := range []struct{ restored, away bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		onSite(t, 3, func(f *fleet, site []*machine) {
 			last, early, earliest := site[0], site[1], site[2]
-			f.stop(earliest)
+			f.kill(earliest)
 			f.agree(site[:2], site[:2]...)
-			f.stop(early)
-			f.stop(last)
+			f.kill(early)
+			f.kill(last)
 			restore := f.backUp(last)
 			f.boot(last, earliest)
 			f.wantWaitFor(last, early)
 			f.mustPublish(earliest, "v2")
-			f.stop(earliest)
+			f.kill(earliest)
 			if f.wipe(last); c.restored {
 				restore()
 			}
@@ -294,7 +291,9 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
 				f.wantNoVoice(early)
 			}
 			f.start(earliest)
-			f.agree(site, site...)
+			if f.agree(site, site...); f.lookUp(early, "v2") != "v2" {
+				f.wantWaitFor(early, last)
+			}
 			f.wantLatest(early, "v2")
 		})
 	}
@@ -302,12 +301,12 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
 
 func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatWasDrained(t *testing.T) {
 	t.Parallel()
-	onSite(t, 4, func(f *fleet, site []*machine) {
-		rest := site[:3]
-		if err := f.drainBriefly(site[3]); err != nil {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		rest := site[:4]
+		if err := f.drainBriefly(site[4]); err != nil {
 			f.t.Fatal(err)
 		}
-		f.stop(site[3])
+		f.kill(site[4])
 		f.agree(rest, rest...)
 		f.kill(rest...)
 		f.wipe(rest[0])
@@ -320,7 +319,7 @@ func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatWasDrained(t *testing.T) {
 func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *testing.T) {
 	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
-		f.stop(site[1])
+		f.kill(site[1])
 		f.agree(site[:1], site[0])
 		later := []*machine{site[0], f.addSite("here", 1)[0]}
 		f.start(later[1])
@@ -328,9 +327,10 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *te
 		if f.publish(later[1], "v2") == nil {
 			f.t.Fatal("one voter has confirmed a tag")
 		}
-		f.stop(later[1])
+		f.kill(later[1])
 		f.wipe(site[0])
 		f.startWithout(site, 2)
+		f.wantWaitFor(site[1], site[0])
 		f.wantLatest(site[1], "v1")
 		f.start(later[1])
 		f.agree(f.machines, f.machines...)
@@ -343,11 +343,13 @@ func TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced(t *testing.T) {
 	t.Parallel()
 	for replaced := range 2 {
 		onSite(t, 2, func(f *fleet, site []*machine) {
-			f.stop(site[1])
+			f.kill(site[1])
 			f.agree(site[:1], site[0])
-			f.stop(site[0])
+			f.kill(site[0])
 			f.wipe(site[replaced])
 			f.startWithout(site, 2)
+			f.wantWaitFor(site[1], site[replaced])
+			f.wantLatest(site[1], "v1")
 			f.mustPublish(site[1], "v2")
 		})
 	}
@@ -378,6 +380,7 @@ func TestTheLossOfOneDiskUndoesNoUnpublish(t *testing.T) {
 			f.kill(site...)
 			f.wipe(site[0])
 			f.startWithout(site, 2)
+			f.wantWaitFor(site[1], site[0])
 			if got := f.lookUp(site[1], "v1"); got != "none" {
 				f.t.Errorf("v1 is %q", got)
 			}
@@ -385,10 +388,10 @@ func TestTheLossOfOneDiskUndoesNoUnpublish(t *testing.T) {
 	}
 }
 
-func TestTheLastMachineOfASiteMayUnpublishOnceTheOtherIsGivenUp(t *testing.T) {
+func TestTheLastMachineOfASiteMayUnpublishOnceItHasRecovered(t *testing.T) {
 	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
-		f.stop(site[1])
+		f.kill(site[1])
 		f.forget(site[0])
 		f.agree(site[:1], site[0])
 		f.wantWaitFor(site[0], site[1])

@@ -52,7 +52,7 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 			outcome.Bindings = append(outcome.Bindings, b)
 		}
 	}
-	if s.replica.Position().Index > 0 || s.table.Digest() != 0 { // Otherwise there has never been a table.
+	if s.replica.Status().Founded { // Otherwise this machine is on no register.
 		d, err = s.awaitRelief(ctx, waiting)
 	}
 	outcome.Unanswered = d.unanswered
@@ -71,7 +71,7 @@ func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) 
 	if err != nil {
 		return doubt{}, err
 	}
-	return s.catchUp(ctx, waiting) // Under a leader of 0.2.0, only this node has the record so far.
+	return s.catchUp(ctx, waiting)
 }
 
 // saveInAnotherSite is for the last machine of a site, once it is drained. It has a machine that stays save the table, unless the
@@ -116,7 +116,7 @@ func (s *Service) saveOn(ctx context.Context, heir call.Peer) bool {
 	defer cancel()
 	reply, err := s.exchange(ctx, heir, wire.NameSync{}) // Records that reach it by a poll could otherwise follow the save.
 	if err == nil {
-		reply, err = s.exchange(ctx, heir, wire.NameSync{Agree: reply.Position.Epoch.Founded(), Save: true})
+		reply, err = s.exchange(ctx, heir, wire.NameSync{Agree: reply.Founded, Save: true})
 	}
 	return err == nil && reply.Heir
 }

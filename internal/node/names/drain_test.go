@@ -12,7 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // A keeper says that its copy is whole until it has noticed damage.
@@ -163,7 +162,6 @@ func TestADrainedLastMachineConfirmsNoChangeThatOnlyItHas(t *testing.T) {
 // The machine that was off sees what it would see if the drained ones had been retired for good.
 func TestAMachineThatDrainedOnesGaveUpDeniesNoLaterTag(t *testing.T) {
 	t.Parallel()
-	var bug error
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -182,14 +180,16 @@ func TestAMachineThatDrainedOnesGaveUpDeniesNoLaterTag(t *testing.T) {
 			}
 		}
 		drained[0].giveUp()
+		f.wantNoVoice(drained[0])
+		f.start(off)
+		f.agree(site, site...)
 		f.mustPublish(drained[0], "v1")
-		f.kill(drained...)
+		f.kill(site...)
 		f.forget(off)
 		if f.boot(off); f.lookUp(off, "v1") == "none" {
-			bug = errors.New("v1 is denied")
+			t.Error("v1 is denied")
 		}
 	})
-	knownissue.Expect(t, bug)
 }
 
 func TestASitesLastMachineMayLeaveItsTableToASiteThatIsNotFounded(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/identity"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -84,10 +85,6 @@ type machine struct {
 	skew time.Duration
 	// met are the members of every roster that its present run has had.
 	met []*machine
-	// staying is set from its start until it says goodbye.
-	staying bool
-	// peak is the size of its largest roster. It outlasts a restart.
-	peak int
 	// beforeSend, if set, is called before it sends anything.
 	beforeSend func()
 	// forwarded has where its connections to some addresses really lead.
@@ -119,6 +116,8 @@ func (s skewedTable) Decide(command []byte) (records [][]byte, answer []byte) {
 	s.read(func(t *registry.Table) { records, answer = t.Decide(command, time.Now().Add(s.skew)) })
 	return records, answer
 }
+
+const giveUpAfter = 10 * time.Minute
 
 // missing is the path of a file that no cache has.
 const missing = "missing"
@@ -159,9 +158,13 @@ func (f *fleet) addSite(name string, size int) (site []*machine) {
 func (f *fleet) start(machines ...*machine) {
 	for _, m := range machines {
 		c, table := m.config, NewTable()
+		id, err := identity.Open(vfs.OS{}, c.Data, c.Log)
+		if err != nil {
+			f.t.Fatal(err)
+		}
 		voter, err := replica.Open(replica.Config{
-			Data: c.Data, Site: c.Site, Rack: c.Rack, Self: c.Self, Spot: c.Spot, BootstrapExpect: c.BootstrapExpect, Log: c.Log,
-			Seeds: func() []wire.Addr { return get(m, &m.config.Seeds)() }, FS: m.disk, MakeRoom: m.makeRoom,
+			Data: c.Data, Site: c.Site, Self: wire.Voter{Machine: id, Addr: c.Self, Rack: c.Rack, Spot: c.Spot}, Log: c.Log,
+			GiveUpAfter: giveUpAfter, FS: m.disk, MakeRoom: m.makeRoom,
 		}, skewedTable{table, m.skew}, m)
 		if err != nil {
 			f.t.Fatal(err)
@@ -176,7 +179,6 @@ func (f *fleet) start(machines ...*machine) {
 		f.mu.Lock()
 		m.Service, m.voter, m.met, m.off = s, voter, nil, func() { cancel(); running.Wait() }
 		f.mu.Unlock()
-		m.staying = true
 		running.Go(calls.Run)
 		running.Go(func() { s.Run(ctx) })
 		running.Go(func() { voter.Run(ctx) })
@@ -217,36 +219,26 @@ func (f *fleet) found(m *machine) {
 
 // observe plays the membership. Away says that a machine which is not in the roster has yet to be given up.
 func (f *fleet) observe(roster, side []*machine, away bool) {
-	peak := len(roster)
 	for _, m := range side {
-		peak = max(peak, m.peak)
-	}
-	for _, m := range side {
-		m.peak = peak
 		f.mu.Lock()
 		m.roster, m.side = slices.Clone(roster), slices.Clone(side)
 		f.mu.Unlock()
 		coordinator := side[0].config.Self
 		m.Observe(Site{Coordinator: coordinator, Majority: true, Members: addrsOf(roster), Away: away})
-		m.voter.Observe(corenames.Site{
-			Coordinator: coordinator, Members: addrsOf(side), Majority: true,
-			Departed: peak - len(side), Divided: corenames.CouldGoOn(min(peak-len(side), f.vanished(side)), peak),
-		})
+		m.voter.Observe(corenames.Site{Coordinator: coordinator, Members: addrsOf(side), Majority: true})
 	}
-}
-
-// vanished counts the machines of a site that are not on one side of it, and have said no goodbye.
-func (f *fleet) vanished(side []*machine) (count int) {
-	for _, m := range f.machines {
-		if m.config.Site == side[0].config.Site && m.staying && !slices.Contains(side, m) {
-			count++
-		}
-	}
-	return count
 }
 
 // forget has a machine forget those that have left its roster.
-func (f *fleet) forget(m *machine) { m.met, m.peak = nil, 0 }
+func (f *fleet) forget(m *machine) { m.met = nil }
+
+// recover runs `kettle recover` on a machine, or gives up after a minute.
+func (f *fleet) recover(m *machine, lost ...*machine) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	_, err := m.voter.Recover(ctx, addrsOf(lost), func(string) {})
+	return err
+}
 
 func (m *machine) giveUp() { m.voter.GiveUp(m.fleet.t.Context()) }
 
@@ -266,21 +258,11 @@ func (f *fleet) kill(machines ...*machine) {
 	}
 }
 
-// stop switches machines off in good order, all at once.
-func (f *fleet) stop(machines ...*machine) {
-	var leaving sync.WaitGroup
-	for _, m := range machines {
-		m.staying = false
-		leaving.Go(func() { m.voter.Leave(); f.kill(m) })
-	}
-	leaving.Wait()
-}
-
 // wipe switches machines off, and gives them empty disks.
 func (f *fleet) wipe(machines ...*machine) {
 	f.kill(machines...)
 	for _, m := range machines {
-		m.config.Data, m.peak = f.t.TempDir(), 0
+		m.config.Data = f.t.TempDir()
 	}
 }
 
@@ -431,9 +413,9 @@ func (e *wireEnd) Send(m wire.Message) {
 	case far.service != nil && far.service == far.at.Service:
 		far.post(func() { far.voter.Received(far, m) })
 	case far.at.closed.Load() || e.at.mute.Load():
-		e.end(wire.Broken)
+		e.end()
 	default:
-		e.end(wire.Refused)
+		e.end()
 	}
 }
 
@@ -448,18 +430,18 @@ func (e *wireEnd) breakOff() {
 func (e *wireEnd) Close() {
 	e.at.fleet.mu.Lock()
 	defer e.at.fleet.mu.Unlock()
-	if e.end(wire.Broken); e.at.zone == e.other.at.zone {
-		e.other.end(wire.Broken)
+	if e.end(); e.at.zone == e.other.at.zone {
+		e.other.end()
 	}
 }
 
-func (e *wireEnd) end(cause wire.Cause) {
+func (e *wireEnd) end() {
 	switch {
 	case e.ended || e.service == nil:
 	case e.purpose == wire.ForCalls:
 		e.post(func() { e.service.calls.Closed(e) })
 	default:
-		e.post(func() { e.voter.Closed(e, cause) })
+		e.post(func() { e.voter.Closed(e) })
 	}
 	e.ended = true
 }

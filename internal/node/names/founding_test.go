@@ -80,7 +80,7 @@ func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem(t *testing.T) {
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.isolateTwoWiped(site, 3)
 		f.wantNoVoice(site[1])
-		if said := strings.Join(site[1].warnings(), "\n"); !strings.Contains(said, site[2].config.Self.String()) {
+		if said := strings.Join(site[1].warnings(), "\n"); !strings.Contains(said, "kettle init") {
 			f.t.Errorf("the warnings are: %s", said)
 		}
 		site[1].giveUp()
@@ -100,6 +100,7 @@ func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
 			f.t.Errorf("the latest tag is %q", got)
 		}
 		f.agree(site, site...)
+		f.wantWaitFor(site[0], site[:2]...)
 		f.wantLatest(site[0], "v2")
 	})
 }
@@ -133,6 +134,7 @@ func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T
 			f.wantNoVoice(site[0])
 			f.move(1, there...) // It reaches only the wiped machines.
 			f.agree(site, site[2:]...)
+			f.wantWaitFor(site[3], site[:2]...)
 			f.mustPublish(site[3], "v4")
 			time.Sleep(time.Minute)
 			if tag := f.lookUp(there[0], "v4"); tag != "" {
@@ -214,11 +216,11 @@ func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
 	}
 }
 
-func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
+func TestWipedMachinesDoNotAnswerAnotherSiteForTheirOwn(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
-		here, there := f.addSite("here", 5), f.addSite("there", 1)
+		here, there := f.addSite("here", 6), f.addSite("there", 1)
 		f.start(there...)
 		f.boot(here...)
 		f.agree(there, there...)
@@ -232,7 +234,7 @@ func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
 	})
 }
 
-func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
+func TestOneRecoveryIsEnoughAfterMostSeedsAreLost(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
@@ -244,8 +246,7 @@ func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
 		f.mustPublish(site[0], "v1")
 		f.kill(site[:2]...)
 		f.agree(site[2:], site[2])
-		site[2].giveUp()
-		time.Sleep(callTimeout)
+		f.wantWaitFor(site[2], site[:2]...)
 		f.wantLatest(site[2], "v1")
 	})
 }

@@ -95,7 +95,7 @@ func TestASiteThatRestartsOnFullDisksCanUnpublishWhateverAnotherHasPublished(t *
 		there[0].learn(longRun()...)
 		f.restart(here...)
 		for _, m := range here {
-			f.stop(m)
+			f.kill(m)
 			f.start(m)
 			f.agree(here, here...)
 		}
@@ -119,11 +119,12 @@ func TestAFullDiskThatHasMissedAChangeDoesNotClaimIt(t *testing.T) {
 		if err := f.unpublish(here[1]); err != nil {
 			f.t.Fatal(err)
 		}
-		unpublished := here[1].voter.Position()
+		_, unpublished, _ := tablelog.Open(disk, here[0].config.Data)
 		f.restart(here...)
 		b, _ := f.savedTable(here[2]).Get(registry.Key(release))
-		if _, stored, err := tablelog.Open(disk, here[2].config.Data); err != nil || b.Live() && !unpublished.After(stored.Note.Position) {
-			f.t.Errorf("the disk lacks the unpublish, and claims %+v: %v", stored.Note.Position, err)
+		_, stored, err := tablelog.Open(disk, here[2].config.Data)
+		if err != nil || b.Live() && stored.Note.Latest.Chain == unpublished.Note.Latest.Chain {
+			f.t.Errorf("the disk lacks the unpublish, and claims %+v: %v", stored.Note.Latest.Position, err)
 		}
 		f.wantLatest(here[2], "none")
 	})

@@ -105,8 +105,8 @@ func (f *fleet) copyDisk(m *machine) string {
 
 // backUp copies a machine's data folder.
 func (f *fleet) backUp(m *machine) (restore func()) {
-	backup, peak := f.copyDisk(m), m.peak
-	return func() { m.config.Data, m.peak = backup, peak }
+	backup := f.copyDisk(m)
+	return func() { m.config.Data = backup }
 }
 
 // snapshot is backUp for the whole filesystem, whose files keep their inodes.

@@ -12,11 +12,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// withCutOffPublish runs a test on a site of five whose coordinator is publishing other files as v2. It and its second keeper
+// withCutOffPublish runs a test on a site of six whose coordinator is publishing other files as v2. It and its second keeper
 // were cut off from the rest once the publish had begun, and the rest have gone on. The channel gives the end of that publish.
 func withCutOffPublish(t *testing.T, test func(f *fleet, site []*machine, first <-chan error)) {
 	t.Helper()
-	onSite(t, 5, func(f *fleet, site []*machine) {
+	onSite(t, 6, func(f *fleet, site []*machine) {
 		hide := func(hidden bool) {
 			for _, m := range site[2:] {
 				set(m, &m.hidden, hidden)
@@ -33,7 +33,7 @@ func withCutOffPublish(t *testing.T, test func(f *fleet, site []*machine, first 
 		time.Sleep(time.Second)
 		hide(false)
 		if f.agree(site, site[2:]...); len(first) > 0 {
-			f.t.Fatalf("the publish has ended on two machines of five: %v", <-first)
+			f.t.Fatalf("the publish has ended on two machines of six: %v", <-first)
 		}
 		test(f, site, first)
 	})

@@ -6,13 +6,13 @@ import "testing"
 func TestTheLossOfOneDiskHidesNoTagAfterAllHaveStoppedAtOnce(t *testing.T) {
 	t.Parallel()
 	onSite(t, 4, func(f *fleet, site []*machine) {
-		f.stop(site...)
+		f.kill(site...)
 		f.boot(site[0], site[3])
 		latest := "v1"
 		if f.publish(site[3], "v2") == nil {
 			latest = "v2"
 		}
-		f.stop(site[3])
+		f.kill(site[3])
 		f.wipe(site[0])
 		f.start(site[:3]...)
 		f.observe(site[:3], site[:3], true)

@@ -162,8 +162,6 @@ type Service struct {
 	notice  wire.NameNotice
 	// noticedIn is the term in which that was last confirmed.
 	noticedIn context.Context
-	// recalled has the latest position of each other site.
-	recalled map[string]wire.Position
 	// short and lost count the releases with too few keepers, and with none. Only a coordinator knows them.
 	short, lost int
 	// troubled is when lookups began to lack the voters or the coordinator, and lastTroubled when one last did.
@@ -174,7 +172,7 @@ type Service struct {
 func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replica) (*Service, error) {
 	s := &Service{
 		cfg: cfg, host: host, calls: calls, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
-		table: table, replica: replica, recalled: map[string]wire.Position{}, listed: map[string]time.Time{},
+		table: table, replica: replica, listed: map[string]time.Time{},
 		finds: finds{wake: make(chan struct{}, 1)}, regreet: make(chan struct{}, 1),
 	}
 	promises, err := s.folder.Promises()

@@ -2,11 +2,6 @@ package names
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -29,52 +24,35 @@ func (s *Service) Read(f func(*registry.Table)) (changed <-chan struct{}) { retu
 // Learn merges records that need no agreement. From a coordinator, they reach every member at once.
 func (s *Service) Learn(records ...[]byte) { s.replica.Learn(records...) }
 
-// CatchUp brings the table up to date with the fleet, and returns the sites that did not answer, or not with all their sides.
+// CatchUp brings the table up to date with the fleet, and returns the sites that did not answer, or have not been founded.
 // For the latter, the caveat says what to do.
 func (s *Service) CatchUp(ctx context.Context, waiting func(reason string)) (unanswered []string, caveat string, _ error) {
 	d, err := s.doubtOrders(ctx, waiting)
-	return append(d.unanswered, d.divided...), d.caveat, err
+	return append(d.unanswered, d.unfounded...), d.caveat, err
 }
 
-// doubtOrders is catchUp for an answer about standing orders.
+// doubtOrders is catchUp for an answer about standing orders. A site that has not been founded cannot say that it has none.
 func (s *Service) doubtOrders(ctx context.Context, waiting func(reason string)) (doubt, error) {
+	if s.cfg.Self.IsValid() && !s.Founded() {
+		_ = s.replica.Sync(ctx) // A machine that has only just joined hears of the founding now, if there is one.
+	}
 	d, err := s.catchUp(ctx, waiting)
-	// A seed may have rejoined a moment ago, or be looking for a new coordinator.
-	for began := time.Now(); err == nil && len(d.lostSeeds) > 0 && time.Since(began) < memberTimeout && pause(ctx, retryPause, nil); {
-		d, err = s.catchUp(ctx, waiting)
+	if !s.Founded() {
+		d.unfounded = append([]string{s.cfg.Site}, d.unfounded...)
 	}
-	if err == nil && len(d.lostSeeds) == 0 && !s.hasVoters() {
-		s.askSeeds(ctx)
-	}
-	if d.caveat == "" && len(d.lostSeeds) > 0 {
-		d.divided = []string{d.seedless}
-		d.caveat = fmt.Sprintf("most seeds of site %s are absent, and may have taken orders as a new site; bring back %s, "+
-			"or run `kettle give-up` in that site if that is lost for good", d.seedless, strings.Trim(fmt.Sprint(d.lostSeeds), "[]"))
+	if len(d.unfounded) > 0 {
+		d.caveat = "site " + d.unfounded[0] + " has not been founded, so it cannot tell whether machines out of reach have orders; " +
+			"if it is new, run `kettle init` once on any of its machines"
 	}
 	return d, err
-}
-
-// askSeeds is for a site that has never used its table. Its coordinator awaits no member's, though seeds may have just rejoined with orders.
-func (s *Service) askSeeds(ctx context.Context) {
-	ctx, cancel := call.WithPatience(ctx, memberTimeout)
-	defer cancel()
-	site := s.observed()
-	var asking sync.WaitGroup
-	for _, seed := range s.cfg.Seeds() {
-		if seed != s.cfg.Self && (slices.Contains(site.Members, seed) || len(site.Members) < site.Size) {
-			// If it is absent, the coordinator says whether that matters.
-			asking.Go(func() { _, _ = s.exchange(ctx, s.member(seed), wire.NameSync{}) })
-		}
-	}
-	asking.Wait()
 }
 
 // ChangeOrders has the voters commit the records that choose returns from an up-to-date table, or else those that the
 // command has planned already. It returns the other sites that have yet to save them.
 func (s *Service) ChangeOrders(ctx context.Context, waiting func(reason string), choose func(*registry.Table) ([]registry.Order, error),
 ) (unanswered []string, err error) {
-	if _, err := s.catchUp(ctx, waiting); err != nil { // Until then, this node may not know that the site has voters.
-		return nil, err
+	if !s.cfg.Self.IsValid() {
+		return nil, errNoDaemon
 	}
 	if err := s.withVoters(ctx, waiting); err != nil {
 		return nil, err

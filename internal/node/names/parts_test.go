@@ -153,7 +153,7 @@ func TestPartsOutliveTheirCoordinator(t *testing.T) {
 
 func TestPartsThatArePublishedAgainRestoreAReleaseThatHasLostBothKeepers(t *testing.T) {
 	t.Parallel()
-	onSite(t, 5, func(f *fleet, site []*machine) {
+	onSite(t, 6, func(f *fleet, site []*machine) {
 		a, b := shard("a", 'a'), shard("b", 'b')
 		f.startPart(site[3], 2, 2, b)
 		first := f.startPart(site[4], 1, 2, a)

@@ -288,13 +288,12 @@ func TestVotersWithoutMostOfTheirSiteWaitForItsRackOnlyAsLongAsAMajorityWould(t 
 		f := newFleet(t)
 		site := f.addSite("here", 7)
 		for i, m := range site {
-			if m.config.DeadAfter = stallTime; i >= 3 {
+			if m.config.DeadAfter = stallTime; i >= 5 {
 				m.config.Rack = "apart"
 			}
 		}
-		giveSeeds(site, site[:3])
 		f.boot(site...)
-		f.kill(site[3:]...)
+		f.kill(site[5:]...)
 		lost := time.Now()
 		site[0].Observe(Site{Coordinator: site[0].config.Self, Members: addrsOf(site)})
 		if f.mustPublish(site[1], "v1"); time.Since(lost) < stallTime {
@@ -322,7 +321,7 @@ func TestAPublishWaitsForTheOtherRackWhileItsCopyStalls(t *testing.T) {
 				if acted.Store(true); mended {
 					close(thawed)
 				} else {
-					f.stop(apart)
+					f.kill(apart)
 					f.observe(site[:3], site[:3], true)
 				}
 			}).Stop()
@@ -368,7 +367,7 @@ func TestAPublishStaysInItsSiteOnceTheOtherRackIsDead(t *testing.T) {
 		here[2].config.Rack = "apart"
 		f.boot(here...)
 		f.boot(there...)
-		f.stop(here[2])
+		f.kill(here[2])
 		f.agree(here[:2], here[:2]...)
 		outcome, err := here[0].Publish(t.Context(), target, release.ID, files, ignore)
 		if err != nil || !slices.Equal(outcome.Keepers, addrsOf(here[:2])) || len(keepersOf(there)) > 0 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -135,11 +136,11 @@ func TestARecordThatOnlyOneDiskHasSavedSpoilsNoConfirmedTag(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		records, _ := site[0].table.Decide(f.interruptPublish(site[1], false))
 		f.kill(site...)
-		if err := tablelog.Create(vfs.OS{}, site[2].config.Data, records); err != nil || len(records) == 0 {
+		if err := saveRecords(vfs.OS{}, site[2].config.Data, records); err != nil || len(records) == 0 {
 			f.t.Fatal(records, err)
 		}
 		f.boot(site[:2]...)
-		site[0].giveUp()
+		f.wantWaitFor(site[0], site[2])
 		if err := f.publishOther(site[0], "v2"); err != nil {
 			f.t.Fatal(err)
 		}
@@ -374,4 +375,13 @@ func TestAnAbandonedTagIsNotFreedWhileASiteIsSilent(t *testing.T) {
 		}
 		f.wantLatest(there[0], "v2")
 	})
+}
+
+// saveRecords adds records to the table of a machine that is off.
+func saveRecords(fsys vfs.FS, data string, records [][]byte) error {
+	log, stored, err := tablelog.Open(fsys, data)
+	if err != nil {
+		return err
+	}
+	return log.Save(corenames.Write{Records: records, Note: stored.Note})
 }

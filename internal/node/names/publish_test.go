@@ -134,22 +134,21 @@ func TestOnlyLastingMachinesKeepAReleaseUnlessAllAreSpot(t *testing.T) {
 func TestAPublishSaysThatTheVotersAreMissingWhileItsCopyIsMade(t *testing.T) {
 	t.Parallel()
 	onSite(t, 8, func(f *fleet, site []*machine) {
-		isVoter := func(m *machine) bool { return slices.Contains(site[0].voter.Status().Voters, m.config.Self) }
-		rest := slices.DeleteFunc(slices.Clone(site), isVoter)
+		rest := site[5:]
 		for _, m := range rest {
 			set(m, &m.secure, func(ctx context.Context, _ []source.Entry, _ func()) error {
 				<-ctx.Done()
 				return ctx.Err()
 			})
 		}
-		f.kill(slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(rest, m) })...)
+		f.kill(site[:5]...)
 		f.agree(site, rest...)
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
 		defer cancel()
 		var said []string
 		_, _ = rest[0].Publish(ctx, source.Target{Repo: target.Repo, Revision: "v2"}, release.ID, files,
 			func(reason string) { said = append(said, reason) })
-		if len(said) != 1 || !strings.Contains(said[0], "making a copy") || !strings.Contains(said[0], "kettle give-up") {
+		if len(said) != 1 || !strings.Contains(said[0], "making a copy") || !strings.Contains(said[0], "kettle recover") {
 			f.t.Errorf("the publish said %q", said)
 		}
 	})

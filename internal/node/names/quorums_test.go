@@ -13,7 +13,6 @@ import (
 	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // Wherever the membership could be fooled, these tests let it say that it has a majority.
@@ -24,6 +23,7 @@ func TestMachinesWithOldDisksDoNotSpeakForTheSite(t *testing.T) {
 		for size := 4; size >= 2; size-- { // Machines are lost one at a time.
 			f.kill(site[size])
 			f.agree(site[:size], site[:size]...)
+			site[0].giveUp()
 		}
 		f.mustPublish(site[0], "v2")
 		f.kill(site[:2]...)
@@ -43,8 +43,8 @@ func TestMachinesWithOldDisksDoNotSpeakForTheSite(t *testing.T) {
 
 func TestAMinorityNeitherBindsNorAnswersHoweverItsRosterShrinks(t *testing.T) {
 	t.Parallel()
-	onSite(t, 5, func(f *fleet, site []*machine) {
-		most, rack := site[:3], site[3:]
+	onSite(t, 6, func(f *fleet, site []*machine) {
+		most, rack := site[:4], site[4:]
 		f.move(1, rack...)
 		f.agree(site, rack...)
 		f.mustPublish(most[0], "v2")
@@ -64,7 +64,7 @@ func TestAPublishThatFindsNoKeeperInAMinorityNamesTheWayOut(t *testing.T) {
 		var said string
 		v2 := source.Target{Repo: target.Repo, Revision: "v2"}
 		_, _ = site[0].Publish(ctx, v2, release.ID, files, func(reason string) { said = reason })
-		if !strings.Contains(said, "kettle give-up") {
+		if !strings.Contains(said, "kettle recover") {
 			f.t.Errorf("it waits because %s", said)
 		}
 	})
@@ -80,7 +80,9 @@ func TestVotersThatCouldNotSaveATagDoNotDenyItAfterAPowerCut(t *testing.T) {
 				f.t.Fatal(err)
 			}
 		}
-		f.mustPublish(site[0], "v2")
+		if f.publish(site[0], "v2") == nil {
+			f.t.Fatal("two disks of five have confirmed a tag")
+		}
 		f.kill(site...)
 		for _, m := range failing {
 			log := m.config.Data + "/names/table"
@@ -133,7 +135,7 @@ func TestAGoodbyeWhoseAnswerIsLostGivesNamesNoSecondVoice(t *testing.T) {
 			if f.move(1, site[3:]...); !heard {
 				f.move(1, leaver)
 			}
-			f.stop(leaver)
+			f.kill(leaver)
 			f.agree(site[:2], site[:2]...)
 			f.move(1, leaver)
 			f.start(leaver)
@@ -169,24 +171,21 @@ func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.missOne(site)
-		f.stop(site[1])
-		f.stop(site[2])
+		f.kill(site[1])
+		f.kill(site[2])
 		f.agree(site[:1], site[0]) // Their goodbyes have arrived.
 		f.wantLatest(site[0], "")
 	})
 }
 
-// The first of two was paused and given up. When it wakes, it still takes itself for the coordinator of a majority.
+// The first of three was paused and given up. When it wakes, it still takes itself for the leader.
 func TestAVoterThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
 	t.Parallel()
-	onSite(t, 2, func(f *fleet, site []*machine) {
-		paused, rest := site[0], slices.Concat(site[1:], f.addSite("here", 1))
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		paused, rest := site[0], site[1:]
 		f.move(1, paused)
-		f.forget(rest[0])
-		f.agree(rest[:1], rest[0])
-		rest[0].giveUp()
-		f.start(rest[1])
 		f.agree(rest, rest...)
+		rest[0].giveUp()
 		f.mustPublish(rest[0], "v2")
 		f.move(0, paused)
 		f.mu.Lock()
@@ -205,7 +204,6 @@ func TestAVoterThatWasGivenUpAsksBeforeItAnswers(t *testing.T) {
 // Two of three are cut off, and go on running.
 func TestARunningMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
 	t.Parallel()
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		hung, rest := site[:2], slices.Concat(site[2:], f.addSite("here", 1))
 		f.move(1, hung...)
@@ -214,12 +212,11 @@ func TestARunningMajorityThatWasGivenUpGivesNoOldAnswer(t *testing.T) {
 		rest[0].giveUp()
 		f.start(rest[1])
 		f.agree(rest, rest...)
-		f.mustPublish(rest[0], "v2")
-		if f.lookUp(hung[0], source.DefaultRevision) == "v1" {
-			bug = errors.New("the latest tag is v1, with no warning")
-		}
+		rest[0].giveUp()
+		f.wantNoVoice(rest[0])
+		f.mustPublish(hung[0], "v2")
+		f.wantLatest(hung[1], "v2")
 	})
-	knownissue.Expect(t, bug)
 }
 
 // The coordinator must not take the refusals for the end of the second machine's daemon.
@@ -268,6 +265,7 @@ func TestASiteRecoversByItself(t *testing.T) {
 				f.kill(site[0])
 				site = site[1:]
 				f.agree(site, site...)
+				time.Sleep(giveUpAfter)
 			}
 			return site
 		}},
@@ -278,19 +276,19 @@ func TestASiteRecoversByItself(t *testing.T) {
 			f.start(site[0])
 			return site[:3]
 		}},
-		"from a replaced disk in a site of two": {2, func(f *fleet, site []*machine) []*machine {
+		"from a replaced disk in a site of three": {3, func(f *fleet, site []*machine) []*machine {
 			f.wipe(site[0])
 			f.start(site[0])
 			return site
 		}},
-		"from a clean restart": {5, func(f *fleet, site []*machine) []*machine {
-			f.stop(site...)
-			f.start(site...)
-			return site
+		"from a power cut after which a sixth stays off": {12, func(f *fleet, site []*machine) []*machine {
+			f.kill(site...)
+			f.start(site[2:]...)
+			return site[2:]
 		}},
-		"when most machines stop at once": {12, func(f *fleet, site []*machine) []*machine {
-			f.stop(site[:10]...)
-			return site[10:]
+		"from losing a third at once": {12, func(f *fleet, site []*machine) []*machine {
+			f.kill(site[:4]...)
+			return site[4:]
 		}},
 		"when every address has changed": {3, func(f *fleet, site []*machine) []*machine {
 			f.kill(site...)
@@ -314,75 +312,50 @@ func TestASiteRecoversByItself(t *testing.T) {
 	}
 }
 
-// Snapshots of these machines' disks would look the same, if the last had come back and published since.
-func TestAStoppedSiteWaitsForAMachineThatWasNeitherDrainedNorGivenUp(t *testing.T) {
+func TestAWorseLossWaitsUntilTheOperatorRecovers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		size  int
-		event func(f *fleet, site []*machine) (left []*machine)
+		size, lost int
+		restart    bool
 	}{
-		"a clean restart just after a machine was lost": {7, func(f *fleet, site []*machine) []*machine {
-			f.move(1, site[6])
-			for size := 5; size >= 1; size-- {
-				f.stop(site[size])
-				f.observe(site[:size], site[:size], true)
-			}
-			f.stop(site[0])
-			f.start(site[:6]...)
-			return site[:6]
-		}},
-		"when every address has changed after it has shrunk": {4, func(f *fleet, site []*machine) []*machine {
-			f.stop(site[3])
-			f.agree(site[:3], site[:3]...)
-			f.kill(site...)
-			moved := f.addSite("here", 3)
-			for i, m := range moved {
-				m.config.Data, m.peak = site[i].config.Data, site[i].peak
-			}
-			f.start(moved...)
-			return moved
-		}},
+		"one of two":                          {2, 1, false},
+		"most machines at once":               {12, 10, false},
+		"one of three, in a power cut":        {3, 1, true},
+		"a quarter of twelve, in a power cut": {12, 3, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			onSite(t, c.size, func(f *fleet, site []*machine) {
-				left := c.event(f, site)
+				lost, left := site[:c.lost], site[c.lost:]
+				if f.kill(lost...); c.restart {
+					f.kill(left...)
+					f.start(left...)
+				}
 				f.agree(left, left...)
-				f.wantWaitFor(left[1], site[c.size-1])
-				f.wantLatest(left[1], "v1")
+				f.wantWaitFor(left[0], lost...)
+				f.wantLatest(left[len(left)-1], "v1")
+				newcomer := f.addSite("here", 1)
+				f.start(newcomer...)
+				left = slices.Concat(left, newcomer)
+				f.agree(left, left...)
 				f.mustPublish(left[1], "v2")
 			})
 		})
 	}
 }
 
-func TestACleanRestartThatBeginsWithTheCoordinatorWaitsForALostMachine(t *testing.T) {
-	t.Parallel()
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.move(1, site[2])
-		time.Sleep(callTimeout)
-		f.stop(site[0])
-		f.agree(site[1:2], site[1]) // The goodbye has taken the lost machine's vote in the roster.
-		f.stop(site[1])
-		f.boot(site[:2]...)
-		f.wantWaitFor(site[1], site[2])
-		f.mustPublish(site[1], "v2")
-	})
-}
-
-func TestACleanRestartInAnyOrderWaitsForAMachineThatWasJustLost(t *testing.T) {
+func TestACleanRestartInAnyOrderNeedsNoMachineThatWasJustLost(t *testing.T) {
 	t.Parallel()
 	for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}} {
 		onSite(t, 5, func(f *fleet, site []*machine) {
 			f.move(1, site[4])
 			for _, i := range order {
-				f.stop(site[i])
+				f.kill(site[i])
 				if left := slices.DeleteFunc(slices.Clone(site[:4]), func(m *machine) bool { return m.Service == nil }); len(left) > 0 {
 					f.observe(append(left, site[4]), left, false)
 				}
 			}
 			f.boot(site[:4]...)
-			f.wantWaitFor(site[1], site[4])
 			f.wantLatest(site[1], "v1")
 			f.mustPublish(site[1], "v2")
 		})
@@ -401,22 +374,14 @@ func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheVoters(t *testing.T) {
 	})
 }
 
-func TestPublishingOutlastsTheLossOfOneOfThreeVotersAsAnotherRestarts(t *testing.T) {
+func TestPublishingOutlastsTheLossOfOneOfFourVotersAsAnotherRestarts(t *testing.T) {
 	t.Parallel()
-	var bug error
 	onSite(t, 4, func(f *fleet, site []*machine) {
-		voters := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool {
-			return !slices.Contains(site[0].voter.Status().Voters, m.config.Self)
-		})
-		f.kill(voters[1:]...)
-		f.start(voters[1])
-		left := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return m == voters[2] })
-		f.agree(site, left...)
-		bug = f.publish(left[0], "v2")
-		left[0].giveUp()
-		f.mustPublish(left[0], "v2")
+		f.kill(site[1:3]...)
+		f.start(site[1])
+		f.agree(site, site[0], site[1], site[3])
+		f.mustPublish(site[0], "v2")
 	})
-	knownissue.Expect(t, bug)
 }
 
 // A firewall refuses connections between the first two machines, and each still reaches most voters.

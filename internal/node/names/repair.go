@@ -122,7 +122,7 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 	c.give(orders[:min(len(orders), maxOrders)])
 }
 
-// diskWarnings says what is wrong with the voters' disks, and with those on the register.
+// diskWarnings says what is wrong with the voters' disks.
 func (c *coordinator) diskWarnings() (warnings []string) {
 	voters := c.replica.Status()
 	if voters.Full && c.inUse() {
@@ -130,10 +130,6 @@ func (c *coordinator) diskWarnings() (warnings []string) {
 	}
 	for _, addr := range voters.Failing {
 		warnings = append(warnings, addr.String()+" votes on published names and cannot save them; make room on its disk, mend it, or add a lasting machine")
-	}
-	for _, disk := range voters.Strays[:min(len(voters.Strays), maxWarnings)] {
-		warnings = append(warnings, "after a restart of the site, published names and orders wait for "+disk+
-			"; bring it back, or if it has gone for good, run `kettle give-up` while all other machines run")
 	}
 	return warnings
 }

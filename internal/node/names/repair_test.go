@@ -385,10 +385,9 @@ func TestALostCopyIsReplacedWithoutTheVoters(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 9)
 		f.boot(site...)
-		status, _ := site[0].Status()
-		rest := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(status.Voters, m.config.Self) })
+		rest := site[5:]
 		f.publishTo(rest[0], rest[1], "v1")
-		f.kill(slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(rest[1:], m) })...)
+		f.kill(site[:6]...)
 		f.agree(site, rest[1:]...)
 		time.Sleep(time.Minute)
 		if f.wantLatest(rest[1], ""); len(keepersOf(site)) != 2 {

@@ -169,16 +169,14 @@ type doubt struct {
 	trouble string
 	// slow is set if it is among them although it waits for no machine and no operator.
 	slow bool
-	// caveat is set if there may be a second site under one name, and says how to rule that out.
-	caveat  string
-	divided []string // the sites of which that is so
-	// seedless and lostSeeds are as in [wire.SyncReply]. They matter only for orders, since names need a founding.
-	seedless  string
-	lostSeeds []wire.Addr
+	// caveat is set if a site has answered that may know too little, and says how to rule that out.
+	caveat string
+	// unfounded is as in [wire.SyncReply]. It matters only for orders: with a namespace, such a site does not answer at all.
+	unfounded []string
 }
 
-// heardAll reports whether every site has answered, and none may be going on in two parts.
-func (d doubt) heardAll() bool { return len(d.unanswered) == 0 && len(d.divided) == 0 }
+// heardAll reports whether every site has answered.
+func (d doubt) heardAll() bool { return len(d.unanswered) == 0 }
 
 // patience returns how long a lookup tries to be rid of the doubt. Voters that lack nobody are only slow.
 func (d doubt) patience() time.Duration {
@@ -186,15 +184,6 @@ func (d doubt) patience() time.Duration {
 		return slowVotersTime
 	}
 	return siteTimeout
-}
-
-// caveat is that of a refresh in which every site has answered.
-func caveat(divided []string) string {
-	if len(divided) == 0 {
-		return ""
-	}
-	return "a third of the machines of site " + divided[0] + " have vanished, and may know more; " +
-		"bring them back, or run `kettle give-up` in that site if they are lost for good"
 }
 
 // notFound turns the error for something absent into a temporary one, if a machine that did not answer may have it.

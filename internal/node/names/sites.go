@@ -20,16 +20,11 @@ type poller struct {
 	wake chan struct{}
 	// next is closed when the poll that starts next has ended.
 	next chan struct{}
-	// introduced is set once the site has been asked what it knows of this one, and reached once it has said.
-	introduced, reached bool
-	recalled            wire.Position
-	// These describe the last poll. It is answered only if the site's voters did.
-	tried, answered, divided, full bool
-	keepers                        []wire.Keeper
+	// These describe the last poll. It has reached the site if any machine replied, and is answered only if the site's voters did.
+	tried, reached, answered, founded, full bool
+	keepers                                 []wire.Keeper
 	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
 	overdue bool
-	// lostSeeds are those of its last reply.
-	lostSeeds []wire.Addr
 }
 
 // enlist starts a poller for each other site that has none, and returns them all, in order of name.
@@ -40,10 +35,7 @@ func (c *coordinator) enlist() (sites []*poller) {
 		if p := c.sites[site]; p == nil { // One whose seeds' names do not resolve is a site that does not answer.
 			p = &poller{site: site, wake: make(chan struct{}, 1), next: make(chan struct{})}
 			c.sites[site] = p
-			c.spawn(func() {
-				_, _ = c.syncSite(p, wire.NameSync{}) // It asks no voters, since those of a new site wait for its outcome.
-				c.keepPolling(p)
-			})
+			c.spawn(func() { c.keepPolling(p) })
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(c.sites)) {
@@ -76,40 +68,13 @@ func (c *coordinator) keepPolling(p *poller) {
 
 // syncSite is exchange for another site.
 func (c *coordinator) syncSite(p *poller, ask wire.NameSync) (wire.SyncReply, error) {
-	ask.Position = c.replica.Position()
-	reply, err := call.WithSite(c.ctx, c.calls, p.site, func(ctx context.Context, to call.Peer) (wire.SyncReply, error) {
+	return call.WithSite(c.ctx, c.calls, p.site, func(ctx context.Context, to call.Peer) (wire.SyncReply, error) {
 		reply, err := c.exchange(ctx, to, ask)
 		if slices.Contains(reply.Unanswered, p.site) { // It may be cut off from the rest of its site.
 			c.calls.Demote(to)
 		}
 		return reply, err
 	})
-	c.recall(p.site, reply.Position)
-	c.guard.Lock()
-	p.introduced, p.reached, p.recalled = true, err == nil, reply.Recalled
-	c.guard.Unlock()
-	c.passOnSites()
-	return reply, err
-}
-
-// passOnSites tells the replica what the other sites know of this one, once all have been asked.
-func (c *coordinator) passOnSites() {
-	var reached bool
-	var recalled wire.Position
-	c.guard.Lock()
-	for _, p := range c.sites {
-		if !p.introduced {
-			c.guard.Unlock()
-			return
-		}
-		if reached = reached || p.reached; p.recalled.After(recalled) {
-			recalled = p.recalled
-		}
-	}
-	c.guard.Unlock()
-	if c.ctx.Err() == nil {
-		c.replica.HeardSites(reached, recalled)
-	}
 }
 
 // poll makes one exchange, and releases those who were waiting for it.
@@ -124,25 +89,12 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.full, p.lostSeeds = reply.Full, reply.LostSeeds
-	p.divided, p.overdue = len(reply.Divided) > 0, false
+	p.reached, p.founded, p.full, p.overdue = err == nil, reply.Founded, reply.Full, false
 }
 
-// seedlessSite returns any other site that has reported [wire.SyncReply.LostSeeds].
-func (c *coordinator) seedlessSite() (site string, lostSeeds []wire.Addr) {
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	for _, p := range c.sites {
-		if len(p.lostSeeds) > 0 {
-			return p.site, p.lostSeeds
-		}
-	}
-	return "", nil
-}
-
-// pollSites has every other site polled, now or later, and returns those that do not answer, and those that may be
-// divided. Requests that come together share one poll.
-func (c *coordinator) pollSites(ctx context.Context) (unanswered, divided []string) {
+// pollSites has every other site polled, now or later, and returns those that do not answer, and those that answer
+// without having been founded. Requests that come together share one poll.
+func (c *coordinator) pollSites(ctx context.Context) (unanswered, unfounded []string) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
 	defer cancel()
@@ -175,12 +127,12 @@ func (c *coordinator) pollSites(ctx context.Context) (unanswered, divided []stri
 		}
 		if !answered {
 			unanswered = append(unanswered, p.site)
-		} else if p.divided {
-			divided = append(divided, p.site)
+		} else if !p.founded {
+			unfounded = append(unfounded, p.site)
 		}
 		c.guard.Unlock()
 	}
-	return unanswered, divided
+	return unanswered, unfounded
 }
 
 // silentSites returns those that did not answer their last poll.

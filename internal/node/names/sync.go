@@ -27,7 +27,7 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
 	}
 	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
-		d.caveat, d.divided, d.seedless, d.lostSeeds = caveat(heard.Divided), heard.Divided, heard.Seedless, heard.LostSeeds
+		d.unfounded = heard.Unfounded
 	}
 	return d, err
 }
@@ -65,10 +65,10 @@ func (s *Service) awaitFounding(ctx context.Context, waiting func(reason string)
 	})
 }
 
-// withVoters waits until this node has all that its site's voters have committed, whether or not the site has been founded.
+// withVoters waits until this node has all that its site's voters have confirmed. A site that is not founded has no voters.
 func (s *Service) withVoters(ctx context.Context, waiting func(reason string)) error {
 	return retry(ctx, waiting, func() error {
-		if (s.hasVoters() || s.replica.Position().Index > 0) && s.replica.Sync(ctx) != nil {
+		if s.replica.Sync(ctx) != nil {
 			return s.errNoMajority()
 		}
 		_, err := s.consult(ctx, wire.NameSync{Sites: true})
@@ -81,15 +81,7 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync) (wire.SyncRepl
 	return viaCoordinator(ctx, s,
 		func(c *coordinator) (reply wire.SyncReply, _ error) {
 			if ask.Sites {
-				reply.Unanswered, reply.Divided = c.pollSites(ctx)
-				reply.Seedless, reply.LostSeeds = c.seedlessSite()
-			}
-			voters := s.replica.Status()
-			if len(voters.LostSeeds) > 0 {
-				reply.Seedless, reply.LostSeeds = s.cfg.Site, voters.LostSeeds
-			}
-			if voters.Divided {
-				reply.Divided = append(reply.Divided, s.cfg.Site)
+				reply.Unanswered, reply.Unfounded = c.pollSites(ctx)
 			}
 			if ask.Keepers {
 				reply.Keepers, reply.Full = c.keepersForOtherSites(), s.replica.Status().Full
@@ -144,7 +136,7 @@ func (s *Service) serveSync(ctx context.Context, from wire.Link, ask *wire.NameS
 		reply.Unanswered = []string{s.cfg.Site}
 	}
 	if from != nil && from.Site() != s.cfg.Site {
-		reply.Position, reply.Recalled = s.replica.Position(), s.recall(from.Site(), ask.Position)
+		reply.Founded = s.replica.Status().Founded
 		reply.Heir = ask.Save && agreed && !s.Drained() && !s.cfg.Spot
 	}
 	reply.State, reply.News = s.describe(&ask.State), news
@@ -171,14 +163,4 @@ func (s *Service) describe(theirs *wire.NameState) wire.NameState {
 		}
 	})
 	return ours
-}
-
-// recall notes another site's position, and returns the latest that is known.
-func (s *Service) recall(site string, position wire.Position) wire.Position {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if position.Valid() && position.After(s.recalled[site]) {
-		s.recalled[site] = position
-	}
-	return s.recalled[site]
 }

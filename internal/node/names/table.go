@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	corenames "github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/replica"
@@ -22,8 +21,6 @@ type Replica interface {
 	Save(ctx context.Context) error
 	Status() replica.Status
 	Racks() map[wire.Addr]string
-	Position() wire.Position
-	HeardSites(answered bool, recalled wire.Position)
 	SetInUse()
 	SetDrained(drained bool)
 	Retire(ctx context.Context, waiting func(reason string)) (last bool, _ error)
@@ -109,26 +106,17 @@ func (s *Service) hasVoters() bool {
 	return ordered || s.inUse()
 }
 
-// trouble says why the site cannot answer for names, if that is known.
-func (s *Service) trouble() string {
-	voters := s.replica.Status()
-	if voters.Trouble == "" && voters.Leader.IsValid() && !voters.Founded && s.inUse() {
-		return corenames.Unfounded
-	}
-	return voters.Trouble
-}
+// trouble says why the site cannot answer for names, or cannot change them, if that is known.
+func (s *Service) trouble() string { return s.replica.Status().Trouble }
 
-// agree returns once this node has all that its site's voters had committed at the call. Those of a site that has not been
-// founded do not speak for names.
+// agree returns once this node has all that its site's voters had confirmed at the call. It fails in a site that needs voters and
+// has not been founded.
 func (s *Service) agree(ctx context.Context) error {
-	if !s.hasVoters() {
+	if !s.hasVoters() && !s.replica.Status().Founded {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	if s.inUse() && !s.replica.Status().Founded && (s.replica.Sync(ctx) != nil || !s.replica.Status().Founded) {
-		return s.errNoMajority()
-	}
 	return s.replica.Sync(ctx)
 }
 
@@ -142,6 +130,6 @@ func (s *Service) WithTrouble(reason string) string {
 }
 
 func (s *Service) errNoMajority() error {
-	return errcode.New(errcode.Unavailable, "a change of names or orders needs a majority of the voters of site %s; %s",
+	return errcode.New(errcode.Unavailable, "a change of names or orders needs a quorum of the voters of site %s; %s",
 		s.cfg.Site, cmp.Or(s.trouble(), "see `kettle status`"))
 }

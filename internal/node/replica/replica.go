@@ -14,18 +14,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
-	"github.com/kettle-swarm/kettle/internal/storage/birthmark"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
-	// syncTime is how long Sync waits while nothing says why. It outlasts an election.
+	// syncTime is how long Sync waits while nothing says why. It outlasts a takeover.
 	syncTime = 4 * time.Second
-	// leaveTime is how long a voter that is stopping waits to be relieved.
-	leaveTime = 4 * time.Second
-	// giveUpTime is how long GiveUp waits for a leader.
+	// giveUpTime is how long GiveUp waits for a change of the register.
 	giveUpTime = 20 * time.Second
 	// roomPause follows a search for room that has failed.
 	roomPause = 10 * time.Second
@@ -38,14 +35,12 @@ var (
 
 // Config is a service's settings.
 type Config struct {
-	Data, Site, Rack string
-	// Self is unset for a node without peers, which only reads its disk.
-	Self wire.Addr
-	Spot bool
-	// Seeds returns this site's seeds, which may change.
-	Seeds           func() []wire.Addr
-	BootstrapExpect int
-	Log             *slog.Logger
+	Data, Site string
+	// Self has no address for a node without peers, which only reads its disk.
+	Self wire.Voter
+	// GiveUpAfter is as in [names.Config].
+	GiveUpAfter time.Duration
+	Log         *slog.Logger
 	// FS is the real filesystem unless it is set.
 	FS vfs.FS
 	// MakeRoom, if set, evicts cache until the disk has some bytes free.
@@ -59,19 +54,14 @@ type Status = names.Status
 type Service struct {
 	cfg     Config
 	log     *tablelog.Log
-	mark    *birthmark.Mark  // nil for a node without peers
 	writes  chan names.Write // has room for the one that may be under way
 	wake    chan struct{}    // ends the ticker's rest
 	lacking chan int64       // has how many bytes a full disk needs
 	stopped chan struct{}
 
-	mu               sync.Mutex // guards what follows, and is never held during I/O
-	replica          *names.Replica
-	answers          map[uint64]chan []byte
-	leaving, drained bool
-	leavingSince     time.Time
-	// busyAt is when the replica was last called, unless it was idle then. Otherwise ticks follow.
-	busyAt time.Time
+	mu      sync.Mutex // guards what follows, and is never held during I/O
+	replica *names.Replica
+	answers map[uint64]chan []byte
 	// changed, unless it is nil, is closed after the next tick or write.
 	changed chan struct{}
 	said    Status
@@ -99,11 +89,8 @@ func Open(cfg Config, table names.Table, dialer wire.Dialer) (*Service, error) {
 		cfg: cfg, log: log, writes: make(chan names.Write, 1), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		answers: map[uint64]chan []byte{}, lacking: make(chan int64, 1),
 	}
-	if cfg.Self.IsValid() {
-		s.mark, stored.Provenance = birthmark.Open(cfg.Data)
-	}
 	s.replica = names.New(
-		names.Config{Self: cfg.Self, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, BootstrapExpect: cfg.BootstrapExpect},
+		names.Config{Self: cfg.Self, Site: cfg.Site, GiveUpAfter: cfg.GiveUpAfter},
 		table, stored, host{dialer, s}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	return s, nil
 }
@@ -112,17 +99,11 @@ func Open(cfg Config, table names.Table, dialer wire.Dialer) (*Service, error) {
 func (s *Service) do(f func(*names.Replica)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	if !s.busyAt.IsZero() { // Only the wall clock runs while the machine is suspended.
-		s.replica.Paused(max(now.Sub(s.busyAt), now.Round(0).Sub(s.busyAt)))
-	}
 	f(s.replica)
-	if !s.cfg.Self.IsValid() {
+	if !s.cfg.Self.Addr.IsValid() {
 		return
 	}
-	s.replica.Flush()
-	if s.busyAt = (time.Time{}); !s.replica.Idle() {
-		s.busyAt = now
+	if s.replica.Flush(); !s.replica.Idle() {
 		select {
 		case s.wake <- struct{}{}:
 		default:
@@ -133,7 +114,6 @@ func (s *Service) do(f func(*names.Replica)) {
 // Run serves until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer close(s.stopped)
-	defer s.closeMark()
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() { s.write(ctx) })
@@ -158,15 +138,6 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-func (s *Service) closeMark() {
-	s.mu.Lock()
-	left := s.leaving
-	s.mu.Unlock()
-	if left && s.mark != nil {
-		s.mark.Close()
-	}
-}
-
 // write saves until ctx has ended and nothing is left that can be saved.
 func (s *Service) write(ctx context.Context) {
 	for failing := false; ; {
@@ -180,11 +151,6 @@ func (s *Service) write(ctx context.Context) {
 			w = <-s.writes
 		}
 		err := s.log.Save(w)
-		if s.mark.Renew(); w.CaughtUp && w.SavedWhole(err) {
-			s.mark.Adopt()
-		} else if w.Settled {
-			s.mark.Settle()
-		}
 		full := errcode.Is(err, errcode.NoSpace) || errors.Is(err, names.ErrFull)
 		if err != nil && !failing && !full { // A full disk is said often enough elsewhere.
 			s.cfg.Log.Warn("cannot save published names; they are kept in memory until the disk takes them", "error", err)
@@ -214,7 +180,7 @@ func (s *Service) makeRoom(ctx context.Context) {
 
 // report logs a change of voters on the machine that leads them.
 func (s *Service) report(status Status) {
-	if status.Leader == s.cfg.Self && (s.said.Leader != status.Leader || !slices.Equal(s.said.Voters, status.Voters)) {
+	if status.Leader == s.cfg.Self.Addr && (s.said.Leader != status.Leader || !slices.Equal(s.said.Voters, status.Voters)) {
 		s.cfg.Log.Info("leading the voters on published names", "voters", status.Voters)
 	}
 	s.said = status
@@ -252,9 +218,9 @@ func (s *Service) await(ctx context.Context, answer <-chan []byte, check func(*n
 	}
 }
 
-// request makes a request, and waits for its answer. If impatient, it fails as soon as the site is known to be in trouble.
-func (s *Service) request(ctx context.Context, impatient bool, ask func(*names.Replica) uint64) ([]byte, error) {
-	if !s.cfg.Self.IsValid() {
+// request makes a request, and waits for its answer. It fails as soon as the site's status is hopeless, unless that is nil.
+func (s *Service) request(ctx context.Context, hopeless func(Status) bool, ask func(*names.Replica) uint64) ([]byte, error) {
+	if !s.cfg.Self.Addr.IsValid() {
 		return nil, errcode.New(errcode.Unavailable,
 			"no daemon answers, and published names need one that belongs to the fleet; start it with `kettle serve`")
 	}
@@ -269,85 +235,95 @@ func (s *Service) request(ctx context.Context, impatient bool, ask func(*names.R
 		delete(s.answers, id)
 	})
 	return s.await(ctx, answer, func(r *names.Replica) (bool, error) {
-		if trouble := r.Status().Trouble; impatient && trouble != "" {
-			return false, errcode.New(errcode.Unavailable, "%s", trouble)
+		if status := r.Status(); hopeless != nil && hopeless(status) {
+			return false, errcode.New(errcode.Unavailable, "%s", status.Trouble)
 		}
 		return false, nil
 	})
 }
+
+func cannotWrite(status Status) bool { return status.Trouble != "" }
+func cannotRead(status Status) bool  { return cannotWrite(status) && !status.Leader.IsValid() }
 
 // Propose is [names.Replica.Propose]. It waits until ctx ends, and the command may take effect even then.
 func (s *Service) Propose(ctx context.Context, subject string, command []byte) (answer []byte, _ error) {
 	if len(command) == 0 || len(command) > wire.MaxTableCommand {
 		return nil, errcode.New(errcode.Invalid, "a change of %d bytes to published names is out of range", len(command))
 	}
-	return s.request(ctx, false, func(r *names.Replica) uint64 { return r.Propose(subject, command) })
+	return s.request(ctx, nil, func(r *names.Replica) uint64 { return r.Propose(subject, command) })
 }
 
 // Sync is [names.Replica.Read]. Without a leader it fails with Unavailable: at once if the reason is known.
 func (s *Service) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, syncTime, errSilent)
 	defer cancel()
-	_, err := s.request(ctx, true, (*names.Replica).Read)
+	_, err := s.request(ctx, cannotRead, (*names.Replica).Read)
 	return err
 }
 
-// GiveUp is [names.Replica.GiveUp], if names are in use. Status says if it has not helped.
+// GiveUp is [names.Replica.GiveUp], if the site has been founded and has a quorum. Otherwise Status says what it waits for.
 func (s *Service) GiveUp(ctx context.Context) {
-	var active bool
-	if s.do(func(r *names.Replica) { active = r.Active() }); !active {
+	if !s.Status().Founded {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpTime)
 	defer cancel()
-	_, _ = s.request(ctx, false, (*names.Replica).GiveUp)
+	_, _ = s.request(ctx, cannotWrite, (*names.Replica).GiveUp)
 }
 
-// Init is [names.Replica.Init]. It reports false at once if this machine knows that the site has been founded.
+// Init is [names.Replica.Init]. It reports false if the site had been founded before, at once if this machine knows so.
 func (s *Service) Init(ctx context.Context, waiting func(reason string)) (founded bool, _ error) {
 	if s.Status().Founded {
 		return false, nil
 	}
-	return true, s.insist(ctx, waiting, (*names.Replica).Init)
+	at := time.Now()
+	_, err := s.insist(ctx, waiting, func(r *names.Replica) uint64 { return r.Init(at) })
+	return s.Status().FoundedSince(at), err
 }
 
-// Retire returns once the site will never wait for the disk of this machine, which must be drained. If it is the site's last,
-// nothing has taken its place.
+// Recover is [names.Replica.Recover]. It reports false if the site had a quorum, and so needed no new founding.
+func (s *Service) Recover(ctx context.Context, lost []wire.Addr, waiting func(reason string)) (founded bool, _ error) {
+	at, before := time.Now(), s.Status().Founding
+	refusal, err := s.insist(ctx, waiting, func(r *names.Replica) uint64 { return r.Recover(at, lost) })
+	if len(refusal) > 0 {
+		return false, errcode.New(errcode.Invalid, "%s", refusal)
+	}
+	status := s.Status()
+	return status.Founding != before && status.FoundedSince(at), err
+}
+
+// Retire returns once this machine, which must be drained, is off the register. If it is the site's last, nothing has taken its place.
 func (s *Service) Retire(ctx context.Context, waiting func(reason string)) (last bool, _ error) {
-	for ask := (*names.Replica).Resign; ; {
-		if err := s.insist(ctx, waiting, ask); err != nil {
+	for {
+		if _, err := s.insist(ctx, waiting, (*names.Replica).Read); err != nil {
 			return false, err
 		}
-		var ofVote, ofRegister, alone bool
-		var why string
-		s.do(func(r *names.Replica) {
-			ofVote, ofRegister = r.Relieved()
-			alone, why = r.Alone(), r.WhyUnrelieved()
-		})
-		if ofVote && ofRegister || alone {
+		var votes, alone bool
+		if s.do(func(r *names.Replica) { votes, alone = r.Votes(), r.Alone() }); !votes || alone {
 			return alone, nil
 		}
-		if ask = (*names.Replica).Resign; ofRegister {
-			ask = (*names.Replica).Read
-		}
-		waiting(why)
-		select {
-		case <-ctx.Done():
-		case <-time.After(names.TickTime):
+		waiting("this machine still votes on published names; " + cmp.Or(s.Status().Trouble,
+			"if that lasts, start the voters that are off or another lasting machine, run `kettle give-up` if those are lost for good, "+
+				"or to retire the whole site, stop all its other machines"))
+		if err := loop.Sleep(ctx, names.TickTime); err != nil {
+			return false, err
 		}
 	}
 }
 
-// insist makes a request until it is answered, and says meanwhile what the site waits for.
-func (s *Service) insist(ctx context.Context, waiting func(reason string), ask func(*names.Replica) uint64) error {
-	for {
-		brief, cancel := context.WithTimeoutCause(ctx, syncTime, errSilent)
-		_, err := s.request(brief, false, ask)
-		if cancel(); !errors.Is(err, errSilent) {
-			return err
-		}
+// insist makes a request, and says what the site waits for until it is answered.
+func (s *Service) insist(ctx context.Context, waiting func(reason string), ask func(*names.Replica) uint64) (answer []byte, err error) {
+	var asking sync.WaitGroup
+	ctx, end := context.WithCancel(ctx)
+	asking.Go(func() {
+		defer end()
+		answer, err = s.request(ctx, nil, ask)
+	})
+	for loop.Sleep(ctx, syncTime) == nil {
 		waiting(cmp.Or(s.Status().Trouble, errSilent.Message))
 	}
+	asking.Wait()
+	return answer, err
 }
 
 // Learn is [names.Replica.Learn].
@@ -355,7 +331,7 @@ func (s *Service) Learn(records ...[]byte) { s.do(func(r *names.Replica) { r.Lea
 
 // Save returns once all that the table has is on this machine's disk, or a write has failed.
 func (s *Service) Save(ctx context.Context) error {
-	if !s.cfg.Self.IsValid() {
+	if !s.cfg.Self.Addr.IsValid() {
 		return nil
 	}
 	var wanted uint64
@@ -370,44 +346,16 @@ func (s *Service) Save(ctx context.Context) error {
 	return err
 }
 
-// BeginLeaving starts to look for another machine to take this one's vote. It returns when it first did.
-func (s *Service) BeginLeaving() (since time.Time) {
-	s.do(func(r *names.Replica) {
-		if !s.leaving {
-			s.leaving, s.leavingSince = true, time.Now()
-		}
-		since = s.leavingSince
-		r.SetRetiring(true)
-	})
-	return since
-}
-
-// Leave has another machine take this one's vote. If none does in time, it stops as one that has crashed. Call it before Run ends.
-func (s *Service) Leave() {
-	ctx, cancel := context.WithDeadline(context.Background(), s.BeginLeaving().Add(leaveTime))
-	defer cancel()
-	_, _ = s.await(ctx, nil, func(r *names.Replica) (bool, error) { return !r.Needed(), nil })
-}
-
-// SetDrained says whether the machine is being retired, and so should not vote.
+// SetDrained is [names.Replica.SetDrained].
 func (s *Service) SetDrained(drained bool) {
-	s.do(func(r *names.Replica) {
-		s.drained = drained
-		r.SetRetiring(s.drained || s.leaving)
-	})
+	s.do(func(r *names.Replica) { r.SetDrained(drained) })
 }
 
 // SetInUse says that the fleet has a namespace.
 func (s *Service) SetInUse() { s.do((*names.Replica).Use) }
 
-// HeardSites is [names.Replica.HeardSites].
-func (s *Service) HeardSites(answered bool, recalled wire.Position) {
-	s.do(func(r *names.Replica) { r.HeardSites(answered, recalled) })
-}
-
-// Observe is [names.Replica.Observe]. It fills in the seeds.
+// Observe is [names.Replica.Observe].
 func (s *Service) Observe(site names.Site) {
-	site.Seeds = s.cfg.Seeds()
 	s.do(func(r *names.Replica) { r.Observe(site) })
 }
 
@@ -429,14 +377,7 @@ func (s *Service) Racks() map[wire.Addr]string {
 func (s *Service) Rejoining() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.cfg.Self.IsValid() && s.replica.Rejoining()
-}
-
-// Position is [names.Replica.Position].
-func (s *Service) Position() wire.Position {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.replica.Position()
+	return s.cfg.Self.Addr.IsValid() && s.replica.Rejoining()
 }
 
 // Received takes a message from a ForTable link.
@@ -445,6 +386,6 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 }
 
 // Closed takes the end of a ForTable link.
-func (s *Service) Closed(link wire.Link, cause wire.Cause) {
-	s.do(func(r *names.Replica) { r.Closed(link, cause) })
+func (s *Service) Closed(link wire.Link) {
+	s.do(func(r *names.Replica) { r.Closed(link) })
 }

@@ -28,7 +28,7 @@ func checkStore(data string) error {
 		_, err := os.Stat(filepath.Join(data, name))
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	later := !absent("kept") || !absent("birthmark") // Both came with format 3.
+	later := !absent("kept") || !absent("birthmark") || !absent("machine") // Formats 1 and 2 had none of these.
 	if later || !absent("store/content") || absent("catalog") {
 		return nil
 	}

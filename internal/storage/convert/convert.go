@@ -46,6 +46,7 @@ var preparations = []step{
 var replacements = []step{
 	{"its log of access", 5, reframeAccess},
 	{"what has been replaced", 3, removeReplaced},
+	{"its voters", 5, convertVoters}, // It reads the roster, so it comes before every step that changes that.
 	{"its roster", 3, convertRoster},
 	{"its records of access", 3, convertAccess},
 
@@ -60,8 +61,6 @@ var replacements = []step{
 
 	// The site's members:
 	{"its directory of machines", 5, convertMachines},
-
-	// Names:
 
 	// Kept copies and orders:
 

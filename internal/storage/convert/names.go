@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// convertBindings copies the log of bindings into the table that the voters keep. The table has no position, so the site starts
-// its voters on the union of its machines' tables. The keepers' promises need no change.
+// convertBindings copies the log of bindings into the table that the voters keep. The keepers' promises need no change.
 func convertBindings(f Folder) error {
 	table, err := readNames(f)
 	// The file of the earlier electorate shows that the site had a namespace, even if this machine has heard of no tag.
@@ -23,7 +23,7 @@ func convertBindings(f Folder) error {
 	if err != nil || table.Empty() && unused != nil {
 		return err
 	}
-	return tablelog.Create(f.FS, f.Data, slices.Collect(table.Records()))
+	return inherit(f, slices.Collect(table.Records()), names.Note{Inherited: true})
 }
 
 // readNames returns the table in the log of formats 1 and 2, each of whose lines has the fields of today's binding, or fewer.

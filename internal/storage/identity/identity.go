@@ -34,7 +34,7 @@ func Open(fsys vfs.FS, data string, log *slog.Logger) (wire.MachineID, error) {
 	if err != nil {
 		return 0, err
 	}
-	if id = wire.MachineID(table.Note.Disk); id == 0 {
+	if id = table.Note.Machine; id == 0 {
 		id = 1 + rand.N[wire.MachineID](math.MaxUint64)
 	}
 	if err := file.Save(id); err != nil {

@@ -46,7 +46,7 @@ func TestAFolderWithoutAnIDTakesThatOfItsTable(t *testing.T) {
 	data := t.TempDir()
 	table, _, err := tablelog.Open(vfs.OS{}, data)
 	must(t, err)
-	must(t, table.Save(names.Write{Note: names.Note{Disk: 42}}))
+	must(t, table.Save(names.Write{Note: names.Note{Machine: 42}}))
 	if id := open(t, data); id != 42 {
 		t.Errorf("the ID is %v, and the table was saved under 42", id)
 	}

@@ -17,11 +17,13 @@ import (
 	"math"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // reserve is the room that is kept after the last line, while the disk has any. It holds about a hundred changes.
@@ -43,8 +45,9 @@ type Log struct {
 }
 
 type line struct {
-	Record []byte      `json:"record,omitempty"`
-	Note   *names.Note `json:"note,omitempty"`
+	Record []byte `json:"record,omitempty"`
+	// Note lacks the voters of its register if the note before it has the same. Earlier formats had a note under another key.
+	Note *names.Note `json:"state,omitempty"`
 	// After is the number of records before a note.
 	After int `json:"after,omitzero"`
 }
@@ -58,19 +61,29 @@ func Open(fsys vfs.FS, data string) (*Log, names.Stored, error) {
 		return nil, stored, vfs.Problem(err)
 	}
 	text = bytes.TrimRight(text, "\x00")
+	registers := map[uint64][]wire.Voter{}
 	for text := range bytes.Lines(text) {
 		switch parsed, intact := record.ParseLine[line](text); {
 		case !intact:
 			continue
-		case parsed.Note == nil:
+		case parsed.Record != nil:
 			stored.Records = append(stored.Records, parsed.Record)
-		case parsed.After == len(stored.Records) && parsed.Note.Position.Valid():
+		case parsed.Note != nil && fillIn(&parsed.Note.Latest.Register, registers) && parsed.After == len(stored.Records):
 			stored.Note = *parsed.Note
 		}
 		stored.Lines++
 	}
 	l.end, l.records = int64(len(text)), len(stored.Records)
 	return l, stored, nil
+}
+
+// fillIn gives a register its voters from those that have been read, or adds it to them. It reports false if they are lost.
+func fillIn(register *wire.Register, read map[uint64][]wire.Voter) bool {
+	if register.Voters == nil {
+		register.Voters = read[register.ID]
+	}
+	read[register.ID] = register.Voters
+	return register.ID == 0 || register.Voters != nil
 }
 
 func (l *Log) read(stored *names.Stored) ([]byte, error) {
@@ -82,19 +95,6 @@ func (l *Log) read(stored *names.Stored) ([]byte, error) {
 	// A daemon that was killed may have left a write unsynced. A disk that takes no writes must still give its records.
 	stored.Unsynced = vfs.Problem(cmp.Or(file.Sync(), l.link()))
 	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-}
-
-// Create adds records to the log of a data folder that has had none, as a conversion does. Their site needs no founding.
-func Create(fsys vfs.FS, data string, records [][]byte) error {
-	l, stored, err := Open(fsys, data)
-	if err != nil {
-		return err
-	}
-	stored.Note.Inherited = true
-	if err := l.Save(names.Write{Records: records, Least: records, Note: stored.Note}); !errors.Is(err, names.ErrFull) {
-		return err
-	}
-	return nil
 }
 
 // Save makes a write durable. After an error, the next write must begin with the same records. See also [names.ErrFull].
@@ -123,7 +123,7 @@ func (l *Log) Save(w names.Write) error {
 func RoomFor(w names.Write) int64 {
 	const perLine = 64
 	room := 2 * reserve
-	for _, r := range w.Records {
+	for _, r := range slices.Concat(w.Records, w.Note.Latest.Records) {
 		room += base64.StdEncoding.EncodedLen(len(r)) + perLine
 	}
 	return int64(room)
@@ -165,6 +165,9 @@ func (l *Log) lines(records [][]byte, note names.Note) []byte {
 	text := []byte("\n") // It ends a line that a power cut has torn.
 	for _, r := range records {
 		text = append(text, record.Line(line{Record: r})...)
+	}
+	if l.note != nil && l.note.Latest.Register.ID == note.Latest.Register.ID {
+		note.Latest.Register.Voters = nil
 	}
 	return append(text, record.Line(line{Note: &note, After: l.records + len(records)})...)
 }

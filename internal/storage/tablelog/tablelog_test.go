@@ -30,10 +30,10 @@ func records(first, last uint64) (all [][]byte) {
 
 // write takes a log from one index to another.
 func write(from, to uint64) names.Write {
-	voter := wire.Incarnation{Addr: netip.MustParseAddrPort("10.0.0.1:7400"), Run: 1, Disk: 1}
-	position := wire.Position{Epoch: wire.Epoch{Number: 1}, Index: to, Term: 1, Voters: []wire.Incarnation{voter}}
+	voter := wire.Voter{Machine: 1, Addr: netip.MustParseAddrPort("10.0.0.1:7400")}
+	latest := wire.Proposal{Position: wire.Position{Founding: 1, Index: to}, Register: wire.Register{ID: 7, Voters: []wire.Voter{voter}}}
 	all := records(from+1, to)
-	return names.Write{Records: all, Least: all, Note: names.Note{Owner: voter.Addr, Disk: 1, Position: position}}
+	return names.Write{Records: all, Least: all, Note: names.Note{Machine: 1, Latest: latest}}
 }
 
 func compaction(from, to uint64) names.Write {
@@ -49,7 +49,10 @@ func open(t *testing.T, fsys *vfstest.FS, confirmed uint64) (*tablelog.Log, uint
 	if err != nil {
 		t.Fatal(err)
 	}
-	index := stored.Note.Position.Index
+	index := stored.Note.Latest.Position.Index
+	if index > 0 && len(stored.Note.Latest.Register.Voters) != 1 {
+		t.Fatalf("the log has lost its register: %+v", stored.Note)
+	}
 	if index < confirmed {
 		t.Fatalf("index %d was confirmed, and the log has %d", confirmed, index)
 	}
@@ -88,7 +91,7 @@ func TestAPowerCutLosesNothingThatWasSaved(t *testing.T) {
 	log, _ := open(t, fsys, 0)
 	for _, w := range history {
 		save(t, log, w)
-		confirmed = w.Note.Position.Index
+		confirmed = w.Note.Latest.Position.Index
 	}
 	open(t, fsys.Crash(0), 9)
 	if cuts < 200 {
@@ -127,10 +130,10 @@ func TestAWriteThatFailsAtAnyStepMayBeRepeated(t *testing.T) {
 		})
 		for _, w := range history {
 			if log.Save(w) != nil {
-				w.All = records(1, w.Note.Position.Index)
+				w.All = records(1, w.Note.Latest.Position.Index)
 				save(t, log, w)
 			}
-			open(t, fsys.Crash(uint64(failing)), w.Note.Position.Index)
+			open(t, fsys.Crash(uint64(failing)), w.Note.Latest.Position.Index)
 		}
 	}
 }
@@ -144,8 +147,8 @@ func TestDamageMakesAnOlderDiskAndKeepsTheOtherRecords(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, stored, err := tablelog.Open(fsys, data)
-	if err != nil || stored.Note.Position.Index != 1 || len(stored.Records) != 3 {
-		t.Errorf("got index %d with %d records, and %v", stored.Note.Position.Index, len(stored.Records), err)
+	if err != nil || stored.Note.Latest.Position.Index != 1 || len(stored.Records) != 3 {
+		t.Errorf("got index %d with %d records, and %v", stored.Note.Latest.Position.Index, len(stored.Records), err)
 	}
 }
 
@@ -181,9 +184,8 @@ func TestALogThatWasRemovedIsWrittenAnew(t *testing.T) {
 
 func TestAFailedReadIsNoEmptyDisk(t *testing.T) {
 	fsys := vfstest.New()
-	if err := tablelog.Create(fsys, data, records(1, 2)); err != nil {
-		t.Fatal(err)
-	}
+	log, _ := open(t, fsys, 0)
+	save(t, log, write(0, 2))
 	fsys.SetHook(func(op vfstest.Op) error {
 		if op.Verb == "ReadAt" {
 			return syscall.EIO

@@ -11,9 +11,8 @@ import (
 func TestWhatCannotBeSyncedAtTheStartIsReadAndNotCalledSaved(t *testing.T) {
 	for _, verb := range []string{"Sync", "SyncDir"} {
 		fsys := vfstest.New()
-		if err := tablelog.Create(fsys, data, records(1, 2)); err != nil {
-			t.Fatal(err)
-		}
+		log, _ := open(t, fsys, 0)
+		save(t, log, write(0, 2))
 		fsys.SetHook(func(op vfstest.Op) error {
 			if op.Verb == verb {
 				return syscall.EIO

@@ -4,6 +4,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"strings"
 
@@ -67,7 +68,7 @@ type Orders struct {
 
 // Names describes a site's published names.
 type Names struct {
-	// Voters keep the site's table of names. Leader is the one that decides, and is unset while they lack a majority.
+	// Voters are the machines on the site's register. Leader is the coordinator, while enough of them answer it.
 	Voters []netip.AddrPort `json:"voters"`
 	Leader netip.AddrPort   `json:"leader,omitzero"`
 	// Short counts the releases with fewer than two keepers that answer, and Lost those of them with none. Only the
@@ -76,15 +77,21 @@ type Names struct {
 	Lost  int `json:"lost,omitzero"`
 }
 
-// String names the voters, and marks their leader.
+// String names the first few voters, and their leader.
 func (n Names) String() string {
+	const most = 7
 	var voters []string
-	for _, addr := range n.Voters {
-		if voters = append(voters, addr.String()); addr == n.Leader {
-			voters[len(voters)-1] += " (leader)"
-		}
+	for _, addr := range n.Voters[:min(len(n.Voters), most)] {
+		voters = append(voters, addr.String())
 	}
-	return cmp.Or(strings.Join(voters, ", "), "none yet")
+	text := cmp.Or(strings.Join(voters, ", "), "none yet")
+	if len(n.Voters) > most {
+		text += fmt.Sprintf(" and %d more", len(n.Voters)-most)
+	}
+	if n.Leader.IsValid() {
+		text += ", led by " + n.Leader.String()
+	}
+	return text
 }
 
 // Peer is another machine's release.
