@@ -21,7 +21,8 @@ const censusPause = 2 * names.TickTime
 func openTable(n *Node, table names.Table) (err error) {
 	cfg := n.cfg
 	n.table, err = replica.Open(replica.Config{
-		Data: cfg.Data, Site: cfg.Site, Self: wire.Voter{Machine: n.machine, Addr: cfg.Listen, Rack: cfg.Rack, Spot: cfg.Spot},
+		FS: cfg.disk(), Data: cfg.Data, Site: cfg.Site,
+		Self:        wire.Voter{Machine: n.machine, Addr: cfg.Listen, Rack: cfg.Rack, Spot: cfg.Spot},
 		GiveUpAfter: cmp.Or(cfg.GiveUpAfter, membership.DefaultGiveUpAfter), Log: cfg.Log,
 		MakeRoom: func(ctx context.Context, bytes int64) error {
 			return n.collector.WithRoomFor(ctx, bytes, func() error { return n.store.Spare(bytes) })

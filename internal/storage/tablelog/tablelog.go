@@ -8,19 +8,13 @@
 package tablelog
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
-	"errors"
-	"io"
-	"io/fs"
-	"math"
 	"path/filepath"
 	"reflect"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -29,17 +23,15 @@ import (
 // reserve is the room that is kept after the last line, while the disk has any. It holds about a hundred changes.
 const reserve = 128 << 10
 
-var errShrunk = errors.New("the saved table of names has been removed or cut short")
-
 // Log is the file. Its owner must not let calls overlap.
 type Log struct {
 	fs   vfs.FS
-	path string
-	// end is where the next line goes, and records counts the intact ones before that.
-	end     int64
+	dir  string
+	file *record.Log
+	// hasDir is set while the file's folder is known to be durable.
+	hasDir bool
+	// records counts the intact records in the file.
 	records int
-	// linked is set once the file's name is known to be durable.
-	linked bool
 	// note is that of the last write, if that succeeded.
 	note *names.Note
 }
@@ -54,16 +46,19 @@ type line struct {
 
 // Open reads the log of a data folder. It is made by the first write.
 func Open(fsys vfs.FS, data string) (*Log, names.Stored, error) {
-	l := &Log{fs: fsys, path: filepath.Join(data, "names", "table")}
+	dir := filepath.Join(data, "names")
+	l := &Log{fs: fsys, dir: dir, file: record.NewLog(fsys, filepath.Join(dir, "table"), record.Reserve{Tail: reserve})}
 	var stored names.Stored
-	text, err := l.read(&stored)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, stored, vfs.Problem(err)
+	lines, err := l.file.Read()
+	if err != nil {
+		return nil, stored, err
 	}
-	text = bytes.TrimRight(text, "\x00")
+	if len(lines) > 0 { // A daemon that was killed may have left a write unsynced. A disk that takes no writes must still give its records.
+		stored.Unsynced = cmp.Or(l.file.Sync(), vfs.Problem(fsys.SyncDir(data)))
+	}
 	registers := map[uint64][]wire.Voter{}
-	for text := range bytes.Lines(text) {
-		switch parsed, intact := record.ParseLine[line](text); {
+	for _, entry := range lines {
+		switch parsed, intact := record.Decode[line](entry); {
 		case !intact:
 			continue
 		case parsed.Record != nil:
@@ -73,7 +68,7 @@ func Open(fsys vfs.FS, data string) (*Log, names.Stored, error) {
 		}
 		stored.Lines++
 	}
-	l.end, l.records = int64(len(text)), len(stored.Records)
+	l.records = len(stored.Records)
 	return l, stored, nil
 }
 
@@ -86,37 +81,45 @@ func fillIn(register *wire.Register, read map[uint64][]wire.Voter) bool {
 	return register.ID == 0 || register.Voters != nil
 }
 
-func (l *Log) read(stored *names.Stored) ([]byte, error) {
-	file, err := l.fs.Open(l.path, vfs.Read)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	// A daemon that was killed may have left a write unsynced. A disk that takes no writes must still give its records.
-	stored.Unsynced = vfs.Problem(cmp.Or(file.Sync(), l.link()))
-	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-}
-
 // Save makes a write durable. After an error, the next write must begin with the same records. See also [names.ErrFull].
 func (l *Log) Save(w names.Write) error {
-	if !l.linked {
-		if err := l.fs.Mkdir(filepath.Dir(l.path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return vfs.Problem(err)
+	full, err := l.save(w)
+	if l.hasDir = err == nil; err != nil {
+		l.note = nil
+		return err
+	} else if full {
+		return names.ErrFull
+	}
+	return nil
+}
+
+// save writes all records if half of the reserve is left after them. Otherwise the disk is full, and it writes the least.
+func (l *Log) save(w names.Write) (full bool, err error) {
+	if !l.hasDir {
+		if err := record.MakeFolder(l.fs, l.dir); err != nil {
+			return false, err
 		}
 	}
-	// Compacting needs room for a second file. Without that, the log grows into its reserve.
-	if w.All != nil && l.replace(w.All, w.Note) == nil {
-		return vfs.Problem(l.link())
+	if w.All != nil { // Compacting needs room for a second file. Without that, the log grows into its reserve.
+		if replaced, err := l.file.Replace(new(Log).lines(w.All, w.Note)); replaced {
+			l.records, l.note = len(w.All), &w.Note
+			return false, err
+		}
 	}
-	full, err := l.append(l.path, w)
-	if err != nil {
-		l.linked, l.note = false, nil
-		return vfs.Problem(err)
+	records, text := w.Records, l.lines(w.Records, w.Note)
+	if full, err = l.file.MakeRoom(len(text)); err != nil {
+		return false, err
+	} else if full {
+		records, text = w.Least, l.lines(w.Least, w.Note)
 	}
-	if err := l.link(); err != nil || !full {
-		return vfs.Problem(err)
+	if len(records) == 0 && reflect.DeepEqual(l.note, &w.Note) {
+		return full, nil
 	}
-	return names.ErrFull
+	if err := l.file.Append(text); err != nil {
+		return full, err
+	}
+	l.records, l.note = l.records+len(records), &w.Note
+	return full, nil
 }
 
 // RoomFor returns enough bytes for a write, and for renewing the reserve after it.
@@ -129,40 +132,8 @@ func RoomFor(w names.Write) int64 {
 	return int64(room)
 }
 
-func (l *Log) link() error {
-	if l.linked {
-		return nil
-	}
-	dir := filepath.Dir(l.path)
-	err := cmp.Or(l.fs.SyncDir(dir), l.fs.SyncDir(filepath.Dir(dir)))
-	l.linked = err == nil
-	return err
-}
-
-func (l *Log) replace(records [][]byte, note names.Note) error {
-	draft := l.path + ".new"
-	if err := l.fs.Remove(draft); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	next := Log{fs: l.fs, path: l.path}
-	full, err := next.append(draft, names.Write{Records: records, Least: records, Note: note})
-	if full { // The old file has a reserve, and this one has none.
-		err = names.ErrFull
-	}
-	if err == nil {
-		err = l.fs.Rename(draft, l.path)
-	}
-	if err != nil {
-		_ = l.fs.Remove(draft)
-		return err
-	}
-	*l = next
-	return nil
-}
-
-// lines returns the text of some records and their note.
-func (l *Log) lines(records [][]byte, note names.Note) []byte {
-	text := []byte("\n") // It ends a line that a power cut has torn.
+// lines returns the text that adds some records and their note to the log.
+func (l *Log) lines(records [][]byte, note names.Note) (text []byte) {
 	for _, r := range records {
 		text = append(text, record.Line(line{Record: r})...)
 	}
@@ -170,35 +141,4 @@ func (l *Log) lines(records [][]byte, note names.Note) []byte {
 		note.Latest.Register.Voters = nil
 	}
 	return append(text, record.Line(line{Note: &note, After: l.records + len(records)})...)
-}
-
-// append writes all records if half of the reserve is left after them. Otherwise the disk is full, and it writes the least.
-func (l *Log) append(path string, w names.Write) (full bool, _ error) {
-	file, err := l.fs.Open(path, vfs.Update)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size < l.end {
-		return false, cmp.Or(err, errShrunk)
-	}
-	records, text := w.Records, l.lines(w.Records, w.Note)
-	if end := l.end + int64(len(text)); info.Size < end+reserve/2 {
-		_, err := file.WriteAt(make([]byte, end+reserve-info.Size), info.Size) // A full disk gives what it can.
-		if full = errcode.Is(vfs.Problem(err), errcode.NoSpace); full {
-			records, text = w.Least, l.lines(w.Least, w.Note)
-		}
-	}
-	if len(records) == 0 && reflect.DeepEqual(l.note, &w.Note) {
-		return full, nil
-	}
-	if _, err := file.WriteAt(text, l.end); err != nil {
-		return full, err
-	}
-	if err := file.Sync(); err != nil {
-		return full, err
-	}
-	l.end, l.records, l.note = l.end+int64(len(text)), l.records+len(records), &w.Note
-	return full, nil
 }
