@@ -31,7 +31,7 @@ const (
 // ErrGarbled marks input that no correct peer sends.
 var ErrGarbled = errors.New("garbled message")
 
-// frames gives each message its frame type. Numbers are never reused.
+// frames gives each message its frame type. Numbers are not reused within a version of the protocol.
 var frames = [...]Message{
 	1: Hello{},
 

@@ -67,7 +67,7 @@ type Config struct {
 	// Contacts returns the known addresses of another site, the most promising first.
 	Contacts func(ctx context.Context, site string) []wire.Addr
 	// SendOnSession sends a call to the coordinator's state machine. Its reply goes to [Calls.Replied], and is a postponement
-	// if there is no session. It must not block or call back.
+	// if there is no session. It must not block.
 	SendOnSession func(*wire.Call)
 }
 
@@ -79,7 +79,7 @@ type Calls struct {
 
 	mu       sync.Mutex // guards what follows, and the fields of each connection
 	handlers map[reflect.Type]handler
-	// serving counts the handlers that run for other nodes. It is at most maxServing.
+	// serving is the weight of the requests that are being handled for other nodes. It is at most maxServing.
 	serving int
 	lastID  uint64
 	// byPeer has the connections that take new calls. ByLink also has those that only finish their calls.

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
@@ -201,13 +201,26 @@ func TestANodeThatIsSilentOrCannotSpeakForItsSiteIsCalledLast(t *testing.T) {
 
 func TestTooManyRequestsWaitTheirTurnAndTakeEffectOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, w *network) {
-		const most, extra = 2 * membership.LargestSite, 10
+		const extra = 10
 		var count, failures atomic.Int64
 		release := make(chan struct{})
 		a, b := w.add("here"), w.add("here").countTrims(&count, func(context.Context, wire.Link) { <-release })
-		for range most {
-			b.Received(&wiretest.Link{}, &wire.Call{Request: wire.Body{Value: &wire.TrimCopy{}}})
+		held := 0
+		for _, keepers := range []int{100_000, 1000, 0} { // The smaller requests fill the room that is left.
+			request := wiretest.Call(&wire.TrimCopy{Others: make([]wire.Keeper, keepers)})
+			for postponed := false; !postponed; {
+				link := &wiretest.Link{}
+				b.Received(link, request)
+				if postponed = len(link.Sent) > 0; !postponed {
+					held += max(wire.Weight(request), 8<<10)
+				}
+				if held > 256<<20 {
+					t.Fatalf("the requests hold %d bytes", held)
+				}
+			}
 		}
+		synctest.Wait()
+		before := count.Load()
 		var calls sync.WaitGroup
 		for range extra {
 			calls.Go(func() {
@@ -216,12 +229,12 @@ func TestTooManyRequestsWaitTheirTurnAndTakeEffectOnce(t *testing.T) {
 				}
 			})
 		}
-		if time.Sleep(time.Second); count.Load() != most {
-			t.Errorf("%d handlers run at once", count.Load())
+		if time.Sleep(time.Second); count.Load() != before {
+			t.Errorf("%d more handlers have begun", count.Load()-before)
 		}
 		close(release)
-		if calls.Wait(); count.Load() != most+extra || failures.Load() > 0 {
-			t.Errorf("%d of the extra requests took effect, and %d failed", count.Load()-most, failures.Load())
+		if calls.Wait(); count.Load() != before+extra || failures.Load() > 0 {
+			t.Errorf("%d of the extra requests took effect, and %d failed", count.Load()-before, failures.Load())
 		}
 	})
 }
@@ -246,4 +259,23 @@ func TestARequestToTheCoreIsSentAgainOnlyIfPostponedOrInANewSession(t *testing.T
 		member.Replied(again.Answer(&wire.DrawReply{Wait: time.Hour}))
 		calls.Wait()
 	})
+}
+
+// BenchmarkACall includes the encoding at both ends. Its time should not depend on how many other calls the server has under way.
+func BenchmarkACall(b *testing.B) {
+	for _, waiting := range []int{0, 10_000} {
+		b.Run(strconv.Itoa(waiting), func(b *testing.B) {
+			w := newNetwork(b)
+			caller := w.add("here")
+			server := w.add("here").answerSearches().countTrims(new(atomic.Int64), func(context.Context, wire.Link) { <-b.Context().Done() })
+			for range waiting {
+				server.Received(&wiretest.Link{}, wiretest.Call(&wire.TrimCopy{}))
+			}
+			for b.Loop() {
+				if _, err := call.Node(b.Context(), caller.Calls, server.Peer, &wire.NameSearch{}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

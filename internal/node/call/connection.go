@@ -49,24 +49,30 @@ func newConnection(peer Peer, link wire.Link) *connection {
 // send sends a request to a peer, or on the session if that is nil.
 func (c *Calls) send(ctx context.Context, to *Peer, request any) *pending {
 	message := &wire.Call{Hops: hopsOf(ctx), Request: wire.Body{Value: request}}
-	long := to != nil && message.Request.Long()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lastID++
-	message.ID = c.lastID
-	p := &pending{conn: c.session, id: message.ID, began: time.Now(), final: make(chan *wire.Reply, 1)}
-	if to == nil {
-		p.conn.pending[p.id] = p
+	p := c.expect(to, to != nil && message.Request.Long())
+	if message.ID = p.id; to == nil {
 		c.cfg.SendOnSession(message)
 		return p
 	}
 	if !to.AnyNode {
 		message.To = to.Addr
 	}
-	p.conn = c.connect(*to)
-	p.conn.pending[p.id], p.carried = p, p.conn.carried()
+	p.conn.link.Send(message) // It may encode a long message, so the lock, which the node's loop takes, is not held.
+	return p
+}
+
+// expect makes a place for the reply to a request that is about to be sent.
+func (c *Calls) expect(to *Peer, long bool) *pending {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastID++
+	p := &pending{conn: c.session, id: c.lastID, began: time.Now(), final: make(chan *wire.Reply, 1)}
+	if to != nil {
+		p.conn = c.connect(*to)
+		p.carried = p.conn.carried()
+	}
+	p.conn.pending[p.id] = p
 	p.setLong(long)
-	p.conn.link.Send(message)
 	return p
 }
 
@@ -89,6 +95,9 @@ func (c *Calls) await(ctx context.Context, p *pending) (*wire.Reply, error) {
 				noteProgress(ctx)
 			}
 		case <-ctx.Done():
+			c.giveUp(p)
+			return nil, ErrSilent
+		case <-c.ctx.Done():
 			c.giveUp(p)
 			return nil, ErrSilent
 		}

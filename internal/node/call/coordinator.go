@@ -64,7 +64,7 @@ func Coordinator[R any](ctx context.Context, c *Calls, request wire.Callable[R])
 		switch result, err := c.exchange(ctx, nil, request); {
 		case !errors.Is(err, ErrSilent):
 			return typed[R](result, err)
-		case ctx.Err() != nil || !mayResend(request, err):
+		case ctx.Err() != nil || c.ctx.Err() != nil || !mayResend(request, err):
 			return zero, ErrNoCoordinator
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // network joins nodes in memory. Its tests run on a simulated clock.
 type network struct {
-	t     *testing.T
+	t     testing.TB
 	nodes map[wire.Addr]*node
 	// longTime is how long a long message takes to arrive, and inSession is set if its link shows nothing meanwhile.
 	longTime  time.Duration
@@ -33,7 +33,7 @@ type node struct {
 	onSession chan *wire.Call
 }
 
-func newNetwork(t *testing.T) *network { return &network{t: t, nodes: map[wire.Addr]*node{}} }
+func newNetwork(t testing.TB) *network { return &network{t: t, nodes: map[wire.Addr]*node{}} }
 
 // add starts a node. The contacts of a site are all its nodes, in the order in which they were added.
 func (w *network) add(site string) *node {

@@ -11,9 +11,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// maxServing bounds the requests that other nodes can have this one work on. Any more are postponed. Every member may call its
-// coordinator at once.
-const maxServing = 2 * membership.LargestSite
+const (
+	// callWeight is about the memory of a handler's goroutine. A request weighs that much, or its own memory if that is more.
+	callWeight = 8 << 10
+	// maxServing bounds the weight of the requests that other nodes can have this one work on. Any more are postponed. Every member
+	// may call its coordinator at once.
+	maxServing = 2 * membership.LargestSite * callWeight
+)
 
 type handler func(ctx context.Context, from wire.Link, request any) (result any, _ error)
 
@@ -41,21 +45,22 @@ func (c *Calls) handle(ctx context.Context, from wire.Link, request any) (result
 
 // serve starts to answer another node's call.
 func (c *Calls) serve(link wire.Link, call *wire.Call) {
+	weight := max(callWeight, wire.Weight(call))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case c.ctx.Err() != nil:
 	case call.To.IsValid() && call.To != c.cfg.Self:
 		link.Close() // The node that was meant counts as silent.
-	case c.serving >= maxServing:
+	case c.serving+weight > maxServing:
 		link.Send(call.Postpone())
 	default:
-		c.serving++
+		c.serving += weight
 		c.workers.Go(func() {
 			c.answer(link, call)
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.serving--
+			c.serving -= weight
 		})
 	}
 }
