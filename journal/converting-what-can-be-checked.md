@@ -24,6 +24,7 @@ A listing is in three places: under its URL, under its identifier on each machin
 Reading the code showed a fourth case: a later lookup by 0.3.0 made the listing private, and left the file's mark public. So the files of private listings are closed too.
 
 The file is recorded as belonging to its URL. The test counts no download for the next pull of that URL, and that pull opens a harmless file again.
+A server that dates its files is asked for one more copy all the same, since [the date is now part of the key](a-version-is-every-validator.md).
 Until then the file has no pull by identifier, and no pull in an outage. The daemon's rule about twelve digits is gone.
 
 ## Additions
@@ -50,7 +51,7 @@ The successor demands the old result for formats 3 and 4. For formats 1 and 2 it
 ## What cannot be converted
 
 `add --url` of 0.2.0 stored the file under a hash of the URL and its ETag, and saved neither. No conversion can turn that back into a listing.
-It gives no wrong answer: a pull of the URL waits while the server is down. One pull while the server is up costs no download, and from then on outages are covered (`TestAFileThatFormat3AddedForAURLServesThatURL`).
+It gives no wrong answer: a pull of the URL waits while the server is down. One pull while the server is up costs no download, unless the server dates the file, and from then on outages are covered (`TestAFileThatFormat3AddedForAURLServesThatURL`).
 
 ## A folder that cannot be written
 

@@ -36,7 +36,7 @@ func TestAnEarlierReleasesLedgersOfDownloadsAreRemoved(t *testing.T) {
 }
 
 func TestNoResumeJoinsWhatAnEarlierReleaseSent(t *testing.T) {
-	eachFormat(t, func(t *testing.T, commit string) {
+	everyFormat(t, func(t *testing.T, commit string) {
 		c := cluster.New(t, 0, model("org/model"))
 		n := c.Me().Running(commit).Serve()
 		get := func(part string, want int) {
@@ -56,6 +56,7 @@ func TestNoResumeJoinsWhatAnEarlierReleaseSent(t *testing.T) {
 		n.Upgrade()
 		get("5-", http.StatusConflict)
 		get("0-4", http.StatusPartialContent)
-		get("5-", http.StatusPartialContent)
+		get("5-", http.StatusConflict) // Somebody else may have begun the new version.
+		get("5-76", http.StatusPartialContent)
 	})
 }
