@@ -15,8 +15,6 @@ import (
 type acquainter struct {
 	list     *wire.Acquaintances // or nil
 	listedAt time.Time
-	// sought are its own acquaintances, in the order in which to probe them.
-	sought []wire.Addr
 }
 
 // acquaint sends the list to some of the members that lack one. Many share each, so that they can pass it to each other.
@@ -43,14 +41,6 @@ func (r *Roster) acquaint(now time.Time) {
 	if waiting && left == most && now.Sub(a.listedAt) > r.interval() {
 		a.list, a.listedAt = &wire.Acquaintances{Contents: &wire.Contents{Members: wire.PackAddrs(r.line.addrs())}}, now
 	}
-}
-
-// unnamed returns where to look for the members that an abridged roster does not name.
-func (r *Roster) unnamed() []wire.Addr {
-	if r.acquainter.sought == nil {
-		r.acquainter.sought = r.cfg.nearestFirst(r.cfg.Acquaintances.Unpack())
-	}
-	return r.acquainter.sought
 }
 
 // nearestFirst orders addresses for a search. Those next to this node's come first, since a rack is cut off as a whole.

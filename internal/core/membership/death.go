@@ -81,13 +81,13 @@ func (r rejection) advice() string {
 // may take seconds more, and if a cut began in that time, the member would be declared dead that much too early. Only
 // the first handshake of a silence counts, so that a process that accepts links but never answers is given up.
 func (r *Roster) noteHandshakes(now time.Time) {
-	for _, p := range r.probes.open {
+	for _, p := range r.prober.open {
 		m, delivery := r.members[p.link.Peer()], p.link.Delivery()
 		if m != nil && !m.greeted.After(m.heard) && delivery.Established {
 			m.greeted, m.unmet = now, false
 		}
-		if since, vanished := r.vanished[p.link.Peer()]; vanished && since.IsZero() && delivery.Accepted {
-			r.vanished[p.link.Peer()] = now
+		if delivery.Accepted {
+			r.prober.noteAccepted(now, p.link.Peer())
 		}
 		switch {
 		case m == nil || now.Sub(p.began) <= probeTimeout:
@@ -95,6 +95,15 @@ func (r *Roster) noteHandshakes(now time.Time) {
 			m.accepting = now
 		default:
 			m.ignored = p.began
+		}
+	}
+}
+
+// expireProbes ends the probes that have timed out. A machine that has let one do so is no longer refusing connections.
+func (r *Roster) expireProbes(now time.Time) {
+	for _, p := range r.prober.expire(now) {
+		if m := r.members[p.link.Peer()]; m != nil && m.refusals.last.Before(p.began) {
+			r.mayBeRunning(m)
 		}
 	}
 }
@@ -128,7 +137,7 @@ func (r *Roster) judgeSilences(now time.Time) {
 		case m.Addr == r.cfg.Self:
 			r.setPresence(m, Silent)
 		case r.isDead(now, m):
-			r.noteVanished(m)
+			r.prober.noteVanished(m)
 			dead = append(dead, m)
 		case !r.hasMajority && !m.waived && m.quietFor(now, r.cfg.SplitWait):
 			r.hangUp(m)
@@ -140,27 +149,6 @@ func (r *Roster) judgeSilences(now time.Time) {
 		}
 	}
 	r.markDead(now, dead...)
-}
-
-// noteVanished is called for a member that is about to be declared dead; see Returning.
-func (r *Roster) noteVanished(m *Entry) {
-	if !m.exited() && !m.left {
-		r.vanished[m.Addr] = time.Time{}
-	}
-}
-
-// Returning reports whether a member that died in silence seems to be on its way back. Its machine accepts connections
-// again, but on a congested link it can take many seconds to join. It has Config.DeadAfter for that.
-func (r *Roster) Returning(now time.Time) (returning bool) {
-	for addr, since := range r.vanished {
-		switch {
-		case r.isPresent(addr) || !slices.Contains(r.tombstones.fresh(), addr):
-			delete(r.vanished, addr)
-		case !since.IsZero() && now.Sub(since) < r.cfg.DeadAfter:
-			returning = true
-		}
-	}
-	return returning
 }
 
 func (m *Entry) quietFor(now time.Time, d time.Duration) bool {
@@ -212,6 +200,17 @@ func (r *Roster) markDead(now time.Time, dead ...*Entry) {
 	}
 }
 
+// noteDeath remembers a member that is about to be dropped.
+func (r *Roster) noteDeath(now time.Time, m *Entry) {
+	switch record := r.registrar.listDeparture(now, m); {
+	case record.Absence == wire.Moved:
+	case m.stated.Drained && !m.Spot:
+		r.edition.PeakVoters = max(r.edition.PeakVoters-1, 0)
+	case m.role == voter && !m.left:
+		r.edition.Vanished++
+	}
+}
+
 // drop takes some members off the roster.
 func (r *Roster) drop(now time.Time, dead []*Entry) {
 	for _, m := range dead {
@@ -222,7 +221,7 @@ func (r *Roster) drop(now time.Time, dead []*Entry) {
 		}
 		r.remove(m)
 		r.coverage.forget(m.Addr)
-		r.probes.forget(r.tombstones.add(m.Addr))
+		r.prober.bury(m.Addr)
 	}
 }
 

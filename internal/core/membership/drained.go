@@ -10,7 +10,7 @@ import (
 // vote. It stays in the roster and in the directory, and the site denies no identifier while it is absent.
 //
 // Retired machines without a vote are no part of a group that may go on (minority.go), and only a majority accepts the undo of a
-// drain (directory.go). So they cannot become lasting again behind a cut, where the rest of the site would not know.
+// drain (registrar.go). So they cannot become lasting again behind a cut, where the rest of the site would not know.
 
 // SetRetired says whether this machine is retired. Without a vote, it then coordinates only if no voter does.
 func (e *Election) SetRetired(retired bool) { e.retired = retired }

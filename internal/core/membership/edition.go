@@ -58,9 +58,9 @@ func (r *Roster) NewEdition() {
 	}
 }
 
-// hearEdition takes the number of another node's roster.
-func (r *Roster) hearEdition(number uint64) {
-	if e := &r.edition; e.firstOwn == 0 || number < e.firstOwn || number > e.Number {
+// hear takes the number of another node's roster.
+func (e *edition) hear(number uint64) {
+	if e.firstOwn == 0 || number < e.firstOwn || number > e.Number {
 		e.foreign = max(e.foreign, number)
 	}
 }

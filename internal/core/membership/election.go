@@ -356,6 +356,6 @@ func (e *Election) resign() {
 	e.session.coordinator = wire.Addr{}
 	e.memory.line, e.memory.informant = e.roster.line, wire.Addr{}
 	e.memory.edition, e.memory.abridged = e.roster.edition.Edition, e.roster.abridged
-	e.memory.presumed, e.memory.machines = e.roster.presumed(), e.roster.machines
+	e.memory.presumed, e.memory.machines = e.roster.presumed(), e.roster.registrar.Directory
 	e.roster = nil
 }

@@ -292,8 +292,8 @@ func (r *Roster) GiveUp(now time.Time) {
 	}
 	r.drop(now, gone)
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
-	clear(r.vanished)
-	r.machines.GiveUp()
+	clear(r.prober.vanished)
+	r.registrar.GiveUp()
 	r.edition.Unnamed, r.edition.Secession, r.edition.PeakVoters = false, wire.Secession{}, 0
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)

@@ -194,7 +194,7 @@ func (m *memory) hear(now time.Time, self wire.Addr, heartbeat *wire.Heartbeat) 
 // digest covers the line and the vital records of the directory.
 func (m *memory) digest() uint64 { return m.line.digest ^ m.machines.Digest().Vital }
 
-func (r *Roster) digest() uint64 { return r.line.digest ^ r.machines.Digest().Vital }
+func (r *Roster) digest() uint64 { return r.line.digest ^ r.registrar.Digest().Vital }
 
 // Term returns the latest term that this node has heard of.
 func (e *Election) Term() uint64 { return e.memory.term }
@@ -228,7 +228,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 		e.memory.writes.begun++
 	}
 	if e.roster != nil {
-		dead = e.roster.tombstones
+		dead = e.roster.prober.dead
 		e.roster.noteWrite()
 	}
 	if !changed {
@@ -276,7 +276,7 @@ func (e *Election) knownLine() *line {
 // knownMachines returns the directory that goes with knownLine.
 func (e *Election) knownMachines() *machines.Directory {
 	if e.roster != nil {
-		return &e.roster.machines
+		return &e.roster.registrar.Directory
 	}
 	return &e.memory.machines
 }

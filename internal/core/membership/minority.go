@@ -221,12 +221,12 @@ func (r *Roster) goOn(now time.Time, lost []*Entry) {
 		if m.Paused() { // What it holds stays paid; see isDormant.
 			r.addToLine(m, voteless)
 		} else {
-			r.noteVanished(m)
+			r.prober.noteVanished(m)
 			dead = append(dead, m)
 		}
 	}
 	r.drop(now, dead)
-	r.unprobed = nil // The paused would wait for their turn behind thousands of the dead.
+	r.prober.queue = nil // The paused would wait for their turn behind thousands of the dead.
 	for _, m := range r.candidates() {
 		r.addToLine(m, voter)
 	}

@@ -74,11 +74,11 @@ func (r *Roster) followMoves(now time.Time) {
 		if old.hasVote() {
 			r.addToLine(m, voter)
 		}
-		r.listDeparture(now, old)
+		r.registrar.listDeparture(now, old)
 		r.hangUp(old)
 		r.remove(old)
 		r.coverage.forget(old.Addr)
-		r.probes.forget(old.Addr)
+		r.prober.forget(old.Addr)
 		r.moved[old.Addr] = m.Addr
 	}
 	r.adoptChanges(now, r.renamed(r.line.unconfirmed()))

@@ -131,7 +131,7 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 			}
 		}
 	}
-	r.reconcileMachines(now, theirs, later, earlier)
+	r.registrar.reconcile(now, theirs, later, earlier)
 	// The history of each vote comes from the roster that has decided it.
 	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })
 	others := slices.DeleteFunc(r.renamed(theirs.Unconfirmed), func(addr wire.Addr) bool { return !later && !adopted[addr] })

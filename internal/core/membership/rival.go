@@ -27,7 +27,7 @@ func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.Coordinat
 
 // hearInfo takes another node's word on whom it follows, and reports whether this coordinator should yield to that one.
 func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
-	r.probes.answered(now, link)
+	r.prober.answered(now, link)
 	if m := r.members[link.Peer()]; m != nil {
 		r.mayBeRunning(m)
 		if !m.Present() { // It is alive, although its link may be too slow for it to join just now.
@@ -39,7 +39,7 @@ func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordinato
 		return false
 	}
 	if !r.rival.confirmed(now, link.Peer(), theirs) {
-		r.probeSoon(now, theirs.Coordinator)
+		r.prober.probeSoon(now, theirs.Coordinator)
 		return false
 	}
 	return outranks(theirs, r.info())

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/machines"
-	"github.com/kettle-swarm/kettle/internal/core/trunk"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -22,11 +21,9 @@ type Roster struct {
 
 	cfg Config
 	memberSet
-	machines machines.Directory
-	sessions map[wire.Link]*Entry
-	// trunks are in order of age, and trunkOf has each by its leader.
-	trunks  []*trunk.Trunk
-	trunkOf map[wire.Addr]*trunk.Trunk
+	registrar registrar
+	sessions  map[wire.Link]*Entry
+	trunks    trunks
 
 	began       time.Time
 	awake       time.Time // when it began, or its last pause ended that was long enough for members to look elsewhere
@@ -59,13 +56,9 @@ type Roster struct {
 	abridged, unnamedWaived bool
 	abridgedAt              time.Time
 
-	strain     strain
-	uplinks    uplinks
-	probes     probes
-	unprobed   []wire.Addr // the absent that have yet to have their turn in this tick
-	tombstones tombstones
-	// vanished are the tombstones that died in silence, with when their machines first accepted a probe since, if ever.
-	vanished  map[wire.Addr]time.Time
+	strain    strain
+	uplinks   uplinks
+	prober    prober
 	rival     rival
 	rejection rejection
 	// leaving is when the coordinator began its own goodbye. Departed is when it took its own vote, until that is saved.
@@ -78,12 +71,13 @@ type Roster struct {
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}, presentKeepers: map[uint64]int{}},
-		machines: machines.New(known.machines.Records()), sessions: map[wire.Link]*Entry{},
-		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
-		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
-		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
-		writes: &known.writes, stamps: map[uint64]time.Time{}, abridged: known.abridged, trunkOf: map[wire.Addr]*trunk.Trunk{},
+		sessions: map[wire.Link]*Entry{},
+		began:    now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
+		edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
+		moved:  map[wire.Addr]wire.Addr{},
+		writes: &known.writes, stamps: map[uint64]time.Time{}, abridged: known.abridged, trunks: newTrunks(),
 	}
+	r.prober, r.registrar = newProber(r, dialer), registrar{roster: r, Directory: machines.New(known.machines.Records())}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
 	r.SlowBelow = last.heartbeat.SlowBelow
@@ -106,7 +100,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		r.presumeSeeds(now, known.tombstones)
 	}
 	r.findOrAdd(now, cfg.Self).Spot = cfg.Spot
-	r.listStrays(now)
+	r.registrar.listStrays(now)
 	r.minority = minorityState{since: now, returned: now, regathered: now, wait: Forever}
 	if r.phase == takingOver && last.heard.Before(now) {
 		r.minority.searched = now.Sub(last.heard)
@@ -118,8 +112,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.forgetCounts()
 	r.hasMajority = r.majorityPresent()
 	r.promote(now)
-	r.probeAbsent(now)
-	r.tombstones = slices.Clone(known.tombstones)
+	r.prober.probeAbsent(now)
+	r.prober.dead = slices.Clone(known.tombstones)
 	return r
 }
 
@@ -234,7 +228,7 @@ func (r *Roster) info() *wire.CoordinatorInfo {
 	digest, _ := r.line.digestExcept(r.presumed())
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: digest ^ r.machines.Digest().Vital, Abridged: r.abridged,
+		Syncing: r.phase.syncing(), Roster: digest ^ r.registrar.Digest().Vital, Abridged: r.abridged,
 		Edition: r.edition.Number, Minority: !r.hasMajority,
 	}
 }
@@ -251,7 +245,8 @@ func (r *Roster) tick(now time.Time) {
 	r.briefStewards(now)
 	r.tellNews(now)
 	r.answerGoodbyes(now)
-	r.probeAbsent(now)
+	r.expireProbes(now)
+	r.prober.probeAbsent(now)
 }
 
 // changed takes a change in who is present, or alive. A review goes through the whole roster, so in a large site the next tick

@@ -52,12 +52,12 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	}
 	m.left, m.accounted, m.waived, m.visiting = false, false, false, join.Leaving
 	m.arrivedWith = join.Edition
-	r.hearEdition(join.Edition)
+	r.edition.hear(join.Edition)
 	r.edition.heard = max(r.edition.heard, join.Edition)
 	if join.SteppedDown {
 		m.uplink.steppedDown = now
 	}
-	r.probes.forget(m.Addr)
+	r.prober.forget(m.Addr)
 	m.heard, m.unmet = now, false
 	m.Link, m.progress, m.stewards = link, 0, nil
 	m.uplink.delivery = wire.Delivery{}
@@ -65,8 +65,8 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	if !hadVote {
 		r.noteReunion(m)
 	}
-	m.directory = r.machines.CursorOf(join.Directory)
-	r.stateJoin(m, join)
+	m.directory = r.registrar.CursorOf(join.Directory)
+	m.stateJoin(join)
 	if r.agreed() {
 		r.countReunion(m)
 	}
@@ -111,11 +111,13 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	if first {
 		r.noteMove(m)
 	}
-	if r.stateReport(m, report, first) || first {
+	if r.registrar.stateReport(m, report, first) || first {
 		r.changed(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
-		r.sampleDelivery(m)
+		if m.Addr != r.cfg.Self {
+			r.uplinks.sampleDelivery(m)
+		}
 		r.beat(now, m)
 	}
 	return first
@@ -175,7 +177,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 	case r.cfg.Self.IsValid():
 		r.addEdition(heartbeat, m)
 		r.addRosterChanges(heartbeat, m)
-		r.addDirectory(heartbeat, m)
+		r.registrar.addChanges(heartbeat, m)
 	default:
 		r.addEdition(heartbeat, m)
 	}
@@ -208,7 +210,7 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.
 	if (m.nextHeartbeat.IsZero() || !complete) && m.Addr != r.cfg.Self {
-		for _, addr := range r.tombstones.fresh() {
+		for _, addr := range r.prober.dead.fresh() {
 			if r.members[addr] == nil {
 				heartbeat.Gone = append(heartbeat.Gone, addr)
 			}
@@ -222,7 +224,7 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if m := r.sessions[link]; m != nil {
 		r.hangUp(m)
 		r.hungUp(now)
-	} else if r.probes.finish(link) {
+	} else if r.prober.finish(link) {
 		// A member of another protocol supplies nothing, just as if it had stopped. But a presumed seed may be running the site.
 		m := r.members[link.Peer()]
 		if cause == wire.Refused || (cause == wire.OtherProtocol && m != nil && m.role != presumedVoter) {
@@ -231,7 +233,7 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		if cause == wire.Stranger || cause == wire.OtherSite || cause == wire.OtherProtocol {
 			r.rejected(now, link.Peer(), cause)
 		}
-		r.probeNext(now)
+		r.prober.probeNext(now)
 	}
 }
 
@@ -259,9 +261,9 @@ func (r *Roster) dissolve() {
 			m.Link.Close()
 		}
 	}
-	for _, t := range r.trunks {
+	for _, t := range r.trunks.oldestFirst {
 		t.Flush()
 		t.Link().Close()
 	}
-	r.probes.end()
+	r.prober.end()
 }

@@ -24,7 +24,8 @@
 //	spot.go      why spot machines have no vote
 //	drained.go   why drained machines have none either
 //	edition.go   which of two rosters is the later
-//	directory.go how the directory of machines follows the roster, and announce.go when the site is sure to remember a change of it
+//	registrar.go how the directory of machines follows the roster, and announce.go when the site is sure to remember a change of it
+//	prober.go    how a coordinator looks for the absent, and for rivals
 //	rival.go     which of two coordinators yields
 //
 // These keep the cost of a join, a report or a takeover from growing faster than the site:

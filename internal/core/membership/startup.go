@@ -154,7 +154,7 @@ func (r *Roster) startAgain(now time.Time) {
 	} else {
 		r.phase = recovering
 	}
-	r.presumeSeeds(now, r.tombstones)
+	r.presumeSeeds(now, r.prober.dead)
 }
 
 // waitIsOver reports whether a starting coordinator has a quorum, and need not wait for anyone else.

@@ -30,7 +30,7 @@ func (r *Roster) notePause(now time.Time, pause time.Duration) {
 		return
 	}
 	if now.Sub(s.paused) < strainGap || now.Before(s.until) {
-		s.interval = max(r.strainedInterval(now), min(pause, maxStrainedInterval, r.cfg.DeadAfter))
+		s.interval = max(s.leastInterval(now), min(pause, maxStrainedInterval, r.cfg.DeadAfter))
 		s.until = now.Add(strainLife)
 		// The members' timeouts follow only with their next heartbeats, so it takes steps.
 		r.stretch = max(r.stretch, min(s.interval-usual, r.stretch+r.interval()/2))
@@ -38,10 +38,10 @@ func (r *Roster) notePause(now time.Time, pause time.Duration) {
 	s.paused = now
 }
 
-// strainedInterval returns the least report interval that starvation calls for, or zero.
-func (r *Roster) strainedInterval(now time.Time) time.Duration {
-	if now.Before(r.strain.until) {
-		return r.strain.interval
+// leastInterval returns the least report interval that starvation calls for, or zero.
+func (s *strain) leastInterval(now time.Time) time.Duration {
+	if now.Before(s.until) {
+		return s.interval
 	}
 	return 0
 }

@@ -57,25 +57,22 @@ func (b heartbeatLag) congested() bool {
 	return b.samples >= fewest && 3*b.late > 2*b.samples && b.bytes < int64(b.samples)*minSessionBytes
 }
 
-// uplinkKeepsUp reports whether nearly all sessions had delivered their heartbeats in time at the last review. A large site may give
+// keepsUp reports whether nearly all sessions had delivered their heartbeats in time at the last review. A large site may give
 // no samples, since its stewards do not wait to be asked, and the others are behind leaders.
-func (r *Roster) uplinkKeepsUp() bool {
-	lag := r.uplinks.previous
-	return lag.samples > 8*lag.late || lag.samples == 0 && r.large()
+func (u *uplinks) keepsUp(large bool) bool {
+	lag := u.previous
+	return lag.samples > 8*lag.late || lag.samples == 0 && large
 }
 
 // sampleDelivery notes whether a session is behind. It is called when the member has just reported, so a member that is
 // cut off gives no samples.
-func (r *Roster) sampleDelivery(m *Entry) {
-	if m.Addr == r.cfg.Self {
-		return
-	}
+func (u *uplinks) sampleDelivery(m *Entry) {
 	last := m.uplink.delivery
 	m.uplink.delivery = m.Link.Delivery()
 	if last.Sent == 0 {
 		return
 	}
-	b := &r.uplinks.current
+	b := &u.current
 	b.samples++
 	b.bytes += m.uplink.delivery.Acknowledged - last.Acknowledged
 	if m.uplink.delivery.Acknowledged < last.Sent {
@@ -127,7 +124,7 @@ func (r *Roster) fitInterval(now time.Time, linkRate int64) {
 		affordable := time.Duration(r.present) * reportBytes * time.Second / time.Duration(max(1, linkRate/reportShare))
 		target = min(max(0, affordable-usual), maxStretch*usual, maxUsualInterval-usual)
 	}
-	r.strain.interval = r.strainedInterval(now)
+	r.strain.interval = r.strain.leastInterval(now)
 	target = max(target, r.strain.interval-r.usualPulse())
 	step := r.interval() / 5
 	r.stretch = min(max(target, r.stretch-step), r.stretch+step)
