@@ -49,8 +49,12 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	}
 	n.tellKept()
 	kept, err := n.keptHere()
-	if err != nil || len(kept) == 0 {
+	if err != nil {
 		return outcome, err
+	}
+	if len(kept) == 0 {
+		n.announceDrain(ctx)
+		return outcome, nil
 	}
 	var left []string
 	for _, r := range new(inventory.Snapshot).Summarise(kept) {

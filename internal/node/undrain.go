@@ -42,3 +42,11 @@ func (n *Node) undrain(ctx context.Context, waiting func(reason string)) (names.
 	n.orders.EndRelief()
 	return n.names.Drain(ctx, true, waiting)
 }
+
+// announceDrain waits until most of the site has saved that this machine is drained, or for checkpointWait. Nothing that is kept
+// depends on that. But if the machine were switched off before, the site would go on missing it, and counting its vote.
+func (n *Node) announceDrain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointWait)
+	defer cancel()
+	_ = n.checkpoint(ctx, wire.Checkpoint{Keeps: true, Saved: true})
+}

@@ -50,7 +50,7 @@ type MachineInfo struct {
 	Labels Labels `cbor:"3,keyasint,omitempty"`
 	// Build is its release of Kettle.
 	Build string `cbor:"4,keyasint,omitzero"`
-	// Silent is set if the machine cannot be reached, and Gone if it has also left the roster.
+	// Silent is set if the machine cannot be reached, and Gone if it has also left the roster, or is drained.
 	Silent bool `cbor:"5,keyasint,omitzero"`
 	Gone   bool `cbor:"6,keyasint,omitzero"`
 	// Lasting is [MachineRecord.Lasting], for a machine that has gone and has not been given up.

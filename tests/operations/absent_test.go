@@ -5,6 +5,7 @@ package operations
 import (
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
@@ -112,4 +113,22 @@ func TestDoctorChecksTheFileOfADaemonWhoseAddressIsAFlag(t *testing.T) {
 		n.writeSettings(mistake)
 		s.contains(n.run(1, "doctor", "--config", "kettle.toml"), "fail  settings", cause)
 	}
+}
+
+// The machines are frozen, so they stay in the roster for the whole test.
+func TestMostOfASiteMayBeSwitchedOffAsSoonAsItIsDrained(t *testing.T) {
+	s := newSite(t, 5, nil, repo("org/a", 1, 1000), repo("org/b", 1, 1000))
+	s.awaitRosters(s.nodes...)
+	s.pullAll("org/a")()
+	coordinator, others := s.coordinatorAndOthers()
+	drained, operator := []*node{others[2], others[3], coordinator}, others[0]
+	for _, n := range drained {
+		n.run(0, "drain")
+	}
+	for _, n := range drained {
+		s.check(n.daemon.cmd.Process.Signal(syscall.SIGSTOP))
+		defer func() { s.check(n.daemon.cmd.Process.Signal(syscall.SIGCONT)) }()
+	}
+	operator.pull("org/b")()
+	s.contains(operator.run(0, "pin", "org/a", "--all"), "on 2 machines")
 }

@@ -104,6 +104,9 @@ func (c jobsSite) Members() (members []jobs.Recipient) {
 		entry := jobs.Recipient{Addr: m.Addr}
 		if present {
 			entry.Link = m.Link
+		} else {
+			record, _ := c.roster.Machines().At(m.Addr)
+			entry.Retired = record.Retired()
 		}
 		members = append(members, entry)
 	}

@@ -62,6 +62,8 @@ type Recipient struct {
 	Addr wire.Addr
 	// Link is nil while the member is silent.
 	Link wire.Link
+	// Retired is set on a silent member that the directory lists as drained, with nothing kept.
+	Retired bool
 }
 
 // Config connects a board to its coordinator. Name is the site's name, and Others are those of the other sites.

@@ -24,6 +24,7 @@ func (b *Board) list(now time.Time, id uint64) *wire.MachineList {
 	for _, m := range b.sortedMembers() {
 		info := b.info(m.Addr)
 		info.Silent, isMember[m.Addr] = m.Link == nil, true
+		info.Gone = m.Retired // It has probably been switched off, and no command waits for it to count as dead.
 		list.Machines = append(list.Machines, info)
 	}
 	for _, m := range b.cfg.Site.Left() {
