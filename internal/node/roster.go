@@ -37,7 +37,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	if r.cfg.embedded() {
 		return membership.Record{}, nil
 	}
-	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
+	record, err := state.LoadRoster(r.cfg.disk(), r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
 	r.note(record)
@@ -64,21 +64,6 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 	}
 }
 
-// missing returns the members that are not among those present, and the machines that have left with kept files.
-func (r *rosterFile) missing(present []wire.Addr) []wire.Addr {
-	here := make(map[wire.Addr]bool, len(present))
-	for _, addr := range present {
-		here[addr] = true
-	}
-	missing := slices.Clone(r.listed)
-	for _, machine := range r.left {
-		if machine.Sole && machine.Absence == wire.Away {
-			missing = append(missing, machine.Addr)
-		}
-	}
-	return slices.DeleteFunc(missing, func(addr wire.Addr) bool { return here[addr] })
-}
-
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) (done bool) {
 	r.note(record)
@@ -88,7 +73,7 @@ func (r *rosterFile) Remember(record membership.Record) (done bool) {
 	}
 	r.saver.Save(r.loop, record,
 		func(latest membership.Record) error {
-			err := state.WriteRoster(r.cfg.Data, r.cfg.Site, latest)
+			err := state.WriteRoster(r.cfg.disk(), r.cfg.Data, r.cfg.Site, latest)
 			r.loop.Post(func() {
 				if r.failing = err != nil; !r.failing {
 					r.remembered(latest.Serial)
