@@ -75,6 +75,3 @@ func (n *Node) WhyNoCoordinator() string {
 	}
 	return ""
 }
-
-// Retired is [membership.Election.Retired].
-func (n *Node) Retired() []wire.Addr { return n.election.Retired() }

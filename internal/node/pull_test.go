@@ -42,12 +42,14 @@ func TestIdleNodesStoreNothing(t *testing.T) {
 	for _, idle := range s.nodes[:2] { // the coordinator, and a plain member
 		var stored int64
 		filepath.WalkDir(idle.cfg.Data, func(_ string, entry fs.DirEntry, _ error) error {
-			if info, err := entry.Info(); err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil && entry.Name() == "roster" { // It describes each machine.
+				stored += max(0, info.Size()-256*int64(len(s.nodes)))
+			} else if err == nil && !entry.IsDir() {
 				stored += info.Size()
 			}
 			return nil
 		})
-		if received := idle.status().Received; stored > 1<<10 || received.Site+received.Origin > 0 {
+		if received := idle.status().Received; stored > 1<<9 || received.Site+received.Origin > 0 {
 			t.Errorf("an idle node stores %d bytes, and received %+v", stored, received)
 		}
 	}

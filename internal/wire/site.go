@@ -57,10 +57,6 @@ type Edition struct {
 	Unnamed   bool      `cbor:"3,keyasint,omitzero"`
 	Size      SiteSize  `cbor:"4,keyasint,omitzero"`
 	Secession Secession `cbor:"5,keyasint,omitzero"`
-	// PeakVoters is the most that Size.Voters has been since the operator last gave machines up, less those that have left drained.
-	PeakVoters int `cbor:"6,keyasint,omitzero"`
-	// Vanished is how many of those have died without a goodbye, and have not been made up for.
-	Vanished int `cbor:"7,keyasint,omitzero"`
 }
 
 // Secession says that a site has gone on without most of its former machines, which may be going on too. It is zero again once enough

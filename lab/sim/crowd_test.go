@@ -62,15 +62,15 @@ func TestACrowdThatStartsAtOnceJoinsOnce(t *testing.T) {
 }
 
 func TestSurvivorsGatherThoughTheyJoinedSecondsAgo(t *testing.T) {
-	wantNone(t, loseTheHeadAfterAMassJoin(t, 2))
+	wantNone(t, loseTheHeadAfterAMassJoin(t, 0, 2))
 }
 
 func TestSurvivorsGatherThoughTheyJoinedAMomentAgo(t *testing.T) {
-	knownissue.Expect(t, loseTheHeadAfterAMassJoin(t, 0.2))
+	knownissue.Expect(t, inAnySeed(func(seed uint64) error { return loseTheHeadAfterAMassJoin(t, seed, 0.2) }))
 }
 
 // loseTheHeadAfterAMassJoin has 55 machines join five, and the first 38 in line vanish so many seconds later.
-func loseTheHeadAfterAMassJoin(t *testing.T, after float64) (bug error) {
+func loseTheHeadAfterAMassJoin(t *testing.T, seed uint64, after float64) (bug error) {
 	t.Helper()
 	const founders, lost = 5, 38
 	st := story{nodes: 60, size: tiny, pulls: map[int]float64{}}
@@ -81,7 +81,7 @@ func loseTheHeadAfterAMassJoin(t *testing.T, after float64) (bug error) {
 	for node := founders; node < st.nodes; node++ {
 		st.pulls[node] = 5
 	}
-	s := st.scenario(0)
+	s := st.scenario(seed)
 	s.Head, s.Sites[0].Spares, s.GiveUpAfter = 4, st.nodes-founders, 30*time.Second
 	r := sim.Run(s, nil)
 	if r.Err != nil && !strings.Contains(r.Err.Error(), "no agreement") {

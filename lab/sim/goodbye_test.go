@@ -24,18 +24,18 @@ func TestAHolderThatRestartsGracefullyCostsNoCopy(t *testing.T) {
 // The one that stays is slow to take over, as on a busy host.
 func TestALargeSiteShrinksToAMachineThatIsSlow(t *testing.T) {
 	for _, pause := range []float64{2, 5.5} {
-		wantNone(t, shrinkToOne(t, pause))
+		wantNone(t, shrinkToOne(t, 0, pause))
 	}
 }
 
 func TestASiteShrinksToAMachineThatIsPausedWhileTheRestStop(t *testing.T) {
 	for _, pause := range []float64{7.5, 11} {
-		knownissue.Expect(t, shrinkToOne(t, pause))
+		knownissue.Expect(t, inAnySeed(func(seed uint64) error { return shrinkToOne(t, seed, pause) }))
 	}
 }
 
 // shrinkToOne stops 59 machines at once, and pauses the last for so many seconds.
-func shrinkToOne(t *testing.T, pause float64) (bug error) {
+func shrinkToOne(t *testing.T, seed uint64, pause float64) (bug error) {
 	t.Helper()
 	st := story{nodes: 60, size: tiny, faults: []sim.Fault{fault(sim.Pause, 10, 10+pause, 59)}, pulls: map[int]float64{59: 20}}
 	leave := fault(sim.Leave, 10, forGood)
@@ -43,7 +43,7 @@ func shrinkToOne(t *testing.T, pause float64) (bug error) {
 		leave.Victims = append(leave.Victims, node)
 	}
 	st.faults = append(st.faults, leave)
-	s := st.scenario(0)
+	s := st.scenario(seed)
 	s.SplitWait = time.Hour
 	r := sim.Run(s, nil)
 	if r.Err != nil {

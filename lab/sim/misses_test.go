@@ -41,3 +41,15 @@ func misses(t *testing.T, allowed spread, scenario func(seed int) sim.Scenario) 
 	}
 	return errors.Join(late...)
 }
+
+// inAnySeed returns the first bug that some of a fixed range of seeds shows. Any change to a message draws every schedule
+// afresh, so one seed would show a known issue only by luck.
+func inAnySeed(run func(seed uint64) (bug error)) error {
+	const seeds = 16
+	for seed := range uint64(seeds) {
+		if bug := run(seed); bug != nil {
+			return fmt.Errorf("seed %d: %w", seed, bug)
+		}
+	}
+	return nil
+}

@@ -38,15 +38,17 @@ func TestSpotMachinesThatVanishHoldUpNoSmallFile(t *testing.T) {
 }
 
 func TestASpotMachineThatVanishesWithTheOnlyCopyHoldsUpNoPull(t *testing.T) {
-	s := story{nodes: 5, faults: []sim.Fault{fault(sim.PowerOff, 30, forGood, 4)}, pulls: map[int]float64{4: 2, 3: 31}}.scenario(0)
-	s.Sites[0].Spot, s.DeadAfter = []int{3, 4}, time.Minute
-	r := sim.Run(s, nil)
-	if r.Err != nil {
-		t.Fatal(r.Err)
-	}
-	var bug error
-	if r.Longest > 15*time.Second {
-		bug = fmt.Errorf("the pull took %s", r.Longest)
-	}
-	knownissue.Expect(t, bug)
+	knownissue.Expect(t, inAnySeed(func(seed uint64) error {
+		s := story{nodes: 5, faults: []sim.Fault{fault(sim.PowerOff, 30, forGood, 4)}, pulls: map[int]float64{4: 2, 3: 31}}.scenario(seed)
+		s.Sites[0].Spot, s.DeadAfter = []int{3, 4}, time.Minute
+		r := sim.Run(s, nil)
+		if r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		var bug error
+		if r.Longest > 15*time.Second {
+			bug = fmt.Errorf("the pull took %s", r.Longest)
+		}
+		return bug
+	}))
 }

@@ -27,41 +27,45 @@ func TestASiteThatIsStarvedOfProcessorTimeGoesOn(t *testing.T) {
 }
 
 func TestASiteThatIsBadlyStarvedGoesOn(t *testing.T) {
-	if err := starve(t, 4); err != nil {
+	if err := starve(t, 0, 4); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestASiteWhosePausesAreHalfOfDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 8)) }
+func TestASiteWhosePausesAreHalfOfDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 0, 8)) }
 
-func TestASiteWhosePausesAreAlmostDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 13)) }
+func TestASiteWhosePausesAreAlmostDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 0, 13)) }
 
-func TestASiteWhosePausesPassDeadAfterGoesOn(t *testing.T) { knownissue.Expect(t, starve(t, 16)) }
+func TestASiteWhosePausesPassDeadAfterGoesOn(t *testing.T) {
+	knownissue.Expect(t, inAnySeed(func(seed uint64) error { return starve(t, seed, 16) }))
+}
 
 func TestAnElectionOnBusyCoresMakesNoStormOfHandshakes(t *testing.T) {
-	if r := electOnBusyCores(30 * time.Millisecond); r.Err != nil || r.Handshakes > 2000 {
+	if r := electOnBusyCores(0, 30*time.Millisecond); r.Err != nil || r.Handshakes > 2000 {
 		t.Errorf("%d handshakes, and the pull took %s; error: %v", r.Handshakes, r.Longest, r.Err)
 	}
 }
 
 func TestAnElectionEndsThoughItsHandshakesTakeTheSuccessorManySeconds(t *testing.T) {
-	r := electOnBusyCores(150 * time.Millisecond)
-	if r.Err != nil && !strings.Contains(r.Err.Error(), "still wait") {
-		t.Fatal(r.Err)
-	}
-	knownissue.Expect(t, r.Err)
+	knownissue.Expect(t, inAnySeed(func(seed uint64) error {
+		r := electOnBusyCores(seed, 150*time.Millisecond)
+		if r.Err != nil && !strings.Contains(r.Err.Error(), "still wait") {
+			t.Fatal(r.Err)
+		}
+		return r.Err
+	}))
 }
 
 // electOnBusyCores has a site of 100 lose its coordinator in silence, and gives a pull 50 s.
-func electOnBusyCores(handshake time.Duration) sim.Result {
-	s := story{nodes: 100, size: tiny, faults: []sim.Fault{fault(sim.PowerOff, 70, 400, 0)}, pulls: map[int]float64{99: 72}}.scenario(0)
+func electOnBusyCores(seed uint64, handshake time.Duration) sim.Result {
+	s := story{nodes: 100, size: tiny, faults: []sim.Fault{fault(sim.PowerOff, 70, 400, 0)}, pulls: map[int]float64{99: 72}}.scenario(seed)
 	s.Processors = sim.Processors{Cores: 1, Handshake: handshake, Message: 200 * time.Microsecond}
 	s.BootSpread, s.DeadAfter, s.SplitWait, s.Deadline = time.Minute, time.Minute, time.Hour, seconds(122)
 	return sim.Run(s, nil)
 }
 
 // starve lets every machine run for 0.3 s after each pause, for five minutes. The pull needs half a second of the origin.
-func starve(t *testing.T, pause float64) (bug error) {
+func starve(t *testing.T, seed uint64, pause float64) (bug error) {
 	t.Helper()
 	const run, starved = 0.3, 300
 	st := story{nodes: 5, size: 4 * sim.MiB, pulls: map[int]float64{1: 3}}
@@ -70,7 +74,7 @@ func starve(t *testing.T, pause float64) (bug error) {
 			st.faults = append(st.faults, fault(sim.Pause, at, at+pause, node))
 		}
 	}
-	r := sim.Run(st.scenario(0), nil)
+	r := sim.Run(st.scenario(seed), nil)
 	if r.Err != nil {
 		t.Fatal(r.Err)
 	}

@@ -10,17 +10,20 @@ import (
 
 // Any schedule shows it in which the other site lends a part of the file.
 func TestALenderWithAWrongMirrorCostsNoCopy(t *testing.T) {
-	s := twoSites(1, sim.Fault{Kind: sim.WrongBytes, Site: 1, For: sim.Forever})
-	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
-	r := sim.Run(s, nil)
-	if r.Err != nil {
-		t.Fatal(r.Err)
-	}
-	var bug error
-	if r.OriginBytes > 32*sim.MiB*13/10 {
-		bug = fmt.Errorf("a file of 32 MiB that one site wanted cost %d MiB", r.OriginBytes/sim.MiB)
-	}
-	knownissue.Expect(t, bug)
+	knownissue.Expect(t, inAnySeed(func(seed uint64) error {
+		s := twoSites(1, sim.Fault{Kind: sim.WrongBytes, Site: 1, For: sim.Forever})
+		s.Seed = seed
+		s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
+		r := sim.Run(s, nil)
+		if r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		var bug error
+		if r.OriginBytes > 32*sim.MiB*13/10 {
+			bug = fmt.Errorf("a file of 32 MiB that one site wanted cost %d MiB", r.OriginBytes/sim.MiB)
+		}
+		return bug
+	}))
 }
 
 func TestALenderWithAWrongMirrorIsLeftOutByTheNextCoordinatorToo(t *testing.T) {

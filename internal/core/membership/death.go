@@ -200,21 +200,10 @@ func (r *Roster) markDead(now time.Time, dead ...*Entry) {
 	}
 }
 
-// noteDeath remembers a member that is about to be dropped.
-func (r *Roster) noteDeath(now time.Time, m *Entry) {
-	switch record := r.registrar.listDeparture(now, m); {
-	case record.Absence == wire.Moved:
-	case m.stated.Drained && !m.Spot:
-		r.edition.PeakVoters = max(r.edition.PeakVoters-1, 0)
-	case m.role == voter && !m.left:
-		r.edition.Vanished++
-	}
-}
-
 // drop takes some members off the roster.
 func (r *Roster) drop(now time.Time, dead []*Entry) {
 	for _, m := range dead {
-		r.noteDeath(now, m)
+		r.registrar.listDeparture(now, m)
 		r.hangUp(m)
 		if m.role == voter {
 			r.takeVote(now, m, wire.Addr{})

@@ -54,16 +54,3 @@ func (r *Roster) relieveRetired(now time.Time) {
 		r.takeVote(now, m, wire.Addr{})
 	}
 }
-
-// Retired returns the members, present or not, that have told this coordinator that they are retired. Any other node gets none.
-func (e *Election) Retired() (addrs []wire.Addr) {
-	if e.roster == nil {
-		return nil
-	}
-	for m := range e.roster.all {
-		if m.stated.Retired() {
-			addrs = append(addrs, m.Addr)
-		}
-	}
-	return addrs
-}

@@ -46,9 +46,6 @@ func (r *Roster) reviewEdition() {
 		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
 	e.Peak, e.Size = max(e.Peak, r.present), r.agreedSize()
-	present := min(e.Size.Voters, r.tally.presentVoters) + r.tally.retired - r.tally.retiredVoters // A machine and its replacement count once.
-	e.PeakVoters = max(e.PeakVoters, present)
-	e.Vanished = min(e.Vanished, e.PeakVoters-present)
 }
 
 // NewEdition gives the roster a new number although it is the same, to outdate what nodes have saved along with it.

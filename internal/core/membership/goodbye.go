@@ -294,7 +294,7 @@ func (r *Roster) GiveUp(now time.Time) {
 	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.prober.vanished)
 	r.registrar.GiveUp()
-	r.edition.Unnamed, r.edition.Secession, r.edition.PeakVoters = false, wire.Secession{}, 0
+	r.edition.Unnamed, r.edition.Secession = false, wire.Secession{}
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }

@@ -66,12 +66,12 @@ func (g *registrar) listMember(m *Entry, arrival *machines.Origin) {
 	}
 }
 
-// listDeparture has the directory remember a member that is about to be dropped, and returns its last record.
-func (g *registrar) listDeparture(now time.Time, m *Entry) wire.MachineRecord {
+// listDeparture has the directory remember a member that is about to be dropped.
+func (g *registrar) listDeparture(now time.Time, m *Entry) {
 	r := g.roster
 	record, found := g.At(m.Addr)
 	if m.role == presumedVoter && (!found || record.HasLeft()) { // There may never have been a machine.
-		return record
+		return
 	}
 	if !found {
 		record = wire.MachineRecord{Addr: m.Addr, Spot: m.Spot}
@@ -82,7 +82,6 @@ func (g *registrar) listDeparture(now time.Time, m *Entry) wire.MachineRecord {
 	if !g.Depart(now, record, !r.isKeptByPresent(record.Keeps) && r.holdsAlone(m.Addr)) {
 		r.edition.Unnamed = true
 	}
-	return record
 }
 
 // listStrays counts as away the machines that another coordinator had listed, but had not added to its line of succession.

@@ -29,7 +29,6 @@ const (
 	rosterVersion = 4
 	editionLine   = "edition %d %d"
 	sizeLine      = "size %d %d %d largest %d %d %d seed=%t secession %d %d"
-	peakLine      = "peak voters %d vanished %d"
 	machine       = "machine "
 	moreAway      = "more away"
 	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
@@ -85,9 +84,6 @@ func readEntry(entry string, record *membership.Record) {
 		return
 	}
 	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
-		return
-	}
-	if _, err := fmt.Sscanf(entry, peakLine, &record.Edition.PeakVoters, &record.Edition.Vanished); err == nil {
 		return
 	}
 	size, largest := &record.Edition.Size, &record.Largest
@@ -180,7 +176,6 @@ func encodeRoster(siteName string, record membership.Record) (text []byte, _ err
 	size, largest := record.Edition.Size, record.Largest
 	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
 		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
-	line(fmt.Sprintf(peakLine, record.Edition.PeakVoters, record.Edition.Vanished))
 	for _, m := range record.Machines {
 		encoded, err := json.Marshal(m)
 		if err != nil {

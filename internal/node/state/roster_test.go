@@ -31,7 +31,7 @@ func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 
 func TestARosterKeepsItsEditionAndItsMembersWithoutAVote(t *testing.T) {
 	data := t.TempDir()
-	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9, PeakVoters: 8, Vanished: 2}}
+	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9}}
 	check(t, WriteRoster(vfs.OS{}, data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %v, want %v", got, record)
