@@ -84,7 +84,6 @@ func (s *Service) learnNamespaces(namespaces []wire.Namespace) {
 func (s *Service) noteListed(name string, heard time.Time) {
 	if s.listed[name].IsZero() {
 		signal(s.wake)
-		signal(s.regreet)
 		signal(s.copies.wake)
 		if s.own != nil {
 			signal(s.own.wake)
@@ -99,18 +98,6 @@ func (s *Service) greeting() *wire.NameGreeting {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return &wire.NameGreeting{Member: s.cfg.Self, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
-}
-
-// stateCopies keeps this node's copies in its status, until the service stops.
-func (s *Service) stateCopies() {
-	var said []wire.Copy
-	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
-		if keeper := s.copies.report(); !slices.Equal(said, keeper.Copies) {
-			said = keeper.Copies
-			s.host.SetCopies(wire.CopyStatus{Bytes: keeper.Bytes, Copies: said})
-		}
-		wait = s.tick(beatPause) // A copy can also become stalled by the mere passing of time.
-	}
 }
 
 // takeNotice takes in what a coordinator has said, unasked or in answer to a greeting. It leaves out an answer that
@@ -131,42 +118,56 @@ func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameGreeting
 	return notice.Version == s.notice.Version
 }
 
-// follow greets the coordinator until the service stops. Every node does so once, to learn the namespaces. If there are any, it
-// also does so often enough that they do not lapse, and when a new coordinator seems not to know of them.
+// follow keeps this node's copies in its status, and greets the coordinator when that is due, until the service stops.
 func (s *Service) follow() {
-	var (
-		due   time.Time // when to greet in any case
-		last  context.Context
-		check time.Time // when a new coordinator should have sent its notice
-	)
-	for wait := time.Duration(0); pause(s.ctx, wait, s.regreet); {
-		addr, _, term := s.findCoordinator()
-		spread := callSpacing * time.Duration(s.observed().Size+1)
-		if term != last {
-			last, check = term, time.Now().Add(beatPause+2*spread+rand.N(spread))
+	var said []wire.Copy
+	var greetings greetings
+	for wait := time.Duration(0); pause(s.ctx, wait, s.wake); {
+		if keeper := s.copies.report(); !slices.Equal(said, keeper.Copies) {
+			said = keeper.Copies
+			s.host.SetCopies(wire.CopyStatus{Bytes: keeper.Bytes, Copies: said})
 		}
-		next := due
-		if !s.noticed() && check.Before(due) {
-			next = check
+		if wait = s.greetIfDue(&greetings); len(said) > 0 { // A copy can become stalled by the mere passing of time.
+			wait = min(wait, beatPause)
 		}
-		greeting := s.greeting()
-		switch wait = time.Until(next); {
-		case !addr.IsValid(), greeting.Informed && len(greeting.Namespaces) == 0:
-			wait = namespaceLife
-			continue
-		case wait > 0 && greeting.Informed:
-			continue
-		}
-		brief, cancel := context.WithTimeout(s.ctx, s.greetingTimeout())
-		notice, err := call.Coordinator(brief, s.calls, greeting)
-		cancel()
-		if err == nil && s.takeNotice(notice, greeting) && s.informed() {
-			wait = namespaceLife/5 + rand.N(namespaceLife/10)
-		} else { // The coordinator may think that this node has its notice.
-			wait = retryPatience + rand.N(spread)
-		}
-		due = time.Now().Add(wait)
 	}
+}
+
+// greetings says when a node is to greet its coordinator.
+type greetings struct {
+	due   time.Time       // when to do so in any case
+	term  context.Context // the latest that it has seen
+	check time.Time       // when that term's coordinator should have sent its notice
+}
+
+// greetIfDue returns how long to wait before the next call. Every node greets once, to learn the namespaces. If there are any, it
+// also does so often enough that they do not lapse, and when a new coordinator seems not to know of them.
+func (s *Service) greetIfDue(g *greetings) (wait time.Duration) {
+	addr, _, term := s.findCoordinator()
+	spread := callSpacing * time.Duration(s.observed().Size+1)
+	if term != g.term {
+		g.term, g.check = term, time.Now().Add(beatPause+2*spread+rand.N(spread))
+	}
+	next := g.due
+	if !s.noticed() && g.check.Before(next) {
+		next = g.check
+	}
+	greeting := s.greeting()
+	switch wait = time.Until(next); {
+	case !addr.IsValid(), greeting.Informed && len(greeting.Namespaces) == 0:
+		return namespaceLife
+	case wait > 0 && greeting.Informed:
+		return wait
+	}
+	brief, cancel := context.WithTimeout(s.ctx, s.greetingTimeout())
+	defer cancel()
+	if notice, err := call.Coordinator(brief, s.calls, greeting); err == nil && s.takeNotice(notice, greeting) && s.informed() {
+		wait = namespaceLife/5 + rand.N(namespaceLife/10)
+	} else { // The coordinator may think that this node has its notice.
+		wait = retryPatience + rand.N(spread)
+	}
+	g.due = time.Now().Add(wait)
+	return wait
 }
 
 // noticed reports whether the present coordinator has sent a notice.

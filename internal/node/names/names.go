@@ -136,8 +136,8 @@ type Service struct {
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// wake has the service see whether its copies have changed, and regreet whether to greet its coordinator.
-	wake, regreet chan struct{}
+	// wake has the service see whether its copies have changed, and whether to greet its coordinator.
+	wake chan struct{}
 	// greeted is closed once the fleet has told this node its namespaces.
 	greeted  chan struct{}
 	greet    func() // closes it, once
@@ -173,7 +173,7 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 	s := &Service{
 		cfg: cfg, host: host, calls: calls, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
 		table: table, replica: replica, listed: map[string]time.Time{},
-		finds: finds{wake: make(chan struct{}, 1)}, regreet: make(chan struct{}, 1),
+		finds: finds{wake: make(chan struct{}, 1)},
 	}
 	promises, err := s.folder.Promises()
 	if err != nil {
@@ -213,7 +213,6 @@ func (s *Service) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
-		s.spawn(s.stateCopies)
 		s.spawn(s.copies.maintain)
 		s.spawn(s.copies.watch)
 		s.searchCache()
@@ -245,7 +244,7 @@ func (s *Service) Observe(site Site) {
 	if was.Coordinator == site.Coordinator {
 		return
 	}
-	defer signal(s.regreet)
+	defer signal(s.wake)
 	if s.own == nil && (!site.Coordinator.IsValid() || site.Coordinator == s.termOf) {
 		return
 	}
