@@ -47,8 +47,8 @@ States that differ only in the numbers of machines count once. No history loses 
 | Five | 1 | 975,927 | not run |
 | Three that become two | 1 | 501,477 | 8,130,889 |
 | One that becomes three | 1 | 2,589,585 | not run |
-| Three, of which one is replaced | 0 | 1,017,592 | not run |
-| Two, of which both are replaced | 0 | 336,145 | not run |
+| Three, of which one is replaced | 0 | 1,017,592 | 51,638,511 |
+| Two, of which both are replaced | 0 | 336,145 | 15,403,337 |
 | Three, of which one moves or is cloned | 1 | 391,859 | 13,476,095 |
 
 The last column is `-more-faults 1`, which is too slow for every test run. Eleven weaker rules each fail, and the test prints the shortest history for each: one voter fewer in any quorum, a restarted voter that counts as caught up,
@@ -72,8 +72,16 @@ It passed at its first run, which proved little, so I broke the code on purpose:
 |---|---|---|
 | Answer a read without a round | 15 | 2 |
 | Count a proposal before it is saved | 6 | 0 |
+| Confirm it with one voter fewer | 29 | 8 |
+| Take any majority of restarted voters for enough | 4 | 2 |
+| Drop the pending change at a takeover | 3 | 1 |
+| Change the register without the old one's quorum | 1 | 1 |
+| Answer before the asker's table has caught up | 33 | 0 |
+| Decide two commands on one name in one proposal | 114 | 0 |
+| Count empty disks | **0** | 1 |
+| Take over with no second round | **0** | **0** |
 
-Random faults seldom hit the windows that the quorums guard. That is the model's part.
+Random faults never hit the window of the last row, so only the model shows that the rule needs it.
 
 The first 1,000 seeds had three failures. In one, a machine that had moved took another absent voter's place, so that its disk had two places and counted once; the site then waited. Two were the simulation's own fault: it rolled back
 the only disk of a register that drains had left with one.

@@ -37,10 +37,9 @@ func openNames(n *Node) (*names.Service, error) {
 	}
 	return names.Open(names.Config{
 		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, Self: cfg.Listen, Namespaces: cfg.Namespaces,
-		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		BootstrapExpect: cfg.BootstrapExpect, DeadAfter: cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
+		DeadAfter: cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 	}, namesHost{n}, n.calls, table, n.table)
 }
 

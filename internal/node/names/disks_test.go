@@ -100,7 +100,7 @@ func TestCopiesOfOneVotersDiskCountOnce(t *testing.T) {
 		f.kill(site...)
 		f.move(0, site[0])
 		for range 2 {
-			f.startWithout(append(clones, site[0]), 3)
+			f.boot(append(clones, site[0])...)
 			f.wantNoVoice(site[0])
 			f.kill(append(clones, site[0])...)
 		}
@@ -128,14 +128,6 @@ func TestASiteThatIsStoppedMayBeCopiedToNewMachines(t *testing.T) {
 	})
 }
 
-// startWithout starts some machines of a site that expects so many. They know that another has said goodbye.
-func (f *fleet) startWithout(back []*machine, expect int) {
-	for _, m := range back {
-		m.config.BootstrapExpect = expect
-	}
-	f.boot(back...)
-}
-
 func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
@@ -147,13 +139,13 @@ func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
 		f.mustPublish(site[0], "v2")
 		f.kill(site...)
 		restore()
-		f.startWithout(site[2:], 2)
+		f.boot(site[2:]...)
 		f.wantNoVoice(site[2])
 	})
 }
 
 // restoreFromAnAbsence has two machines of three come back without v2, since their disks are from a time when the third had left.
-func (f *fleet) restoreFromAnAbsence(site []*machine, expect int, save func(*machine) (restore func())) {
+func (f *fleet) restoreFromAnAbsence(site []*machine, save func(*machine) (restore func())) {
 	back := site[:2]
 	f.kill(site[2])
 	f.agree(back, back...)
@@ -164,24 +156,13 @@ func (f *fleet) restoreFromAnAbsence(site []*machine, expect int, save func(*mac
 	f.kill(site...)
 	restoreFirst()
 	restoreSecond()
-	f.startWithout(back, expect)
-}
-
-func TestBackupsThatAreFewerThanExpectedHideNoLaterTag(t *testing.T) {
-	t.Parallel()
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.restoreFromAnAbsence(site, 3, f.snapshot)
-		f.wantNoVoice(site[1])
-		f.start(site[2])
-		f.agree(site, site...)
-		f.wantLatest(site[1], "v2")
-	})
+	f.boot(back...)
 }
 
 func TestBackupsOfEveryVoterHideNoLaterTag(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.restoreFromAnAbsence(site, 2, f.backUp)
+		f.restoreFromAnAbsence(site, f.backUp)
 		f.wantNoVoice(site[1])
 		f.start(site[2])
 		f.agree(site, site...)
@@ -193,7 +174,7 @@ func TestBackupsOfEveryVoterHideNoLaterTag(t *testing.T) {
 func TestSnapshotsOfEveryVotersFilesystemHideNoLaterTag(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.restoreFromAnAbsence(site, 2, f.snapshot)
+		f.restoreFromAnAbsence(site, f.snapshot)
 		f.wantNoVoice(site[1])
 		f.start(site[2])
 		f.agree(site, site...)
@@ -203,7 +184,7 @@ func TestSnapshotsOfEveryVotersFilesystemHideNoLaterTag(t *testing.T) {
 
 // restoreFromBeforeNames has two machines of three come back without v2. One is wiped, and the disk of the other is from before there
 // were names, when the third was off for a moment.
-func (f *fleet) restoreFromBeforeNames(expect int, save func(*machine) (restore func())) (site []*machine) {
+func (f *fleet) restoreFromBeforeNames(save func(*machine) (restore func())) (site []*machine) {
 	site = f.addSite("here", 3)
 	back, namespaces := site[:2], site[2].config.Namespaces
 	for _, m := range site {
@@ -222,30 +203,28 @@ func (f *fleet) restoreFromBeforeNames(expect int, save func(*machine) (restore 
 	f.wipe(back[0])
 	restore()
 	back[0].config.Namespaces = namespaces
-	f.startWithout(back, expect)
+	f.boot(back...)
 	return site
 }
 
 func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 	t.Parallel()
-	for _, expect := range []int{2, 3} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			site := f.restoreFromBeforeNames(expect, f.backUp)
-			f.wantNoVoice(site[1])
-			f.start(site[2])
-			f.agree(site, site...)
-			f.wantWaitFor(site[1], site[:2]...)
-			f.wantLatest(site[1], "v2")
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.restoreFromBeforeNames(f.backUp)
+		f.wantNoVoice(site[1])
+		f.start(site[2])
+		f.agree(site, site...)
+		f.wantWaitFor(site[1], site[:2]...)
+		f.wantLatest(site[1], "v2")
+	})
 }
 
 func TestAnOldGoodbyeInASnapshotOfAFilesystemHidesNoTag(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
-		f.wantNoVoice(f.restoreFromBeforeNames(2, f.snapshot)[1])
+		f.wantNoVoice(f.restoreFromBeforeNames(f.snapshot)[1])
 	})
 }
 
@@ -283,7 +262,6 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTag(t *testing.T) {
 			if f.wipe(last); c.restored {
 				restore()
 			}
-			last.config.BootstrapExpect, early.config.BootstrapExpect = 2, 2
 			for range 2 {
 				f.kill(site[:2]...)
 				f.start(site[:2]...)
@@ -310,7 +288,7 @@ func TestOneNewDiskDoesNotMakeASiteWaitForAMachineThatWasDrained(t *testing.T) {
 		f.agree(rest, rest...)
 		f.kill(rest...)
 		f.wipe(rest[0])
-		f.startWithout(rest, 2)
+		f.boot(rest...)
 		f.mustPublish(rest[0], "v2")
 	})
 }
@@ -329,7 +307,7 @@ func TestTheLossOfTheOnlyVotersDiskHidesNoTagOfAMachineThatNobodyRemembers(t *te
 		}
 		f.kill(later[1])
 		f.wipe(site[0])
-		f.startWithout(site, 2)
+		f.boot(site...)
 		f.wantWaitFor(site[1], site[0])
 		f.wantLatest(site[1], "v1")
 		f.start(later[1])
@@ -347,7 +325,7 @@ func TestASiteOfTwoThatIsStoppedMayHaveEitherDiskReplaced(t *testing.T) {
 			f.agree(site[:1], site[0])
 			f.kill(site[0])
 			f.wipe(site[replaced])
-			f.startWithout(site, 2)
+			f.boot(site...)
 			f.wantWaitFor(site[1], site[replaced])
 			f.wantLatest(site[1], "v1")
 			f.mustPublish(site[1], "v2")
@@ -379,7 +357,7 @@ func TestTheLossOfOneDiskUndoesNoUnpublish(t *testing.T) {
 			}
 			f.kill(site...)
 			f.wipe(site[0])
-			f.startWithout(site, 2)
+			f.boot(site...)
 			f.wantWaitFor(site[1], site[0])
 			if got := f.lookUp(site[1], "v1"); got != "none" {
 				f.t.Errorf("v1 is %q", got)

@@ -147,7 +147,7 @@ func (f *fleet) addSite(name string, size int) (site []*machine) {
 	for range size {
 		m := &machine{fleet: f, config: Config{
 			Data: f.t.TempDir(), Site: name, Self: wiretest.Addr(len(f.machines) + 1), Namespaces: []string{"team"},
-			Seeds: func() []wire.Addr { return nil }, Remotes: remotes, Grace: 10 * time.Second, Log: slog.New(slog.DiscardHandler),
+			Remotes: remotes, Grace: 10 * time.Second, Log: slog.New(slog.DiscardHandler),
 		}}
 		f.machines, site = append(f.machines, m), append(site, m)
 	}

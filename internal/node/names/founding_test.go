@@ -9,38 +9,20 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// isolateTwoWiped publishes v2, and then has two machines start by themselves with empty disks. The first few are seeds.
-func (f *fleet) isolateTwoWiped(site []*machine, seeds int) {
+// isolateTwoWiped publishes v2, and then has two machines start by themselves with empty disks.
+func (f *fleet) isolateTwoWiped(site []*machine) {
 	f.mustPublish(site[2], "v2")
 	f.wipe(site[:2]...)
-	giveSeeds(site[:2], site[:seeds])
 	f.move(1, site[:2]...)
 	f.boot(site[:2]...)
-}
-
-// onSeededSite is onSite for five machines with some settings. The first few are the seeds.
-func onSeededSite(t *testing.T, seeds, expect int, test func(f *fleet, site []*machine)) {
-	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(t)
-		site := f.addSite("here", 5)
-		giveSeeds(site, site[:seeds])
-		for _, m := range site {
-			m.config.BootstrapExpect = expect
-		}
-		f.boot(site...)
-		f.mustPublish(site[0], "v1")
-		test(f, site)
-	})
 }
 
 func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
 	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 1)
+		f.isolateTwoWiped(site)
 		f.wantLatest(site[0], "")
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 		defer cancel()
@@ -57,19 +39,17 @@ func TestAFirstPublishDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
-		giveSeeds(site, site)
 		f.boot(site[:2]...)
 		f.mustPublish(site[0], "v1")
 	})
 }
 
-func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.T) {
+func TestWipedMachinesThatAreFirstBackAfterAPowerCutWait(t *testing.T) {
 	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.kill(site...)
 		first := site[2:4]
 		f.wipe(first...)
-		giveSeeds(site, site[:3])
 		f.boot(first...)
 		f.wantNoVoice(first[1])
 	})
@@ -78,7 +58,7 @@ func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.
 func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem(t *testing.T) {
 	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 3)
+		f.isolateTwoWiped(site)
 		f.wantNoVoice(site[1])
 		if said := strings.Join(site[1].warnings(), "\n"); !strings.Contains(said, "kettle init") {
 			f.t.Errorf("the warnings are: %s", said)
@@ -93,7 +73,7 @@ func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorFoundsThem(t *testing.T) {
 func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
 	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 3)
+		f.isolateTwoWiped(site)
 		f.move(0, site...)
 		time.Sleep(time.Minute)
 		if got := f.lookUp(site[0], source.DefaultRevision); got != "" && got != "v2" {
@@ -108,64 +88,51 @@ func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
 func TestWipedMachinesThatIncludeEverySeedBindNoTakenTag(t *testing.T) {
 	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		if f.isolateTwoWiped(site, 1); f.publish(site[0], "v1") == nil {
+		if f.isolateTwoWiped(site); f.publish(site[0], "v1") == nil {
 			f.t.Error("v1 is bound again")
 		}
 	})
 }
 
-func TestWipedMachinesThatAreAsManyAsExpectedDenyNoTag(t *testing.T) {
-	t.Parallel()
-	for _, expect := range []int{0, 2} {
-		onSeededSite(t, 1, expect, func(f *fleet, site []*machine) {
-			f.isolateTwoWiped(site, 1)
-			f.wantNoVoice(site[1])
-		})
-	}
-}
-
 func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T) {
 	t.Parallel()
-	for _, expect := range []int{0, 2} {
-		onSeededSite(t, 2, expect, func(f *fleet, site []*machine) {
-			there := f.addSite("there", 1)
-			f.boot(there...)
-			f.isolateTwoWiped(site, 2)
-			f.wantNoVoice(site[0])
-			f.move(1, there...) // It reaches only the wiped machines.
-			f.agree(site, site[2:]...)
-			f.wantWaitFor(site[3], site[:2]...)
-			f.mustPublish(site[3], "v4")
-			time.Sleep(time.Minute)
-			if tag := f.lookUp(there[0], "v4"); tag != "" {
-				f.t.Errorf("in the other site, v4 is %q", tag)
-			}
-			f.move(0, there...)
-			f.move(0, site...)
-			f.agree(site, site...)
-			time.Sleep(time.Minute) // The other site finds a machine that answers.
-			f.wantLatest(site[0], "v4")
-			f.wantLatest(there[0], "v4")
-		})
-	}
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		there := f.addSite("there", 1)
+		f.boot(there...)
+		f.isolateTwoWiped(site)
+		f.wantNoVoice(site[0])
+		f.move(1, there...) // It reaches only the wiped machines.
+		f.agree(site, site[2:]...)
+		f.wantWaitFor(site[3], site[:2]...)
+		f.mustPublish(site[3], "v4")
+		time.Sleep(time.Minute)
+		if tag := f.lookUp(there[0], "v4"); tag != "" {
+			f.t.Errorf("in the other site, v4 is %q", tag)
+		}
+		f.move(0, there...)
+		f.move(0, site...)
+		f.agree(site, site...)
+		time.Sleep(time.Minute) // The other site finds a machine that answers.
+		f.wantLatest(site[0], "v4")
+		f.wantLatest(there[0], "v4")
+	})
 }
 
-func TestEmptyDisksThatAreFewerThanExpectedWaitForAMachineThatIsAway(t *testing.T) {
+func TestEmptyDisksWaitForAMachineThatIsAway(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		back := site[:2]
 		f.wipe(back...)
 		f.kill(site[2])
-		back[0].config.BootstrapExpect, back[1].config.BootstrapExpect = 3, 3
 		f.start(back...)
 		f.observe(back, back, true)
 		f.wantNoVoice(site[1])
 	})
 }
 
-func TestWipedMachinesWithFewOfTheSeedsFoundNoTable(t *testing.T) {
+func TestAWipedMajorityFoundsNoTable(t *testing.T) {
 	t.Parallel()
-	onSeededSite(t, 3, 3, func(f *fleet, site []*machine) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.kill(site...) // To the wiped machines, a firewall that rejects looks the same.
 		f.wipe(site[2:]...)
 		f.boot(site[2:]...)
@@ -173,26 +140,13 @@ func TestWipedMachinesWithFewOfTheSeedsFoundNoTable(t *testing.T) {
 	})
 }
 
-func TestASiteThatHasShrunkBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
+func TestASiteThatIsNotFoundedLetsPullsGoToTheHub(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
 		for _, m := range site {
-			m.config.BootstrapExpect = 4 // The membership applies it, and only as a site starts.
-		}
-		f.boot(site...)
-		f.mustPublish(site[0], "v1")
-	})
-}
-
-func TestASiteThatHasShrunkBelowItsFirstSizeLetsPullsGoToTheHub(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(t)
-		site := f.addSite("here", 3)
-		for _, m := range site {
-			m.config.BootstrapExpect, m.config.Namespaces = 4, nil
+			m.config.Namespaces = nil
 		}
 		f.boot(site...)
 		for _, m := range site {
@@ -205,15 +159,12 @@ func TestASiteThatHasShrunkBelowItsFirstSizeLetsPullsGoToTheHub(t *testing.T) {
 
 func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
 	t.Parallel()
-	for _, expect := range []int{0, 3} {
-		onSite(t, 3, func(f *fleet, site []*machine) {
-			f.wipe(site[0])
-			f.move(1, site[0])
-			site[0].config.BootstrapExpect = expect
-			f.boot(site[0])
-			f.wantNoVoice(site[0])
-		})
-	}
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.wipe(site[0])
+		f.move(1, site[0])
+		f.boot(site[0])
+		f.wantNoVoice(site[0])
+	})
 }
 
 func TestWipedMachinesDoNotAnswerAnotherSiteForTheirOwn(t *testing.T) {
@@ -239,9 +190,6 @@ func TestOneRecoveryIsEnoughAfterMostSeedsAreLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
-		for _, m := range site {
-			m.config.Seeds, m.config.BootstrapExpect = func() []wire.Addr { return addrsOf(site) }, 1
-		}
 		f.boot(site...)
 		f.mustPublish(site[0], "v1")
 		f.kill(site[:2]...)
@@ -253,7 +201,7 @@ func TestOneRecoveryIsEnoughAfterMostSeedsAreLost(t *testing.T) {
 
 func TestASilentSeedDoesNotSlowEveryLookup(t *testing.T) {
 	t.Parallel()
-	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
 		f.move(1, site[0])
 		for _, roster := range [][]*machine{site, site[1:]} {
 			f.agree(roster, site[1:]...)

@@ -127,16 +127,6 @@ func addrsOf(machines []*machine) (addrs []wire.Addr) {
 	return addrs
 }
 
-func giveSeeds(machines, seeds []*machine) {
-	var addrs []wire.Addr
-	for _, seed := range seeds {
-		addrs = append(addrs, seed.config.Self)
-	}
-	for _, m := range machines {
-		set(m, &m.config.Seeds, func() []wire.Addr { return addrs })
-	}
-}
-
 // missOne has the first of three machines miss v2.
 func (f *fleet) missOne(site []*machine) {
 	f.move(1, site[0])

@@ -55,15 +55,12 @@ type Config struct {
 	Data, Site, Rack string
 	// Self is unset for a node without peers.
 	Self wire.Addr
-	// Seeds returns this site's seeds, and Remotes those of the other sites. Both may change.
-	Seeds   func() []wire.Addr
+	// Remotes returns the seeds of the other sites, which may change.
 	Remotes func() map[string][]wire.Addr
 	// Spot is set on a machine that is marked with --spot.
 	Spot bool
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
-	// BootstrapExpect is the fewest nodes with which the site may start.
-	BootstrapExpect int
 	// Grace is how long a release may lack a keeper before another is found.
 	Grace time.Duration
 	// DeadAfter is how long a majority lets a member be silent.

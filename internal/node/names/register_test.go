@@ -164,7 +164,7 @@ func TestAMinorityCannotGiveUpARunningMajority(t *testing.T) {
 func TestWipedSeedsThatAreCutOffDenyNoIdentifier(t *testing.T) {
 	t.Parallel()
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 1)
+		f.isolateTwoWiped(site)
 		if _, err := site[1].Expand(f.t.Context(), release.ID.String()[:12], [16]byte{}, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("got %v", err)
 		}
@@ -198,7 +198,6 @@ func TestWipedMachinesThatAreCutOffConfirmNoOrderThatTheirSiteLeavesOut(t *testi
 				m.config.Namespaces = namespaces
 			}
 			wiped, rest := site[:2], site[2:]
-			giveSeeds(site, wiped[:1])
 			f.boot(site...)
 			f.found(site[0])
 			f.wipe(wiped...)
@@ -223,7 +222,6 @@ func TestWipedSeedsOfAFleetWithoutANamespaceDenyNoIdentifier(t *testing.T) {
 		for _, m := range site {
 			m.config.Namespaces = nil
 		}
-		giveSeeds(site, site[:1])
 		f.boot(site...)
 		f.found(site[0])
 		f.wipe(site[:2]...)

@@ -453,7 +453,6 @@ func TestCopiesInOneRackAreSpreadOnceAnotherHasRoom(t *testing.T) {
 		for _, m := range site[2:] {
 			m.config.Rack, m.secure = "apart", noRoom
 		}
-		giveSeeds(site, site[:2])
 		f.boot(site[:2]...)
 		f.mustPublish(site[0], "v1")
 		f.start(site[2:]...)
