@@ -21,6 +21,8 @@ type ticketServer struct {
 	*httptest.Server
 	// downloads counts the requests for more than a file's first byte.
 	downloads atomic.Int32
+	// dated makes it state Last-Modified, which older releases left out of a file's key.
+	dated atomic.Bool
 }
 
 func newTicketServer(t *testing.T) *ticketServer {
@@ -35,7 +37,11 @@ func newTicketServer(t *testing.T) *ticketServer {
 		}
 		w.Header().Set("ETag", `"one"`)
 		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(bytes.Repeat([]byte(r.URL.Path), 100_000)))
+		var modified time.Time
+		if s.dated.Load() {
+			modified = time.Unix(1e9, 0)
+		}
+		http.ServeContent(w, r, "", modified, bytes.NewReader(bytes.Repeat([]byte(r.URL.Path), 100_000)))
 	}))
 	t.Cleanup(s.Close)
 	return s
@@ -154,4 +160,23 @@ func TestAFileThatFormat3AddedForAURLServesThatURL(t *testing.T) {
 	server.Close()
 	c.Must(os.RemoveAll(filepath.Join(n.Home, "got")))
 	n.Run(0, "cmp", "w.bin", kettle(n, 0, "pull", url, "--to", "got").Stdout)
+}
+
+// Nothing shows that what an older release stored is of the date that the server gives now.
+func TestADatedURLIsFetchedOnceMoreAndItsStoredFileStillOpens(t *testing.T) {
+	c, server := cluster.New(t, 0), newTicketServer(t)
+	server.dated.Store(true)
+	n, url := c.Me().Running(cluster.Format4).Serve("--bootstrap-expect", "1"), server.URL+"/w.bin"
+	id := identify(n, url)
+	upgradeAll(c, []*cluster.Node{n})
+
+	for _, step := range []struct {
+		target  string
+		fetches bool
+	}{{id, false}, {url, true}, {url, false}, {id, false}} {
+		before := server.downloads.Load()
+		if got := identify(n, step.target); got != id || server.downloads.Load() > before != step.fetches {
+			t.Errorf("%s gives %s for %s, with %d downloads", step.target, got, id, server.downloads.Load()-before)
+		}
+	}
 }
