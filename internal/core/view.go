@@ -59,8 +59,15 @@ func (n *Node) Siteless() bool { return n.election.Siteless() }
 // Forgotten is [membership.Election.Forgotten].
 func (n *Node) Forgotten() bool { return n.election.Forgotten(n.now) }
 
-// Absent is [membership.Election.Absent].
-func (n *Node) Absent() int { return n.election.Absent() }
+// Absent returns how many members the coordinator does not hear from. On the coordinator it is as current as Lasting, so a member that
+// has just left that list counts here. Any other node knows only the last heartbeat's figure.
+func (n *Node) Absent() int {
+	if roster := n.election.Roster(); roster != nil {
+		present, all := roster.Size()
+		return all - present
+	}
+	return n.election.Absent()
+}
 
 // Lasting is [membership.Election.Lasting].
 func (n *Node) Lasting() []membership.Machine { return n.election.Lasting() }
