@@ -391,7 +391,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
 	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
-	n.loop.Work(n.calls.Run)
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
 	n.core.SetDrained(n.names.Drained())
@@ -420,6 +419,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loop.Stop()
 	n.transport.Close()
+	n.calls.Wait()
 	n.loop.Wait()
 	n.origin.Close()
 	return n.store.Close()

@@ -93,7 +93,7 @@ type Calls struct {
 	failed map[Peer]time.Time
 }
 
-// New returns calls that work until ctx ends. The caller must then call Run.
+// New returns calls that work until ctx ends. The caller must then call Wait.
 func New(ctx context.Context, cfg Config) *Calls {
 	c := &Calls{
 		cfg: cfg, ctx: ctx, handlers: map[reflect.Type]handler{}, failed: map[Peer]time.Time{},
@@ -103,8 +103,8 @@ func New(ctx context.Context, cfg Config) *Calls {
 	return c
 }
 
-// Run waits until the context of New has ended and the handlers have returned. It then closes the links.
-func (c *Calls) Run() {
+// Wait returns once the context of New has ended and the handlers have returned. It then closes the links.
+func (c *Calls) Wait() {
 	<-c.ctx.Done()
 	c.HangUp() // It takes the lock, so no handler starts after it.
 	c.workers.Wait()

@@ -2,7 +2,6 @@ package call_test
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,9 +49,7 @@ func (w *network) add(site string) *node {
 		},
 	})
 	w.nodes[n.Addr] = n
-	var running sync.WaitGroup
-	running.Go(n.Run)
-	w.t.Cleanup(running.Wait)
+	w.t.Cleanup(n.Wait)
 	return n
 }
 

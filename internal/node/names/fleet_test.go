@@ -179,7 +179,7 @@ func (f *fleet) start(machines ...*machine) {
 		f.mu.Lock()
 		m.Service, m.voter, m.met, m.off = s, voter, nil, func() { cancel(); running.Wait() }
 		f.mu.Unlock()
-		running.Go(calls.Run)
+		running.Go(calls.Wait)
 		running.Go(func() { s.Run(ctx) })
 		running.Go(func() { voter.Run(ctx) })
 	}
