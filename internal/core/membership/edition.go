@@ -46,9 +46,6 @@ func (r *Roster) reviewEdition() {
 		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
 	e.Peak, e.Size = max(e.Peak, r.present), r.agreedSize()
-	present := min(e.Size.Voters, r.tally.presentVoters) + r.tally.retired - r.tally.retiredVoters // A machine and its replacement count once.
-	e.PeakVoters = max(e.PeakVoters, present)
-	e.Vanished = min(e.Vanished, e.PeakVoters-present)
 }
 
 // NewEdition gives the roster a new number although it is the same, to outdate what nodes have saved along with it.
@@ -58,9 +55,9 @@ func (r *Roster) NewEdition() {
 	}
 }
 
-// hearEdition takes the number of another node's roster.
-func (r *Roster) hearEdition(number uint64) {
-	if e := &r.edition; e.firstOwn == 0 || number < e.firstOwn || number > e.Number {
+// hear takes the number of another node's roster.
+func (e *edition) hear(number uint64) {
+	if e.firstOwn == 0 || number < e.firstOwn || number > e.Number {
 		e.foreign = max(e.foreign, number)
 	}
 }
