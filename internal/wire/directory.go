@@ -19,8 +19,8 @@ func (d Description) Info(addr Addr) MachineInfo {
 }
 
 func (d Description) valid() bool {
-	_, known := d.Labels.Unpack()
-	return short(d.Name) && short(d.Build) && (known || d.Labels == "")
+	labels, known := d.Labels.Unpack()
+	return short(d.Name) && short(d.Build) && (known || d.Labels == "") && labels.Check() == nil
 }
 
 // PackedLabels is labels in a form that can be compared. It is empty only if the labels are not known.
@@ -31,11 +31,11 @@ func (s Labels) Pack() PackedLabels { return PackedLabels("," + strings.Join(s, 
 
 // Unpack undoes [Labels.Pack].
 func (p PackedLabels) Unpack() (_ Labels, known bool) {
-	labels := Labels(strings.FieldsFunc(string(p), func(r rune) bool { return r == ',' }))
-	if p == "" || labels.Check() != nil {
-		return nil, false
+	list, known := strings.CutPrefix(string(p), ",")
+	if !known || list == "" {
+		return nil, known
 	}
-	return labels, true
+	return strings.Split(list, ","), true
 }
 
 // Absence says whether a machine is still a member at the address in its record.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -32,7 +33,17 @@ func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
 func TestAWeakSeedMakesNoScheduleLate(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
 	limit := scenario(0).Floor() * 13 / 10
-	knownissue.Expect(t, misses(t, spread{seeds: 24, late: 11, limit: limit, median: limit, most: limit * 5 / 4}, scenario))
+	bug := misses(t, spread{seeds: 24, late: 11, limit: limit, median: limit, most: limit * 5 / 4}, scenario)
+	for first := 24; first < 240 && bug == nil; first += 8 { // None of so few may be late.
+		for i, r := range sim.RunAll(8, func(i int) sim.Scenario { return scenario(first + i) }) {
+			if r.Err != nil {
+				t.Fatalf("seed %d: %v", first+i, r.Err)
+			} else if worst := slices.Max(r.Waits); worst > limit {
+				bug = fmt.Errorf("seed %d: the worst wait is %v", first+i, worst)
+			}
+		}
+	}
+	knownissue.Expect(t, bug)
 }
 
 // aroundAWeakSeed grows a site slowly around its only seed, so that no member ever finds the coordinator silent.

@@ -156,7 +156,7 @@ func (h *history) strike() {
 	if h.drains && h.rand.IntN(3) == 0 {
 		h.note("drain or undo %v", some)
 		for _, i := range some {
-			h.nodes[i].drained = !h.nodes[i].drained
+			h.nodes[i].drained, h.nodes[i].keeps = !h.nodes[i].drained, 0
 		}
 		return
 	}

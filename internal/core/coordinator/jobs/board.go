@@ -256,8 +256,9 @@ func (b *Board) poll(recipients []Recipient) {
 			continue
 		}
 		poll := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(node, asked)}
+		info := b.info(m.Addr)
 		for _, o := range b.orders {
-			if o.covers(b.cfg.Name) && o.Selects(b.info(m.Addr)) {
+			if o.covers(b.cfg.Name) && o.Selects(info) {
 				own := o.Order
 				own.Hosts = nil // The list may be as long as the site, and the member has no use for it.
 				poll.Orders = append(poll.Orders, own)
