@@ -39,6 +39,8 @@ type Host interface {
 	Lookup(msg *wire.Lookup)
 	// Recall searches the listings that this node has saved. Send follows, with the Memory.
 	Recall(q wire.Question)
+	// Refused records a refusal by the origin, before any later Recall is answered.
+	Refused(r wire.Refusal)
 	// Probe checks whether the hub answers at all. If it does, Send follows, with a Probe.
 	Probe()
 

@@ -149,6 +149,8 @@ func (h *strictHost) Lookup(m *wire.Lookup) {
 
 func (*strictHost) Probe() {}
 
+func (*strictHost) Refused(wire.Refusal) {}
+
 func (h *strictHost) Recall(q wire.Question) {
 	h.pending = append(h.pending, func() { h.node.Send(&wire.Memory{Question: q}) })
 }

@@ -358,6 +358,8 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.host.Lookup(msg)
 	case *wire.Recall:
 		n.host.Recall(msg.Question)
+	case *wire.Refusal:
+		n.host.Refused(*msg)
 	case *wire.Correction:
 		tell(n.cfg.Correct, msg)
 	case *wire.Probe:

@@ -91,8 +91,8 @@ func (n *Node) noteOrder(msg wire.Message) {
 		for _, q := range n.questions {
 			q.inParcel = q.inParcel || m.Answer != nil && m.Answer.Question == q.Question
 		}
-	case *wire.Recall: // A refusal also concerns identifiers, and other names that its token has opened.
-		overtake(func(source.Target) bool { return m.Question.Refusal != 0 })
+	case *wire.Refusal: // A refusal also concerns identifiers, and other names that its token has opened.
+		overtake(func(source.Target) bool { return true })
 	case *wire.Correction:
 		overtake(func(t source.Target) bool { return strings.EqualFold(t.Repo, m.Target.Repo) })
 	}

@@ -100,8 +100,7 @@ func TestAMemberSeesForItselfThatItHasNoRoute(t *testing.T) {
 }
 
 func TestAParcelThatLaterNewsHasOvertakenIsNotUsed(t *testing.T) {
-	refusal := branch
-	refusal.Kind, refusal.Refusal = wire.FindPin, wire.RepoRefused
+	refusal := branch.Refusal(wire.RepoRefused)
 	moved := func(repo string) wire.Message {
 		return &wire.Correction{Target: source.Target{Repo: repo, Revision: "main"}, Commit: "new"}
 	}
@@ -109,7 +108,7 @@ func TestAParcelThatLaterNewsHasOvertakenIsNotUsed(t *testing.T) {
 		before, meanwhile wire.Message
 		used              bool
 	}{
-		"a refusal":                    {meanwhile: &wire.Recall{Question: refusal}},
+		"a refusal":                    {meanwhile: &refusal},
 		"a newer commit":               {meanwhile: moved("Org/Model")},
 		"a commit of another":          {meanwhile: moved("org/other"), used: true},
 		"news that came before it did": {before: moved("org/model"), used: true},

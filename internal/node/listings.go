@@ -15,6 +15,7 @@ type resolver interface {
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (_ source.Listing, remembered bool, _ error)
 	ResolveAfresh(ctx context.Context, target source.Target, token string) (_ source.Listing, remembered bool, _ error)
 	ResolveFile(ctx context.Context, target source.Target, path, token string) (_ source.Listing, remembered bool, _ error)
+	Allows(l source.Listing, token string) bool
 	Begun(target source.Target, key source.Key) (source.Listing, bool)
 	Public(id manifest.Hash) (source.Listing, bool)
 	CheckURL(ctx context.Context, address string) error

@@ -273,7 +273,7 @@ func (n *Node) openListings(files *storage.Store) (err error) {
 	n.listings, err = listings.Open(listings.Config{
 		Data: cfg.Data, Hub: n.Hub(), HubName: n.hubName(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
 		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
-		Origin:      n.origin, Store: files, Catalog: n.catalog, Loop: n.loop, Log: cfg.Log,
+		Origin:      n.origin, Store: files, Catalog: n.catalog, Calls: n.calls, Loop: n.loop, Log: cfg.Log,
 	}, listingsHost{n})
 	n.resolver = n.listings
 	return err

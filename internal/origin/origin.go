@@ -39,7 +39,8 @@ type Origin interface {
 	// known, if not nil, is an earlier result of Lookup, whose files may be reused if they are still current. Only
 	// their names can be checked, so it must never rest on the word of one peer.
 	//
-	// A listing with no Asked is taken to date from the start of the call, and one with no Allowed from its last request.
+	// A listing with no Asked is taken to date from the start of the call. The token's access dates from the last request, unless
+	// CheckedEarly is set.
 	Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error)
 
 	// Open reads length bytes of a file, from offset. The reader gives exactly that many, of the version that was

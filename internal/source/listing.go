@@ -37,13 +37,12 @@ type Listing struct {
 	// Delay is how long the origin took over it, which tells every fetcher how
 	// patient to be. It is passed on, but not remembered.
 	Delay time.Duration `cbor:"delay,omitzero" json:"-"`
-	// Asked is when the origin was asked which files these are, and Allowed when it last let the caller in. Both are by
-	// this process's clock, and never later than the truth. Whoever keeps a listing judges its age by them.
-	Asked   time.Time `cbor:"-" json:"-"`
-	Allowed time.Time `cbor:"-" json:"-"`
-	// Granted is set for a private listing from memory. It is when the origin itself last let the caller in.
-	Granted time.Time `cbor:"-" json:"-"`
-	Files   []Entry   `json:"files"`
+	// Asked is when the origin was asked which files these are. It is by this process's clock, and never later than the
+	// truth. Whoever keeps a listing judges its age by it.
+	Asked time.Time `cbor:"-" json:"-"`
+	// CheckedEarly is set by an origin that checked the token only at Asked, so that its later requests confirm nothing.
+	CheckedEarly bool    `cbor:"-" json:"-"`
+	Files        []Entry `json:"files"`
 	// Unfit has the objects of a prefix that it cannot offer as files. Whoever chooses among Files must call [Listing.Refuse].
 	Unfit []Unfit `json:"unfit,omitempty"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how

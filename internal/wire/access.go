@@ -8,13 +8,39 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Refusal says how much the origin took away when it refused a question.
-type Refusal uint8
+// Refusal says that the origin has refused a question. A member calls its coordinator with it, and the coordinator sends it on to
+// every member and site. Each node records it before it replies to any later [Recall].
+type Refusal struct {
+	// These are as in the Question. Credential is zero if the caller had no token.
+	Target     source.Target `cbor:"1,keyasint"`
+	Hub        string        `cbor:"2,keyasint,omitzero"`
+	Realm      string        `cbor:"3,keyasint,omitzero"`
+	Credential [16]byte      `cbor:"4,keyasint,omitzero"`
+	Login      [16]byte      `cbor:"5,keyasint,omitzero"`
 
-// The kinds of refusal.
+	Extent Extent `cbor:"6,keyasint"`
+}
+
+// Refusal returns the origin's refusal of the question.
+func (q Question) Refusal(extent Extent) Refusal {
+	return Refusal{Target: q.Target, Hub: q.Hub, Realm: q.Realm, Credential: q.Credential, Login: q.Login, Extent: extent}
+}
+
+func (*Refusal) returns(NoResult) {}
+
+func (Refusal) limit() int { return SmallMessage }
+
+func (r Refusal) valid() bool {
+	return r.Extent != 0 && Question{Target: r.Target, Hub: r.Hub, Realm: r.Realm}.Valid()
+}
+
+// Extent says how much a refusal has taken away. Zero means nothing.
+type Extent uint8
+
+// The extents of a refusal.
 const (
 	// RevisionRefused means that the caller may still read the repository, but the revision is gone.
-	RevisionRefused Refusal = 1 + iota
+	RevisionRefused Extent = 1 + iota
 	// TokenRefused means that the origin no longer accepts the token for this target. It says nothing about other callers.
 	TokenRefused
 	// RepoRefused means that the repository is closed to this caller, and therefore is not public.

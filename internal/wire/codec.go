@@ -40,7 +40,7 @@ var frames = [...]Message{
 	21: ReplicateBudget{}, 22: ReplicateAck{}, 23: Remind{}, 24: GiveUp{}, bundleFrame: Bundle{}, 26: Receipt{},
 
 	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
-	36: UsesHub{}, 37: LookupProgress{}, 38: Correction{},
+	36: UsesHub{}, 37: LookupProgress{}, 38: Correction{}, 39: Refusal{},
 
 	180: Parcel{}, 181: Contents{}, 182: PartRequest{}, 183: Part{}, 184: Tunnel{}, 185: Acquaintances{},
 

@@ -24,8 +24,6 @@ type Question struct {
 	Realm string `cbor:"5,keyasint,omitzero"`
 	// Hub is the asker's --hub-name, if the target is on the hub. A node with another hub name knows nothing of the question.
 	Hub string `cbor:"8,keyasint,omitzero"`
-	// Refusal may be set for FindPin. Every node takes note of it.
-	Refusal Refusal `cbor:"20,keyasint,omitzero"`
 	// Key and Owner are set for FindOwners and FindReader.
 	Key   source.Key   `cbor:"6,keyasint,omitzero"`
 	Owner source.Owner `cbor:"7,keyasint,omitzero"`
@@ -38,7 +36,7 @@ type QuestionKind uint8
 const (
 	// FindListing asks the origin, or for an identifier the nodes' memory.
 	FindListing QuestionKind = iota
-	// FindPin follows an answer of the origin's that was of no use. Only a release that an operator has pinned can stand in.
+	// FindPin follows a refusal, or another answer of the origin's that was of no use. Only a release that an operator has pinned can stand in.
 	FindPin
 	// AnnouncePin tells every node that a release of the target's name has been pinned. The answer has its other names.
 	AnnouncePin
@@ -108,7 +106,7 @@ type Answer struct {
 	Dropped bool `cbor:"8,keyasint,omitzero"`
 	// Unknown is set, with a temporary problem, if a search of memory has found nothing while some nodes were away.
 	Unknown bool `cbor:"14,keyasint,omitzero"`
-	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
+	// Aliases are those of all the Memory replies, if the question is FindPin and no pin answers for it.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Store is set by an agent whose signed request to an object store has failed for now. It is the address, with no secret.
 	Store *string `cbor:"10,keyasint,omitzero"`
@@ -143,9 +141,9 @@ type Memory struct {
 	Unfounded bool `cbor:"130,keyasint,omitzero"`
 	// Lacks is set if the listing is for an identifier or a pin, and the sender does not have all its files whole.
 	Lacks bool `cbor:"9,keyasint,omitzero"`
-	// PinHeard is set in reply to a refusal, if the sender has ever heard that a release of that name was pinned.
+	// PinHeard is set in reply to FindPin, if the sender has ever heard that a release of that name was pinned.
 	PinHeard bool `cbor:"6,keyasint,omitzero"`
-	// Aliases are set in reply to a refusal or to the news of a pin. They are the sender's names for pinned commits.
+	// Aliases are set in reply to FindPin and AnnouncePin. They are the sender's names for pinned commits.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Access is sent with or without a listing.
 	Access Access `cbor:"60,keyasint,omitzero"`

@@ -77,6 +77,7 @@ var examples = []Message{
 	&Recall{Question: asked},
 	&Memory{Question: asked, Listing: listing},
 	&Probe{},
+	&Refusal{Target: source.Target{Repo: "org/model", Revision: "main"}, Hub: "hub.example", Credential: [16]byte{1}, Extent: TokenRefused},
 	&UsesHub{Route: "https://hub.example", Name: "hub.example"},
 	&LookupProgress{Question: asked},
 	&Correction{Target: asked.Target, Commit: "c0ffee", Sum: manifest.Hash{5}, Taken: listing.Taken},

@@ -212,6 +212,11 @@ func (p *process) Recall(q wire.Question) {
 	p.later(diskDelay, func() { p.core.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
 }
 
+// Refused implements core.Host. The simulated hub refuses nobody.
+func (p *process) Refused(r wire.Refusal) {
+	p.world.fail("%s heard of a refusal of %s", p.name, r.Target)
+}
+
 // Probe implements core.Host.
 func (p *process) Probe() {
 	if !p.hubSilent() && p.site.hub.faults[HubDown] == 0 {

@@ -149,8 +149,8 @@ func TestAPrivateAdditionSparesTheDownloadOfTheRepositoryThatItNames(t *testing.
 	c.Me().Run(denied, "kettle", "pull", "--data", nodes[1].Data, bait.Name)
 }
 
-// sampled is what a token's first lookup reads from a hub that gives no _id: a byte of each large file.
-const sampled = 2
+// sampled is what a token's first lookup reads from a hub that gives no _id: a byte of the one large file.
+const sampled = 1
 
 // identified gives a repository an _id. Without one, a token's first lookup reads a byte of each large file, and waits for that.
 func identified(r hub.Repo) hub.Repo {

@@ -14,7 +14,7 @@ import (
 // plant leaves the endpoint as a pause of a minute does, before any timer has fired: it has an answer of that age.
 func (w *world) plant(q question, listing source.Listing, life time.Duration) {
 	then := time.Now().Add(-time.Minute)
-	listing.Asked, listing.Allowed = then, then
+	listing.Asked = then
 	_, leave := w.mirror.listings.join(q, func(ctx context.Context, offer func(answer)) error {
 		offer(answer{listing: listing, asked: q.target, began: then, life: life})
 		<-ctx.Done()

@@ -51,6 +51,7 @@ type answer struct {
 	err        error
 	// asked is the target that was looked up. For a question about a commit, it may be the branch that led there.
 	asked source.Target
+	token string
 	// began is when the node was asked, and life how long after the hub was asked the answer is good for other requests.
 	began time.Time
 	life  time.Duration
@@ -58,15 +59,12 @@ type answer struct {
 
 // serves reports whether the answer is recent enough for a request that came at some time. A timer drops it too, but
 // after a pause the requests may be quicker than the timer.
-func (a answer) serves(came time.Time) bool {
+func (m *Mirror) serves(a answer, came time.Time) bool {
 	if !a.began.Before(came) {
 		return true // The node has judged that.
 	}
-	dated := a.listing.Asked
-	if a.life == listings.AccessLife {
-		dated = a.listing.Allowed
-	}
-	return source.Elapsed(cmp.Or(dated, a.began), came) < a.life
+	recent := source.Elapsed(cmp.Or(a.listing.Asked, a.began), came) < a.life
+	return recent && (a.err != nil || m.node.Allows(a.listing, a.token))
 }
 
 // lookUp resolves a revision to the listing that the caller's token may see.
@@ -109,7 +107,7 @@ func (x *exchange) lookUpFile(target source.Target, path string) (source.Listing
 			return listing, err
 		}
 	}
-	if !whole.isReady() || !whole.value.serves(came) && whole.err == nil {
+	if !whole.isReady() || !x.serves(whole.value, came) && whole.err == nil {
 		return x.askSince(all, came)
 	}
 	return x.take(whole)
@@ -170,7 +168,7 @@ func (x *exchange) share(q question, came time.Time, poll func() bool) (_ *share
 			case <-time.After(hangUpPause):
 			}
 		}
-		if err != nil || !sh.isReady() || sh.err != nil || sh.value.serves(came) {
+		if err != nil || !sh.isReady() || sh.err != nil || x.serves(sh.value, came) {
 			return sh, leave, err
 		}
 		sh.retire()
@@ -218,7 +216,7 @@ func (m *Mirror) resolve(q question) work[answer] {
 		if !isFinal(err) {
 			return err
 		}
-		a := answer{listing: listing, remembered: remembered, err: err, asked: q.target, began: began}
+		a := answer{listing: listing, remembered: remembered, err: err, asked: q.target, token: q.token, began: began}
 		if err != nil && m.isOwn(timed, q.target.Repo) { // A publish may lift it at any moment, and asking costs the hub nothing.
 			return hold(ctx, offer, a, 0)
 		}

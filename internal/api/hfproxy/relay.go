@@ -168,7 +168,7 @@ func (m *Mirror) lookAgain(q question) work[answer] {
 			began := time.Now()
 			// The first answer may be one that the site had already. It never gives a member the same one twice.
 			listing, remembered, err := m.node.Resolve(timed, q.target, q.token, func(string) {})
-			if err == nil && !remembered && listing.Allowed.Before(began) {
+			if err == nil && !remembered && listing.Asked.Before(began) {
 				_, _, _ = m.node.Resolve(timed, q.target, q.token, func(string) {})
 			}
 		}

@@ -50,6 +50,18 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 	return asked, everyone
 }
 
+func (c lookupSite) Announce(refusal *wire.Refusal, remote bool) {
+	present, _ := c.roster.Size()
+	for _, m := range c.roster.Present(present) {
+		m.Link.Send(refusal)
+	}
+	for _, s := range c.sites {
+		if remote {
+			s.Send(refusal)
+		}
+	}
+}
+
 func (c lookupSite) Attendance() (quorum, all bool) {
 	present, members := c.roster.Size()
 	return c.roster.Majority(), present == members

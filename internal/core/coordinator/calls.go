@@ -32,6 +32,9 @@ func (c *Coordinator) serve(link wire.Link, call *wire.Call) {
 		asker.answer(c.keep(from.Addr, request))
 	case *wire.Draw:
 		asker.answer(&wire.DrawReply{Wait: c.table.Draw(c.now, request.Bytes)})
+	case *wire.Refusal:
+		c.lookups.Refused(c.now, *request)
+		asker.answer(&wire.NoResult{})
 	case *wire.FindHolders:
 		c.findHolders(asker, from.Addr, request)
 	case *wire.Crossing:

@@ -22,6 +22,8 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		c.table.Lend(now, link.Site(), m.Borrows)
 		c.urgent = c.urgent || len(m.Borrows) > 0
 		link.Send(c.siteStatus(m))
+	case *wire.Refusal:
+		c.lookups.RefusedRemotely(c.now, *m)
 	case *wire.Recall:
 		c.lookups.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:

@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 )
 
 // Whoever adds a file has its bytes, and could pass them on in many ways. This file only keeps that from happening by
@@ -29,14 +29,14 @@ const (
 // PrivateAddition follows one call of `kettle add --private`.
 type PrivateAddition struct {
 	service *Service
-	owners  []access.Owner
+	owners  []ledger.Owner
 }
 
 // AddPrivately begins an addition that is to have no identifier. If a repository is named, the files belong to that too:
 // whoever has the bytes may say whose they are.
 func (s *Service) AddPrivately(ctx context.Context, repo source.Target, token string) (*PrivateAddition, error) {
 	if repo == (source.Target{}) {
-		return &PrivateAddition{s, []access.Owner{access.Added}}, nil
+		return &PrivateAddition{s, []ledger.Owner{ledger.Added}}, nil
 	}
 	repo, err := source.ParseTarget(repo.String())
 	if err != nil || repo.Origin() != source.HubOrigin {
@@ -49,7 +49,7 @@ func (s *Service) AddPrivately(ctx context.Context, repo source.Target, token st
 		return nil, errcode.New(errcode.Invalid, "%s is public, so add its files without --private and --repo", repo.Repo)
 	}
 	s.saves.files(ctx, s.question(repo, token), l, nil) // With no identifier, its later commits borrow from this one.
-	return &PrivateAddition{s, []access.Owner{access.Added, l.Owner()}}, nil
+	return &PrivateAddition{s, []ledger.Owner{ledger.Added, l.Owner()}}, nil
 }
 
 // Importing returns the context for the import of the files, which are private from their first byte.
@@ -117,7 +117,7 @@ func (s *Service) OfferAddition(listing source.Listing, ids map[string]manifest.
 // restrict gives each of an addition's secrets that had been evicted back to its source, and closes its other files.
 func (g *gate) restrict(files []source.Entry, secrets map[source.Key][]source.Listing) error {
 	for key, sources := range secrets {
-		if owner := cmp.Or(sources[0].Owner(), access.Unknown); g.unsettled(key) {
+		if owner := cmp.Or(sources[0].Owner(), ledger.Unknown); g.unsettled(key) {
 			keys := g.store.Twins(key)
 			if err := g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owner), g.ledger.Belong(keys, owner))); err != nil {
 				return err
@@ -125,7 +125,7 @@ func (g *gate) restrict(files []source.Entry, secrets map[source.Key][]source.Li
 			g.warn(g.ledger.Settle(keys))
 		}
 	}
-	return g.closeContent(source.Keys(files), g.publicContent(), access.Beside)
+	return g.closeContent(source.Keys(files), g.publicContent(), ledger.Beside)
 }
 
 // secrets returns the private ones among some files. Each has the hub's listings under which it has been delivered here,
@@ -152,10 +152,10 @@ func (g *gate) secrets(files []source.Entry) map[source.Key][]source.Listing {
 			if !added {
 				continue
 			}
-			switch own := from.Owner() == (access.Owner{}) || g.mayBelong(e.Key, from.Owner()); {
+			switch own := from.Owner() == (ledger.Owner{}) || g.mayBelong(e.Key, from.Owner()); {
 			case !from.Private && own:
 				public = append(public, key)
-			case !from.Private, from.Restricted() && slices.Contains(g.ledger.Owners(key), access.Beside):
+			case !from.Private, from.Restricted() && slices.Contains(g.ledger.Owners(key), ledger.Beside):
 			case key.Size < minSecret && (e.Key != key || from.Restricted()): // The hub keeps small files in git, under other keys.
 			case own && askable:
 				secrets[key] = append(secrets[key], from)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -17,6 +18,9 @@ import (
 
 // aloneAfter is how long a node seeks a coordinator before it does so. A takeover is over sooner.
 const aloneAfter = 3 * time.Second
+
+// noGrace is shorter than the age of any grant.
+const noGrace = -time.Nanosecond
 
 // isAlone reports whether the node has had no coordinator for that long.
 func (r *resolver) isAlone() bool {
@@ -58,11 +62,20 @@ func (s *Service) answerAlone(ctx context.Context, q wire.Question, token string
 	switch why := answer.Problem; {
 	case ctx.Err() != nil:
 		return nil
-	case why != nil && why.Kind == errcode.Unavailable && !why.Exhausted && !memory.Listing.Private:
+	case why != nil && why.Kind == errcode.Unavailable && !why.Exhausted && standsInAlone(memory):
 		remembered.Remembered = true
 		return remembered
 	}
 	return answer
+}
+
+// standsInAlone reports whether this node's own memory may answer for an origin that has failed it. There is no grace,
+// since the origin may be refusing the caller elsewhere in the site.
+func standsInAlone(memory *wire.Memory) bool {
+	now, evidence := time.Now(), access.Evidence{Release: access.ReleaseOf(*memory.Listing), Origin: access.Unknown, Grace: noGrace}
+	evidence.Release.Pinned = memory.Pinned
+	evidence.History.Add(memory.Access, now, now)
+	return access.Decide(evidence, now).Verdict == access.Allow
 }
 
 // ownsName is [Host.OwnsName], except that a node without its site's majority need not learn the fleet's namespaces to ask

@@ -63,7 +63,7 @@ func TestWhichRefusalsSuspendAGrant(t *testing.T) {
 	for name, c := range map[string]struct {
 		granted, refused source.Target
 		user             string
-		refusal          wire.Refusal
+		refusal          wire.Extent
 		suspended        bool
 	}{
 		"the password, on another node":   {artifact, artifact, "ann", wire.TokenRefused, true},
@@ -79,8 +79,7 @@ func TestWhichRefusalsSuspendAGrant(t *testing.T) {
 	} {
 		data := t.TempDir()
 		refused := there.question(c.refused, loginFor(c.refused, c.user, "1234"))
-		refused.Refusal = c.refusal
-		gateIn(t, data).refused(refused)
+		gateIn(t, data).refused(refused.Refusal(c.refusal))
 		found := gateIn(t, data).suspensions(here.question(c.granted, loginFor(c.granted, "ann", "1234")), time.Now())
 		if (len(found) > 0) != c.suspended {
 			t.Errorf("%s: the suspensions are %+v", name, found)

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -19,39 +21,45 @@ import (
 // ResolveAfresh is Resolve for a repository that has just been changed through this node. The site's answer may be a few
 // seconds old, and so from before the change.
 func (s *Service) ResolveAfresh(ctx context.Context, target source.Target, token string,
-) (listing source.Listing, remembered bool, err error) {
-	if own, err := s.host.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
-		return s.resolveRepo(ctx, target, token, func(string) {})
-	}
-	began := time.Now()
-	listing, err = s.lookUpAtOrigin(ctx, target, token, nil)
-	listing.Asked = cmp.Or(listing.Asked, began)
-	listing.Allowed = listing.Asked
-	return s.applyAnswer(ctx, s.question(target, token), token, listing, false, s.doubt(ctx, target, token, err))
+) (_ source.Listing, remembered bool, _ error) {
+	r, err := s.resolveDirectly(ctx, target, token, func() (source.Listing, error) { return s.lookUpAtOrigin(ctx, target, token, nil) })
+	return r.Listing, r.Remembered, err
 }
 
 // ResolveFile returns a listing that says whether a revision has a file, without using the hub's API. The listing is
 // partial, unless the hub has refused and a pinned release stands in.
 func (s *Service) ResolveFile(ctx context.Context, target source.Target, path, token string,
-) (listing source.Listing, remembered bool, err error) {
+) (_ source.Listing, remembered bool, _ error) {
+	r, err := s.resolveFile(ctx, target, path, token)
+	return r.Listing, r.Remembered, err
+}
+
+func (s *Service) resolveFile(ctx context.Context, target source.Target, path, token string) (resolution, error) {
+	return s.resolveDirectly(ctx, target, token, func() (source.Listing, error) {
+		l, err := s.cfg.Origin.Hub.LookupFile(ctx, target, path, token)
+		if l.Private {
+			// The resolver does not say which repository has the name now. So its files are this credential's alone, or the heir
+			// of a name would be given those of the repository that had it before.
+			l.Realm = resolverRealm(s.question(target, token).Credential)
+		}
+		return l, err
+	})
+}
+
+func (s *Service) resolveDirectly(ctx context.Context, target source.Target, token string, lookUp func() (source.Listing, error),
+) (resolution, error) {
 	if own, err := s.host.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
 		return s.resolveRepo(ctx, target, token, func(string) {})
 	}
 	began := time.Now()
-	listing, err = s.cfg.Origin.Hub.LookupFile(ctx, target, path, token)
-	listing.Asked, listing.Allowed = began, began
-	q := s.question(target, token)
-	if listing.Private {
-		// The resolver does not say which repository has the name now. So its files are this credential's alone, or the heir
-		// of a name would be given those of the repository that had it before.
-		listing.Realm = resolverRealm(q.Credential)
-	}
-	return s.applyAnswer(ctx, q, token, listing, false, s.doubt(ctx, target, token, err))
+	l, err := lookUp()
+	l.Asked = cmp.Or(l.Asked, began)
+	return s.applyAnswer(ctx, s.question(target, token), token, fromOrigin(l, l.Asked), s.doubt(ctx, target, token, err))
 }
 
 // doubt marks an anonymous refusal that a proxy could have given as this machine's own, if the site's lookup is served.
 func (s *Service) doubt(ctx context.Context, target source.Target, token string, err error) error {
-	if why := errcode.From(err); token == "" && refusalIn(err, token) == wire.RepoRefused && why.MayBeLocal && !s.isClosedNow(ctx, target, true) {
+	if why := errcode.From(err); token == "" && access.ExtentOf(err, token) == wire.RepoRefused && why.MayBeLocal && !s.isClosedNow(ctx, target, true) {
 		why.Local = true
 		return why
 	}
@@ -96,7 +104,7 @@ func (s *Service) Begun(target source.Target, key source.Key) (source.Listing, b
 	}
 	q := s.question(target, "")
 	l := s.gate.recall(q).Listing
-	if l == nil || l.Private || s.gate.ledger.Standing(revisionOf(q)).Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
+	if l == nil || l.Private || s.gate.ledger.Standing(ledger.Revision(q.Target, q.Realm)).Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
 		l.Locate(l.Files[0]).HasOrigin() {
 		return source.Listing{}, false
 	}
@@ -109,7 +117,8 @@ func (s *Service) PlaceAtHub(ctx context.Context, l source.Listing, token string
 	if !l.Nested() || len(l.Files) != 1 || s.gate.owns(l.Owner(), l.Files[0].Key) && !s.gate.lacksSome(l.Files) {
 		return commit, source.Entry{}, false
 	}
-	commit, _, err := s.resolveRepo(ctx, l.Requires[0], token, func(string) {})
+	r, err := s.resolveRepo(ctx, l.Requires[0], token, func(string) {})
+	commit = r.Listing
 	i := slices.IndexFunc(commit.Files, func(e source.Entry) bool { return e.Key == l.Files[0].Key })
 	if err != nil || i < 0 {
 		return commit, source.Entry{}, false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 // It reports whether that is still lacking.
 func (s *Service) SettleDoubts(ctx context.Context, repo string) (open bool) {
 	name := source.Target{Repo: repo}
-	if name.Origin() != source.HubOrigin || s.gate.ledger.Standing(anyoneAt(name)).Refused || s.names.Owns(repo) {
+	if name.Origin() != source.HubOrigin || s.gate.ledger.Standing(ledger.Everyone(name)).Refused || s.names.Owns(repo) {
 		return false
 	}
 	for _, item := range s.gate.catalog.Private(name) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
@@ -23,7 +23,7 @@ var asked = wire.Question{Target: source.Target{Repo: "org/model", Revision: "ma
 var weights = []source.Entry{{Path: "model.bin", Key: wiretest.Key(1, 2)}}
 
 func gateIn(t *testing.T, data string) *gate {
-	ledger, err := access.Open(access.Config{Data: data, Remembers: func() bool { return false }})
+	book, err := ledger.Open(ledger.Config{Data: data, Remembers: func() bool { return false }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +32,7 @@ func gateIn(t *testing.T, data string) *gate {
 		t.Fatal(err)
 	}
 	return &gate{
-		ledger: ledger, catalog: listings, log: slog.Default(), permissions: newRecent(), refusals: newRecent(),
+		ledger: book, catalog: listings, log: slog.Default(), permissions: newRecent(), refusals: newRecent(),
 		pins: func() ([]inventory.Release, error) { return nil, nil },
 	}
 }
@@ -51,28 +51,28 @@ func rebooted(t *testing.T, data string) *gate {
 }
 
 func TestAYesByAnotherClockOverrulesOnlyTheRefusalThatItTookBack(t *testing.T) {
-	data, now, caller := t.TempDir(), time.Now(), callerOf(asked.Target, asked.Credential)
+	data, now, caller := t.TempDir(), time.Now(), ledger.Caller(asked.Target, asked.Credential)
 	g := gateIn(t, data)
-	g.warn(g.ledger.Grant(caller, access.Grant{At: now.Add(-10 * time.Minute)}))
-	if word := gateIn(t, data).access(asked).Caller; word.Age > 20*time.Minute {
+	g.warn(g.ledger.Grant(caller, ledger.Grant{At: now.Add(-10 * time.Minute)}))
+	if word := gateIn(t, data).report(asked).Caller; word.Age > 20*time.Minute {
 		t.Errorf("after a restart of the daemon, the word is %+v", word)
 	}
 	g = rebooted(t, data)
-	if word := g.access(asked).Caller; word.Age < time.Hour {
+	if word := g.report(asked).Caller; word.Age < time.Hour {
 		t.Errorf("after a reboot it is %+v, which a slow clock would put after a refusal that the node has missed", word)
 	}
 	g.warn(g.ledger.Refuse(caller, now.Add(-5*time.Minute), false))
-	g.warn(g.ledger.Grant(caller, access.Grant{At: now}))
-	if word := rebooted(t, data).access(asked).Caller; word.Refused || word.Age < 4*time.Minute || word.Age >= 5*time.Minute+time.Since(now) {
+	g.warn(g.ledger.Grant(caller, ledger.Grant{At: now}))
+	if word := rebooted(t, data).report(asked).Caller; word.Refused || word.Age < 4*time.Minute || word.Age >= 5*time.Minute+time.Since(now) {
 		t.Errorf("after it has taken back a refusal of five minutes ago, it is %+v", word)
 	}
 }
 
 func TestAListingTakesBackTheRefusalOfItsRevision(t *testing.T) {
 	g := gateIn(t, t.TempDir())
-	g.warn(g.ledger.Refuse(revisionOf(asked), time.Now(), false))
-	g.listed(asked, source.Listing{Repo: asked.Target.Repo, Commit: "one", Allowed: time.Now()})
-	if word := g.access(asked).Revision; word.Refused {
+	g.warn(g.ledger.Refuse(ledger.Revision(asked.Target, asked.Realm), time.Now(), false))
+	g.answered(asked, fromOrigin(source.Listing{Repo: asked.Target.Repo, Commit: "one"}, time.Now()))
+	if word := g.report(asked).Revision; word.Refused {
 		t.Errorf("the word is %+v", word)
 	}
 }
@@ -80,11 +80,11 @@ func TestAListingTakesBackTheRefusalOfItsRevision(t *testing.T) {
 func TestABranchsListingTakesBackTheRefusalOfItsCommit(t *testing.T) {
 	for refusedAgo, stays := range map[time.Duration]bool{time.Minute: false, 0: true} {
 		g, listed := gateIn(t, t.TempDir()), time.Now().Add(-time.Second)
-		l := source.Listing{Repo: asked.Target.Repo, Commit: "one", Asked: listed, Allowed: listed}
+		l := source.Listing{Repo: asked.Target.Repo, Commit: "one", Asked: listed}
 		commit := wire.Question{Target: l.Target()}
-		g.warn(g.ledger.Refuse(revisionOf(commit), time.Now().Add(-refusedAgo), false))
-		g.listed(asked, l)
-		if word := g.access(commit).Revision; word.Refused != stays {
+		g.warn(g.ledger.Refuse(ledger.Revision(commit.Target, commit.Realm), time.Now().Add(-refusedAgo), false))
+		g.answered(asked, fromOrigin(l, listed))
+		if word := g.report(commit).Revision; word.Refused != stays {
 			t.Errorf("after a refusal of %v ago, the word is %+v", refusedAgo, word)
 		}
 	}
@@ -92,12 +92,12 @@ func TestABranchsListingTakesBackTheRefusalOfItsCommit(t *testing.T) {
 
 func TestOnlyARefusalUnderItsNameKeepsATokenFromWhatIsPublic(t *testing.T) {
 	g := gateIn(t, t.TempDir())
-	g.warn(g.ledger.Refuse(access.Caller{Credential: asked.Credential}, time.Now(), false))
-	if word := g.access(asked).Named; word != nil {
+	g.warn(g.ledger.Refuse(ledger.Token(asked.Credential), time.Now(), false))
+	if word := g.report(asked).Named; word != nil {
 		t.Errorf("for a token that is invalid elsewhere, the word is %+v", word)
 	}
-	g.warn(g.ledger.Refuse(callerOf(asked.Target, asked.Credential), time.Now().Add(-time.Minute), false))
-	if word := g.access(asked).Named; word == nil || !word.Refused {
+	g.warn(g.ledger.Refuse(ledger.Caller(asked.Target, asked.Credential), time.Now().Add(-time.Minute), false))
+	if word := g.report(asked).Named; word == nil || !word.Refused {
 		t.Errorf("for one that was refused here, it is %+v", word)
 	}
 }
@@ -106,14 +106,13 @@ func TestANodeKnowsNothingOfAnotherHubsQuestions(t *testing.T) {
 	data := t.TempDir()
 	g, own, other := gateIn(t, data), asked, asked
 	g.hub, own.Hub, other.Hub = "own", "own", "other"
-	l := source.Listing{Repo: asked.Target.Repo, Commit: "one", Private: true, Allowed: time.Now(), Files: weights}
+	l := source.Listing{Repo: asked.Target.Repo, Commit: "one", Private: true, Files: weights}
 	g.warn(g.catalog.Save(asked.Target, l, nil))
-	g.allowed(l, asked.Credential, false)
+	g.allowed(fromOrigin(l, time.Now()), asked.Credential)
 	if m := g.recall(other); m.Listing != nil || len(m.Access.Grants) > 0 || m.Access.Caller != nil {
 		t.Errorf("another hub's user was told %+v", m)
 	}
-	other.Kind, other.Refusal = wire.FindPin, wire.RepoRefused
-	g.recall(other)
+	g.refused(other.Refusal(wire.RepoRefused))
 	if m := g.recall(own); m.Listing == nil || len(m.Access.Grants) != 1 {
 		t.Errorf("after a refusal by another hub, this hub's user was told %+v", m)
 	}

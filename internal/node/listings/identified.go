@@ -11,15 +11,15 @@ import (
 // resolveID turns an identifier into files. A published release comes first, since anybody may read that. While its keepers
 // do not answer, the same content from anywhere else will do.
 func (s *Service) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
-) (source.Listing, bool, error) {
+) (resolution, error) {
 	either, end := context.WithCancel(ctx)
-	var other source.Listing
-	var found, remembered bool
+	var other resolution
+	var found bool
 	var searching sync.WaitGroup
 	search := sync.OnceFunc(func() {
 		searching.Go(func() {
 			var err error
-			if other, remembered, err = s.searchID(either, target, token, func(string) {}); err == nil {
+			if other, err = s.searchID(either, target, token, func(string) {}); err == nil {
 				found = true
 				end()
 			}
@@ -32,9 +32,9 @@ func (s *Service) resolveID(ctx context.Context, target source.Target, token str
 	end()
 	switch searching.Wait(); {
 	case files == nil && found:
-		return other, remembered, nil
+		return other, nil
 	case files != nil || err != nil:
-		return source.Listing{Files: files, Taken: time.Now()}, false, err
+		return resolution{Listing: source.Listing{Files: files, Taken: time.Now()}}, err
 	}
 	return s.searchID(ctx, target, token, waiting)
 }

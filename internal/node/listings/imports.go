@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 )
 
 // Invariant: content that a user brings is closed from before its first byte is stored, and only OpenImported opens it. So a
@@ -23,7 +24,7 @@ func (s *Service) Importing(ctx context.Context) context.Context {
 		}
 		// The log has these as somebody's who may only have listed them, and a lost mark must not leave them to that owner.
 		listed := slices.DeleteFunc(slices.Clone(keys), func(key source.Key) bool { return len(g.ledger.Owners(key)) == 0 })
-		return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, access.Unsettled), g.ledger.MarkPrivate(listed, access.Unknown)))
+		return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, ledger.Unsettled), g.ledger.MarkPrivate(listed, ledger.Unknown)))
 	})
 }
 
@@ -31,7 +32,7 @@ func (s *Service) Importing(ctx context.Context) context.Context {
 func (s *Service) ExpectImported(files []source.Key) {
 	s.gate.warn(s.gate.ledger.MarkPrivate(slices.DeleteFunc(files, func(key source.Key) bool {
 		return s.gate.store.Has(key) || len(s.gate.store.Twins(key)) > 0
-	}), access.Unsettled))
+	}), ledger.Unsettled))
 }
 
 // OpenImported makes files anyone's that imports have brought, whoever has listed their digests. Those that were private stay so.
@@ -43,9 +44,9 @@ func (s *Service) OpenImported(files []source.Key) {
 	}
 	// Without one of these, any other owner has come with the bytes, as when a keeper copies a private file.
 	listed := slices.DeleteFunc(slices.Clone(keys), func(key source.Key) bool {
-		return !slices.Contains(g.ledger.Owners(key), access.Unknown) && !slices.Contains(g.ledger.Owners(key), access.Beside)
+		return !slices.Contains(g.ledger.Owners(key), ledger.Unknown) && !slices.Contains(g.ledger.Owners(key), ledger.Beside)
 	})
-	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(listed, access.Anyone)))
+	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(listed, ledger.Anyone)))
 }
 
 // Openable reports whether OpenImported would change a file.
@@ -54,18 +55,18 @@ func (s *Service) Openable(key source.Key) bool { return s.gate.openable(key) }
 // openable reports whether a file is closed only because the user who brought it has not offered it to all.
 func (g *gate) openable(key source.Key) bool {
 	owners := g.ledger.Owners(key)
-	return (slices.Contains(owners, access.Unsettled) || slices.Contains(owners, access.Beside)) && !slices.Contains(owners, access.Added)
+	return (slices.Contains(owners, ledger.Unsettled) || slices.Contains(owners, ledger.Beside)) && !slices.Contains(owners, ledger.Added)
 }
 
 func (g *gate) unsettled(key source.Key) bool {
-	return slices.Contains(g.ledger.Owners(key), access.Unsettled)
+	return slices.Contains(g.ledger.Owners(key), ledger.Unsettled)
 }
 
-// mayBelong is the opposite of [access.Ledger.PrivateElsewhere], but leaves out the owners that Importing has added.
-func (g *gate) mayBelong(key source.Key, owner access.Owner) bool {
+// mayBelong is the opposite of [ledger.Ledger.PrivateElsewhere], but leaves out the owners that Importing has added.
+func (g *gate) mayBelong(key source.Key, owner ledger.Owner) bool {
 	return !g.ledger.PrivateElsewhere(key, owner) || g.unsettled(key) && !slices.ContainsFunc(g.ledger.Owners(key),
-		func(other access.Owner) bool {
-			return other != owner && other != access.Unsettled && other != access.Unknown
+		func(other ledger.Owner) bool {
+			return other != owner && other != ledger.Unsettled && other != ledger.Unknown
 		})
 }
 
@@ -88,7 +89,7 @@ func (g *gate) publicContent() publicContent {
 		if g.closed(item) {
 			continue
 		}
-		brought := item.Owner() == access.Owner{}
+		brought := item.Owner() == ledger.Owner{}
 		for _, e := range item.Files {
 			switch {
 			case e.Root.IsZero():
@@ -117,21 +118,21 @@ func (g *gate) closeContent(files []source.Key, public publicContent, owners ...
 
 // closeAdditions closes the files of private and restricted additions that are open, as release 0.2.0 could leave them.
 func (g *gate) closeAdditions(kept Kept) {
-	ownerOf := map[source.Key]access.Owner{}
+	ownerOf := map[source.Key]ledger.Owner{}
 	additions, _ := kept.Additions() // A table that cannot be read is reported, and the next start tries again.
 	for _, r := range additions {
 		for key := range r.Paths {
 			if r.Private {
-				ownerOf[key] = access.Added
+				ownerOf[key] = ledger.Added
 			}
 		}
 	}
 	for item := range g.catalog.Restricted() {
 		for _, e := range item.Files {
-			ownerOf[e.Key] = access.Beside
+			ownerOf[e.Key] = ledger.Beside
 		}
 	}
-	open := map[access.Owner][]source.Key{}
+	open := map[ledger.Owner][]source.Key{}
 	for key, owner := range ownerOf {
 		if g.isWhole(key) && len(g.ledger.Owners(key)) == 0 {
 			open[owner] = append(open[owner], key)

@@ -167,7 +167,10 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	}
 	listing.Delay = time.Since(began)
 	asked := cmp.Or(listing.Asked, began)
-	allowed := cmp.Or(listing.Allowed, began.Add(time.Duration(lastRequest.Load())))
+	allowed := began.Add(time.Duration(lastRequest.Load()))
+	if listing.CheckedEarly {
+		allowed = asked
+	}
 	if q.Target.NamesCommit() || err != nil {
 		asked = allowed // A commit does not change while it is listed, and a refusal answers the last request.
 	}

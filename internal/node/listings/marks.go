@@ -10,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -19,7 +20,7 @@ import (
 
 // exposing returns an error of the ledger's only if a restart could make a private file public.
 func (g *gate) exposing(err error) error {
-	if errors.Is(err, access.ErrExposed) {
+	if errors.Is(err, ledger.ErrExposed) {
 		return err
 	}
 	g.warn(err)
@@ -62,9 +63,9 @@ func (g *gate) closeFiles(opened []catalog.Item) {
 		return
 	}
 	pins, _ := g.pins()
-	closing, open := anyoneAt(opened[0].Target()), map[source.Key]bool{}
+	closing, open := ledger.Everyone(opened[0].Target()), map[source.Key]bool{}
 	for item := range g.catalog.All() {
-		anyone := anyoneAt(item.Target())
+		anyone := ledger.Everyone(item.Target())
 		if !item.Private && anyone != closing && !g.ledger.Standing(anyone).Refused || isPinnedBy(pins, item) {
 			for _, e := range item.Files {
 				open[e.Key] = open[e.Key] || !e.Root.IsZero()
@@ -86,9 +87,9 @@ func (g *gate) closeFiles(opened []catalog.Item) {
 }
 
 // owns reports whether this node knows that the readers of a source may have a file.
-func (g *gate) owns(owner access.Owner, key source.Key) bool {
+func (g *gate) owns(owner ledger.Owner, key source.Key) bool {
 	belongs := g.ledger.Belongs(key)
-	return slices.Contains(belongs, owner) || slices.Contains(belongs, access.Anyone) ||
+	return slices.Contains(belongs, owner) || slices.Contains(belongs, ledger.Anyone) ||
 		g.isWhole(key) && !g.ledger.PrivateElsewhere(key, owner)
 }
 
@@ -97,7 +98,7 @@ func (g *gate) owns(owner access.Owner, key source.Key) bool {
 func (g *gate) recoverMarks(q wire.Question) {
 	for _, item := range g.catalog.Public(q.Target) {
 		lost := slices.DeleteFunc(slices.Clone(item.Files), func(e source.Entry) bool {
-			return e.Root.IsZero() || !slices.Equal(g.ledger.Owners(e.Key), []access.Owner{access.Unknown})
+			return e.Root.IsZero() || !slices.Equal(g.ledger.Owners(e.Key), []ledger.Owner{ledger.Unknown})
 		})
 		g.warn(g.ledger.Belong(source.Keys(lost), item.Owner()))
 	}
@@ -106,7 +107,7 @@ func (g *gate) recoverMarks(q wire.Question) {
 // ownership answers wire.FindOwners.
 func (g *gate) ownership(q wire.Question) *wire.Ownership {
 	found := &wire.Ownership{}
-	if slices.Contains(g.ledger.Owners(q.Key), access.Unknown) {
+	if slices.Contains(g.ledger.Owners(q.Key), ledger.Unknown) {
 		g.recoverMarks(q)
 	}
 	if g.served(q.Owner, q.Key) || g.owns(q.Owner, q.Key) { // The ledger hears of the first only when the file is delivered.
@@ -140,11 +141,11 @@ const maxCommits = 1 << 12
 func (g *gate) noteCommit(repo, commit string) {
 	l := source.Listing{Repo: repo, Commit: commit}
 	g.commits.Set(l.PrivateOwner(), l.Target(), ttlcache.NoTTL)
-	g.ledger.Commits.Note([]access.Owner{l.PrivateOwner()}, []string{commit})
+	g.ledger.Commits.Note([]ledger.Owner{l.PrivateOwner()}, []string{commit})
 }
 
 // commitOf returns a commit by which the origin can be asked whether a caller may read an owner's file.
-func (g *gate) commitOf(owner access.Owner, q wire.Question) (source.Target, bool) {
+func (g *gate) commitOf(owner ledger.Owner, q wire.Question) (source.Target, bool) {
 	if noted := g.commits.Get(owner); noted != nil {
 		return noted.Value(), true
 	}

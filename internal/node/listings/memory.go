@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -18,7 +19,7 @@ const passOverTime = 10 * time.Second
 // it to a caller by name only with a grant, and the asking node checks one for an identifier with the origin.
 func (g *gate) recall(q wire.Question) *wire.Memory {
 	memory := &wire.Memory{Question: q}
-	if q.Hub != "" && q.Hub != g.hub { // Another hub may have other files, and other readers, under the same name.
+	if !g.uses(q.Hub) {
 		return memory
 	}
 	failures := g.catalog.Failures()
@@ -28,10 +29,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 			memory.Listing, memory.Stranger = &listing, listing.Restricted() && !g.hasHad(listing, q.Credential)
 		}
 		if q.Target.Origin() != source.NoOrigin {
-			memory.Access = g.access(q)
+			memory.Access = g.report(q)
 		}
 	case wire.FindPin:
-		g.refused(q)
 		memory.PinHeard, memory.Aliases = g.heardOfPin(q.Target), g.pinnedAlias(q.Target)
 	case wire.AnnouncePin:
 		g.notePin(q.Target)
@@ -74,7 +74,7 @@ func (g *gate) search(q wire.Question) (source.Listing, bool) {
 	// Those that the origin has ever refused come last, since anyone can make copies of a release and delete them.
 	standing := func(item catalog.Item) bool {
 		return had(item) && !slices.ContainsFunc(item.Commits(), func(c source.Target) bool {
-			return g.ledger.Standing(callerOf(c, q.Credential)).Refused || g.isGone(c)
+			return g.ledger.Standing(ledger.Caller(c, q.Credential)).Refused || g.isGone(c)
 		})
 	}
 	whole := func(item catalog.Item) bool { return standing(item) && !g.lacksSome(item.Files) }
@@ -105,7 +105,7 @@ func (g *gate) offersByName(item catalog.Item, q wire.Question) bool {
 	if item.Private {
 		return q.Credential != Credential{} || !item.Origin().HasRevisions()
 	}
-	last := g.ledger.Standing(anyoneAt(q.Target))
+	last := g.ledger.Standing(ledger.Everyone(q.Target))
 	if last.Refused || !last.At.IsZero() || !g.ledger.Doubted() {
 		return !last.Refused
 	}
@@ -131,7 +131,7 @@ func (g *gate) offersByID(item catalog.Item, q wire.Question) bool {
 
 // isGone reports whether the hub has said that it no longer has a commit.
 func (g *gate) isGone(commit source.Target) bool {
-	return g.ledger.Standing(revisionOf(wire.Question{Target: commit})).Refused
+	return g.ledger.Standing(ledger.Revision(commit, "")).Refused
 }
 
 // namesOf returns the branches and tags that have named a commit on this node.
@@ -213,7 +213,7 @@ func (g *gate) pinnedURL(url string, isPinned func(catalog.Item) bool) (source.L
 }
 
 func (g *gate) closed(item catalog.Item) bool {
-	if !item.Private && !g.ledger.Standing(anyoneAt(item.Target())).Refused {
+	if !item.Private && !g.ledger.Standing(ledger.Everyone(item.Target())).Refused {
 		return false
 	}
 	pins, _ := g.pins()

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -44,7 +45,7 @@ func (p *Permit) outdated(waiting string) error {
 		}
 	case kind.HasRevisions():
 		// Every fetch asks about its commit now and then, to renew its access.
-		since := min(time.Since(p.began), accessLimit)
+		since := min(time.Since(p.began), access.MaxAge)
 		if p.service.gate.refusals.has(p.key(commit), since) && !p.Pinned() {
 			why := errcode.New(errcode.Changed, "the origin no longer has commit %s, and no node that answers has the rest of it", commit.Revision)
 			why.Dropped = true

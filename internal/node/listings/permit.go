@@ -6,30 +6,32 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Permit is one caller's leave to be given the files of a listing, which it keeps current. It belongs to the caller's goroutine.
+// Permit is one caller's permission to be given the files of a listing, which it keeps current.
+// It belongs to the caller's goroutine.
 type Permit struct {
 	service  *Service
 	question wire.Question
 	token    string
 	listing  source.Listing // It is shared with other callers.
-	source   access.Owner   // stands for its repository, bucket or URL
+	source   ledger.Owner   // stands for its repository, bucket or URL
 	stop     func()
 
 	began, outdatedSince time.Time
 
 	// owned has the files that other nodes know to belong to the source, and lenders the repositories that others came from.
 	owned   map[source.Key]bool
-	lenders map[access.Owner]lender
-	// excused is when a public file was last delivered although its permission was overdue.
-	excused  time.Time
-	compared atomic.Int64
+	lenders map[ledger.Owner]lender
+	// unanswered is as in [access.Evidence].
+	unanswered time.Time
+	compared   atomic.Int64
 }
 
 // TakeCompared returns the bytes that the permit's checks have read from the origin since the last call.
@@ -40,14 +42,14 @@ type File struct {
 	Location source.Location
 	Record   storage.Record
 	// Pieces returns the hashes of its pieces, and the source that has served each, or zero.
-	Pieces func() (layer []manifest.Hash, from []access.Owner, _ error)
+	Pieces func() (layer []manifest.Hash, from []ledger.Owner, _ error)
 }
 
 // NewPermit returns a permit for a listing that Resolve has given the token.
 func (s *Service) NewPermit(target source.Target, l source.Listing, token string) *Permit {
 	return &Permit{
 		service: s, question: s.question(target, token), token: token, listing: l, source: l.Owner(),
-		owned: map[source.Key]bool{}, lenders: map[access.Owner]lender{},
+		owned: map[source.Key]bool{}, lenders: map[ledger.Owner]lender{},
 	}
 }
 
@@ -57,7 +59,7 @@ func (p *Permit) Begin(ctx context.Context, waiting func(reason string)) (allowe
 	allowed, p.stop = p.service.keepAccess(ctx, p.listing, p.token, forRenewal(waiting))
 	p.began = time.Now()
 	err := context.Cause(allowed)
-	if err == nil && p.listing.Private && p.source != (access.Owner{}) {
+	if err == nil && p.listing.Private && p.source != (ledger.Owner{}) {
 		err = p.service.gate.markFetching(p.listing)
 	}
 	if err != nil {
@@ -73,11 +75,11 @@ func (p *Permit) Close() { p.stop() }
 func (p *Permit) Question() wire.Question { return p.question }
 
 // Source returns the listing's [source.Listing.Owner].
-func (p *Permit) Source() access.Owner { return p.source }
+func (p *Permit) Source() ledger.Owner { return p.source }
 
 // Pinned reports whether the origin has refused the caller, and a pin stands in for it.
 func (p *Permit) Pinned() bool {
-	return p.service.gate.pinsUsed.has(p.key(p.listing.Target()), accessLimit)
+	return p.service.gate.pinsUsed.has(p.key(p.listing.Target()), access.MaxAge)
 }
 
 func (p *Permit) key(commit source.Target) recentKey {

@@ -11,11 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -61,7 +62,7 @@ func awaitedPin(err error, began time.Time) bool {
 // finalFor returns the refusal behind a renewal's error, if no pin could overrule that: a pin keeps no private listing
 // open, and a commit that is gone needs none.
 func finalFor(l source.Listing, token string, err error) error {
-	if away, ok := errors.AsType[pinAwayError](err); ok && (l.Private || refusalIn(away.refusal, token) == wire.RevisionRefused) {
+	if away, ok := errors.AsType[pinAwayError](err); ok && (l.Private || access.ExtentOf(away.refusal, token) == wire.RevisionRefused) {
 		return away.refusal
 	}
 	return err
@@ -79,7 +80,7 @@ func (s *Service) pinAway(target source.Target, refusal, searchErr error) error 
 }
 
 // pinName returns what the ledger calls a target, for the news of a pin.
-func pinName(target source.Target) access.Owner {
+func pinName(target source.Target) ledger.Owner {
 	return source.OwnerOf("pin\n" + strings.ToLower(target.Repo) + "@" + target.Revision + source.WithoutDigest(target.URL))
 }
 
@@ -123,14 +124,6 @@ func (g *gate) aliasesOf(commit source.Target) (aliases []wire.Alias) {
 		aliases = append(aliases, g.pinnedAlias(source.Target{Repo: commit.Repo, Revision: revision})...)
 	}
 	return wire.MergeAliases(aliases, nil)
-}
-
-// searchPins puts a refusal, or the news of a pin, to every node.
-func (s *Service) searchPins(ctx context.Context, q wire.Question) (source.Listing, error) {
-	ctx, cancel := context.WithTimeout(ctx, PinSearchTime)
-	defer cancel()
-	listing, _, err := s.lookUp(ctx, q, "", func(string) {})
-	return listing, err
 }
 
 // RepeatPins announces the pins now and then, for the machines and sites that are new or were away. Nodes with the same pin
@@ -213,14 +206,14 @@ func (s *Service) AnnouncePins(ctx context.Context, made []inventory.Summary) {
 // announcePin tells the fleet that a pin answers for a revision, unless this node has lately heard so itself.
 func (s *Service) announcePin(ctx context.Context, target source.Target, revision string) {
 	if target.Revision = revision; !s.heardOfPinLately(target) {
-		_, _, _ = s.lookUp(ctx, wire.Question{Target: target, Kind: wire.AnnouncePin}, "", func(string) {})
+		_, _ = s.lookUp(ctx, wire.Question{Target: target, Hub: s.hubOf(target), Kind: wire.AnnouncePin}, "", func(string) {})
 	}
 }
 
 // announceCommit tells the fleet of a pinned commit, and saves the names that other nodes have for it. The pin then answers for
 // those when their nodes have gone.
 func (s *Service) announceCommit(ctx context.Context, commit source.Target) {
-	_, _, err := s.lookUp(ctx, wire.Question{Target: commit, Kind: wire.AnnouncePin}, "", func(string) {})
+	_, err := s.lookUp(ctx, wire.Question{Target: commit, Hub: s.hubOf(commit), Kind: wire.AnnouncePin}, "", func(string) {})
 	listing, known := s.gate.catalog.Search(commit, func(item catalog.Item) bool { return !item.Private })
 	for _, alias := range aliasesIn(err) {
 		if known && alias.Commit == listing.Commit {

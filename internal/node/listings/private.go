@@ -9,11 +9,12 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -70,9 +71,9 @@ func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason s
 	if offered := p.listing.Published != nil || !p.question.Target.ID.IsZero(); offered && !p.listing.Private && g.unsettled(key) {
 		p.service.OpenImported([]source.Key{key}) // Its holder had not opened it yet.
 	}
-	public := !p.listing.Private && p.source != access.Owner{} && !p.listing.Nested()
-	if public && len(g.ledger.Owners(key)) > 0 && !p.Pinned() && !g.ledger.Standing(anyoneAt(p.listing.Target())).Refused {
-		g.warn(g.ledger.Belong([]source.Key{key}, access.Anyone))
+	public := !p.listing.Private && p.source != ledger.Owner{} && !p.listing.Nested()
+	if public && len(g.ledger.Owners(key)) > 0 && !p.Pinned() && !g.ledger.Standing(ledger.Everyone(p.listing.Target())).Refused {
+		g.warn(g.ledger.Belong([]source.Key{key}, ledger.Anyone))
 	}
 	return nil
 }
@@ -108,7 +109,7 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 		return found, errcode.New(errcode.Denied, "the file is private elsewhere; pull it by the name of a repository that has it")
 	}
 	if !p.listing.Private && p.listing.Origin().HasRevisions() { // It may be this very repository that has turned private.
-		if err := p.service.renew(ctx, p.listing, p.token, recentYes, forRenewal(waiting)); revokes(err, p.token) {
+		if err := p.service.renew(ctx, p.listing, p.token, recentYes, forRenewal(waiting)); access.Revokes(err, p.token) {
 			return found, err
 		}
 	}
@@ -138,17 +139,17 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 }
 
 // served returns the pieces that the permit's own repository has served, given the source of each.
-func (p *Permit) served(from []access.Owner) *bitset.BitSet {
+func (p *Permit) served(from []ledger.Owner) *bitset.BitSet {
 	served := bitset.New(uint(len(from)))
 	for piece, owner := range from {
-		served.SetTo(uint(piece), owner != access.Owner{} && p.isOwn(owner))
+		served.SetTo(uint(piece), owner != ledger.Owner{} && p.isOwn(owner))
 	}
 	return served
 }
 
 // isOwn reports whether an owner is the permit's source. With no identifiers, so is any commit that the hub has shown
 // the caller under the same name.
-func (p *Permit) isOwn(owner access.Owner) bool {
+func (p *Permit) isOwn(owner ledger.Owner) bool {
 	l := p.lenders[owner]
 	return owner == p.source || l.files != nil && l.realm == "" && p.listing.Realm == "" && source.SameRepo(l.repo, p.listing.Repo)
 }
@@ -173,7 +174,7 @@ func (p *Permit) find(ctx context.Context, key source.Key) finding {
 
 // askFleet is find without the hub. Unless the file is owned, it returns the sources that it may be borrowed from.
 func (p *Permit) askFleet(ctx context.Context, key source.Key) (finding, []wire.FileSource) {
-	q := wire.Question{Kind: wire.FindOwners, Target: p.listing.Target(), Key: key, Owner: p.source}
+	q := wire.Question{Kind: wire.FindOwners, Target: p.listing.Target(), Key: key, Owner: p.source} // No Hub: files are shared by digest.
 	known, least := p.service.gate.ownership(q), foreign
 	if len(known.Owned) == 0 {
 		brief, cancel := context.WithTimeout(ctx, ownersPatience)
@@ -218,22 +219,22 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 		found = doubtful
 	}
 	g := p.service.gate
-	options := [][]access.Owner{g.ledger.Owners(key)}
+	options := [][]ledger.Owner{g.ledger.Owners(key)}
 	for _, s := range sources {
 		if s.Whole {
-			options = append(options, []access.Owner{s.Owner})
+			options = append(options, []ledger.Owner{s.Owner})
 		}
 	}
 	// What the resolver has listed for this credential under this name is that credential's alone. The other two differ if one
 	// listing of this commit was unsure whether it is private.
-	read := []access.Owner{
+	read := []ledger.Owner{
 		source.Listing{Repo: p.listing.Repo, Realm: resolverRealm(p.question.Credential)}.Owner(), p.listing.PrivateOwner(), p.listing.PublicOwner(),
 	}
-	unread := func(owner access.Owner) bool {
+	unread := func(owner ledger.Owner) bool {
 		l := p.lenders[owner]
 		return !slices.Contains(read, owner) && (!l.files[key] || age(l.asked) > AccessLife)
 	}
-	other := func(owner access.Owner) bool { return !p.isOwn(owner) }
+	other := func(owner ledger.Owner) bool { return !p.isOwn(owner) }
 	for _, owners := range options {
 		switch {
 		case slices.ContainsFunc(owners, unread):
@@ -249,7 +250,7 @@ func (p *Permit) borrow(ctx context.Context, key source.Key, sources []wire.File
 // askLenders asks the hub whether the caller may read some sources, unless it has lately said. It reports whether
 // the hub has answered for all.
 func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.FileSource) (answered bool) {
-	due := map[access.Owner]source.Target{}
+	due := map[ledger.Owner]source.Target{}
 	for _, s := range sources {
 		l, known := p.lenders[s.Owner]
 		if s.Owner != p.source && s.Commit.OwnToken(p.token) != "" && (!known || age(l.asked) > AccessLife || l.files != nil && !l.files[key]) {
@@ -274,14 +275,14 @@ func (p *Permit) askLenders(ctx context.Context, key source.Key, sources []wire.
 }
 
 // askLender tells the caller nothing, since it may not even know the other repository's name.
-func (p *Permit) askLender(ctx context.Context, owner access.Owner, commit source.Target) (_ lender, final bool) {
+func (p *Permit) askLender(ctx context.Context, owner ledger.Owner, commit source.Target) (_ lender, final bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := sync.OnceValue(func() *time.Timer { return time.AfterFunc(borrowPatience, cancel) })
 	defer func() { patience().Stop() }()
-	l, _, err := p.service.resolveRepo(ctx, commit, p.token, func(string) { patience() })
+	l, err := p.service.resolveRepo(ctx, commit, p.token, func(string) { patience() })
 	if errcode.Is(err, errcode.RevisionNotFound) { // A squashed history still has its files.
-		l, _, err = p.service.resolveInstead(ctx, commit, p.token, func(string) { patience() })
+		l, err = p.service.resolveInstead(ctx, commit, p.token, func(string) { patience() })
 	}
 	if err != nil || l.Owner() != owner {
 		return lender{asked: time.Now()}, ctx.Err() == nil

@@ -10,9 +10,11 @@ import (
 	"github.com/jellydator/ttlcache/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -63,7 +65,7 @@ func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, toke
 	case err == nil:
 	case errcode.Is(err, errcode.RevisionNotFound):
 		return source.Listing{}, errcode.New(errcode.Unavailable, "%s changed while it was being listed", l.Repo)
-	case ctx.Err() != nil, errcode.From(err).Passing(), revokes(err, token):
+	case ctx.Err() != nil, errcode.From(err).Passing(), access.Revokes(err, token):
 		return source.Listing{}, err
 	default: // A mirror may really lack a file. The token then gets only what this repository serves.
 		l.Realm = source.UnprovenRealm(token)
@@ -78,14 +80,14 @@ func (s *Service) isKnownReader(ctx context.Context, l source.Listing, credentia
 	}
 	ctx, cancel := context.WithTimeout(ctx, readerPatience)
 	defer cancel()
-	q := wire.Question{Kind: wire.FindReader, Target: l.Target(), Credential: credential, Owner: l.Scope(), Key: file}
+	q := wire.Question{Kind: wire.FindReader, Target: l.Target(), Hub: s.cfg.HubName, Credential: credential, Owner: l.Scope(), Key: file}
 	answer, err := s.ask(ctx, q, "", freshness{since: time.Now()}, func(string) {})
 	return err == nil && answer.Ownership != nil && len(answer.Ownership.Owned) > 0
 }
 
 // reader answers wire.FindReader.
 func (g *gate) reader(q wire.Question) *wire.Ownership {
-	if _, ever := g.standing(callerOf(q.Target, q.Credential)).Granted(q.Owner); ever {
+	if _, ever := g.standing(ledger.Caller(q.Target, q.Credential)).Granted(q.Owner); ever {
 		return &wire.Ownership{Owned: []source.Key{q.Key}}
 	}
 	return &wire.Ownership{}

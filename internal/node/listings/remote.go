@@ -2,9 +2,9 @@ package listings
 
 import (
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 )
 
 // Owns reports whether this node knows that the readers of a source may have a file. A peer asks that before it gives
 // them ranges of this node's copy.
-func (s *Service) Owns(owner access.Owner, key source.Key) bool { return s.gate.owns(owner, key) }
+func (s *Service) Owns(owner ledger.Owner, key source.Key) bool { return s.gate.owns(owner, key) }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -14,7 +15,7 @@ import (
 
 func (s *Service) question(target source.Target, token string) wire.Question {
 	token = target.OwnToken(token)
-	q := wire.Question{Target: target}
+	q := wire.Question{Target: target, Hub: s.hubOf(target)}
 	q.Credential, q.Login = s.fingerprints(target, token)
 	if target.Origin().HasPrefixes() {
 		q.Realm = source.RealmOf(s.cfg.Origin.Server(target, token))
@@ -25,38 +26,56 @@ func (s *Service) question(target source.Target, token string) wire.Question {
 	return q
 }
 
-// lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no
-// access, which is left to Resolve.
-func (s *Service) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
-) (listing source.Listing, remembered bool, err error) {
+// hubOf returns [wire.Question.Hub] for a target.
+func (s *Service) hubOf(target source.Target) string {
+	if target.Origin() != source.HubOrigin {
+		return ""
+	}
+	return s.cfg.HubName
+}
+
+// resolution is a listing, with the permission under which one caller was given it. A published name needs no permission.
+type resolution struct {
+	source.Listing
+	access.Permission
+}
+
+// fromOrigin returns the resolution for a listing that the origin has itself given a caller.
+func fromOrigin(l source.Listing, allowed time.Time) resolution {
+	return resolution{l, access.Permission{Allowed: allowed, Granted: allowed}}
+}
+
+// lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It records
+// nothing, which is left to Resolve.
+func (s *Service) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string)) (resolution, error) {
 	return s.lookUpWithin(ctx, q, token, freshness{since: time.Now()}, waiting)
 }
 
 func (s *Service) lookUpWithin(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
-) (listing source.Listing, remembered bool, err error) {
+) (resolution, error) {
 	answer, err := s.ask(ctx, q, token, need, waiting)
 	if err != nil {
-		return listing, false, err
+		return resolution{}, err
 	}
-	listing, err = s.listingIn(answer)
-	return listing, answer.Remembered, err
+	return s.resolutionIn(answer)
 }
 
-// listingIn returns an answer's listing with its dates, or its problem.
-func (s *Service) listingIn(answer *wire.Answer) (listing source.Listing, _ error) {
+// resolutionIn returns an answer's listing and permission, or its problem.
+func (s *Service) resolutionIn(answer *wire.Answer) (resolution, error) {
 	switch {
 	case answer.Problem != nil && len(answer.Aliases) > 0:
-		return listing, aliasedError{answer.Problem, answer.Aliases}
+		return resolution{}, aliasedError{answer.Problem, answer.Aliases}
 	case answer.Problem != nil:
-		return listing, answer.Problem
+		return resolution{}, answer.Problem
 	case answer.Listing == nil:
-		return listing, errcode.New(errcode.Corrupt, "the coordinator gave no listing; look for a faulty node")
+		return resolution{}, errcode.New(errcode.Corrupt, "the coordinator gave no listing; look for a faulty node")
 	}
-	listing = s.confine(answer.Question.Target, *answer.Listing)
-	listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
-	listing.Guarded = listing.Guarded && !answer.Remembered // The hub may have said that of another caller.
-	listing.Granted = answer.Asked.Add(-answer.GrantAge)
-	return listing, checkListing(answer.Question.Target, *answer.Listing)
+	r := fromOrigin(s.confine(answer.Question.Target, *answer.Listing), answer.Asked.Add(answer.Lasted))
+	if r.Asked = answer.Asked; answer.Remembered {
+		r.Remembered, r.Granted = true, answer.Asked.Add(-answer.GrantAge)
+		r.Guarded = false // The hub may have said that of another caller.
+	}
+	return r, checkListing(answer.Question.Target, *answer.Listing)
 }
 
 // ask returns the first final answer to a question that is recent enough.
@@ -64,9 +83,6 @@ func (s *Service) ask(ctx context.Context, q wire.Question, token string, need f
 ) (*wire.Answer, error) {
 	if err := s.checkAllowed(q.Target, token); err != nil {
 		return nil, err
-	}
-	if q.Target.Origin() == source.HubOrigin && q.Kind != wire.FindOwners { // Files are shared by digest, whatever their hub.
-		q.Hub = s.cfg.HubName
 	}
 	if !q.Valid() {
 		return nil, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")

@@ -20,6 +20,8 @@ import (
 const (
 	maxRecalls = 1 << 10
 	maxProbes  = 16
+	// maxRefusals does so for the refusals that wait for the disk. Each is reported by a caller who then waits for a search.
+	maxRefusals = 1 << 14
 )
 
 // resolver gets listings for local callers from the coordinator, makes the lookups at the origin that the coordinator
@@ -43,9 +45,10 @@ type resolver struct {
 	// seeking is since when the node has been seen to have no coordinator, or zero.
 	seeking time.Time
 	// turns runs the catalog's operations in order, so that a search sees every listing saved before it.
-	turns   loop.Turns
-	recalls int // waiting their turn
-	probes  int // under way
+	turns    loop.Turns
+	recalls  int // waiting their turn
+	refusals int // likewise
+	probes   int // under way
 	// storeProbes are under way too. They are counted apart, so that a silent store keeps nobody from the hub.
 	storeProbes int
 	// lookups counts this node's own lookups that are under way, and read has what the latest ones read from the hub.
@@ -165,6 +168,18 @@ func (r *resolver) Recall(q wire.Question) {
 		} else {
 			r.loop.Post(search)
 		}
+	})
+}
+
+// Refused implements core.Host.
+func (r *resolver) Refused(refusal wire.Refusal) {
+	if r.refusals == maxRefusals {
+		return
+	}
+	r.refusals++
+	r.turns.Take(r.loop, func() {
+		r.gate.refused(refusal)
+		r.loop.Post(func() { r.refusals-- })
 	})
 }
 

@@ -5,10 +5,11 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -20,7 +21,7 @@ import (
 // repository has turned public, which it may have been purged for. With no identifier the hub cannot show that it is still
 // the same repository, so there it answers only for a token that had the commit.
 func (s *Service) confirmRestricted(ctx context.Context, listing source.Listing, stranger bool, token string, waiting func(string),
-) (_ source.Listing, remembered bool, _ error) {
+) (remembered bool, _ error) {
 	const subject = "some of the files are from a private or gated repository"
 	discreet := func(reason string) {
 		if reason != "" {
@@ -32,36 +33,33 @@ func (s *Service) confirmRestricted(ctx context.Context, listing source.Listing,
 	outlives := !stranger || listing.Realm != source.RestrictedRealm(nil)
 	var sources []source.Listing
 	for _, commit := range listing.Commits() {
-		var current source.Listing
-		var fromMemory bool
+		var current resolution
 		var err error
 		gone := outlives && s.gate.isGone(commit)
 		if !gone {
-			current, fromMemory, err = s.resolveRepo(ctx, commit, token, discreet)
-			gone = outlives && refusalIn(finalFor(listing, token, err), token) == wire.RevisionRefused
+			current, err = s.resolveRepo(ctx, commit, token, discreet)
+			gone = outlives && access.ExtentOf(finalFor(listing, token, err), token) == wire.RevisionRefused
 		}
 		if gone {
-			if current, fromMemory, err = s.resolveInstead(ctx, commit, token, discreet); err == nil && (!current.Private || !current.SpeaksFor(listing)) {
+			if current, err = s.resolveInstead(ctx, commit, token, discreet); err == nil && (!current.Private || !current.SpeaksFor(listing)) {
 				err = denial
 			}
 		}
-		if refusal := finalFor(listing, token, err); refusalIn(refusal, token) != 0 {
+		if refusal := finalFor(listing, token, err); access.ExtentOf(refusal, token) != 0 {
 			denial.Kind = errcode.From(refusal).Kind
-			return source.Listing{}, false, denial
+			return false, denial
 		} else if err != nil {
 			err = errcode.New(errcode.From(err).Kind, subject+", about which the hub gives no answer")
-			return source.Listing{}, false, cmp.Or(ctx.Err(), err)
+			return false, cmp.Or(ctx.Err(), err)
 		}
-		if remembered = remembered || fromMemory; current.Allowed.Before(listing.Allowed) {
-			listing.Allowed = current.Allowed
-		}
-		s.saves.files(ctx, s.question(commit, token), current, nil) // Memory can then repeat this yes in an outage.
-		sources = append(sources, current)
+		remembered = remembered || current.Remembered
+		s.saves.files(ctx, s.question(commit, token), current.Listing, nil) // Memory can then repeat this yes in an outage.
+		sources = append(sources, current.Listing)
 	}
 	if source.RestrictedRealm(sources) != listing.Realm {
-		return source.Listing{}, false, denial
+		return false, denial
 	}
-	return listing, remembered, nil
+	return remembered, nil
 }
 
 // OwnPart returns the listing of a restricted addition for whoever made it, with the files that did not come from its repositories. Those
@@ -70,7 +68,7 @@ func (s *Service) OwnPart(id manifest.Hash) (_ source.Listing, own map[source.Ke
 	l, _ := s.gate.catalog.Search(source.Target{ID: id}, func(item catalog.Item) bool { return item.Restricted() })
 	own = map[source.Key]bool{}
 	for _, e := range l.Files {
-		if owners := s.gate.ledger.Owners(e.Key); slices.Contains(owners, access.Beside) || len(owners) == 0 && !s.gate.lacks(e) {
+		if owners := s.gate.ledger.Owners(e.Key); slices.Contains(owners, ledger.Beside) || len(owners) == 0 && !s.gate.lacks(e) {
 			own[e.Key] = true
 		}
 	}

@@ -1,9 +1,9 @@
-// Package listings turns names into lists of files, and decides who may have those files.
+// Package listings turns names into lists of files, and gathers the evidence by which package [access] decides who may have them.
 //
 // [Service.Resolve] gives a caller a listing (access.go), by way of the site's coordinator (resolve.go, resolver.go), which has
-// some node ask the origin (lookup.go). A [Permit] then keeps the caller's access current while the files are fetched, and
-// keeps a file that is private elsewhere from it (private.go). The gate is what the node remembers of the origin's answers,
-// for an outage.
+// some node ask the origin (lookup.go). Whatever then gives out the files' bytes needs a [Permit], which keeps the caller's access
+// current (renewal.go), and keeps a file that is private elsewhere from the caller (private.go). The gate is what the node
+// remembers of the origin's answers and refusals (refusals.go), for an outage.
 //
 // The package knows the rest of the daemon only through [Core], [Names] and [Host].
 package listings
@@ -24,7 +24,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -49,6 +49,7 @@ type Config struct {
 	Origin  *origin.Client
 	Store   *storage.Store
 	Catalog *catalog.Catalog
+	Calls   *call.Calls
 	Loop    *loop.Loop
 	Log     *slog.Logger
 }
@@ -84,7 +85,7 @@ type Host interface {
 	// HoldsCommit reports whether a user's hold on this node has a commit.
 	HoldsCommit(commit source.Target) bool
 	// Served reports whether a file is open and sealed, and a source's origin has served every piece of it.
-	Served(by access.Owner, key source.Key) bool
+	Served(by ledger.Owner, key source.Key) bool
 	// Download stores a file whose key cannot be known until all of it has been read.
 	Download(ctx context.Context, target source.Target, token string, size int64) (_ storage.Record, asked time.Time, _ error)
 	// Downloaded takes in such files, and Compared counts other bytes from the origin. Both are called on the loop.
@@ -144,6 +145,7 @@ type Lookups interface {
 	Lookup(*wire.Lookup)
 	Answered(*wire.Answer)
 	Recall(wire.Question)
+	Refused(wire.Refusal)
 	Probe()
 }
 
@@ -154,14 +156,14 @@ func (s *Service) ForCore() Lookups { return s.resolver }
 func (s *Service) Correct(c *wire.Correction) { s.resolver.correct(c) }
 
 // Ledger returns the record of which files are private.
-func (s *Service) Ledger() *access.Ledger { return s.gate.ledger }
+func (s *Service) Ledger() *ledger.Ledger { return s.gate.ledger }
 
 // Memory returns what this node would tell a coordinator that asked it a question.
 func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q) }
 
 // Standing returns the origin's last known word on a token and a target's name.
-func (s *Service) Standing(target source.Target, token string) access.Standing {
-	return s.gate.ledger.Standing(callerOf(target, s.question(target, token).Credential))
+func (s *Service) Standing(target source.Target, token string) ledger.Standing {
+	return s.gate.ledger.Standing(ledger.Caller(target, s.question(target, token).Credential))
 }
 
 // HasHad reports whether a listing is public, or this node knows a caller to have been let into it at some time.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -20,21 +20,22 @@ import (
 // maxPrefixDepth bounds what one refusal adds to the ledger. Deeper prefixes are suspended together.
 const maxPrefixDepth = 8
 
-// suspend records the suspensions that follow from the refusal of a question's token.
-func (g *gate) suspend(q wire.Question, at time.Time) {
-	var callers []access.Caller
-	if q.Login != (Credential{}) {
-		callers = append(callers, callerOf(q.Target, q.Login))
-		if q.Refusal == wire.TokenInvalid {
-			callers = append(callers, access.Caller{Credential: q.Login})
+// suspend records the suspensions that follow from the refusal of a token.
+func (g *gate) suspend(r wire.Refusal, at time.Time) {
+	var subjects []ledger.Subject
+	if r.Login != (Credential{}) {
+		subjects = append(subjects, ledger.Caller(r.Target, r.Login))
+		if r.Extent == wire.TokenInvalid {
+			subjects = append(subjects, ledger.Token(r.Login))
 		}
 	}
-	if q.Target.Origin().HasPrefixes() {
-		for depth := range min(len(segmentsOf(q.Target))-1, maxPrefixDepth) {
-			callers = append(callers, refusedWithin(q, depth+1))
+	if r.Target.Origin().HasPrefixes() {
+		segments := segmentsOf(r.Target)
+		for depth := range min(len(segments)-1, maxPrefixDepth) {
+			subjects = append(subjects, within(segments[:depth+1], cmp.Or(r.Login, r.Credential)))
 		}
 	}
-	g.warn(g.ledger.Suspend(at, callers...))
+	g.warn(g.ledger.Suspend(at, subjects...))
 }
 
 // segmentsOf returns a prefix's bucket, and each of its folders.
@@ -43,27 +44,24 @@ func segmentsOf(prefix source.Target) []string {
 	return strings.Split(path, "/")
 }
 
-// refusedWithin returns whom the ledger has a refusal under if it was of anything below the first segments of a question's prefix.
-func refusedWithin(q wire.Question, depth int) access.Caller {
-	segments := segmentsOf(q.Target)
-	name := source.OwnerOf("within\n" + strings.Join(segments[:min(depth, len(segments))], "/"))
-	return access.Caller{Name: name, Credential: cmp.Or(q.Login, q.Credential)}
+func within(segments []string, credential Credential) ledger.Subject {
+	return ledger.Within(strings.Join(segments[:min(len(segments), maxPrefixDepth)], "/"), credential)
 }
 
 // suspensions returns those that may bear on a question. The node with the listing may know only one of a repository's names, so
 // each node reports every repository of its own that has been refused under another name than the question's.
 func (g *gate) suspensions(q wire.Question, now time.Time) (found []wire.Suspension) {
-	report := func(caller access.Caller, suspension wire.Suspension) {
+	report := func(caller ledger.Subject, suspension wire.Suspension) {
 		if s := g.ledger.Standing(caller); s.Refused && now.Sub(s.At) > -clockDoubt {
 			suspension.Age = max(now.Sub(s.At), 0)
 			found = append(found, suspension)
 		}
 	}
 	if q.Login != (Credential{}) {
-		report(callerOf(q.Target, q.Login), wire.Suspension{})
+		report(ledger.Caller(q.Target, q.Login), wire.Suspension{})
 	}
 	if q.Target.Origin().HasPrefixes() {
-		report(refusedWithin(q, maxPrefixDepth), wire.Suspension{})
+		report(within(segmentsOf(q.Target), cmp.Or(q.Login, q.Credential)), wire.Suspension{})
 	}
 	if q.Target.Origin() != source.HubOrigin {
 		return found
@@ -73,11 +71,11 @@ func (g *gate) suspensions(q wire.Question, now time.Time) (found []wire.Suspens
 			continue
 		}
 		other := source.Target{Repo: repo.Name}
-		if caller := callerOf(other, q.Credential); q.Credential != (Credential{}) && !g.ledger.Standing(caller).Elsewhere {
+		if caller := ledger.Caller(other, q.Credential); q.Credential != (Credential{}) && !g.ledger.Standing(caller).Elsewhere {
 			report(caller, wire.Suspension{Repository: repo.ID})
 		}
 		if repo.Identified { // Anyone can fork a commit and then hide the fork.
-			report(anyoneAt(other), wire.Suspension{Repository: repo.ID, Closed: true})
+			report(ledger.Everyone(other), wire.Suspension{Repository: repo.ID, Closed: true})
 		}
 	}
 	return wire.LatestSuspensions(found)

@@ -26,8 +26,8 @@ func (s *Service) findID(ctx context.Context, target source.Target, token string
 	if why := answer.Problem; why != nil && why.Inconclusive {
 		return source.Listing{}, false, errcode.New(errcode.Unavailable, "%s", why.Message)
 	}
-	listing, err := s.listingIn(answer)
-	return listing, answer.Stranger, err
+	r, err := s.resolutionIn(answer)
+	return r.Listing, answer.Stranger, err
 }
 
 // nobodyKnows takes an answer with Unknown set, and makes it the asker's last once that has gone on for too long.

@@ -38,7 +38,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		listing, err := c.lookupRepo(ctx, target.Repo, name, token, known)
 		if err != nil && listings > 1 && errcode.From(err).Passing() {
 			// It is still newer than anything that memory has. Its date tells those who asked later that it is too old.
-			known.Allowed = known.Asked
+			known.CheckedEarly = true
 			return *known, nil
 		}
 		if listings > 1 || time.Since(began) >= repinAfter {

@@ -61,7 +61,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	listing := source.Listing{
 		Repo: target.Repo, Commit: found.commit, Files: slices.Clone(found.files), Unfit: found.unfit,
-		Taken: httpclient.OriginTime(header, began), Allowed: began,
+		Taken: httpclient.OriginTime(header, began), CheckedEarly: true,
 	}
 	// A gated repository shows its manifests to callers who may not read its weights.
 	largest := slices.MaxFunc(found.files, func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) })

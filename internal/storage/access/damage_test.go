@@ -15,7 +15,7 @@ import (
 
 var (
 	public = source.Key{Kind: source.SHA256, Digest: manifest.Hash{3}, Size: 1}
-	guest  = access.Caller{Name: owner, Credential: [16]byte{1}}
+	guest  = access.Subject{Name: owner, Credential: [16]byte{1}}
 )
 
 // reopen opens the ledger of a node that stores two files, and remembers listings.

@@ -15,12 +15,12 @@ func TestAFloodOfRefusalsIsBoundedAndEndsNothingElse(t *testing.T) {
 		t.Fatal(err)
 	}
 	start, name := time.Unix(1e9, 0), source.OwnerOf("org/model")
-	guarding, heard, reader := Caller{Name: name}, Caller{Name: Added}, Caller{name, [16]byte{2}}
+	guarding, heard, reader := Subject{Name: name}, Subject{Name: Added}, Subject{name, [16]byte{2}}
 	l.refuse(guarding, start, true)
 	l.refuse(heard, start, false)
 	l.grant(reader, Grant{name, start})
 	for i := range 100_000 {
-		l.refuse(Caller{name, [16]byte{1, byte(i), byte(i >> 8), byte(i >> 16)}}, start.Add(time.Duration(i)*time.Second), false)
+		l.refuse(Subject{name, [16]byte{1, byte(i), byte(i >> 8), byte(i >> 16)}}, start.Add(time.Duration(i)*time.Second), false)
 	}
 	if len(l.standings) > maxStandings || len(l.traces.refused) < 100_000-maxStandings {
 		t.Errorf("%d refusals are kept whole, and %d as traces", len(l.standings), len(l.traces.refused))
@@ -44,7 +44,7 @@ func TestRefusalsThatLeaveNoTraceLeaveAHorizon(t *testing.T) {
 	}
 	start := time.Unix(1e9, 0)
 	for i := range maxTraces + 1 {
-		l.traces.add(Caller{Name: Owner{byte(i), byte(i >> 8), byte(i >> 16)}}, start.Add(time.Duration(i)*time.Second))
+		l.traces.add(Subject{Name: Owner{byte(i), byte(i >> 8), byte(i >> 16)}}, start.Add(time.Duration(i)*time.Second))
 	}
 	if err := l.rewrite(); err != nil {
 		t.Fatal(err)

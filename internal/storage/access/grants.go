@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -22,22 +20,6 @@ const (
 	resaveAfter = time.Minute
 )
 
-// Caller is the holder of one credential, asking about one name. The zero credential is an anonymous caller, who is
-// refused unless the name is public. The zero name is every one.
-type Caller struct {
-	Name       Owner
-	Credential [16]byte
-}
-
-// NameOf returns the Caller.Name of a target's repository or URL, however that is spelt.
-func NameOf(target source.Target) Owner {
-	address := source.WithoutDigest(target.URL)
-	if target.Origin().HasPrefixes() {
-		address = strings.TrimSuffix(target.URL, "/")
-	}
-	return source.OwnerOf(strings.ToLower(target.Repo) + address)
-}
-
 // Grant is the origin's yes to a caller for something private.
 type Grant struct {
 	// Scope is as in [source.Listing.Scope].
@@ -46,7 +28,7 @@ type Grant struct {
 	At time.Time
 }
 
-// Standing is the origin's last known word on a caller. The zero value means that none is known.
+// Standing is the origin's last known word on a subject. The zero value means that none is known.
 type Standing struct {
 	Refused bool
 	At      time.Time
@@ -81,16 +63,16 @@ type standing struct {
 	saved time.Time
 }
 
-// Standing returns the origin's last word on a caller. That a credential is invalid counts for every name, until the
+// Standing returns the origin's last word on a subject. That a credential is invalid counts for every name, until the
 // origin lets it into that one again.
-func (l *Ledger) Standing(caller Caller) Standing {
+func (l *Ledger) Standing(subject Subject) Standing {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.standing(caller)
+	return l.standing(subject)
 }
 
-func (l *Ledger) standing(caller Caller) Standing {
-	s, invalid := l.recorded(caller).Standing, l.recorded(Caller{Credential: caller.Credential})
+func (l *Ledger) standing(subject Subject) Standing {
+	s, invalid := l.recorded(subject).Standing, l.recorded(Subject{Credential: subject.Credential})
 	if invalid.Refused && invalid.At.After(s.At) {
 		s.Elsewhere, s.Refused, s.At = !s.Refused, true, invalid.At
 	}
@@ -99,61 +81,61 @@ func (l *Ledger) standing(caller Caller) Standing {
 
 // overruled reports whether a yes is older than a refusal that has been heard since. A refusal that is dated in the future
 // does not count, so that a wrong clock cannot keep a caller refused.
-func (l *Ledger) overruled(caller Caller, yes time.Time) bool {
-	s := l.standing(caller)
+func (l *Ledger) overruled(subject Subject, yes time.Time) bool {
+	s := l.standing(subject)
 	return s.Refused && s.At.After(yes) && !s.At.After(time.Now())
 }
 
 // Grant durably records the origin's yes, unless a later word is known.
-func (l *Ledger) Grant(caller Caller, g Grant) error {
+func (l *Ledger) Grant(subject Subject, g Grant) error {
 	return l.change(func() {
-		old := l.recorded(caller)
+		old := l.recorded(subject)
 		last, ever := old.Granted(g.Scope)
-		if l.overruled(caller, g.At) {
+		if l.overruled(subject, g.At) {
 			g.At = time.Time{}
 		}
 		if ever && !g.At.After(last) && !last.After(time.Now()) {
 			return
 		}
-		if l.grant(caller, g); last.IsZero() || g.At.Sub(old.saved).Abs() >= resaveAfter {
-			l.save(caller)
+		if l.grant(subject, g); last.IsZero() || g.At.Sub(old.saved).Abs() >= resaveAfter {
+			l.save(subject)
 		}
 	})
 }
 
 // Allow durably records the origin's yes for something public, unless a refusal is the later word.
-func (l *Ledger) Allow(caller Caller, at time.Time) error {
+func (l *Ledger) Allow(subject Subject, at time.Time) error {
 	return l.change(func() {
-		old := l.recorded(caller)
-		if l.overruled(caller, at) {
+		old := l.recorded(subject)
+		if l.overruled(subject, at) {
 			return
 		}
-		if l.allow(caller, at); old.Refused || at.Sub(old.saved).Abs() >= resaveAfter {
-			l.save(caller)
+		if l.allow(subject, at); old.Refused || at.Sub(old.saved).Abs() >= resaveAfter {
+			l.save(subject)
 		}
 	})
 }
 
-// Refuse durably records the origin's refusal, and ends the caller's grants whatever the clock says. A caller with the
-// zero name loses all that its credential has. Old refusals shrink to traces, unless keep is set.
-func (l *Ledger) Refuse(caller Caller, at time.Time, keep bool) error {
+// Refuse durably records the origin's refusal, and ends the subject's grants whatever the clock says. A [Token]
+// loses its grants under every name. Old refusals shrink to traces, unless keep is set.
+func (l *Ledger) Refuse(subject Subject, at time.Time, keep bool) error {
 	return l.change(func() {
-		old := l.recorded(caller)
-		ended := l.refuse(caller, at, keep || old.Kept)
+		old := l.recorded(subject)
+		ended := l.refuse(subject, at, keep || old.Kept)
 		l.advance = l.advance || ended || !old.Refused
 		if ended || !old.Refused || keep && !old.Kept || at.Sub(old.saved).Abs() >= resaveAfter {
-			l.save(caller)
+			l.save(subject)
 		}
 	})
 }
 
-// Suspend is Refuse for callers that stand for a group of names or of credentials, and that never get a yes. The yeses which such a
-// refusal voids are recorded under other callers, so every repetition is saved.
-func (l *Ledger) Suspend(at time.Time, callers ...Caller) error {
+// Suspend is Refuse for subjects that stand for a group of names or of credentials, and that never get a yes. The yeses which such a
+// refusal voids are recorded under other subjects, so every repetition is saved.
+func (l *Ledger) Suspend(at time.Time, subjects ...Subject) error {
 	return l.change(func() {
-		for _, caller := range callers {
-			l.refuse(caller, at, false)
-			l.save(caller)
+		for _, subject := range subjects {
+			l.refuse(subject, at, false)
+			l.save(subject)
 			l.advance = true
 		}
 	})
@@ -163,11 +145,11 @@ func (l *Ledger) Suspend(at time.Time, callers ...Caller) error {
 // finds the log out of date and ends all grants.
 func (l *Ledger) EndGrants(ends func(scope Owner) bool) error {
 	err := l.change(func() {
-		for caller, s := range l.standings {
+		for subject, s := range l.standings {
 			for _, g := range s.Grants {
 				if !g.At.IsZero() && ends(g.Scope) {
-					l.grant(caller, Grant{Scope: g.Scope})
-					l.save(caller)
+					l.grant(subject, Grant{Scope: g.Scope})
+					l.save(subject)
 					l.advance = true
 				}
 			}
@@ -181,20 +163,20 @@ func (l *Ledger) EndGrants(ends func(scope Owner) bool) error {
 	return err
 }
 
-func (l *Ledger) grant(caller Caller, g Grant) {
-	s := l.recorded(caller)
+func (l *Ledger) grant(subject Subject, g Grant) {
+	s := l.recorded(subject)
 	s.Grants = append(slices.DeleteFunc(slices.Clone(s.Grants), func(other Grant) bool { return other.Scope == g.Scope }), g)
 	s.Grants = s.Grants[max(len(s.Grants)-MaxGrants, 0):]
 	if !g.At.IsZero() && (s.Refused || g.At.After(s.At)) {
 		s.allow(g.At)
 	}
-	l.set(caller, s)
+	l.set(subject, s)
 }
 
-func (l *Ledger) allow(caller Caller, at time.Time) {
-	s := l.recorded(caller)
+func (l *Ledger) allow(subject Subject, at time.Time) {
+	s := l.recorded(subject)
 	s.allow(at)
-	l.set(caller, s)
+	l.set(subject, s)
 }
 
 func (s *standing) allow(at time.Time) {
@@ -205,24 +187,24 @@ func (s *standing) allow(at time.Time) {
 }
 
 // refuse reports whether it has ended any grant.
-func (l *Ledger) refuse(caller Caller, at time.Time, keep bool) (ended bool) {
-	if caller.Name == (Owner{}) {
-		ended = l.endGrants(func(c Caller) bool { return c.Credential == caller.Credential })
+func (l *Ledger) refuse(subject Subject, at time.Time, keep bool) (ended bool) {
+	if subject.Name == (Owner{}) {
+		ended = l.endGrants(func(c Subject) bool { return c.Credential == subject.Credential })
 	}
-	s := l.recorded(caller)
+	s := l.recorded(subject)
 	ended = s.endGrants() || ended
 	s.Refused, s.At, s.Kept = true, at, keep
-	l.set(caller, s)
+	l.set(subject, s)
 	return ended
 }
 
 // endGrants forgets every yes to some callers, and reports whether there was a grant among them.
-func (l *Ledger) endGrants(of func(Caller) bool) (ended bool) {
-	for caller, s := range l.standings {
-		if of(caller) && !s.Refused {
+func (l *Ledger) endGrants(of func(Subject) bool) (ended bool) {
+	for subject, s := range l.standings {
+		if of(subject) && !s.Refused {
 			ended = s.endGrants() || ended
 			s.At, s.saved = time.Time{}, time.Time{}
-			l.standings[caller] = s
+			l.standings[subject] = s
 		}
 	}
 	return ended
@@ -239,15 +221,15 @@ func (s *standing) endGrants() (ended bool) {
 
 func (l *Ledger) useHub(hub Owner) {
 	if l.hub != (Owner{}) && l.hub != hub {
-		l.endGrants(func(Caller) bool { return true })
+		l.endGrants(func(Subject) bool { return true })
 	}
 	l.hub = hub
 }
 
 // set stores a standing. When there are too many, it first drops the older half of those that need not be kept, and a refusal
 // leaves a trace. Callers with grants and without are halved apart, so that a flood of refusals takes nobody's grant.
-func (l *Ledger) set(caller Caller, news standing) {
-	if _, known := l.standings[caller]; !known && len(l.standings) > 0 && len(l.standings)%maxStandings == 0 {
+func (l *Ledger) set(subject Subject, news standing) {
+	if _, known := l.standings[subject]; !known && len(l.standings) > 0 && len(l.standings)%maxStandings == 0 {
 		times := map[bool][]time.Time{} // by whether they have grants
 		for _, s := range l.standings {
 			times[len(s.Grants) > 0] = append(times[len(s.Grants) > 0], s.At)
@@ -255,7 +237,7 @@ func (l *Ledger) set(caller Caller, news standing) {
 		granted := len(times[true]) > len(times[false])
 		slices.SortFunc(times[granted], time.Time.Compare)
 		median := times[granted][len(times[granted])/2]
-		maps.DeleteFunc(l.standings, func(c Caller, s standing) bool {
+		maps.DeleteFunc(l.standings, func(c Subject, s standing) bool {
 			old := len(s.Grants) > 0 == granted && !s.Kept && !s.At.After(median)
 			if old && s.Refused {
 				l.traces.add(c, s.At)
@@ -263,21 +245,21 @@ func (l *Ledger) set(caller Caller, news standing) {
 			return old
 		})
 	}
-	delete(l.traces.refused, fingerprint(caller))
-	l.standings[caller] = news
+	delete(l.traces.refused, fingerprint(subject))
+	l.standings[subject] = news
 }
 
 // save has a caller's standing written to the log.
-func (l *Ledger) save(caller Caller) {
-	s := l.recorded(caller)
+func (l *Ledger) save(subject Subject) {
+	s := l.recorded(subject)
 	s.saved = s.At
-	l.standings[caller] = s
-	l.unwritten = appendStanding(l.unwritten, caller, s)
+	l.standings[subject] = s
+	l.unwritten = appendStanding(l.unwritten, subject, s)
 }
 
-func appendStanding(text []byte, caller Caller, s standing) []byte {
+func appendStanding(text []byte, subject Subject, s standing) []byte {
 	line := func(verb string, at time.Time) string {
-		return fmt.Sprintf("%s %x %x %s", verb, caller.Name, caller.Credential, at.UTC().Format(time.RFC3339Nano))
+		return fmt.Sprintf("%s %x %x %s", verb, subject.Name, subject.Credential, at.UTC().Format(time.RFC3339Nano))
 	}
 	if !s.Refused && !s.Overruled.IsZero() {
 		text = record.AppendLine(text, line(heardLine, s.Overruled))

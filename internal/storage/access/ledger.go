@@ -49,7 +49,7 @@ type Ledger struct {
 	// The slices in these maps are never changed in place.
 	owners    map[source.Key][]Owner
 	belongs   map[source.Key][]Owner
-	standings map[Caller]standing
+	standings map[Subject]standing
 	traces    traces
 	pinned    map[Owner]bool
 	hub       Owner // that gave the grants
@@ -67,9 +67,9 @@ func (l *Ledger) encode() (text []byte) {
 	}
 	text = l.traces.appendLines(text)
 	for _, everyName := range []bool{true, false} { // An invalid credential's line ends the grants that come before it.
-		for caller, s := range l.standings {
-			if everyName == (caller.Name == Owner{}) {
-				text = appendStanding(text, caller, s)
+		for subject, s := range l.standings {
+			if everyName == (subject.Name == Owner{}) {
+				text = appendStanding(text, subject, s)
 			}
 		}
 	}

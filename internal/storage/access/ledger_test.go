@@ -40,8 +40,8 @@ func open(t *testing.T, data string) *access.Ledger {
 
 func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 	data := t.TempDir()
-	refused := access.Caller{Name: owner, Credential: [16]byte{1}}
-	readmitted := access.Caller{Name: owner}
+	refused := access.Subject{Name: owner, Credential: [16]byte{1}}
+	readmitted := access.Subject{Name: owner}
 	l := open(t, data)
 	must(t, l.Refuse(refused, noon, false))
 	for range 10 { // enough for the file to be compacted
@@ -66,13 +66,13 @@ func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 	}
 }
 
-func granted(l *access.Ledger, caller access.Caller) bool {
+func granted(l *access.Ledger, caller access.Subject) bool {
 	at, _ := l.Standing(caller).Granted(owner)
 	return !at.IsZero()
 }
 
 func TestWhatEndsAGrant(t *testing.T) {
-	elsewhere, later := access.Caller{Name: thief, Credential: guest.Credential}, noon.Add(time.Minute)
+	elsewhere, later := access.Subject{Name: thief, Credential: guest.Credential}, noon.Add(time.Minute)
 	yes := func(l *access.Ledger, at time.Time) error { return l.Grant(guest, access.Grant{Scope: owner, At: at}) }
 	for name, c := range map[string]struct {
 		then  func(*access.Ledger) error
@@ -84,7 +84,7 @@ func TestWhatEndsAGrant(t *testing.T) {
 		},
 		"an invalid token": {
 			then: func(l *access.Ledger) error {
-				return l.Refuse(access.Caller{Credential: guest.Credential}, later, false)
+				return l.Refuse(access.Subject{Credential: guest.Credential}, later, false)
 			},
 		},
 		"a refusal that an earlier yes follows": {

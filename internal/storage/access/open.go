@@ -38,7 +38,7 @@ func Open(cfg Config) (*Ledger, error) {
 		log: record.NewLog(fsys, filepath.Join(cfg.Data, "access"), record.Reserve{}), marks: marks{fsys, filepath.Join(cfg.Data, "marks")},
 		stored: cfg.Stored,
 		owners: map[source.Key][]Owner{}, belongs: map[source.Key][]Owner{}, stale: map[source.Key]string{},
-		standings: map[Caller]standing{}, pinned: map[Owner]bool{}, traces: traces{refused: map[uint64]uint32{}},
+		standings: map[Subject]standing{}, pinned: map[Owner]bool{}, traces: traces{refused: map[uint64]uint32{}},
 	}
 	lines, err := l.log.Read()
 	if err != nil {
@@ -135,7 +135,7 @@ const (
 // doubt ends whatever a lost line may have ended.
 func (l *Ledger) doubt() {
 	l.doubted = true
-	l.endGrants(func(Caller) bool { return true })
+	l.endGrants(func(Subject) bool { return true })
 	for key := range l.belongs {
 		l.removeBelongs(key, Anyone)
 	}
@@ -167,44 +167,44 @@ func (l *Ledger) replay(line string, intact bool) {
 
 // replayFact takes the fields of a line. Those in rest may be empty.
 func (l *Ledger) replayFact(verb, first string, rest []string, intact bool) {
-	subject, ok := parseHex(first)
+	name, ok := parseHex(first)
 	if !ok {
 		return
 	}
 	key, keyErr := source.ParseKey(rest[0])
-	credential, ofCaller := parseHex(rest[0])
-	caller := Caller{subject, credential}
+	credential, ofSubject := parseHex(rest[0])
+	subject := Subject{name, credential}
 	at, _ := time.Parse(time.RFC3339Nano, rest[1]) // A time that is missing or torn reads as long ago.
 	switch {
 	case verb == privateLine && keyErr == nil:
-		l.addOwner(key, subject)
-	case (verb == refusedLine || verb == heardLine) && ofCaller:
-		l.refuse(caller, at, verb == refusedLine)
+		l.addOwner(key, name)
+	case (verb == refusedLine || verb == heardLine) && ofSubject:
+		l.refuse(subject, at, verb == refusedLine)
 	case !intact:
 	case verb == belongsLine:
-		l.addBelongs(key, subject)
+		l.addBelongs(key, name)
 	case verb == closedLine:
-		l.removeBelongs(key, subject)
+		l.removeBelongs(key, name)
 	case verb == allowedLine:
-		l.allow(caller, at)
-		l.replayBoot(caller, rest[2])
+		l.allow(subject, at)
+		l.replayBoot(subject, rest[2])
 	case verb == grantedLine:
 		scope, _ := parseHex(rest[2])
-		l.grant(caller, Grant{scope, at})
-		l.replayBoot(caller, "")
+		l.grant(subject, Grant{scope, at})
+		l.replayBoot(subject, "")
 	case verb == pinnedLine:
-		l.pinned[subject] = true
+		l.pinned[name] = true
 	case verb == hubLine:
-		l.useHub(subject)
+		l.useHub(name)
 	}
 }
 
 // replayBoot takes when the machine had started at a caller's yes. A line that does not say reads as long ago.
-func (l *Ledger) replayBoot(caller Caller, text string) {
-	s := l.standings[caller]
+func (l *Ledger) replayBoot(subject Subject, text string) {
+	s := l.standings[subject]
 	milliseconds, _ := strconv.ParseInt(text, 10, 64)
 	s.booted = time.UnixMilli(milliseconds)
-	l.standings[caller] = s
+	l.standings[subject] = s
 }
 
 func parseHex(text string) (value [16]byte, ok bool) {

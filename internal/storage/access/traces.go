@@ -30,7 +30,7 @@ type traces struct {
 	horizon uint32
 }
 
-func fingerprint(c Caller) uint64 {
+func fingerprint(c Subject) uint64 {
 	sum := sha256.Sum256(slices.Concat(c.Name[:], c.Credential[:]))
 	return binary.BigEndian.Uint64(sum[:])
 }
@@ -46,24 +46,24 @@ func (l *Ledger) Horizon() time.Time {
 }
 
 // recorded returns a caller's standing, or what is left of it.
-func (l *Ledger) recorded(caller Caller) standing {
-	s, known := l.standings[caller]
+func (l *Ledger) recorded(subject Subject) standing {
+	s, known := l.standings[subject]
 	if known || len(l.traces.refused) == 0 {
 		return s
 	}
-	if at, refused := l.traces.refused[fingerprint(caller)]; refused {
+	if at, refused := l.traces.refused[fingerprint(subject)]; refused {
 		s.Refused, s.At = true, time.Unix(int64(at), 0)
 	}
 	return s
 }
 
-func (t *traces) add(caller Caller, at time.Time) {
+func (t *traces) add(subject Subject, at time.Time) {
 	if len(t.refused) >= maxTraces {
 		median := slices.Sorted(maps.Values(t.refused))[len(t.refused)/2]
 		t.horizon = max(t.horizon, median)
 		maps.DeleteFunc(t.refused, func(_ uint64, at uint32) bool { return at <= median })
 	}
-	t.refused[fingerprint(caller)] = uint32(max(at.Unix(), 0) + 1)
+	t.refused[fingerprint(subject)] = uint32(max(at.Unix(), 0) + 1)
 }
 
 func (t *traces) appendLines(text []byte) []byte {
@@ -71,8 +71,8 @@ func (t *traces) appendLines(text []byte) []byte {
 		text = record.AppendLine(text, fmt.Sprint(horizonLine, " ", t.horizon))
 	}
 	var packed []byte
-	for caller, at := range t.refused {
-		packed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(packed, caller), at)
+	for subject, at := range t.refused {
+		packed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(packed, subject), at)
 	}
 	for some := range slices.Chunk(packed, tracesInLine*traceSize) {
 		text = record.AppendLine(text, tracesLine+" "+base64.StdEncoding.EncodeToString(some))

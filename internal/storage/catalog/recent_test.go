@@ -20,7 +20,7 @@ func longListing() source.Listing {
 
 func TestALongRecordThatWasJustWrittenIsKnownAsItsFileHasIt(t *testing.T) {
 	c, long := open(t, t.TempDir()), longListing()
-	long.Granted = time.Now() // That is never saved.
+	long.Asked = time.Now() // That is never saved.
 	must(t, c.Save(branch, long, nil))
 	long.Files[0].Path = "changed by the caller"
 	last := c.recent.last.Load()

@@ -87,8 +87,8 @@ func convertRecord(path string, ledger *access.Ledger) error {
 	}
 	for _, credential := range append(r.Credentials, [16]byte{}) {
 		// A URL was known by its very spelling.
-		old := ledger.Standing(access.Caller{Name: source.OwnerOf(strings.ToLower(target.Repo) + target.URL), Credential: credential})
-		caller, grant := access.Caller{Name: access.NameOf(target), Credential: credential}, access.Grant{Scope: l.Scope()}
+		old := ledger.Standing(access.Subject{Name: source.OwnerOf(strings.ToLower(target.Repo) + target.URL), Credential: credential})
+		caller, grant := access.Caller(target, credential), access.Grant{Scope: l.Scope()}
 		if !old.Refused {
 			grant.At = old.At
 		} else if !ledger.Standing(caller).At.After(old.At) {

@@ -44,7 +44,7 @@ func (b *Broker) judgeBlanket(now time.Time, from wire.Addr, answer *wire.Answer
 			answer = new(*answer)
 			answer.Problem = errcode.New(errcode.Unavailable, "%s is refused whatever it asks of the hub; check its proxy", from)
 		} else {
-			b.announceRefusal(now, q)
+			b.announceClosed(now, q)
 		}
 		break
 	}

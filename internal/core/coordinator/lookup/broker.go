@@ -5,9 +5,10 @@
 //
 // Different hubs may give different listings, so a question names its hub, and only members of that hub share an answer
 // (hubs.go, sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
-// with the best (memory.go) that the caller still has access to (access.go). The real lookup goes on meanwhile, and
+// with the best (memory.go, offers.go) that package access allows the caller (access.go). The real lookup goes on meanwhile, and
 // its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
-// nor is its refusal or its listing (doubt.go, blocked.go, second.go). Every answer says how old it is (age.go).
+// nor is its refusal or its listing (doubt.go, blocked.go, second.go). Every answer says how old it is (age.go),
+// and every node is told of a refusal (refusal.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -53,6 +54,8 @@ type Site interface {
 	// Broadcast sends a recall to every member that is present and, if remote is set, to the other sites. It returns
 	// how many will reply, and whether that is everyone.
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
+	// Announce sends a refusal to the same members and sites. None replies.
+	Announce(refusal *wire.Refusal, remote bool)
 	// Unreached names the sites and members that a recall cannot reach.
 	Unreached() []string
 	// Split reports whether the only machines that may know more are not worth waiting for: they have left, or kept nothing of their own.
@@ -81,6 +84,10 @@ type Broker struct {
 
 	// storeUsers are the last few members that each object store has let in, by realm.
 	storeUsers map[string][]wire.Addr
+
+	// announced has the refusals that were announced from announcedSince on. The origin has given no listing since any of them.
+	announced      map[announcement]bool
+	announcedSince time.Time
 
 	regrouping bool
 	turn       int // of the members that ask for others
@@ -466,7 +473,9 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	q.failingSince, q.pastGrace = time.Time{}, time.Time{}
 	q.retryAt = time.Time{}
 	q.backoff = 0
-	b.forgetYesTo(q, answer.Problem)
+	if b.forgetYesTo(q, answer.Problem); answer.Listing != nil {
+		clear(b.announced)
+	}
 	if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
@@ -531,10 +540,8 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // It is the agents that are silent, and not the origin.
 		case !byID && !b.failsForAll(now, q):
 			return // Somebody has come who may fare better.
-		case l != nil && l.Private && !byID && !b.permit(now, q, r.access.granted(l, l.Scope()), answer):
+		case !byID && !b.mayStandIn(now, q, r, answer):
 			return
-		case l != nil && !l.Private && !found.Pinned && (q.needsToken != nil || b.hidden(now, q)):
-			return // The hub has just said that it is public no longer.
 		case l != nil:
 			answer.Listing = l
 			answer.Remembered, answer.Stranger = !byID, found.Stranger
@@ -551,7 +558,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 		case byID && (everyone || q.Kind == wire.AnnouncePin):
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
-		case byID:
+		default:
 			answer.Problem = errcode.New(errcode.Unavailable,
 				"no node that answers knows %s, and some do not answer%s; check the identifier, or try again when they are back",
 				q.Target.ID, b.nameSilent())
@@ -560,9 +567,6 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
 			}
-			return
-		default:
-			b.explainRefusal(q, r)
 			return
 		}
 		b.conclude(now, q, answer)

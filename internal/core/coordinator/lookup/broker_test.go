@@ -25,13 +25,15 @@ var (
 // site is a broker, and members that do only what a test has them do.
 type site struct {
 	*lookup.Broker
-	hub      uplink.Contact
-	now      time.Time
-	links    map[wire.Addr]*wiretest.Link
-	stamps   map[wire.Addr]int64 // of the last Lookup that each member was sent
-	recalls  int
-	probes   int // of an object store
-	everyone bool
+	hub       uplink.Contact
+	now       time.Time
+	links     map[wire.Addr]*wiretest.Link
+	stamps    map[wire.Addr]int64 // of the last Lookup that each member was sent
+	recalls   int
+	refusals  []wire.Refusal
+	toldSites bool // of the last refusal
+	probes    int  // of an object store
+	everyone  bool
 
 	// granted is when the askers were last let into the private listings that members remember.
 	granted  time.Time
@@ -65,6 +67,11 @@ func (s *site) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 func (s *site) Unreached() []string { return nil }
 
 func (s *site) Founded() bool { return true }
+
+func (s *site) Announce(r *wire.Refusal, remote bool) {
+	s.refusals = append(s.refusals, *r)
+	s.toldSites = remote
+}
 
 func (s *site) Split() bool { return false }
 

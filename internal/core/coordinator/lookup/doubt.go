@@ -93,7 +93,7 @@ func (b *Broker) settleDoubts(now time.Time, q *query) {
 			b.send(q, d.agent, d.answer)
 			q.drop(d.agent)
 		} else if believed {
-			b.announceRefusal(now, q)
+			b.announceClosed(now, q)
 		}
 		q.moved = now
 		return true
@@ -105,13 +105,7 @@ func (b *Broker) hidden(now time.Time, q *query) bool {
 	believed := q.opinions.believed()
 	if believed && !q.opinions.closed {
 		q.opinions.closed = true
-		b.announceRefusal(now, q)
+		b.announceClosed(now, q)
 	}
 	return believed
-}
-
-// announceRefusal tells every node of a refusal that no member will report.
-func (b *Broker) announceRefusal(now time.Time, q *query) {
-	refusal := wire.Question{Target: q.Target, Hub: q.Hub, Kind: wire.FindPin, Refusal: wire.RepoRefused}
-	b.recall(now, refusal, true, func(time.Time, *recall, *wire.Memory, bool) {})
 }

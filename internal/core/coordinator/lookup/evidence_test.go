@@ -76,7 +76,7 @@ func TestABystandersRefusalKeepsMemoryFromOthers(t *testing.T) {
 			return s.recalls > 0
 		})
 		s.remember(branch, commit("one", 1), nil, nil, nil)
-		if got, announced := s.answer(0), s.recalls > 1; got.Listing != nil || !announced {
+		if got, announced := s.answer(0), len(s.refusals) > 0; got.Listing != nil || !announced {
 			t.Errorf("with %d refused, the asker got %+v after %d recalls", refusing, got, s.recalls)
 		}
 	}
@@ -141,7 +141,7 @@ func TestABlanketRefusalIsSetAsideOnlyForOneMachineThatWasNeverServed(t *testing
 				}
 				s.Answered(s.now, agent, answer)
 			}
-			return s.recalls > 1 || s.recalls == 1 && !closed // The first may announce the refusal.
+			return s.recalls > 0
 		})
 		s.remember(branch, commit("one", 1), nil, nil, nil)
 		if got := s.answer(0); (got.Listing == nil) != closed {
@@ -204,5 +204,23 @@ func TestARefusedTokenGetsNoPublicMemoryUntilEveryoneIsLetInAgain(t *testing.T) 
 		if got := s.answer(0); (got.Listing != nil) != given {
 			t.Errorf("public %v ago: got %+v", publicAgo, got)
 		}
+	}
+}
+
+func TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented(t *testing.T) {
+	s, refusal := newSite(), withToken.Refusal(wire.TokenRefused)
+	for range members {
+		s.Refused(s.now, refusal)
+	}
+	if len(s.refusals) != 1 || !s.toldSites {
+		t.Fatalf("the site was told %d times, and the other sites: %v", len(s.refusals), s.toldSites)
+	}
+	s.ask(withToken, 0)
+	s.origin(withToken, private("one"), nil)
+	s.Refused(s.now, refusal)
+	s.Refused(s.now.Add(time.Second), refusal) // The origin may have said yes in another site.
+	s.RefusedRemotely(s.now.Add(time.Second), branch.Refusal(wire.RepoRefused))
+	if len(s.refusals) != 4 || s.toldSites {
+		t.Errorf("the site was told %d times in all, and another site's refusal went back: %v", len(s.refusals), s.toldSites)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -15,14 +14,8 @@ import (
 // memory stands in only for a hub that is failing.
 //
 // The fault is the hub's if a machine that has failed gets an answer to its probe, and so has a route, and others fare no
-// better (opinion.go, turn.go); or if no machine of the site has a route. A private listing then needs a grant that is
-// within --access-grace. Short of that, a public listing is given only to
-// members that have failed themselves or are cut off, and a private one only for a token that the hub has just let in on
-// another machine.
-
-// grantLife is how long the hub's yes to a token serves the machines that cannot ask with that token themselves. It is
-// less than the age at which they stop using a permission.
-const grantLife = 40 * time.Second
+// better (opinion.go, turn.go); or if no machine of the site has a route. Short of that, memory is offered only to
+// members that have failed themselves or are cut off.
 
 // attempt is how an agent has fared since the askers began to wait.
 type attempt struct {
@@ -146,39 +139,6 @@ func (b *Broker) answers(now time.Time, q *query) bool {
 		return !storeAtFault(q)
 	}
 	return q.opinions.answered || q.throttled() || now.Sub(b.served) < uplink.LostAfter
-}
-
-// permit reports whether an answer from memory may give the askers a private listing, given when the origin last let
-// them into it. If that is only because another machine has just had its yes, it dates their permission by that.
-func (b *Broker) permit(now time.Time, q *query, granted time.Time, answer *wire.Answer) bool {
-	answer.GrantAge = answer.Asked.Sub(granted)
-	age, outage := source.Elapsed(granted, b.site.WallTime(now)), b.inOutage(now, q)
-	var why *errcode.Error
-	switch {
-	case granted.IsZero():
-		return false
-	case outage && age <= q.Grace:
-		return true
-	case !outage && age <= grantLife && (age <= q.Grace || q.needsToken != nil || b.answers(now, q)):
-		answer.Lasted = -answer.GrantAge
-		return true
-	case outage:
-		if q.ofURL() && q.Grace == 0 {
-			q.pastGrace = now
-		}
-		why = errcode.New(errcode.Unavailable, wire.PastGrace+"this daemon's --access-grace of %v", q.Grace)
-	case !q.ofHub() || q.problem != nil || q.needsToken != nil:
-		return false // They have been told why.
-	default:
-		why = errcode.New(errcode.Unavailable, "the hub has not answered this machine, and has not lately confirmed "+
-			"that this token may read %s; check this machine's routes to the hub and to its site", q.Target.Repo)
-	}
-	for _, addr := range q.waiting {
-		if !q.ofURL() || b.failsFor(now, q, addr) { // The others would give up a turn that is under way.
-			b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: why})
-		}
-	}
-	return false
 }
 
 // carryFailure spares a member a second wait for a failing server. A URL is asked for with no grace, so that all share its download,

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/access"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -19,15 +20,17 @@ const replyTime = 200 * time.Microsecond
 
 // recall is a search of the nodes' saved listings for the best answer to a question.
 type recall struct {
-	question  wire.Question
-	remote    bool // other sites are asked too
-	pending   int
-	replied   map[wire.Addr]bool
-	everyone  bool
-	asked     time.Time // by the wall clock
-	deadline  time.Time
-	offers    offers
-	access    access
+	question wire.Question
+	remote   bool // other sites are asked too
+	pending  int
+	replied  map[wire.Addr]bool
+	everyone bool
+	asked    time.Time // by the wall clock
+	deadline time.Time
+	offers   offers
+	history  access.History
+	// best is the listing that answers an identifier so far or, once the recall is over, a name.
+	best      memory
 	match     source.Match // of the one offer, if the question is an identifier
 	lacking   bool         // its sender lacks some of the files
 	stranger  bool         // as in wire.Memory, for that offer
@@ -56,7 +59,7 @@ func (b *Broker) Recall(now time.Time, question wire.Question, reply func(*wire.
 func (b *Broker) recall(now time.Time, question wire.Question, remote bool, done func(time.Time, *recall, *wire.Memory, bool)) {
 	r := &recall{
 		question: question, remote: remote, deadline: now.Add(recallTimeout), done: done,
-		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now), access: access{grants: map[source.Owner]time.Time{}, suspended: map[wire.Suspension]time.Time{}},
+		replied: map[wire.Addr]bool{}, asked: b.site.WallTime(now),
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
@@ -115,7 +118,7 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		r.everyone = r.everyone && !m.Partial
 		r.pinHeard = r.pinHeard || m.PinHeard
 		r.aliases = wire.MergeAliases(r.aliases, m.Aliases)
-		r.access.add(m.Access, r.asked, b.site.WallTime(now))
+		r.history.Add(m.Access, r.asked, b.site.WallTime(now))
 		if m.Ownership != nil {
 			r.addOwnership(m.Ownership)
 		} else if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
@@ -139,7 +142,7 @@ func (r *recall) identify(m *wire.Memory, match source.Match) {
 	}
 	// A listing that is offered to a stranger is the last resort, since only a hub that answers can let that have it.
 	if match > r.match || match == r.match && !m.Stranger && (r.stranger || r.lacking && !m.Lacks) {
-		r.offers.public = memory{listing: m.Listing}
+		r.best = memory{listing: m.Listing}
 		r.match, r.stranger, r.lacking = match, m.Stranger, m.Lacks || m.Stranger
 	}
 }
@@ -156,9 +159,12 @@ func (b *Broker) tickRecalls(now time.Time) {
 		return false
 	})
 	for _, r := range over {
-		best := r.offers.best(&r.access)
+		if r.question.Target.ID.IsZero() {
+			r.best = r.offers.best(r.history, b.site.WallTime(now))
+		}
+		best := r.best
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Pinned: best.pinned, Stranger: r.stranger}
-		found.Access = r.access.message(b.site.WallTime(now))
+		found.Access = r.history.Report(b.site.WallTime(now))
 		if r.question.Kind == wire.FindOwners || r.question.Kind == wire.FindReader {
 			found.Ownership = &r.ownership
 			r.ownership.Partial = r.ownership.Partial || r.pending > 0
