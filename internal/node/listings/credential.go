@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -41,7 +42,7 @@ func (s *Service) fingerprints(target source.Target, token string) (credential, 
 	if secret == "" || len(secret) >= minSharedSecret {
 		return CredentialOf(token), Credential{}
 	}
-	mac := hmac.New(sha256.New, s.passwordKey)
+	mac := hmac.New(sha256.New, s.passwordKey())
 	mac.Write([]byte(token))
 	return Credential(mac.Sum(nil)), source.OwnerOf(fmt.Sprintf("login %q %q", s.serverOf(target, token), user))
 }
@@ -52,6 +53,11 @@ func (s *Service) serverOf(target source.Target, token string) string {
 		return source.RegistryTokenPrefix(target.Repo)
 	}
 	return s.cfg.Origin.Server(target, token)
+}
+
+// passwordKeyOf returns a function that calls openPasswordKey once. Most nodes never see a short password, and so store no key.
+func passwordKeyOf(cfg Config) func() []byte {
+	return sync.OnceValue(func() []byte { return openPasswordKey(cfg) })
 }
 
 // openPasswordKey returns the node's key for the fingerprints of short passwords. If the disk fails, the key lasts only for this

@@ -23,7 +23,7 @@ func serviceIn(t *testing.T, data string) *Service {
 		t.Fatal(err)
 	}
 	cfg := Config{Data: data, Origin: client, Log: slog.Default()}
-	return &Service{cfg: cfg, passwordKey: openPasswordKey(cfg)}
+	return &Service{cfg: cfg, passwordKey: passwordKeyOf(cfg)}
 }
 
 func loginFor(target source.Target, user, password string) string {

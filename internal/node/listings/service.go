@@ -105,7 +105,7 @@ type Service struct {
 	resolver *resolver
 	saves    *saveQueue
 	// passwordKey never leaves the machine; see credential.go.
-	passwordKey []byte
+	passwordKey func() []byte
 	samples     *ttlcache.Cache[sample, struct{}]
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
@@ -123,7 +123,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 		return nil, err
 	}
 	gate.served = host.Served
-	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples(), passwordKey: openPasswordKey(cfg)}
+	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples(), passwordKey: passwordKeyOf(cfg)}
 	s.resolver = &resolver{
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
 		lookUp: s.lookUpAtOrigin, unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
