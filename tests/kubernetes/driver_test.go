@@ -235,6 +235,8 @@ func TestKettleItselfHasNoGRPC(t *testing.T) {
 }
 
 func TestAccessThatEndsBetweenTwoCallsMountsNothing(t *testing.T) {
+	gated := gated
+	gated.Info = map[string]any{"_id": "gated"} // With none, the lookup itself would wait for a byte of the stalled shard.
 	k, n := newMachine(t, gated)
 	r := k.request("pod", gated.Name)
 	r.Secrets = map[string]string{"token": token}
