@@ -8,7 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 )
 
@@ -104,7 +103,7 @@ func (g *gate) publicContent() publicContent {
 }
 
 // closeContent makes private, under all their keys, those of some whole files that are neither private nor in a public release.
-func (g *gate) closeContent(files []source.Key, public publicContent, owners ...access.Owner) error {
+func (g *gate) closeContent(files []source.Key, public publicContent, owners ...ledger.Owner) error {
 	var keys []source.Key
 	for _, key := range files {
 		if record, _ := g.store.Record(key); record.Sealed && !public.has(record.Root) {

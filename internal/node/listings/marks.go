@@ -9,7 +9,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -48,7 +47,7 @@ func (g *gate) markTwin(key, twin source.Key) error {
 }
 
 // importing returns the context for an import of whole files, which belong to a private source from their first byte.
-func (g *gate) importing(ctx context.Context, owners ...access.Owner) context.Context {
+func (g *gate) importing(ctx context.Context, owners ...ledger.Owner) context.Context {
 	return storage.BeforeImport(ctx, func(keys []source.Key) error {
 		keys = slices.DeleteFunc(slices.Clone(keys), func(key source.Key) bool { return g.isWhole(key) && len(g.ledger.Owners(key)) == 0 })
 		return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owners[0]), g.ledger.Belong(keys, owners...)))
