@@ -5,20 +5,86 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-func TestAJobLeavesNoOldCommitAsMainInACacheThatItsCodeNames(t *testing.T) {
+// movedBranch is a site whose model has had two commits, and a cache that no job knows of.
+type movedBranch struct {
+	site
+	me                cluster.User
+	cache, old, later string
+}
+
+func newMovedBranch(t *testing.T) movedBranch {
 	s := newSite(t, 2)
-	me, cache := s.on(0), s.TempDir()
-	old := filepath.Base(me.Run(0, "kettle", "pull", "org/model").Stdout)
-	s.Inject(hub.Fault{Kind: hub.MoveBranch})
-	me.Run(0, "kettle", "run", "org/model@"+old, "--", s.python, "-c",
-		"import huggingface_hub, sys; huggingface_hub.hf_hub_download('org/model', 'model.safetensors', cache_dir=sys.argv[1])", cache)
+	m := movedBranch{site: s, me: s.on(0), cache: s.TempDir()}
+	m.old = filepath.Base(m.me.Run(0, "kettle", "pull", "org/model").Stdout)
+	_, err := s.Hub.Commit("org/model", hub.DefaultBranch, []hub.File{{Path: "more.json", Size: 9}, {Path: "model.safetensors", Size: 9}})
+	s.Must(err)
+	s.Await("the site has the later commit", func() bool {
+		m.later = filepath.Base(m.me.Run(0, "kettle", "pull", "org/model").Stdout)
+		return m.later != m.old
+	})
+	return m
+}
+
+// job reads the model into the cache, and returns what main then means there.
+func (m movedBranch) job(target, held string, pythonFlags ...string) string {
+	script, err := filepath.Abs("lasting_cache.py")
+	m.Must(err)
+	command := append([]string{"run", target, "--", m.python}, pythonFlags...)
+	m.me.Run(0, "kettle", append(command, script, m.cache, held)...)
+	ref, _ := os.ReadFile(m.ref())
+	return string(ref)
+}
+
+func (m movedBranch) ref() string {
+	return filepath.Join(m.cache, "models--org--model", "refs", "main")
+}
+
+func TestAJobLeavesNoOldCommitAsMainInACacheThatItsCodeNames(t *testing.T) {
+	m := newMovedBranch(t)
+	if ref := m.job("org/model@"+m.old, m.old); ref != "" {
+		t.Errorf("in an empty cache, main now means %s", ref)
+	}
+	m.me.Run(0, "kettle", "pull", "org/model", "--cache-dir", m.cache)
+	if ref := m.job("org/model@"+m.old, m.old); ref != m.later {
+		t.Errorf("main has gone from %s to %s", m.later, ref)
+	}
+}
+
+func TestAJobOfMainMovesOnlyARefThatIsOlderThanItsAnswer(t *testing.T) {
+	m := newMovedBranch(t)
+	if ref := m.job("org/model", m.later); ref != m.later {
+		t.Errorf("in an empty cache, main means %q", ref)
+	}
+	for age, want := range map[time.Duration]string{time.Hour: m.later, -time.Hour: m.old} {
+		m.Must(errors.Join(os.WriteFile(m.ref(), []byte(m.old), 0o644), os.Chtimes(m.ref(), time.Time{}, time.Now().Add(-age))))
+		if ref := m.job("org/model", m.later); ref != want {
+			t.Errorf("a ref that was %v old means %s, not %s", age, ref, want)
+		}
+	}
+}
+
+func TestAJobsPythonKeepsItsPathAndItsSitecustomize(t *testing.T) {
+	s := newSite(t, 1)
+	s.Must(os.WriteFile(filepath.Join(s.installed, "sitecustomize.py"), []byte("print('ran')\nMINE = 1\n"), 0o644))
+	me := s.on(0)
+	python := []string{s.python, "-c", "import sitecustomize, sys; print(sitecustomize.MINE, sys.path)"}
+	nested := append([]string{"run", "org/model", "--", "kettle", "run", "org/model", "--"}, python...)
+	if got, want := me.Run(0, "kettle", nested...).Stdout, me.Run(0, python[0], python[1:]...).Stdout; got != want {
+		t.Errorf("in a job it prints %q, and otherwise %q", got, want)
+	}
+}
+
+func TestAnIsolatedPythonLeavesNoOldCommitAsMain(t *testing.T) {
+	m := newMovedBranch(t)
 	var bug error
-	if ref, _ := os.ReadFile(filepath.Join(cache, "models--org--model", "refs", "main")); string(ref) == old {
+	if m.job("org/model@"+m.old, m.old, "-I") == m.old {
 		bug = errors.New("main means the job's commit")
 	}
 	knownissue.Expect(t, bug)

@@ -85,6 +85,7 @@ func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cle
 	variables = append(variables, "HF_HUB_CACHE="+cache, cacheVariable+"="+cache)
 	variables = append(variables, namesVariables(namesPath)...)
 	variables = append(variables, endpointVariables(address, hubs)...)
+	variables = append(variables, pythonVariables(repos, names)...)
 	for _, name := range legacyCaches {
 		if os.Getenv(name) != "" {
 			variables = append(variables, name+"="+cache)
