@@ -11,7 +11,7 @@ passed them over. A tester misled `aws s3 sync` and the hub's uploader that way.
 | **The node sets the date before it links** | Chosen. It costs one `futimes` for each linked file, and no room. All four missed cases are cured, and the copying is deleted. |
 
 **Why it is safe.** A delivery gets a link only to an inode that has no other outside the store, no writer, and the change time that it had when it was verified. So at that moment the new date can hide no write.
-Every delivery reads the file back anyway.
+Every delivery reads the file back anyway. An inode that is linked elsewhere already gets no second link, so that pull gets a copy, which has its own date.
 
 **A wrong guess.** The earlier entry feared that this "touches every check of a stored file", and the plan was a synced ledger write for each link. Neither was needed. The date was never evidence that bytes are
 right. It only lets a closed file be served without a fresh hash, and that mark is written when the file is closed. After a crash the mark is missing in any case.

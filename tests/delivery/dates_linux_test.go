@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 func wantDatedSince(t *testing.T, began time.Time, path ...string) {
@@ -41,6 +42,21 @@ func TestStoredPrivateWeightsAreDatedByEachPullThatLinksThem(t *testing.T) {
 		if wantDatedSince(t, began, to, shard); !m.linked(to, shard) {
 			t.Errorf("after %q, the weights are copied", before)
 		}
+	}
+}
+
+func TestWeightsThatAreLinkedElsewhereAreDatedByTheirPull(t *testing.T) {
+	m := newMachine(t, daemonUID, public, other)
+	alice, bob := m.User(aliceUID), m.User(bobUID)
+	first := m.pull(alice, "022", public.Name, "--to", "first")
+	before := *m.stat(first, shard)
+	for _, u := range []cluster.User{alice, bob} {
+		m.pull(u, "022", other.Name, "--to", "model")
+		began := time.Now()
+		wantDatedSince(t, began, m.pull(u, "022", public.Name, "--to", "model"), shard)
+	}
+	if after := m.stat(first, shard); after.Mtim != before.Mtim || after.Nlink != before.Nlink {
+		t.Error("the first delivery has a new date, or a new link")
 	}
 }
 

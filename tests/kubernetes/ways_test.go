@@ -122,6 +122,7 @@ func TestNoWayLeadsToAPrivateFileWithoutAccess(t *testing.T) {
 				machines = append(machines, newKubelet(c, c.User(daemonUID).Serve("--allow-origin", "oci://"+host+",http://"+host).Data))
 			}
 			c.Settle()
+			c.Found()
 			owner := newCaller(machines[0], c.Nodes[0], podUID, token, host)
 			c.Must(os.WriteFile(filepath.Join(owner.Home, shard), content, 0o644))
 			name, id := source.name, owner.Run(0, "kettle", "hash", shard).Stdout

@@ -53,6 +53,8 @@ type Draft struct {
 	began         time.Time
 	// dirs are the folder and all that are under it, and files are the rest of what it should have.
 	dirs, files map[string]bool
+	// closed is set if the folder is for its user alone: the release is private, or its publisher has closed one of the files to others.
+	closed bool
 	// empty are the files that Keep makes.
 	empty []source.Entry
 }
@@ -93,6 +95,7 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 	d := &Draft{
 		set: s, hold: h, filling: h.filling, terms: terms, recipient: recipient,
 		shown: filepath.Join(h.dir, folderName(listing)), began: time.Now(),
+		closed: release.Private || slices.ContainsFunc(files, func(e source.Entry) bool { return e.OwnerOnly }),
 	}
 	if d.folder = d.shown; terms.Mounted && !volume {
 		d.folder = MountSource(d.shown)
@@ -190,7 +193,7 @@ func (d *Draft) recordFirst() error {
 	return d.hold.save(d.hold.record)
 }
 
-// makeSubfolder makes the hold's subfolder, and closes it to other users if the release is private.
+// makeSubfolder makes the hold's subfolder, and closes it to other users if need be.
 func (d *Draft) makeSubfolder() error {
 	if err := os.MkdirAll(d.hold.dir, 0o700); err != nil {
 		return err
@@ -206,7 +209,7 @@ func (d *Draft) makeSubfolder() error {
 	if err := os.Chmod(d.set.dir, 0o711); err != nil {
 		return err
 	}
-	if !d.hold.Release.Private {
+	if !d.closed {
 		return os.Chmod(d.hold.dir, 0o711)
 	}
 	if err := vfs.AdmitUser(d.hold.dir, d.hold.UID); err != nil {

@@ -68,3 +68,15 @@ func TestAWriteThatHidesItsTimeIsNeverHeld(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAHoldWithAFileForItsOwnerAloneIsClosedToOthers(t *testing.T) {
+	for _, ownerOnly := range []bool{false, true} {
+		files := []source.Entry{{Path: "key", Key: entry.Key, OwnerOnly: ownerOnly}}
+		d, err := open(t.TempDir(), slog.DiscardHandler).Begin(t.Context(), os.Geteuid(), source.Listing{Repo: "org/model", Files: files}, files, Terms{})
+		check(t, err)
+		info, err := os.Stat(d.hold.dir)
+		if check(t, err); (info.Mode()&0o007 == 0) != ownerOnly {
+			t.Errorf("with such a file (%t), the hold has mode %v", ownerOnly, info.Mode())
+		}
+	}
+}
