@@ -215,7 +215,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log}); err != nil {
 		return nil, err
 	}
-	remembered, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
+	remembered, err := catalog.Open(disk, filepath.Join(cfg.Data, "catalog"))
 	if err != nil {
 		return nil, err
 	}
@@ -391,7 +391,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
 	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
-	n.loop.Work(n.calls.Run)
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
 	n.core.SetDrained(n.names.Drained())
@@ -408,7 +407,6 @@ func (n *Node) Run(ctx context.Context) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
 		n.AboutToStop()
-		n.table.Leave() // It needs the links, and so the loop.
 		stop()
 	})()
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {
@@ -421,6 +419,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loop.Stop()
 	n.transport.Close()
+	n.calls.Wait()
 	n.loop.Wait()
 	n.origin.Close()
 	return n.store.Close()

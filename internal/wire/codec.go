@@ -31,7 +31,7 @@ const (
 // ErrGarbled marks input that no correct peer sends.
 var ErrGarbled = errors.New("garbled message")
 
-// frames gives each message its frame type. Numbers are never reused.
+// frames gives each message its frame type. Numbers are not reused within a version of the protocol.
 var frames = [...]Message{
 	1: Hello{},
 
@@ -65,7 +65,7 @@ var frames = [...]Message{
 
 	128: MachineQuery{}, 129: MachineList{}, 130: Command{}, 131: CommandResult{}, 132: Holdups{},
 
-	140: TablePing{}, 141: TableRaft{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
+	140: TableCall{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
 
 	146: Call{}, 147: Reply{},
 }

@@ -105,8 +105,8 @@ func (f *fleet) copyDisk(m *machine) string {
 
 // backUp copies a machine's data folder.
 func (f *fleet) backUp(m *machine) (restore func()) {
-	backup, peak := f.copyDisk(m), m.peak
-	return func() { m.config.Data, m.peak = backup, peak }
+	backup := f.copyDisk(m)
+	return func() { m.config.Data = backup }
 }
 
 // snapshot is backUp for the whole filesystem, whose files keep their inodes.
@@ -125,16 +125,6 @@ func addrsOf(machines []*machine) (addrs []wire.Addr) {
 		addrs = append(addrs, m.config.Self)
 	}
 	return addrs
-}
-
-func giveSeeds(machines, seeds []*machine) {
-	var addrs []wire.Addr
-	for _, seed := range seeds {
-		addrs = append(addrs, seed.config.Self)
-	}
-	for _, m := range machines {
-		set(m, &m.config.Seeds, func() []wire.Addr { return addrs })
-	}
 }
 
 // missOne has the first of three machines miss v2.
