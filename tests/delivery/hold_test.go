@@ -128,6 +128,7 @@ func TestAJobGetsSignalsAndGivesItsStatus(t *testing.T) {
 	m := newMachine(t, daemonUID, public)
 	for status, signal := range map[int]syscall.Signal{7: syscall.SIGTERM, 8: syscall.SIGUSR1} {
 		alice := m.user(aliceUID)
+		alice = alice.With("XDG_CACHE_HOME=" + m.User(aliceUID).Home) // The hook for Python stays there.
 		job, _, _ := m.startJob(alice, public.Name, `trap "exit 7" TERM; trap "exit 8" USR1; `)
 		m.Must(job.Process.Signal(signal))
 		_ = job.Wait()
