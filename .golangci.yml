@@ -107,6 +107,7 @@ linters:
             - { pkg: github.com/kettle-swarm/kettle/internal/node/names, desc: &above "names, orders and jobs build on pulls, so a pull must not depend on them" }
             - { pkg: github.com/kettle-swarm/kettle/internal/node/replica, desc: *above }
             - { pkg: github.com/kettle-swarm/kettle/internal/node/orders, desc: *above }
+            - { pkg: github.com/kettle-swarm/kettle/internal/node/keep, desc: *above }
             - { pkg: github.com/kettle-swarm/kettle/internal/node/jobs, desc: *above }
             - { pkg: github.com/kettle-swarm/kettle/internal/core/names, desc: *above }
             - { pkg: github.com/kettle-swarm/kettle/internal/core/registry, desc: *above }

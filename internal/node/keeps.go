@@ -28,7 +28,8 @@ const keepsPause = 30 * time.Second
 func (n *Node) keptHere() ([]inventory.Release, error) {
 	pins, pinErr := n.collector.Pins()
 	added, addErr := n.collector.Additions()
-	return slices.Concat(pins, added, n.orders.AnswersFor()), cmp.Or(pinErr, addErr)
+	ordered, orderErr := n.orders.AnswersFor()
+	return slices.Concat(pins, added, ordered), cmp.Or(pinErr, addErr, orderErr)
 }
 
 // Drain is [names.Service.Drain], and then fails if the node keeps anything else, since only the operator can say that this may go.

@@ -36,6 +36,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/courier"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/meter"
@@ -140,6 +141,7 @@ type Node struct {
 
 	store     *storage.Store
 	transfer  *transfer.Service
+	keeper    *keep.Keeper
 	windows   windows
 	listings  *listings.Service
 	calls     *call.Calls
@@ -242,8 +244,10 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.fleet = newFleetEnds(n)
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	fromLinks := loop.NewBounded(n.loop.Queue, maxQueued)
+	n.keeper = keep.New(keep.Config{Data: cfg.Data, Store: keptStore{n}, Log: cfg.Log})
 	n.transfer = transfer.New(transfer.Config{
-		Loop: n.loop, Inbox: fromLinks, Store: files, Origin: client, Ledger: n.listings.Ledger(),
+		DiskFailed: n.keeper.ScrubSoon,
+		Loop:       n.loop, Inbox: fromLinks, Store: files, Origin: client, Ledger: n.listings.Ledger(),
 		Site: cfg.Site, WANRate: cfg.WANRate, Log: cfg.Log,
 	})
 	if n.names, err = openNames(n); err != nil {
@@ -312,10 +316,10 @@ func (n *Node) startCore(roster membership.Record) {
 // openCollector makes the collector, and tells the other parts what may not be removed.
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
-	files.Published = n.names.Keeps
+	files.Published = n.keeper.KeepsExclusively
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
-		Published: keptForFleet{n.names, n.orders}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
+		Published: keptForFleet{n.keeper, n.names}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
 	}, collectorHost{n.transfer.ForCollector(), n.listings})
 }
 
@@ -393,7 +397,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	if !n.cfg.embedded() {
 		n.loop.Work(func() { n.orders.Run(n.loop.Context()) })
-		n.loop.Work(func() { n.collector.Scrub(n.loop.Context()) })
+		n.loop.Work(func() { n.keeper.Scrub(n.loop.Context(), n.collector) })
 	}
 	n.loop.Work(func() { n.listings.RepeatPins(n.loop.Context()) })
 	n.loop.Work(func() { n.listings.SettlePins(n.loop.Context()) })

@@ -10,14 +10,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
-	"github.com/kettle-swarm/kettle/internal/node/names"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/node/orders"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/gc"
-	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -26,7 +23,7 @@ import (
 
 func openOrders(n *Node) *orders.Service {
 	self := wire.MachineInfo{Addr: n.cfg.Listen, Name: n.jobWorker.Name(), Labels: n.cfg.Labels}
-	service := orders.Open(orders.Config{Data: n.cfg.Data, Site: n.cfg.Site, Self: self, Log: n.cfg.Log}, n.names, ordersHost{n})
+	service := orders.Open(orders.Config{Site: n.cfg.Site, Self: self, Keeper: n.keeper, Log: n.cfg.Log}, n.names, ordersHost{n})
 	n.names.ServeOrders(service.Serve)
 	return service
 }
@@ -64,21 +61,6 @@ func (n *Node) AwaitNews(ctx context.Context, w orders.Watch, waiting func(reaso
 	return n.orders.AwaitNews(ctx, w, waiting)
 }
 
-// keptForFleet implements gc.Publications, for both published copies and standing orders.
-type keptForFleet struct {
-	*names.Service
-	orders *orders.Service
-}
-
-// Kept implements gc.Publications.
-func (k keptForFleet) Kept() ([]inventory.Release, error) {
-	published, err := k.Service.Kept()
-	return append(published, k.orders.Kept()...), cmp.Or(err, k.orders.Unread())
-}
-
-// Keeps implements gc.Publications.
-func (k keptForFleet) Keeps(key source.Key) bool { return k.Service.Keeps(key) || k.orders.Keeps(key) }
-
 // ordersHost implements orders.Host.
 type ordersHost struct{ *Node }
 
@@ -86,9 +68,6 @@ type ordersHost struct{ *Node }
 func (n ordersHost) Repositories(ctx context.Context, org source.Organisation, token string) ([]hf.Repository, error) {
 	return n.origin.Hub.Repositories(ctx, org.Kind, org.Owner, cmp.Or(token, origin.Token()))
 }
-
-// Has implements orders.Host.
-func (n ordersHost) Has(files []source.Entry) bool { return namesHost(n).Has(files) }
 
 // Roster implements orders.Host.
 func (n ordersHost) Roster(ctx context.Context) ([]wire.Addr, []wire.Addr, error) {
@@ -100,7 +79,7 @@ func (n ordersHost) Roster(ctx context.Context) ([]wire.Addr, []wire.Addr, error
 }
 
 // Get implements orders.Host.
-func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.Observer) error {
+func (n ordersHost) Get(ctx context.Context, task orders.Task, waiting func(reason string), secure orders.Secure) error {
 	order, resolve := task.Order(task.Filter.Include, task.Filter.Exclude), jobs.Resolver(n.Resolve)
 	if task.Binding.Name != "" { // The table has just said what the tag means, so the voters need not be asked.
 		resolve = func(ctx context.Context, _ source.Target, _ string, waiting func(string)) (source.Listing, bool, error) {
@@ -108,7 +87,6 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			return listing, false, err
 		}
 	}
-	waiting := func(reason string) { observer.Progress(status.File{Waiting: reason}) }
 	return jobs.WithToken(ctx, order, func(token string, from *origin.Credential) error {
 		listing, files, err := jobs.List(ctx, resolve, order, token, waiting)
 		if err != nil {
@@ -121,47 +99,17 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, observer orders.O
 			}
 			defer n.noteKept()
 		}
-		keys := source.Keys(files)
-		room, err := n.collector.Reserve(ctx, storage.Need{Files: keys}, observer.Listed(listing, files)...)
-		if err != nil {
-			return err
-		}
-		defer room.Release()
-		atRisk := n.collector.MakeRoomToUnshare(ctx, keys) // No older version makes way, since the sharing may end by itself.
-		if atRisk != nil {
-			if atRisk = gc.AtRisk("it", atRisk); n.Has(files) { // They are not read again at every try.
-				return atRisk
+		return secure(listing, files, func(ctx context.Context, show func(status.File), sealed keep.Sealed) error {
+			progress := func(f status.File) {
+				from.Holds(f.Key, f.Held)
+				show(f)
 			}
-		}
-		progress := func(f status.File) {
-			from.Holds(f.Key, f.Held)
-			observer.Progress(f)
-		}
-		sealed := func(e source.Entry, _ storage.Record, _ string) error {
-			if atRisk != nil {
-				return nil
+			target := order.Named()
+			if !target.ID.IsZero() { // Fetch finds its way to the hub.
+				return n.Fetch(ctx, target, listing, files, token, progress, sealed)
 			}
-			return n.collector.Unshare(ctx, e.Key)
-		}
-		if target := order.Named(); target.ID.IsZero() {
-			err = n.fetchPart(ctx, target, listing, files, manner{stock: true}, token, progress, sealed)
-		} else { // Fetch finds its way to the hub.
-			err = n.Fetch(ctx, target, listing, files, token, progress, sealed)
-		}
-		return cmp.Or(err, atRisk)
-	})
-}
-
-// Shares implements orders.Host.
-func (n ordersHost) Shares(files []source.Entry) bool {
-	return slices.ContainsFunc(source.Keys(files), n.store.Overwritable)
-}
-
-// IsRight implements orders.Host.
-func (n ordersHost) IsRight(ctx context.Context, files []source.Entry) bool {
-	return !slices.ContainsFunc(source.Keys(files), func(key source.Key) bool {
-		health, err := n.transfer.ForCollector().Verify(ctx, key)
-		return key.Size > 0 && (err != nil || health != gc.Whole)
+			return n.fetchPart(ctx, target, listing, files, manner{stock: true}, token, progress, sealed)
+		})
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -16,11 +15,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
@@ -36,7 +35,7 @@ func openNames(n *Node) (*names.Service, error) {
 		return nil, err
 	}
 	return names.Open(names.Config{
-		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, Self: cfg.Listen, Namespaces: cfg.Namespaces,
+		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Spot: cfg.Spot, Self: cfg.Listen, Namespaces: cfg.Namespaces, Keeper: n.keeper,
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
@@ -212,84 +211,10 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 	return n.transport.Dial(peer, site, purpose)
 }
 
-// Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing, and leaves each file
-// with an inode of its own.
-func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, _ error) {
-	if err := n.collector.Await(ctx); err != nil {
-		return nil, err
-	}
-	room, err := n.collector.Reserve(ctx, storage.Need{Files: source.Keys(files)})
-	if err != nil {
-		return nil, err
-	}
-	defer room.Release()
+// FetchCopy implements names.Host. It is an ordinary pull from peers, which delivers nothing.
+func (n namesHost) FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error {
 	defer n.closeUntilBound(files)()
-	type sealedFile struct {
-		path     string
-		key      source.Key
-		modified time.Time
-	}
-	defer n.watchWork(files, moved)()
-	var sealed []sealedFile
-	held := map[string]int64{}
-	err = n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "",
-		func(f status.File) {
-			if f.Held > held[f.Path] {
-				held[f.Path] = f.Held
-				moved()
-			}
-		},
-		func(e source.Entry, record storage.Record, path string) error {
-			defer moved()
-			if !record.Unshared || len(n.store.Alike(e.Key)) > 1 {
-				if err := n.collector.Unshare(ctx, e.Key); err != nil {
-					return err
-				}
-			}
-			if record.Unshared {
-				sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
-				return nil
-			}
-			file := n.transfer.Loaded(e.Key)
-			if file == nil {
-				return storage.ErrClosed
-			}
-			return n.collector.WithRoomFor(ctx, e.Key.Size, func() error {
-				record, err := file.Isolate(ctx)
-				if err == nil {
-					sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
-				}
-				return err
-			})
-		})
-	if err != nil {
-		return nil, err
-	}
-	return func() bool {
-		return n.Has(files) && !slices.ContainsFunc(sealed, func(f sealedFile) bool {
-			info, err := os.Stat(f.path)
-			return err != nil || info.Size() != f.key.Size || !info.ModTime().Equal(f.modified) ||
-				n.store.Exposed(f.key)
-		})
-	}, nil
-}
-
-// watchWork calls moved now and then while the store is hashing or copying any of some files, until stop is called.
-func (n *Node) watchWork(files []source.Entry, moved func()) (stop func()) {
-	keys := make([]source.Key, len(files))
-	for i, e := range files {
-		keys[i] = e.Key
-	}
-	worked, unwatch := n.store.Watch(keys)
-	end := everySecond(func() {
-		if worked() {
-			moved()
-		}
-	})
-	return func() {
-		end()
-		unwatch()
-	}
+	return n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "", progress, sealed)
 }
 
 // everySecond calls f on another goroutine, until stop has returned.
@@ -329,11 +254,7 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 }
 
 // Has implements names.Host.
-func (n namesHost) Has(files []source.Entry) bool {
-	return !slices.ContainsFunc(files, func(e source.Entry) bool {
-		return !n.store.IsSealed(e.Key) || n.transfer.Troubled(e.Key)
-	})
-}
+func (n namesHost) Has(files []source.Entry) bool { return keptStore(n).Has(files) }
 
 // Files implements names.Host. Every pull and every addition leaves its list in the catalog.
 func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
@@ -353,12 +274,6 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 		return n.mirrored(b)
 	}
 	return files
-}
-
-// WithRoom implements names.Host and orders.Host.
-func (n *Node) WithRoom(ctx context.Context, files int, write func() error) error {
-	const perList, perFile = 64 << 10, 2 << 10
-	return n.collector.WithRoomFor(ctx, perList+int64(files)*perFile, write)
 }
 
 // Traded implements names.Host.

@@ -45,5 +45,5 @@ func (c *copies) discard(ctx context.Context, ended []endedCopy) {
 
 // isFetched reports whether a neighbour is getting a file that only an ended copy has.
 func (c *copies) isFetched(e endedCopy) bool {
-	return slices.ContainsFunc(c.service.host.Traded(source.Keys(e.files)), func(key source.Key) bool { return !c.includes(key) })
+	return slices.ContainsFunc(c.service.host.Traded(source.Keys(e.files)), func(key source.Key) bool { return !c.kept.Keeps(key) })
 }

@@ -47,6 +47,8 @@ type machine struct {
 	// onKeep, if set, sees each request of its to keep a copy.
 	onKeep func(wire.KeepCopy)
 	secure func(ctx context.Context, files []source.Entry, moved func()) error
+	// probed, if set, is the disk that its keeper probes.
+	probed vfs.FS
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
 	// traded has the files that its neighbours are downloading.
@@ -166,7 +168,7 @@ func (f *fleet) start(machines ...*machine) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		calls := call.New(ctx, call.Config{Self: c.Self, Site: c.Site, Dialer: m, Contacts: m.siteContacts})
-		s, err := Open(c, m, calls, table, watchedReplica{voter, m})
+		s, err := Open(m.withKeeper(c), m, calls, table, watchedReplica{voter, m})
 		if err != nil {
 			f.t.Fatal(err)
 		}
@@ -335,16 +337,6 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 
 func (m *machine) Present(context.Context) ([]wire.Addr, error) { return addrsOf(get(m, &m.side)), nil }
 
-func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()) (_ func() bool, err error) {
-	if secure := get(m, &m.secure); secure != nil {
-		err = secure(ctx, files, moved)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return func() bool { return true }, nil
-}
-
 func (m *machine) Has(some []source.Entry) bool {
 	return get(m, &m.cache) != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
@@ -360,8 +352,6 @@ func (*machine) KeptChanged()                              {}
 func (*machine) Held([]source.Entry) int64                 { return 0 }
 func (m *machine) Traded([]source.Key) []source.Key        { return get(m, &m.traded) }
 func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
-
-func (*machine) WithRoom(_ context.Context, _ int, write func() error) error { return write() }
 
 func (m *machine) Discard(ctx context.Context, ended []wire.Binding) {
 	pause(ctx, get(m, &m.discardTime), nil)

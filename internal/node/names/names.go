@@ -13,10 +13,11 @@
 //	sites.go        keeping in touch with other sites
 //	repair.go       replacing lost copies, and trimming spare ones
 //	search.go       finding a list of files, or the rest of a short identifier
-//	copies.go       a keeper's own copies
+//	copies.go       which releases this node keeps, by way of package keep
+//	records.go      remembering those across restarts
+//	trim.go         giving up a spare copy
 //	proposals.go    those that it keeps for a tag that is not bound yet
 //	discard.go      removing those whose tags have ended
-//	disk.go         noticing that its disk has died
 //	cached.go       finding the releases without a keeper in this node's cache
 //	resolve.go      what a name means
 //	commit.go       having the voters of this site, or of all, save a change
@@ -43,9 +44,9 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/call"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -69,8 +70,8 @@ type Config struct {
 	// DeadAfter is how long a majority lets a member be silent.
 	DeadAfter time.Duration
 	Log       *slog.Logger
-	// Disk is what a keeper probes. It is the real filesystem unless it is set.
-	Disk vfs.FS
+	// Keeper keeps the copies of published releases.
+	Keeper *keep.Keeper
 }
 
 // Site is what the membership knows of a node's site.
@@ -95,18 +96,14 @@ type Host interface {
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
 	// Present returns all the members that are. Only a coordinator knows them.
 	Present(ctx context.Context) ([]wire.Addr, error)
-	// Secure returns once the files are verified and durable, share no inode with a user's file, and are safe from any
-	// eviction that began before the call. It calls moved whenever they get further. Intact reports whether they still
-	// seem to be as they were then.
-	Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, err error)
+	// FetchCopy is a [keep.Fetch] of a published release's files from other machines.
+	FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
 	// Held returns how many bytes of some files the store has.
 	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
 	Files(b wire.Binding) []source.Entry
-	// WithRoom calls write, which saves a list of so many files, and again after evicting cache if the disk is full.
-	WithRoom(ctx context.Context, files int, write func() error) error
 	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
 	// Traded returns those of some files that neighbours are downloading.
@@ -173,14 +170,6 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 		table: table, replica: replica, recalled: map[string]wire.Position{}, listed: map[string]time.Time{},
 		finds: finds{wake: make(chan struct{}, 1)},
 	}
-	promises, err := s.folder.Promises()
-	if err != nil {
-		return nil, err
-	}
-	proposed, err := s.folder.Proposed()
-	if err != nil {
-		return nil, err
-	}
 	drained, err := s.folder.Drained()
 	if err != nil {
 		return nil, err
@@ -188,12 +177,9 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
 	s.greet = sync.OnceFunc(func() { close(s.greeted) })
-	s.copies = newCopies(s, promises, drained)
-	s.copies.inheritProposals(proposed)
-	for _, p := range promises {
-		if p.Files != nil {
-			s.learn(p.Binding)
-		}
+	if s.copies, err = openCopies(s, drained); err != nil {
+		s.stop()
+		return nil, err
 	}
 	replica.SetDrained(drained)
 	if s.inUse() {
@@ -212,7 +198,8 @@ func (s *Service) Run(ctx context.Context) {
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
 		s.spawn(s.copies.maintain)
-		s.spawn(s.copies.watch)
+		s.spawn(s.copies.watchProposals)
+		s.spawn(func() { s.copies.kept.Run(s.ctx) })
 		s.searchCache()
 	}
 	<-s.ctx.Done()
@@ -283,7 +270,7 @@ func (s *Service) Status() (_ *status.Names, warnings []string) {
 	if trouble := s.trouble(); trouble != "" {
 		warnings = []string{trouble}
 	}
-	if err := s.copies.diskProblem(); err != nil {
+	if err := s.copies.kept.DiskProblem(); err != nil {
 		warnings = append(warnings, err.Error())
 	}
 	s.mu.Lock()

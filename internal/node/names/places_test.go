@@ -107,7 +107,7 @@ func TestACopyOnADiskThatFailsOrHangsIsReplaced(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, disk := newFleet(t), &dyingDisk{hang: func() { pause(t.Context(), hang, nil) }}
 			site := f.addSite("here", 3)
-			site[2].config.Disk = disk
+			site[2].probed = disk
 			f.boot(site...)
 			f.mustPublish(site[2], "v1")
 			disk.dead.Store(true)
@@ -158,7 +158,7 @@ func TestAPublishDoesNotFailForADiskThatHasRecovered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, disk := newFleet(t), &dyingDisk{hang: func() {}}
 		site := f.addSite("here", 3)
-		site[2].config.Disk = disk
+		site[2].probed = disk
 		f.boot(site...)
 		f.mustPublish(site[2], "v1")
 		disk.dead.Store(true)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
-	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -25,14 +24,14 @@ type openProposal struct {
 	problem error
 }
 
-func (c *copies) proposalOf(request wire.KeepCopy) published.Proposal {
-	return published.Proposal{Nonce: request.Binding.Nonce, Attempt: request.Binding.Attempt, Site: cmp.Or(request.Site, c.service.cfg.Site)}
+func (c *copies) proposalOf(request wire.KeepCopy) proposalID {
+	return proposalID{Nonce: request.Binding.Nonce, Attempt: request.Binding.Attempt, Site: cmp.Or(request.Site, c.service.cfg.Site)}
 }
 
 // open starts or renews a proposal. The caller holds mu.
-func (k *keptCopy) open(p published.Proposal) *openProposal {
+func (k *keptCopy) open(p proposalID) *openProposal {
 	if k.proposals == nil {
-		k.proposals = map[published.Proposal]*openProposal{}
+		k.proposals = map[proposalID]*openProposal{}
 	}
 	open := cmp.Or(k.proposals[p], &openProposal{})
 	k.proposals[p], open.renewed = open, time.Now()
@@ -41,25 +40,8 @@ func (k *keptCopy) open(p published.Proposal) *openProposal {
 
 func (k *keptCopy) isProposed() bool { return len(k.proposals) > 0 }
 
-// inheritProposals takes those that an earlier process has saved. One that is damaged stands for nothing that was confirmed.
-func (c *copies) inheritProposals(saved map[uint64]published.Proposed) {
-	for key, p := range saved {
-		if p.Files == nil {
-			continue
-		}
-		k := c.byKey[key]
-		if k == nil || k.files == nil {
-			k = &keptCopy{binding: p.Binding, files: p.Files, inherited: true, relied: true}
-		}
-		c.byKey[key], k.proposedOnDisk = k, true
-		for _, proposal := range p.Proposals {
-			k.open(proposal).saved = true
-		}
-	}
-}
-
 // endProposal ends one that can no longer be bound.
-func (c *copies) endProposal(key uint64, p published.Proposal) {
+func (c *copies) endProposal(key uint64, p proposalID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k := c.byKey[key]; k != nil {
@@ -79,7 +61,7 @@ func (s *Service) outcomeOf(proposal wire.Binding) (outcome wire.Binding) {
 }
 
 // proposed returns one of the copy's proposals as its publisher has it.
-func (k *keptCopy) proposed(p published.Proposal) wire.Binding {
+func (k *keptCopy) proposed(p proposalID) wire.Binding {
 	proposal := k.binding
 	proposal.Nonce, proposal.Attempt = p.Nonce, p.Attempt
 	return proposal
@@ -87,7 +69,7 @@ func (k *keptCopy) proposed(p published.Proposal) wire.Binding {
 
 // endBoundProposals ends those that have an outcome. The caller holds mu.
 func (c *copies) endBoundProposals(k *keptCopy) {
-	maps.DeleteFunc(k.proposals, func(p published.Proposal, _ *openProposal) bool {
+	maps.DeleteFunc(k.proposals, func(p proposalID, _ *openProposal) bool {
 		return c.service.outcomeOf(k.proposed(p)).Sequence > 0
 	})
 }
@@ -102,18 +84,19 @@ func (c *copies) saveProposals(key uint64) {
 		c.mu.Unlock()
 		return
 	}
-	open := maps.Clone(k.proposals)
-	proposed := published.Proposed{Promise: published.Promise{Binding: k.binding, Files: k.files}, Proposals: slices.Collect(maps.Keys(open))}
-	due := k.intact != nil && slices.ContainsFunc(proposed.Proposals, func(p published.Proposal) bool { return !open[p].saved })
-	outdated := k.proposedOnDisk && k.promised && len(open) == 0
+	s, open := c.kept.State(key), maps.Clone(k.proposals)
+	record := proposalRecord{promise{k.binding, s.Files}, slices.Collect(maps.Keys(open))}
+	due := s.Whole && slices.ContainsFunc(record.Proposals, func(p proposalID) bool { return !open[p].saved })
+	outdated := len(open) == 0 && c.isPromised(key, k)
 	relied := k.relied
-	k.proposedOnDisk, k.relied = due || k.proposedOnDisk && !outdated, k.relied || due
+	k.relied = relied || due
 	c.mu.Unlock()
 	switch {
-	case outdated:
-		_ = c.service.folder.Withdraw(key) // If it stays, the next process finds that its proposals have ended.
+	case outdated: // If the record stays, the next process finds that its proposals have ended.
+		c.proposals.Drop(key)
+		c.kept.Erase()
 	case due:
-		err := c.service.host.WithRoom(c.service.ctx, len(proposed.Files), func() error { return c.service.folder.Propose(key, proposed) })
+		err := c.proposals.Save(c.service.ctx, key, record)
 		defer c.service.host.KeptChanged()
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -122,6 +105,19 @@ func (c *copies) saveProposals(key uint64) {
 			if !p.saved {
 				p.saved, p.problem = err == nil, err
 			}
+		}
+	}
+}
+
+// watchProposals calls endAbandoned now and then, for as long as there is any copy.
+func (c *copies) watchProposals() {
+	for s := c.service; pause(s.ctx, checkPause, nil); {
+		c.endAbandoned()
+		c.mu.Lock()
+		idle := len(c.byKey) == 0
+		c.mu.Unlock()
+		if idle {
+			pause(s.ctx, namespaceLife, c.gained)
 		}
 	}
 }
@@ -146,7 +142,7 @@ func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason st
 	spareUndecided := func() error {
 		d, err := s.withMajority(ctx, waiting)
 		silent = union(silent, d.unanswered)
-		maps.DeleteFunc(stale, func(_ wire.Binding, p published.Proposal) bool {
+		maps.DeleteFunc(stale, func(_ wire.Binding, p proposalID) bool {
 			return !leaving && len(silent) > 0 && silent[0] <= p.Site
 		})
 		return err
@@ -175,10 +171,10 @@ func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason st
 
 // takeStale returns the proposals that are due to lapse, or all, and puts off their next turn. It ends those on which no
 // publisher can have relied.
-func (c *copies) takeStale(all bool) map[wire.Binding]published.Proposal {
+func (c *copies) takeStale(all bool) map[wire.Binding]proposalID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	stale := map[wire.Binding]published.Proposal{}
+	stale := map[wire.Binding]proposalID{}
 	for key, k := range c.byKey {
 		life := proposalLife
 		if b, _ := c.service.binding(key); !b.Live() {

@@ -71,7 +71,7 @@ func TestAPublishThatIsDrainedAfterItsTagIsBoundDoesNotPassForRefused(t *testing
 				other.copies.promising.Lock()
 				other.copies.mu.Lock()
 				for _, k := range other.copies.byKey {
-					k.promised = false
+					k.promiseIsCurrent = false
 				}
 				other.copies.mu.Unlock()
 				other.copies.promising.Unlock()
@@ -102,7 +102,7 @@ func TestAPublishEndsWithTheBindingOnTheDisksOfTwoKeepersInTwoRacks(t *testing.T
 		f.boot(site...)
 		f.mustPublish(site[7], "v1")
 		for _, m := range []*machine{site[7], site[9]} {
-			if p := m.folder.ReadPromise(registry.Key(release)); p.Binding.Sequence == 0 {
+			if p := m.readPromise(registry.Key(release)); p.Binding.Sequence == 0 {
 				t.Errorf("%s has the promise %+v", m.config.Self, p)
 			}
 		}
@@ -178,7 +178,7 @@ func TestAKeeperThatHearsLateOfABindStillHasItsCopy(t *testing.T) {
 		}
 		f.move(0, keeper)
 		time.Sleep(proposalLife)
-		if p := keeper.folder.ReadPromise(registry.Key(bound)); p.Binding.Sequence == 0 {
+		if p := keeper.readPromise(registry.Key(bound)); p.Binding.Sequence == 0 {
 			f.t.Errorf("it has the promise %+v", p)
 		}
 		if keeper.copies.has(registry.Key(abandoned)) {

@@ -88,7 +88,7 @@ func TestAListThatNoKeeperCouldReadAtItsStartIsReadAgain(t *testing.T) {
 	t.Parallel()
 	onSite(t, 2, func(f *fleet, site []*machine) {
 		key := registry.Key(release)
-		paths := []string{site[0].folder.PromisePath(key), site[1].folder.PromisePath(key)}
+		paths := []string{site[0].promisePath(key), site[1].promisePath(key)}
 		f.kill(site...)
 		for _, path := range paths { // A folder in its place makes every read fail.
 			if err := errors.Join(os.Rename(path, path+".real"), os.Mkdir(path, 0o700)); err != nil {
@@ -424,24 +424,6 @@ func TestEveryMemberWarnsOfALostKeeperUntilItIsReplaced(t *testing.T) {
 					f.t.Fatalf("after %s, the warnings on %s are %q", wait, m.config.Self, m.warnings())
 				}
 			}
-		}
-	})
-}
-
-func TestAKeeperScrubsItsCopy(t *testing.T) {
-	t.Parallel()
-	onSite(t, 2, func(f *fleet, site []*machine) {
-		time.Sleep(time.Minute)
-		damaged := decay(site[0])
-		if time.Sleep(10 * time.Minute); damaged() != 1 {
-			f.t.Fatal("the copy was hashed before that was due")
-		}
-		c := site[0].copies
-		c.mu.Lock()
-		c.byKey[registry.Key(release)].hashed = time.Now().Add(-scrubPause) // A simulated week would take minutes.
-		c.mu.Unlock()
-		if time.Sleep(time.Minute); damaged() != 0 {
-			f.t.Error("the copy is still damaged")
 		}
 	})
 }

@@ -253,10 +253,7 @@ func (s *Service) Titles(sum manifest.Hash) (titles []inventory.Title) {
 }
 
 // Kept returns the published releases that this node must not remove. It fails if it cannot tell what one consists of.
-func (s *Service) Kept() ([]inventory.Release, error) { return s.copies.releases() }
-
-// Keeps reports whether a file may be part of a release that this node keeps. It does no I/O.
-func (s *Service) Keeps(key source.Key) bool { return s.copies.includes(key) }
+func (s *Service) Kept() ([]inventory.Release, error) { return s.copies.kept.Kept() }
 
 // noteRetirement sets [errcode.Error.Retired] on the error, if there is one.
 func noteRetirement(err error, retired bool) error {

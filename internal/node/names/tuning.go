@@ -47,12 +47,8 @@ const (
 	refusalTime = 30 * time.Second
 	// trimLife is how long the hashes that were made for trimming a copy count.
 	trimLife = time.Hour
-	// checkPause spaces a keeper's looks at its files.
+	// checkPause spaces a keeper's reviews of its copies, and bounds its pause after a failed fetch.
 	checkPause = 5 * time.Second
-	// filesPerLook is how many files take a few milliseconds to look at. A copy with more is looked at less often.
-	filesPerLook = 1000
-	// scrubPause spaces a keeper's hashes of each copy, which find the decay that a look does not.
-	scrubPause = 7 * 24 * time.Hour
 
 	// maxSynced is about how many bindings go into one message.
 	maxSynced = 4096
@@ -62,8 +58,6 @@ const (
 	maxOrders = 8
 	// A keeper removes up to maxDiscards releases in one go, or about maxDiscardedFiles files.
 	maxDiscards, maxDiscardedFiles = 256, 2048
-	// maxRechecks is how many releases a keeper hashes at once of its own accord.
-	maxRechecks = 2
 	// maxSample is how many nodes stand for a site: as spare keepers, and to ask for its namespaces.
 	maxSample = 4
 )

@@ -1,15 +1,12 @@
 package orders
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io/fs"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 )
 
@@ -18,45 +15,23 @@ import (
 // catchUpTime bounds one attempt to bring the table up to date.
 const catchUpTime = time.Minute
 
-// load reads the records that have not been read yet.
+// load takes in the records that have not been read yet. A copy whose record cannot be read has no order and no files.
 func (c *copies) load() {
-	c.guard.Lock()
-	ids, unlisted := slices.Collect(maps.Keys(c.unread)), c.unlisted
-	c.guard.Unlock()
-	if c.unread == nil || unlisted != nil {
-		ids, unlisted = c.disk.list()
-	}
-	records, unread := map[uint64]stored{}, map[uint64]error{}
-	for _, id := range ids {
-		if record, err := c.disk.file(id).Load(); err == nil {
-			records[id] = record
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			unread[id] = err
-		}
-	}
+	records, unread, _ := c.records.Load() // Unread reports the error.
 	c.guard.Lock()
 	defer c.guard.Unlock()
-	c.unread, c.unlisted = unread, unlisted
+	inherit := func(id uint64) *orderedCopy {
+		c.byID[id] = cmp.Or(c.byID[id], &orderedCopy{unexplained: true})
+		return c.byID[id]
+	}
+	for _, id := range unread {
+		inherit(id)
+	}
 	for id, record := range records {
-		if c.byID[id] == nil {
-			c.byID[id] = &orderedCopy{stored: record, whole: true, saved: true, unexplained: true}
-		} else if k := c.byID[id]; k.Files == nil {
-			k.stored, k.saved, k.keys = record, true, nil
+		if k := inherit(id); k.Files == nil {
+			k.stored = record
 		}
 	}
-}
-
-// settleUnread gives up the unread records that are of no more use, and returns those that no order needs. The caller holds guard.
-func (c *copies) settleUnread(ctx context.Context, needed map[uint64]bool) (ended []uint64) {
-	for id := range c.unread {
-		if needed[id] && c.byID[id].Files != nil {
-			delete(c.unread, id)
-		} else if !needed[id] && c.trustsTable(ctx) {
-			delete(c.unread, id)
-			ended = append(ended, id)
-		}
-	}
-	return ended
 }
 
 // trustsTable reports whether the table has been up to date since the start. If not, it sees to that.
@@ -83,7 +58,7 @@ func (c *copies) catchUp(ctx context.Context) bool {
 
 // knowsOrders reports whether the table has the order of every copy, ended or not. Otherwise only another site may still have that.
 func (c *copies) knowsOrders() bool {
-	all, records := c.Unread() == nil, c.where(func(k *orderedCopy) bool { return k.unexplained })
+	all, records := c.Unread() == nil, c.where(func(_ uint64, k *orderedCopy) bool { return k.unexplained })
 	c.fleet.Read(func(t *registry.Table) {
 		for _, record := range records {
 			_, known := t.Order(record.Order)
@@ -94,15 +69,4 @@ func (c *copies) knowsOrders() bool {
 }
 
 // Unread returns an error while the list of some copy's files is missing. Any file may then be kept. It does no I/O.
-func (s *Service) Unread() error {
-	s.copies.guard.Lock()
-	defer s.copies.guard.Unlock()
-	problem := s.copies.unlisted
-	for _, problem = range s.copies.unread {
-		break
-	}
-	if problem == nil {
-		return nil
-	}
-	return errcode.New(errcode.Disk, "nothing can be removed until what a standing order covers has been listed again, or `kettle unkeep` has ended that: %v", problem)
-}
+func (s *Service) Unread() error { return s.copies.kept.Unread() }

@@ -15,14 +15,13 @@ import (
 
 // restarted returns a machine that has started from a copy of this one's records, after a change to their files.
 func (m machine) restarted(change func(paths []string)) *machine {
-	cfg := m.service.cfg
-	cfg.Data = m.t.TempDir()
-	if err := os.CopyFS(cfg.Data, os.DirFS(m.service.cfg.Data)); err != nil {
+	data := m.t.TempDir()
+	if err := os.CopyFS(data, os.DirFS(m.data)); err != nil {
 		m.t.Fatal(err)
 	}
-	paths, _ := filepath.Glob(filepath.Join(cfg.Data, "orders", "*"))
+	paths, _ := filepath.Glob(filepath.Join(data, "orders", "*"))
 	change(paths)
-	m.service = Open(cfg, &m, &m)
+	m.open(data, m.service.cfg)
 	return &m
 }
 
@@ -53,11 +52,11 @@ func TestEverythingIsKeptWhileAnOrderedCopyHasNoList(t *testing.T) {
 				}
 			})
 			other := source.Key{Size: 77}
-			if !m.service.Keeps(other) {
+			if !m.service.cfg.Keeper.Keeps(other) {
 				s.t.Errorf("with %s records, files may go at once", name)
 			}
 			m.run()
-			if m.wantKept("a"); m.service.Keeps(other) {
+			if m.wantKept("a"); m.service.cfg.Keeper.Keeps(other) {
 				s.t.Errorf("with %s records, everything is still kept after the copy has been listed again", name)
 			}
 		})

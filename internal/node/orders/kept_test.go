@@ -12,7 +12,7 @@ func TestACopyStaysKeptUntilARenamedSiteHasLookedAtTheOrigin(t *testing.T) {
 		m := *s.machines[0]
 		cfg := m.service.cfg
 		cfg.Site = "renamed"
-		m.service = Open(cfg, &m, &m) // It has no coordinator, so nobody looks.
+		m.open(m.data, cfg) // It has no coordinator, so nobody looks.
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 		defer cancel()
 		m.service.Run(ctx)

@@ -4,7 +4,7 @@
 // and gets that. So nobody hands out work, and a machine that is new, wiped or relabelled needs no special care.
 //
 //	commands.go  giving, ending and listing orders
-//	copies.go    getting and keeping what the orders ask of this machine
+//	copies.go    which versions this machine keeps, by way of package keep
 //	pursue.go    choosing which version to get next, and which stand in for it
 //	stored.go    remembering that across restarts
 //	scout.go     asking the origin for new versions, once for the site
@@ -23,19 +23,20 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Config is a service's settings.
 type Config struct {
-	Data, Site string
+	Site string
 	// Self has the machine's address, name and labels.
 	Self wire.MachineInfo
-	Log  *slog.Logger
+	// Keeper keeps the ordered copies.
+	Keeper *keep.Keeper
+	Log    *slog.Logger
 }
 
 // Fleet is the site's table, and the way to other nodes. It is a [names.Service].
@@ -58,16 +59,9 @@ type Host interface {
 	) (_ source.Listing, remembered bool, _ error)
 	// Repositories asks the hub for those of an organisation's owner.
 	Repositories(ctx context.Context, org source.Organisation, token string) ([]hf.Repository, error)
-	// Get returns once the store has the files that a task chooses, and shares none. If they cannot all fit, it evicts nothing.
-	Get(ctx context.Context, task Task, observer Observer) error
-	// Has reports whether the store has all of some files.
-	Has(files []source.Entry) bool
-	// Shares reports whether somebody could save over one of some stored files.
-	Shares(files []source.Entry) bool
-	// IsRight hashes some stored files, and reports whether they are all whole.
-	IsRight(ctx context.Context, files []source.Entry) bool
-	// WithRoom calls write, which saves a list of so many files, and again after evicting cache if the disk is full.
-	WithRoom(ctx context.Context, files int, write func() error) error
+	// Get lists the files that a task chooses, and passes them to secure, with the way to fetch them. It may do that again with
+	// another token.
+	Get(ctx context.Context, task Task, waiting func(reason string), secure Secure) error
 	// Drained reports whether the machine is being retired.
 	Drained() bool
 	// Lasting returns the members that are not marked as spot. Only a coordinator knows them.
@@ -85,13 +79,8 @@ type Task struct {
 // Outlasts reports whether the task's copy of a listing may come to be the last one; see [inventory.Release.ByIdentifier].
 func (t Task) Outlasts(listing source.Listing) bool { return t.record(listing, nil).byIdentifier() }
 
-// Observer follows a call of [Host.Get].
-type Observer interface {
-	// Listed comes before any room is taken for the files. It returns the older versions that may be evicted, if that makes them fit.
-	Listed(listing source.Listing, files []source.Entry) (yielding []inventory.Release)
-	// Progress also says what the listing is waiting for, under an empty path.
-	Progress(status.File)
-}
+// Secure returns once the store has some files of a listing, and shares none.
+type Secure func(listing source.Listing, files []source.Entry, fetch keep.Fetch) error
 
 // Service is one node's part in standing orders. It is safe for concurrent use.
 type Service struct {
@@ -116,7 +105,7 @@ type site struct {
 	term int
 }
 
-// Open reads what the disk says. From then on Kept protects what the orders cover. Run must follow.
+// Open reads what the disk says. From then on the keeper protects what the orders cover. Run must follow.
 func Open(cfg Config, fleet Fleet, host Host) *Service {
 	s := &Service{cfg: cfg, fleet: fleet, host: host, news: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
 	s.board.reports = map[wire.Addr]wire.OrderReport{}

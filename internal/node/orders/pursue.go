@@ -2,12 +2,8 @@ package orders
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // lineage is the IDs of an order's copies of one repository. Only those can stand in for each other.
@@ -28,25 +24,28 @@ func (g goal) lineageOf(repo string) string {
 
 // pursue starts a goal's next fetch, and returns the IDs of the copies that it needs. Its versions are fetched one at a time, so
 // that the newest has the links and the room first. The caller holds guard.
-func (c *copies) pursue(ctx context.Context, g goal) (needed []uint64) {
+func (c *copies) pursue(g goal) (needed []uint64) {
 	lineages, busy := c.lineages(g), false
 	for _, task := range g.tasks {
 		id, l := g.id(task), lineages[g.lineageOf(task.Target.Repo)]
 		k := c.byID[id]
-		if k.whole {
+		if k.state.Whole {
 			continue
 		}
-		if k.cancel == nil && !busy && len(l.finishing) == 0 && !time.Now().Before(k.retryAt) {
+		if k.state.Due && !busy && len(l.finishing) == 0 {
 			k.older, k.standIns = slices.Concat(l.standIns, l.wanted[:slices.Index(l.wanted, id)]), len(l.standIns)
-			if busy = c.stopFetches(k.rivals()); !busy {
-				c.fetch(ctx, g.order, task, k)
+			for _, rival := range k.rivals() { // A fetch has to give its room back first.
+				busy = c.kept.Interrupt(rival) || busy
+			}
+			if !busy {
+				c.fetch(g.order, task, id)
 			}
 		}
-		busy = busy || k.cancel != nil && time.Since(k.moved) < StallTime
+		busy = busy || k.state.Fetching && k.state.Idle < StallTime
 	}
 	key := g.order.Key()
 	for id, k := range c.byID {
-		if k.Order == key && k.saved && !g.looked(k.Title.Name) { // The site may have a new name.
+		if k.Order == key && k.state.Recorded && !g.looked(k.Title.Name) { // The site may have a new name.
 			needed = append(needed, id)
 		}
 	}
@@ -62,8 +61,9 @@ func (c *copies) lineages(g goal) map[string]*lineage {
 	for _, task := range slices.Backward(g.tasks) {
 		id, name := g.id(task), g.lineageOf(task.Target.Repo)
 		if c.byID[id] == nil {
-			c.byID[id] = &orderedCopy{stored: stored{Order: key}}
+			c.byID[id] = &orderedCopy{state: c.kept.State(id)}
 		}
+		c.byID[id].Order = key
 		lineages[name] = cmp.Or(lineages[name], &lineage{})
 		lineages[name].wanted = append(lineages[name].wanted, id)
 	}
@@ -95,9 +95,9 @@ func (c *copies) rank(l *lineage) {
 	for _, id := range l.wanted {
 		k := c.byID[id]
 		if k.Rank <= top {
-			k.Rank, k.reranked = top+1, true
+			k.Rank, k.outdated = top+1, true
 		}
-		if top = k.Rank; !k.whole {
+		if top = k.Rank; !k.state.Whole {
 			lacking++
 		}
 	}
@@ -109,7 +109,7 @@ func (c *copies) rank(l *lineage) {
 
 // isComing reports whether the copy is being fetched, and has made progress lately or has only to be checked.
 func (k *orderedCopy) isComing() bool {
-	lacks := func(e source.Entry) bool { return k.held[e.Path] < e.Key.Size }
-	return k.cancel != nil && k.problem == nil &&
-		(time.Since(k.moved) < StallTime || k.Files != nil && len(k.waiting) == 0 && !slices.ContainsFunc(k.Files, lacks))
+	s := k.state
+	onlyChecks := s.Files != nil && s.Waiting == "" && s.Held >= s.Size
+	return s.Fetching && failure(s) == nil && (s.Idle < StallTime || onlyChecks)
 }

@@ -15,26 +15,25 @@ import (
 // vouchPause spaces the questions to a machine that is hashing its copy.
 const vouchPause = 100 * time.Millisecond
 
-// audit is one hashing of a copy. Its fields are guarded as the copy's are.
-type audit struct {
-	started, right bool
-	asked, ended   time.Time
-}
-
-// AnswersFor returns the releases of which this machine's ordered copy may be the last. It does no I/O.
-func (s *Service) AnswersFor() (releases []inventory.Release) {
+// AnswersFor returns the releases of which this machine's ordered copy may be the last. It fails while a record cannot be read,
+// since that may list another. It does no I/O.
+func (s *Service) AnswersFor() (releases []inventory.Release, _ error) {
 	drained := s.host.Drained()
-	for _, record := range s.copies.where(func(k *orderedCopy) bool { return k.mayBeLast() && !(drained && k.Relieved) }) {
-		releases = append(releases, record.release())
+	for _, record := range s.copies.where(s.copies.mayBeLast) {
+		if !drained || !record.Relieved {
+			releases = append(releases, record.release())
+		}
 	}
-	return releases
+	return releases, s.Unread()
 }
 
-func (k *orderedCopy) mayBeLast() bool { return k.protects() && k.byIdentifier() }
+func (c *copies) mayBeLast(id uint64, k *orderedCopy) bool {
+	return k.byIdentifier() && c.kept.State(id).Protected
+}
 
 // SeekRelief asks the site's other machines to vouch for those releases. This one must be drained.
 func (s *Service) SeekRelief(ctx context.Context, waiting func(reason string)) error {
-	for id, record := range s.copies.where((*orderedCopy).mayBeLast) {
+	for id, record := range s.copies.where(s.copies.mayBeLast) {
 		reply, _, err := s.fleet.CallOrders(ctx, s.cfg.Self.Addr, wire.OrderCall{Reach: wire.ReachSite, Holders: record.Order})
 		relieved := false
 		for _, holder := range reply.Holders {
@@ -45,7 +44,7 @@ func (s *Service) SeekRelief(ctx context.Context, waiting func(reason string)) e
 		}
 		s.copies.guard.Lock()
 		if k := s.copies.byID[id]; k != nil {
-			k.Relieved, k.reranked = relieved, true
+			k.Relieved, k.outdated = relieved, true
 			signal(s.copies.wake)
 		}
 		s.copies.guard.Unlock()
@@ -61,7 +60,7 @@ func (s *Service) EndRelief() {
 	s.copies.guard.Lock()
 	defer s.copies.guard.Unlock()
 	for _, k := range s.copies.byID {
-		k.Relieved, k.reranked = false, k.reranked || k.Relieved
+		k.Relieved, k.outdated = false, k.outdated || k.Relieved
 	}
 	signal(s.copies.wake)
 }
@@ -88,36 +87,12 @@ func (s *Service) holders(ctx context.Context, order uint64) (holders []wire.Add
 
 // vouch answers [wire.OrderCall.Vouch].
 func (c *copies) vouch(id uint64, waited time.Duration) (reply wire.OrderReply) {
-	if c.host.Drained() {
-		return reply
-	}
-	c.guard.Lock()
-	defer c.guard.Unlock()
-	k := c.byID[id]
-	if k == nil || !k.whole || !k.saved {
+	if c.host.Drained() || !c.kept.State(id).Whole || !c.records.Saved(id) {
 		return reply
 	}
 	if waited < vouchPause { // A hash that began now would seem too old if a later call took longer on its way than this one.
 		return wire.OrderReply{Pending: true}
 	}
-	if k.audit == nil || !k.audit.ended.IsZero() && time.Since(k.audit.asked) > waited {
-		k.audit = &audit{asked: time.Now()}
-		signal(c.wake)
-	}
-	return wire.OrderReply{Pending: k.audit.ended.IsZero(), Vouched: k.audit.right}
-}
-
-// startAudit hashes a copy, if vouch has asked for that. The caller holds guard.
-func (c *copies) startAudit(ctx context.Context, k *orderedCopy) {
-	a, files := k.audit, k.Files
-	if a == nil || a.started {
-		return
-	}
-	a.started = true
-	c.workers.Go(func() {
-		right := c.host.IsRight(ctx, files)
-		c.guard.Lock()
-		defer c.guard.Unlock()
-		a.right, a.ended = right, time.Now()
-	})
+	verified := c.kept.Check(id, time.Now().Add(-waited))
+	return wire.OrderReply{Pending: !verified, Vouched: verified}
 }

@@ -11,7 +11,7 @@ func TestAMachineVouchesOnlyByAHashThatBeganAfterItWasAsked(t *testing.T) {
 		s.keep(branch, 1, 0)
 		asker, holder := s.machines[0].service, s.machines[1]
 		holder.wantKept("a")
-		for id := range holder.service.copies.where((*orderedCopy).protects) {
+		for id := range holder.service.copies.where(func(uint64, *orderedCopy) bool { return true }) {
 			if !asker.askToVouch(s.t.Context(), holder.service.cfg.Self.Addr, id) {
 				s.t.Fatal("it does not vouch for a sound copy")
 			}

@@ -3,6 +3,7 @@ package orders
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"maps"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
+	"github.com/kettle-swarm/kettle/internal/node/keep/keeptest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -43,11 +46,15 @@ type testSite struct {
 	lists    int
 }
 
-// machine implements Fleet and Host. Each version has one file, which is named after its commit.
+// machine implements Fleet, Host and keep.Store. Each version has one file, which is named after its commit.
 type machine struct {
 	*testSite
+	keeptest.Store
 	service *Service
-	stored  map[string]bool
+	// data is the data folder, and yielding has the releases that the last fetch was allowed to evict.
+	data     string
+	yielding []inventory.Release
+	stored   map[string]bool
 	// stuck has the commits that never arrive, and failures the errors of those that fail.
 	stuck    map[string]bool
 	failures map[string]error
@@ -65,7 +72,7 @@ func onSite(t *testing.T, size int, test func(*testSite)) {
 		for i := range size {
 			m := &machine{testSite: s, stored: map[string]bool{}, stuck: map[string]bool{}, failures: map[string]error{}}
 			self := wire.MachineInfo{Addr: wiretest.Addr(i + 1)}
-			m.service = Open(Config{Data: t.TempDir(), Site: "here", Self: self, Log: slog.New(slog.DiscardHandler)}, m, m)
+			m.open(t.TempDir(), Config{Site: "here", Self: self, Log: slog.New(slog.DiscardHandler)})
 			m.service.Observe(wiretest.Addr(1), size)
 			s.machines = append(s.machines, m)
 		}
@@ -76,6 +83,17 @@ func onSite(t *testing.T, size int, test func(*testSite)) {
 		}
 		test(s)
 	})
+}
+
+// open gives the machine a new service.
+func (m *machine) open(data string, cfg Config) {
+	cfg.Keeper = keep.New(keep.Config{Data: data, Store: m, Log: cfg.Log})
+	m.data, m.service = data, Open(cfg, m, m)
+}
+
+func (m *machine) kept() []inventory.Release {
+	releases, _ := m.service.cfg.Keeper.Kept()
+	return releases
 }
 
 // do changes the site, and lets a few minutes pass.
@@ -114,7 +132,7 @@ func (s *testSite) tally() wire.OrderTally {
 func (m *machine) wantKept(want ...string) {
 	m.t.Helper()
 	var got []string
-	for _, r := range m.service.Kept() {
+	for _, r := range m.kept() {
 		if m.Has([]source.Entry{{Path: r.Version}}) {
 			got = append(got, r.Version)
 		}
@@ -199,7 +217,11 @@ func (s *testSite) ResolveOrder(ctx context.Context, target source.Target, _ str
 }
 
 func listingOf(repo, commit string) source.Listing {
-	return source.Listing{Repo: repo, Commit: commit, Files: []source.Entry{{Path: commit, Key: source.Key{Kind: source.SHA256, Size: 1}}}}
+	return source.Listing{Repo: repo, Commit: commit, Files: []source.Entry{{Path: commit, Key: keyOf(commit)}}}
+}
+
+func keyOf(commit string) source.Key {
+	return source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(commit)), Size: 1}
 }
 
 func (s *testSite) Repositories(context.Context, source.Organisation, string) (repos []hf.Repository, _ error) {
@@ -218,20 +240,31 @@ func (s *testSite) Roster(context.Context) (members, present []wire.Addr, _ erro
 	return members, present, nil
 }
 
-func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err error) {
+func (m *machine) Get(ctx context.Context, task Task, _ func(string), secure Secure) error {
 	listing := listingOf(task.Target.Repo, task.Commit)
 	time.Sleep(time.Second) // The lookup takes time, and the search for room does not.
-	yielding := observer.Listed(listing, listing.Files)
+	return secure(listing, listing.Files, func(ctx context.Context, progress func(status.File), _ keep.Sealed) error {
+		return m.fetch(ctx, task, progress)
+	})
+}
+
+func (m *machine) Reserve(_ context.Context, _ []source.Key, yielding []inventory.Release) (func(), error) {
+	m.locked(func() { m.yielding = yielding })
+	return func() {}, nil
+}
+
+func (m *machine) fetch(ctx context.Context, task Task, progress func(status.File)) (err error) {
 	var seconds int64
-	m.locked(func() { seconds = m.seconds })
+	var yielding []inventory.Release
+	m.locked(func() { seconds, yielding = m.seconds, m.yielding })
 	for second := range seconds {
 		if err := loop.Sleep(ctx, time.Second); err != nil {
 			return err
 		}
-		observer.Progress(status.File{Path: "part", Held: second + 1})
+		progress(status.File{Path: "part", Held: second + 1})
 	}
 	var stuck bool
-	kept := m.service.Kept()
+	kept := m.kept()
 	for _, old := range yielding {
 		if !slices.ContainsFunc(kept, old.Same) {
 			m.t.Errorf("%s is cache for everybody, while only its successor may evict it", old.Version)
@@ -250,17 +283,22 @@ func (m *machine) Get(ctx context.Context, task Task, observer Observer) (err er
 		m.stored[task.Commit] = !stuck && err == nil
 	})
 	if stuck {
-		observer.Progress(status.File{Path: task.Commit, Waiting: "nobody has it"})
+		progress(status.File{Path: task.Commit, Waiting: "nobody has it"})
 		<-ctx.Done()
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (*machine) Shares([]source.Entry) bool { return false }
-
-func (*machine) WithRoom(_ context.Context, _ int, write func() error) error { return write() }
-
-func (m *machine) IsRight(_ context.Context, files []source.Entry) bool { return m.Has(files) }
+func (m *machine) Verify(_ context.Context, key source.Key) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for commit, stored := range m.stored {
+		if stored && keyOf(commit) == key {
+			return nil
+		}
+	}
+	return errors.New("the file is missing")
+}
 
 func (*machine) Drained() bool { return false }
 

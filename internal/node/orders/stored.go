@@ -2,17 +2,12 @@ package orders
 
 import (
 	"cmp"
-	"fmt"
-	"log/slog"
-	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
-	"github.com/kettle-swarm/kettle/internal/storage/record"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // stored is the record of a version that has been whole. With it, a node that restarts protects the files from its first
@@ -63,7 +58,7 @@ func (s stored) isAnonymous() bool { return !s.ID.IsZero() && s.Title.Version ==
 
 func (s stored) release() inventory.Release {
 	r := inventory.NewRelease(source.Listing{Files: s.Files}, nil, s.ID)
-	r.Title, r.Ordered, r.ByIdentifier, r.Promised = s.Title, true, s.byIdentifier(), !s.Arrived.IsZero()
+	r.Title, r.Ordered, r.ByIdentifier = s.Title, true, s.byIdentifier()
 	if r.OrderedAs = s.ID; s.isAnonymous() && s.isLoneFile() { // The catalog knows a lone file by the identifier of a folder of it.
 		if id, err := (source.Listing{Files: s.Files}).ReleaseID(); err == nil {
 			r.ID, r.Version = id, id.String()
@@ -72,38 +67,8 @@ func (s stored) release() inventory.Release {
 	return r
 }
 
-// disk is the folder "orders" in a data folder, with a record for each copy. Its calls must not overlap.
-type disk struct {
-	dir string
-	log *slog.Logger
-}
+// Contents implements keep.Record.
+func (s stored) Contents() *keep.Contents { return keep.NewContents(s.release(), s.Files) }
 
-func diskIn(cfg Config) disk { return disk{filepath.Join(cfg.Data, "orders"), cfg.Log} }
-
-func (d disk) file(id uint64) record.File[stored] {
-	return record.Twice[stored](vfs.OS{}, filepath.Join(d.dir, fmt.Sprintf("%016x", id)))
-}
-
-// list returns the IDs of the records.
-func (d disk) list() (ids []uint64, _ error) {
-	names, err := record.Names(vfs.OS{}, d.dir)
-	for _, name := range names {
-		if id, err := strconv.ParseUint(name, 16, 64); err == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
-}
-
-func (d disk) save(id uint64, s stored) error {
-	if err := record.MakeFolder(vfs.OS{}, d.dir); err != nil {
-		return err
-	}
-	return d.file(id).Save(s)
-}
-
-func (d disk) remove(id uint64) {
-	if err := d.file(id).Remove(); err != nil {
-		d.log.Warn("cannot remove the record of a version that is no longer kept; it is tried again after a restart", "error", err)
-	}
-}
+// recordFolder has a record for each copy, named after the copy's ID.
+var recordFolder = keep.Folder{Path: "orders", Twice: true}

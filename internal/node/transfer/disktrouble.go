@@ -88,7 +88,7 @@ func (s *openFiles) retryLater(key source.Key, err error) {
 	}
 	if err != nil {
 		s.log.Warn("cannot use a stored file; it is kept, and will be tried again", "key", key, "error", err)
-		s.collector.Doubt()
+		s.diskFailed()
 	}
 	t := &diskTrouble{failing: err != nil, pause: firstDiskPause}
 	s.troubles.add(key, t)

@@ -28,6 +28,8 @@ type openFiles struct {
 	store *storage.Store
 	wants *wants
 	log   *slog.Logger
+	// diskFailed is Config.DiskFailed.
+	diskFailed func()
 	// collector makes room for wanted files. It is set last, since it needs openFiles.
 	collector *gc.Collector
 	// origin tells the parts of an object whose checksum needs them.
@@ -76,7 +78,7 @@ type slot struct {
 
 func newOpenFiles(l *coreLoop, w *wants, cfg Config) *openFiles {
 	return &openFiles{
-		loop: l, store: cfg.Store, wants: w, log: cfg.Log, origin: cfg.Origin, private: cfg.Ledger,
+		loop: l, store: cfg.Store, wants: w, log: cfg.Log, origin: cfg.Origin, private: cfg.Ledger, diskFailed: cfg.DiskFailed,
 		slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
 		troubles: diskTroubles{byKey: map[source.Key]*diskTrouble{}},
 		recovery: recovery{loop: l, patience: diskPatience, keys: map[source.Key]bool{}},

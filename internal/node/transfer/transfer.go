@@ -43,7 +43,9 @@ type Config struct {
 	Site   string
 	// WANRate limits the traffic to each other site, in bytes a second. Zero means no limit.
 	WANRate int64
-	Log     *slog.Logger
+	// DiskFailed is called when the disk first fails to read a stored file. It must not block.
+	DiskFailed func()
+	Log        *slog.Logger
 }
 
 // Service transfers the files of one node.

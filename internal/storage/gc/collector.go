@@ -66,7 +66,6 @@ type Collector struct {
 	// keptChanged wakes guardKept, which sets atRisk while it cannot unshare some file.
 	keptChanged chan struct{}
 	atRisk      atomic.Bool
-	doubted     chan struct{} // wakes Scrub
 
 	// expected is the time by which a file that is only lingering will be free.
 	expected atomic.Pointer[time.Time]
@@ -88,7 +87,7 @@ func New(cfg Config, host Host) *Collector {
 		cfg: cfg, host: host, imports: imports{byUser: map[*storage.Need]bool{}},
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
-		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
+		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1),
 	}
 	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
 	cfg.Store.Keeps = g.keepsFile
