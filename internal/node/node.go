@@ -316,7 +316,6 @@ func (n *Node) startCore(roster membership.Record) {
 // openCollector makes the collector, and tells the other parts what may not be removed.
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
-	files.Published = n.keeper.KeepsExclusively
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
 		Published: keptForFleet{n.keeper, n.names}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,

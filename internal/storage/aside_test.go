@@ -119,8 +119,7 @@ func TestNoFailedReadOrOpenLosesAPiece(t *testing.T) {
 				for after, struck := 0, true; struck; after++ {
 					disk := newAiling()
 					store := openStore(t, disk, dataDir)
-					store.Published = func(source.Key) bool { return kind == "kept" }
-					store.Keeps = func(source.Key) bool { return strings.HasPrefix(kind, "pinned") }
+					store.Protection = protectAll(map[string]Protection{"kept": Isolated, "pinned and delivered": Unshared}[kind])
 					f := openFile(t, store, key)
 					small.finish(t, f)
 					if check(t, f.Close()); strings.HasSuffix(kind, "delivered") {
@@ -170,7 +169,7 @@ func TestAFileThatStaysUnreadableCanBeFetchedAgain(t *testing.T) {
 func TestAWrongPieceDoesNotReplaceOneThatCouldNotBeRead(t *testing.T) {
 	fake := vfstest.New()
 	store := openStore(t, fake, dataDir)
-	store.Published = func(source.Key) bool { return true }
+	store.Protection = protectAll(Isolated)
 	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
 	check(t, err)
 	failReads(fake, sealedSuffix)
@@ -185,7 +184,7 @@ func TestAnIrreplaceableFileOutlivesWrongReads(t *testing.T) {
 	for _, delivered := range []bool{false, true} {
 		fake := vfstest.New()
 		store := openStore(t, fake, dataDir)
-		store.Keeps = func(source.Key) bool { return true }
+		store.Protection = protectAll(Unshared)
 		f := openFile(t, store, small.key)
 		small.finish(t, f)
 		check(t, fake.Link(f.Path(), "/var/link"))

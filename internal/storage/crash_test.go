@@ -181,7 +181,7 @@ var stories = map[string]func(*life){
 		l.seal()
 	},
 	"repair of a kept file": func(l *life) {
-		l.store.Published = func(source.Key) bool { return true }
+		l.store.Protection = protectAll(Isolated)
 		l.download(small.key)
 		l.drop(1)
 		l.write(1)

@@ -311,7 +311,7 @@ func FuzzLedger(f *testing.F) {
 func TestAKeptFileIsRepairedOnAFullDisk(t *testing.T) {
 	s, fake := newSample(fourPieces), vfstest.New()
 	store := openStore(t, fake, dataDir)
-	store.Published = func(key source.Key) bool { return key == s.key }
+	store.Protection = isolateOnly(s.key)
 	for _, key := range []source.Key{s.urlKey(), s.key} {
 		f := openFile(t, store, key)
 		s.finish(t, f)
@@ -327,7 +327,7 @@ func TestAKeptFileIsRepairedOnAFullDisk(t *testing.T) {
 func TestAKeptFileIsNeverRepairedThroughAUsersLink(t *testing.T) {
 	fake := vfstest.New()
 	store := openStore(t, fake, dataDir)
-	store.Published = func(source.Key) bool { return true }
+	store.Protection = protectAll(Isolated)
 	f := openFile(t, store, small.key)
 	small.finish(t, f)
 	check(t, fake.Link(f.Path(), "/var/delivery"))

@@ -110,7 +110,7 @@ func TestBlocksThatWereOnlyAllocatedAreNotTakenForLostPieces(t *testing.T) {
 	s := newSample(fourPieces)
 	for dir, fs := range map[string]vfs.FS{dataDir: vfstest.New(), t.TempDir(): vfs.OS{}} {
 		f := openDirect(t, fs, dir, s.key)
-		f.store.Keeps = func(source.Key) bool { return true }
+		f.store.Protection = protectAll(Unshared)
 		s.write(t, f, 0)
 		check(t, f.Close())
 		f = openFile(t, f.store, s.key)

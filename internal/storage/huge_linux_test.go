@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -82,7 +81,7 @@ func TestHugePagesThatWereNeverWrittenAreNotTakenForLostPieces(t *testing.T) {
 	f := openHuge(t, s)
 	_, err := f.data.WriteAt(make([]byte, s.key.Size-s.layout.PieceLength), s.layout.PieceLength) // in case the kernel gave none
 	check(t, err)
-	f.store.Keeps = func(source.Key) bool { return true }
+	f.store.Protection = protectAll(Unshared)
 	check(t, f.Close())
 	f = openFile(t, f.store, s.key)
 	if aside, _ := f.Aside(); aside > 0 {

@@ -13,18 +13,32 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Invariant: the inode of a kept file is linked outside the store only for read-only mounts, and that of a published one
+// Invariant: the inode of a kept file is linked outside the store only for read-only mounts, and that of an isolated one
 // not at all. Otherwise root, saving over a delivery, would destroy it. File.Unshare establishes this, and Store.Share and
 // Store.linkTwin preserve it.
+
+// Protection is how far a stored file is kept from users' links. The store does not know why a file is kept.
+type Protection int
+
+const (
+	// Unprotected is for cache, which deliveries may link.
+	Unprotected Protection = iota
+	// Unshared is for a kept file, which only read-only mounts may link.
+	Unshared
+	// Isolated is for a kept file that nothing outside the store may link, and whose keeper watches its inode.
+	Isolated
+)
 
 // ErrKept reports that a file may not be linked, because it is kept.
 var ErrKept = errors.New("it is pinned, added, published or ordered, and saving over a link would destroy the node's copy")
 
 // Kept reports whether the node keeps a key's content, under that key or another. It does no I/O.
-func (s *Store) Kept(key source.Key) bool { return slices.ContainsFunc(s.Alike(key), s.named) }
+func (s *Store) Kept(key source.Key) bool { return slices.ContainsFunc(s.Alike(key), s.Keeps) }
 
-// named reports whether a file is kept under this very key.
-func (s *Store) named(key source.Key) bool { return s.Keeps(key) || s.Published(key) }
+// Keeps reports whether a file is kept under this very key. It does no I/O.
+func (s *Store) Keeps(key source.Key) bool { return s.Protection(key) != Unprotected }
+
+func (s *Store) isolated(key source.Key) bool { return s.Protection(key) == Isolated }
 
 // exclusive reports whether the invariant covers a key. An import is covered from before its addition has been recorded.
 func (s *Store) exclusive(key source.Key) bool { return s.beingImported(key) || s.Kept(key) }
@@ -54,7 +68,7 @@ func (s *Store) Overwritable(key source.Key) bool {
 	defer data.Close()
 	forVolumes := func(private bool) bool {
 		return s.hasAudience(names, Recipient{Private: private, ReadOnlyMount: true}.record(info)) && vfs.HasAccess(data, private) &&
-			!slices.ContainsFunc(s.Alike(key), s.Published)
+			!slices.ContainsFunc(s.Alike(key), s.isolated)
 	}
 	return vfs.HasWriter(data) || info.Links > len(names) && !slices.ContainsFunc([]bool{false, true}, forVolumes)
 }
@@ -160,7 +174,7 @@ func (f *File) reclaim() (bool, error) {
 		return false, nil //nolint:nilerr // A copy may still work.
 	}
 	names := s.namesOf(f.key, info)
-	needed := func(twin source.Key) bool { return twin != f.key && s.named(twin) }
+	needed := func(twin source.Key) bool { return twin != f.key && s.Keeps(twin) }
 	if !slices.Contains(names, f.key) || info.Links > len(names) || slices.ContainsFunc(names, needed) {
 		return false, nil
 	}

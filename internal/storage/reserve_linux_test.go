@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
@@ -44,7 +43,7 @@ func TestAnUnfinishedKeptFileThatHasBeenReadHasNoDamagedPieces(t *testing.T) {
 	_, err := os.ReadFile(store.path(s.key, partSuffix)) // ext4 shows no hole where it has cached the zeros.
 	check(t, err)
 	store = openStore(t, vfs.OS{}, dir)
-	store.Keeps = func(source.Key) bool { return true }
+	store.Protection = protectAll(Unshared)
 	f := openFile(t, store, s.key)
 	s.expect(t, f, 0, 1, 2)
 	if pieces, _ := f.Aside(); pieces > 0 {

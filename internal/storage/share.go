@@ -109,7 +109,7 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 
 // keptFrom reports whether a recipient may have no link to a file, because it is kept.
 func (s *Store) keptFrom(to Recipient, key source.Key) bool {
-	return slices.ContainsFunc(s.Alike(key), func(twin source.Key) bool { return s.Published(twin) || !to.ReadOnlyMount && s.exclusive(twin) })
+	return slices.ContainsFunc(s.Alike(key), func(twin source.Key) bool { return s.isolated(twin) || !to.ReadOnlyMount && s.exclusive(twin) })
 }
 
 // WillCopy reports whether Share is sure to refuse a recipient's link, as things stand.

@@ -118,7 +118,7 @@ func TestVolumesShareOnlyWithEachOtherAndWithAPin(t *testing.T) {
 	check(t, os.Remove(hers))
 	check(t, share(t, store, small.key, volume, filepath.Join(dir, "first")))
 	wantError(t, share(t, store, small.key, Recipient{UID: alice}, hers), ErrShared)
-	store.Keeps = func(source.Key) bool { return true }
+	store.Protection = protectAll(Unshared)
 	check(t, share(t, store, small.key, volume, filepath.Join(dir, "second")))
 	if store.Overwritable(small.key) {
 		t.Error("a pin would take a second copy for read-only mounts")

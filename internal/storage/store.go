@@ -93,9 +93,8 @@ type Store struct {
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin func(key, twin source.Key) error
-	// Keeps reports whether the node keeps a key, or may do so: it is pinned, added, published or ordered. Published reports
-	// whether that is for a published release; see kept.go. Set them before any file is opened. They must not call the store.
-	Keeps, Published func(source.Key) bool
+	// Protection says how the node keeps a key, or may do so; see kept.go. Set it before any file is opened. It must not call the store.
+	Protection func(source.Key) Protection
 
 	// minDirectPiece is the constant of that name, except in tests.
 	minDirectPiece int64
@@ -138,8 +137,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		minDirectPiece: minDirectPiece,
 		firstReaders:   newReaders(firstReaders),
 		nameSyncs:      nameSyncs{turn: make(chan struct{}, 1)},
-		Published:      func(source.Key) bool { return false },
-		Keeps:          func(source.Key) bool { return false },
+		Protection:     func(source.Key) Protection { return Unprotected },
 		needsCopy:      map[source.Key]bool{},
 		records:        newRecords(),
 		open:           map[source.Key]*File{},

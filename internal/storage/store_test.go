@@ -165,7 +165,7 @@ func TestTheTwinOfAPublishedFileLeavesADeliveryToo(t *testing.T) {
 	small.finish(t, published)
 	check(t, twin.Close())
 	check(t, os.Link(twin.Path(), filepath.Join(t.TempDir(), "delivered")))
-	store.Published = func(key source.Key) bool { return key == small.key }
+	store.Protection = isolateOnly(small.key)
 	if _, err := published.Isolate(t.Context()); err != nil || store.Exposed(small.gitKey()) {
 		t.Errorf("the twin has stayed with the delivery (%v)", err)
 	}

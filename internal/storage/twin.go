@@ -84,7 +84,7 @@ func (s *Store) borrow(key source.Key) bool {
 // keep it on the disk anyway. But an overwritable one will not do if the data is kept, which may change during the comparison.
 func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64, kept func() bool) (string, mark) {
 	twins := s.twins(sum, size)
-	if own := contentKey(sum, size); s.Published(own) && slices.Contains(twins, own) { // Its keeper is watching that inode.
+	if own := contentKey(sum, size); s.isolated(own) && slices.Contains(twins, own) { // Its keeper is watching that inode.
 		twins = []source.Key{own}
 	}
 	for _, twin := range twins {
@@ -112,7 +112,7 @@ func (f *File) GatherTwins(ctx context.Context) error {
 		together := s.namesOf(f.key, f.stamp)
 		for _, twin := range s.Alike(f.key)[1:] {
 			apart := err == nil && f.frozen && !f.spoilt && slices.Contains(together, f.key) && !slices.Contains(together, twin)
-			if apart && !s.Published(twin) && !s.Exposed(twin) && !s.Exposed(f.key) && !f.data.HasWriter() {
+			if apart && !s.isolated(twin) && !s.Exposed(twin) && !s.Exposed(f.key) && !f.data.HasWriter() {
 				err = s.follow(ctx, twin, f)
 			}
 		}

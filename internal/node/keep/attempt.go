@@ -16,7 +16,7 @@ import (
 
 const (
 	firstRetryPause = time.Second
-	// maxFirstReadings is how many exclusive copies from before the start are read at once.
+	// maxFirstReadings is how many isolated copies from before the start are read at once.
 	maxFirstReadings = 2
 	// turnTime is how long one of those holds up the next, since a damaged one may wait for other machines.
 	turnTime = 30 * time.Second
@@ -27,7 +27,7 @@ const (
 type Source func(ctx context.Context, attempt *Attempt) error
 
 // Fetch pulls a copy's files into the store. It calls sealed for each file once that is verified, and those calls do not overlap.
-// For an exclusive copy it must have read the file back from the disk by then.
+// For an isolated copy it must have read the file back from the disk by then.
 type Fetch func(ctx context.Context, progress func(status.File), sealed Sealed) error
 
 // Sealed takes a file that has just been verified.
@@ -54,7 +54,7 @@ type Attempt struct {
 func (g *Group) startAttempt(c *keptCopy, src Source) {
 	ctx, cancel := context.WithCancel(g.ctx)
 	a := &Attempt{
-		group: g, copy: c, cancel: cancel, takesTurn: c.inherited && g.policy.Exclusive,
+		group: g, copy: c, cancel: cancel, takesTurn: c.inherited && g.policy.Isolated,
 		held: map[string]int64{}, reasons: map[string]string{},
 	}
 	if c.attempts == 0 { // A retry says nothing about the copies that may be waiting behind this one.
@@ -78,7 +78,7 @@ func (a *Attempt) finish(err error) {
 	g.mu.Lock()
 	contents := c.contents
 	g.mu.Unlock()
-	onlyShared := !g.policy.Exclusive && errcode.Is(err, errcode.NoSpace) && contents != nil && g.Store.Has(contents.Files)
+	onlyShared := !g.policy.Isolated && errcode.Is(err, errcode.NoSpace) && contents != nil && g.Store.Has(contents.Files)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -92,7 +92,7 @@ func (a *Attempt) finish(err error) {
 		return
 	}
 	c.stamps, c.pause, c.yielded = a.stamps, 0, false
-	if g.policy.Exclusive {
+	if g.policy.Isolated {
 		c.verified = now
 	}
 }
@@ -144,7 +144,7 @@ func (a *Attempt) Secure(ctx context.Context, contents *Contents, fetch Fetch, r
 	}
 	defer releaseRoom()
 	defer g.watchWork(a.copy, keys)()
-	if g.policy.Exclusive {
+	if g.policy.Isolated {
 		return a.fetchIsolated(ctx, fetch)
 	}
 	return a.fetchUnshared(ctx, contents.Files, fetch)

@@ -15,9 +15,9 @@ type Owner = uint64
 
 // Policy is what all copies of a group have in common.
 type Policy struct {
-	// Exclusive is for copies that other machines count on. Their files have no link outside the store, not even for a
+	// Isolated is for copies that other machines count on. Their files have no link outside the store, not even for a
 	// read-only mount. Such a copy is whole only once this process has read it from the disk, and the disk is probed.
-	Exclusive bool
+	Isolated bool
 	// MaxRetryPause bounds the pause after a failed attempt, which starts at a second and doubles.
 	MaxRetryPause time.Duration
 	// Changed gets a value when the caller should read the states, and call Ensure again. It must have room for one value.
@@ -94,7 +94,7 @@ type keptCopy struct {
 	whole bool
 	// shared is set if the last attempt left every file in the store, and found no room to unshare them.
 	shared bool
-	// stamps has each file's modification time while an exclusive copy is whole. The map is replaced, and never changed.
+	// stamps has each file's modification time while an isolated copy is whole. The map is replaced, and never changed.
 	stamps map[source.Key]time.Time
 	// promised is set once a record of the copy has been saved, unless the copy has since been displaced.
 	promised bool
@@ -144,7 +144,7 @@ func (k *Keeper) NewGroup(policy Policy) *Group {
 
 // Run looks after the copies until ctx ends. It then stops every attempt, and waits for those.
 func (g *Group) Run(ctx context.Context) {
-	if g.policy.Exclusive {
+	if g.policy.Isolated {
 		g.workers.Go(func() { g.repeat(ctx, ProbePause, g.probe) })
 	}
 	g.workers.Go(func() { g.repeat(ctx, lookPause, g.lookAtAll) })

@@ -22,7 +22,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -91,14 +90,19 @@ func (k *Keeper) Kept() (releases []inventory.Release, err error) {
 	return releases, err
 }
 
-// Keeps reports whether some copy has a file, or may have. It does no I/O.
-func (k *Keeper) Keeps(key source.Key) bool {
-	return slices.ContainsFunc(k.groups, func(g *Group) bool { return g.Keeps(key) })
-}
-
-// KeepsExclusively is Keeps for the groups whose policy is Exclusive.
-func (k *Keeper) KeepsExclusively(key source.Key) bool {
-	return slices.ContainsFunc(k.groups, func(g *Group) bool { return g.policy.Exclusive && g.Keeps(key) })
+// Protection returns the strongest that any copy gives a file, or may give it. It does no I/O.
+func (k *Keeper) Protection(key source.Key) storage.Protection {
+	protection := storage.Unprotected
+	for _, g := range k.groups {
+		switch {
+		case !g.Keeps(key):
+		case g.policy.Isolated:
+			return storage.Isolated
+		default:
+			protection = storage.Unshared
+		}
+	}
+	return protection
 }
 
 // signal wakes the goroutine that waits on a channel with room for one value.

@@ -41,12 +41,12 @@ func (f files) Contents() *keep.Contents {
 type machine struct {
 	keeptest.Store
 	*keep.Group
-	t         *testing.T
-	data      string
-	exclusive bool
-	keeper    *keep.Keeper
-	records   *keep.Records[files]
-	stop      func()
+	t        *testing.T
+	data     string
+	isolated bool
+	keeper   *keep.Keeper
+	records  *keep.Records[files]
+	stop     func()
 
 	mu                      sync.Mutex // guards what follows
 	stored, decayed, linked map[source.Key]bool
@@ -57,9 +57,9 @@ type machine struct {
 
 const readTime = time.Hour
 
-func onMachine(t *testing.T, exclusive bool, test func(*machine)) {
+func onMachine(t *testing.T, isolated bool, test func(*machine)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{t: t, data: t.TempDir(), exclusive: exclusive, stop: func() {}}
+		m := &machine{t: t, data: t.TempDir(), isolated: isolated, stop: func() {}}
 		m.stored, m.decayed, m.linked = map[source.Key]bool{}, map[source.Key]bool{}, map[source.Key]bool{}
 		m.restart()
 		defer func() { m.stop() }()
@@ -70,7 +70,7 @@ func onMachine(t *testing.T, exclusive bool, test func(*machine)) {
 func (m *machine) restart() (read map[keep.Owner]files, unread []keep.Owner) {
 	m.stop()
 	m.keeper = keep.New(keep.Config{Data: m.data, Store: m, Log: slog.New(slog.DiscardHandler)})
-	m.Group = m.keeper.NewGroup(keep.Policy{Exclusive: m.exclusive, MaxRetryPause: time.Minute, Changed: make(chan struct{}, 1)})
+	m.Group = m.keeper.NewGroup(keep.Policy{Isolated: m.isolated, MaxRetryPause: time.Minute, Changed: make(chan struct{}, 1)})
 	m.records = keep.NewRecords[files](m.Group, keep.Folder{Path: "some/records"})
 	read, unread, err := m.records.Load()
 	m.must(err)
@@ -121,7 +121,7 @@ func (m *machine) keepAndSave(owner keep.Owner, f files) {
 
 func (m *machine) wantKept(want string) {
 	m.t.Helper()
-	got := string(slices.DeleteFunc([]rune("abcd"), func(letter rune) bool { return !m.keeper.Keeps(keyOf(letter)) }))
+	got := string(slices.DeleteFunc([]rune("abcd"), func(letter rune) bool { return m.keeper.Protection(keyOf(letter)) == storage.Unprotected }))
 	if got != want {
 		m.t.Fatalf("the kept files are %q, not %q", got, want)
 	}
@@ -203,7 +203,7 @@ func TestARecordThatIsSavedAgainAfterAReleaseIsNotErased(t *testing.T) {
 	})
 }
 
-func TestAfterARestartAnExclusiveCopyIsWholeOnlyOnceItHasBeenRead(t *testing.T) {
+func TestAfterARestartAnIsolatedCopyIsWholeOnlyOnceItHasBeenRead(t *testing.T) {
 	onMachine(t, true, func(m *machine) {
 		m.keepAndSave(1, "a")
 		if read, _ := m.restart(); read[1] != "a" || m.State(1).Whole {
@@ -345,7 +345,7 @@ func TestKeptFilesAreReadAtTheStartAndEachWeek(t *testing.T) {
 	}
 }
 
-func TestTheScrubFindsDecayInAnExclusiveCopyAndDoesNotRepeatItsFirstReading(t *testing.T) {
+func TestTheScrubFindsDecayInAnIsolatedCopyAndDoesNotRepeatItsFirstReading(t *testing.T) {
 	onMachine(t, true, func(m *machine) {
 		m.keepAndSave(1, "a")
 		m.locked(func() { m.decayed[keyOf('a')] = true })

@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// The kernel answers for a file's size and time from memory, long after its disk has died. So an exclusive group also reads one of
+// The kernel answers for a file's size and time from memory, long after its disk has died. So an isolated group also reads one of
 // its records from the disk itself now and then. While that probe fails or hangs, none of the group's copies counts.
 
 const (

@@ -166,7 +166,7 @@ func (g *Group) adopt(id recordID, contents *Contents, unread error) {
 	}
 	c.contents = contents
 	if c.attempt == nil && c.attempts == 0 {
-		c.inherited, c.whole = true, !g.policy.Exclusive
+		c.inherited, c.whole = true, !g.policy.Isolated
 	}
 }
 

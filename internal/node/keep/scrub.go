@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
 // Decay changes nothing that a look can see, so every kept file is read again.
@@ -34,7 +35,8 @@ func (k *Keeper) ScrubSoon() { signal(k.diskErrors) }
 // next look notices that, and the node warns of any other.
 func (k *Keeper) Scrub(ctx context.Context, kept Inventory) {
 	skipNone := func(source.Key) bool { return false }
-	skip := k.KeepsExclusively // At the start, their first attempts read them.
+	// At the start, the first attempts of the isolated copies read their files.
+	skip := func(key source.Key) bool { return k.Protection(key) == storage.Isolated }
 	for rest := time.Duration(0); ; skip = skipNone {
 		select {
 		case <-ctx.Done():

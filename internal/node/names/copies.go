@@ -69,7 +69,7 @@ func openCopies(s *Service, drained bool) (*copies, error) {
 		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, drained: drained,
 	}
 	c.kept = s.cfg.Keeper.NewGroup(keep.Policy{
-		Exclusive: true, MaxRetryPause: checkPause, Changed: c.wake,
+		Isolated: true, MaxRetryPause: checkPause, Changed: c.wake,
 		Remedy: "the record lists a published release, and is repaired as soon as another keeper answers",
 	})
 	c.promises, c.proposals = keep.NewRecords[promise](c.kept, promiseFolder), keep.NewRecords[proposalRecord](c.kept, proposalFolder)

@@ -40,7 +40,7 @@ func (m *machine) FetchCopy(ctx context.Context, files []source.Entry, progress 
 	})
 }
 
-func (m *machine) Keeps(key source.Key) bool { return m.cfg.Keeper.Keeps(key) }
+func (m *machine) Keeps(key source.Key) bool { return m.copies.kept.Keeps(key) }
 
 func (m *machine) promisePath(key uint64) string {
 	return filepath.Join(m.config.Data, promiseFolder.Path, fmt.Sprintf("%016x", key))

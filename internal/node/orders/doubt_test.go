@@ -52,11 +52,11 @@ func TestEverythingIsKeptWhileAnOrderedCopyHasNoList(t *testing.T) {
 				}
 			})
 			other := source.Key{Size: 77}
-			if !m.service.cfg.Keeper.Keeps(other) {
+			if !m.service.copies.kept.Keeps(other) {
 				s.t.Errorf("with %s records, files may go at once", name)
 			}
 			m.run()
-			if m.wantKept("a"); m.service.cfg.Keeper.Keeps(other) {
+			if m.wantKept("a"); m.service.copies.kept.Keeps(other) {
 				s.t.Errorf("with %s records, everything is still kept after the copy has been listed again", name)
 			}
 		})

@@ -86,7 +86,7 @@ func New(cfg Config, host Host) *Collector {
 		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1),
 	}
 	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
-	cfg.Store.Keeps = g.keepsFile
+	cfg.Store.Protection = g.protection
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
 	}, cfg.Log)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
@@ -50,4 +51,4 @@ func TestTheListingOfAPublishedVersionGoesWithItsLastOwnFile(t *testing.T) {
 	})
 }
 
-func (versions) Keeps(source.Key) bool { return false }
+func (versions) Protection(source.Key) storage.Protection { return storage.Unprotected }

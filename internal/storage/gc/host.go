@@ -5,6 +5,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -52,8 +53,8 @@ type Use struct {
 type Publications interface {
 	// Kept returns the published and the ordered releases that this node must keep. While it returns an error, nothing is removed.
 	Kept() ([]inventory.Release, error)
-	// Keeps reports whether one of those has a file, or may have. It does not block.
-	Keeps(key source.Key) bool
+	// Protection says how those keep a file, or may do so. It does not block.
+	Protection(key source.Key) storage.Protection
 	// Titles returns the published names of the files with a [source.Listing.Sum], if they have any.
 	Titles(sum manifest.Hash) []inventory.Title
 }

@@ -7,15 +7,23 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
 
 // This file decides which stored files are kept, and why. All others are cache.
 
-// keepsFile is [storage.Store.Keeps]. Holds do not count, since their own links are what the user has.
-func (g *Collector) keepsFile(key source.Key) bool {
-	return g.kept.Has(key) || g.cfg.Published != nil && g.cfg.Published.Keeps(key)
+// protection is [storage.Store.Protection]. Holds do not count, since their own links are what the user has.
+func (g *Collector) protection(key source.Key) storage.Protection {
+	protection := storage.Unprotected
+	if g.cfg.Published != nil {
+		protection = g.cfg.Published.Protection(key)
+	}
+	if protection == storage.Unprotected && g.kept.Has(key) {
+		return storage.Unshared
+	}
+	return protection
 }
 
 // reasons returns why each kept file is kept: for the first reason that applies. It does no I/O.
