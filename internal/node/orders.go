@@ -22,7 +22,7 @@ import (
 // This file connects the node to package orders, which carries out standing orders.
 
 func openOrders(n *Node) *orders.Service {
-	self := wire.MachineInfo{Addr: n.cfg.Listen, Name: n.jobWorker.Name(), Labels: n.cfg.Labels}
+	self := n.description().Info(n.cfg.Listen)
 	service := orders.Open(orders.Config{Site: n.cfg.Site, Self: self, Keeper: n.keeper, Log: n.cfg.Log}, n.names, ordersHost{n})
 	n.names.ServeOrders(service.Serve)
 	return service

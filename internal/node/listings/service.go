@@ -15,8 +15,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -100,10 +103,13 @@ type Service struct {
 	gate     *gate
 	resolver *resolver
 	saves    *saveQueue
+	// passwordKey never leaves the machine; see credential.go.
+	passwordKey []byte
+	samples     *ttlcache.Cache[sample, struct{}]
 	// announcing has the revisions whose pins are being announced; see noteSaved.
 	announcing sync.Map
-	// comparisons has a channel for the coordinator's replies to each that is under way, by its ID.
-	comparisons sync.Map
+	// comparisons has the coordinator's replies to each that is under way, by its ID.
+	comparisons call.Inboxes[*wire.CompareReply]
 	// helping has the subjects of those that are made for others, and witnessed the latest that it has been told of. The loop owns both.
 	helping   [][16]byte
 	witnessed []wire.Compare
@@ -116,10 +122,10 @@ func Open(cfg Config, host Host) (*Service, error) {
 		return nil, err
 	}
 	gate.served = host.Served
-	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate}
+	s := &Service{cfg: cfg, loop: cfg.Loop, host: host, gate: gate, samples: newSamples(), passwordKey: openPasswordKey(cfg)}
 	s.resolver = &resolver{
 		loop: cfg.Loop.Queue, origin: cfg.Origin, catalog: cfg.Catalog, gate: gate, host: host, log: cfg.Log,
-		unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
+		lookUp: s.lookUpAtOrigin, unheard: s.noteUnheard, saved: s.noteSaved, questions: map[wire.Question]*question{},
 	}
 	s.saves = newSaveQueue(s.resolver)
 	return s, nil
@@ -155,7 +161,7 @@ func (s *Service) Memory(q wire.Question) *wire.Memory { return s.gate.recall(q)
 
 // Standing returns the origin's last known word on a token and a target's name.
 func (s *Service) Standing(target source.Target, token string) access.Standing {
-	return s.gate.ledger.Standing(callerOf(target, CredentialOf(token)))
+	return s.gate.ledger.Standing(callerOf(target, s.question(target, token).Credential))
 }
 
 // HasHad reports whether a listing is public, or this node knows a caller to have been let into it at some time.
@@ -187,9 +193,5 @@ type Work struct {
 
 // Busy returns what is under way. It runs on the loop.
 func (s *Service) Busy() Work {
-	work := Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots)}
-	for range s.comparisons.Range {
-		work.Comparisons++
-	}
-	return work
+	return Work{Questions: len(s.resolver.questions), Lookups: s.resolver.lookups, Saves: len(s.saves.slots), Comparisons: s.comparisons.Len()}
 }
