@@ -43,7 +43,7 @@ func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) erro
 		return cmp.Or(ctx.Err(), error(errNoCoordinator))
 	}
 	for i, f := range files {
-		files[i].LastCopy = slices.Contains(keep.Keys, f.Key)
+		files[i].LastCopy = !f.Unpublished && slices.Contains(keep.Keys, f.Key)
 	}
 	return nil
 }

@@ -43,8 +43,12 @@ func onWorker(t *testing.T, quota int64, test func(*machine)) {
 
 func TestAnUnpublishedStepIsEvictedBeforeAnOlderModel(t *testing.T) {
 	onWorker(t, 5*unit, func(m *machine) {
+		m.keeps = []string{"old"}
 		check(m.pull("next"))
 		m.wantFiles("base", "config", "frozen", "new")
+		if _, last := m.Evicted(); last > 0 {
+			t.Error("the step counts as a last copy that the site has lost")
+		}
 	})
 }
 
