@@ -21,11 +21,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// files is a record. Each of its letters stands for a file of one byte.
+// files is a record. Each of its letters stands for a file of 100 GB.
 type files string
 
 func keyOf(letter rune) (key source.Key) {
-	key.Kind, key.Size, key.Digest[0] = source.SHA256, 1, byte(letter)
+	key.Kind, key.Size, key.Digest[0] = source.SHA256, 100e9, byte(letter)
 	return key
 }
 
@@ -349,10 +349,10 @@ func TestTheScrubFindsDecayInAnIsolatedCopyAndDoesNotRepeatItsFirstReading(t *te
 	onMachine(t, true, func(m *machine) {
 		m.keepAndSave(1, "a")
 		m.locked(func() { m.decayed[keyOf('a')] = true })
-		if m.scrubFor(time.Second); m.reads != 0 {
+		if m.scrubFor(time.Hour); m.reads != 0 {
 			t.Fatal("the copy is read twice at the start")
 		}
-		if m.scrubFor(2 * readTime); m.State(1).Whole || !m.ensure(1, "a").Whole {
+		if m.scrubFor(30 * time.Hour); m.State(1).Whole || !m.ensure(1, "a").Whole {
 			t.Error("the damage is not found, or not repaired")
 		}
 	})

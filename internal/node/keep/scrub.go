@@ -17,6 +17,8 @@ const (
 	minScrubRest, maxScrubRest = time.Minute, 7 * 24 * time.Hour
 	// A disk that keeps failing is left alone for as long as the last reading took, and at least for minScrubPause.
 	minScrubPause = 10 * time.Second
+	// The files that the first reading skips count towards the rest as if they had been read at skippedRate, in bytes a second.
+	skippedRate = 1e9
 )
 
 // Inventory knows all that a node keeps: the groups' copies, and also pins, additions and holds. It is a [gc.Collector].
@@ -46,10 +48,11 @@ func (k *Keeper) Scrub(ctx context.Context, kept Inventory) {
 		case <-time.After(rest):
 		}
 		began := time.Now()
-		k.scrub(ctx, kept, skip)
+		skipped := k.scrub(ctx, kept, skip)
 		took := time.Since(began)
 		pause := max(took, minScrubPause)
-		rest = min(max(restPerScrub*took, minScrubRest), maxScrubRest) - pause
+		wholeReading := min(took+time.Duration(float64(skipped)/skippedRate*float64(time.Second)), maxScrubRest)
+		rest = min(max(restPerScrub*wholeReading, minScrubRest), maxScrubRest) - pause
 		select {
 		case <-ctx.Done():
 		case <-time.After(pause):
@@ -57,9 +60,13 @@ func (k *Keeper) Scrub(ctx context.Context, kept Inventory) {
 	}
 }
 
-func (k *Keeper) scrub(ctx context.Context, kept Inventory, skip func(source.Key) bool) {
+func (k *Keeper) scrub(ctx context.Context, kept Inventory, skip func(source.Key) bool) (skippedBytes int64) {
 	for _, key := range kept.KeptFiles() {
-		if ctx.Err() != nil || skip(key) || !k.cfg.Store.Has([]source.Entry{{Key: key}}) { // It may have been removed meanwhile.
+		if skip(key) {
+			skippedBytes += key.Size
+			continue
+		}
+		if ctx.Err() != nil || !k.cfg.Store.Has([]source.Entry{{Key: key}}) { // It may have been removed meanwhile.
 			continue
 		}
 		if err := k.cfg.Store.Verify(ctx, key); err != nil && ctx.Err() == nil {
@@ -67,4 +74,5 @@ func (k *Keeper) scrub(ctx context.Context, kept Inventory, skip func(source.Key
 		}
 	}
 	kept.CheckHolds(ctx)
+	return skippedBytes
 }
