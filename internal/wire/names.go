@@ -38,8 +38,6 @@ type Binding struct {
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
 	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
-	// Secured is set in a proposal only, to the time in milliseconds. A leader of 0.2.0 needs that.
-	Secured int64 `cbor:"21,keyasint,omitzero" json:"secured,omitzero"`
 	// Attempt is set in a proposal only. Its keepers hold the files until the voters have agreed not to bind this attempt.
 	Attempt uint64 `cbor:"30,keyasint,omitzero" json:"attempt,omitzero"`
 }

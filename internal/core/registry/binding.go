@@ -110,7 +110,7 @@ func (t *Table) mayLapse(id PublishID) bool {
 // decideBind also confirms whatever is pending, so that a name's tags appear in their order, and before any refusal on their account.
 func (t *Table) decideBind(proposal wire.Binding, now time.Time) (records [][]byte, _ Verdict) {
 	id := IDOf(proposal)
-	if t.mayLapse(id) && proposal.Attempt != 0 && slices.Contains(t.lapses[id], proposal.Attempt) {
+	if t.mayLapse(id) && slices.Contains(t.lapses[id], proposal.Attempt) {
 		return nil, Verdict{Bound: proposal}
 	}
 	for _, b := range t.Pending(proposal.Name) {
@@ -118,7 +118,7 @@ func (t *Table) decideBind(proposal wire.Binding, now time.Time) (records [][]by
 			records = append(records, Records(b)...)
 		}
 	}
-	proposal.Sequence, proposal.Secured, proposal.Attempt = uint64(max(now.UnixMilli(), 0)), 0, 0
+	proposal.Sequence, proposal.Attempt = uint64(max(now.UnixMilli(), 0)), 0
 	bound, err := t.Bind(proposal)
 	if err != nil {
 		return records, Verdict{Problem: errcode.From(err)}

@@ -152,9 +152,7 @@ func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason st
 	}
 	var changes []registry.Change
 	for proposal := range stale {
-		if proposal.Attempt != 0 { // The voters could not refuse a publisher of 0.2.0, which names no attempt.
-			changes = append(changes, registry.Change{Lapse: &proposal})
-		}
+		changes = append(changes, registry.Change{Lapse: &proposal})
 	}
 	d, err := s.commitEverywhere(ctx, waiting, changes...)
 	if silent = d.unanswered; err == nil {

@@ -213,22 +213,6 @@ func TestAnInterruptedPublishDoesNotLongKeepTheFilesOfAnUnpublishedTag(t *testin
 	})
 }
 
-func TestTheProposalOfAnEarlierReleaseEndsUnderALeaderThatKnowsNoLapse(t *testing.T) {
-	t.Parallel()
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		set(site[2], &site[2].aroundVotes, func([]byte, func() ([]byte, error)) ([]byte, error) {
-			_, answer := site[0].table.Decide([]byte("{}"))
-			return answer, nil
-		})
-		old := wire.Binding{Name: target.Repo, Tag: "v2", ID: release.ID, Sum: release.Sum}
-		_, _ = site[2].copies.keep(wire.KeepCopy{Binding: old, Files: files})
-		if time.Sleep(2 * proposalLife); len(keepersOfV2(site)) > 0 {
-			f.t.Error("it still takes room")
-		}
-	})
-}
-
-// A machine of 0.2.0 delivers a tentative tag, and as coordinator confirms none.
 func TestAPendingTagThatNoCoordinatorConfirmsIsNeverDenied(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {

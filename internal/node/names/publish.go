@@ -312,7 +312,6 @@ func (s *Service) bind(ctx context.Context, waiting func(reason string), proposa
 	if bound = s.outcomeOf(proposal); bound.Sequence > 0 { // An answer was lost, or a slow site has given none in time.
 		return bound, true, nil
 	}
-	proposal.Secured = time.Now().UnixMilli()
 	reply, err := call.Coordinator(ctx, s.calls, &wire.ReferTag{Proposal: proposal})
 	switch {
 	case err != nil:
