@@ -1,0 +1,22 @@
+# Refusing unfinished checkpoints
+
+2027-01-10
+
+## The problem
+
+A trainer published while its save was still under way, with `--keep 1`. The command exited 0, the broken step became the latest, and the last whole one was unpublished.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Warn | The whole step is gone by the time that anybody reads the warning. |
+| Refuse every `.safetensors` file that does not parse | Kettle would then refuse encrypted files, and any later version of the format. |
+| Refuse only what a file's own header or an index shows to be unfinished | Chosen. Random bytes pass for a header's length with a chance of 5 in 10^12. |
+
+The command checks before it stores anything, so a mistake costs no hashing. A file that was preallocated and not yet filled cannot be told from a finished one.
+
+## Parts
+
+An index in part 1 names shards of other parts, so only the coordinator can check those, once all parts have met. The first rule excused a shard that the index's own part had excluded.
+But ranks that share a folder divide it with `--include` and `--exclude`, so nearly every shard would have been excused. Each part now sends its filter, and a shard may be missing only if every part leaves it out.
