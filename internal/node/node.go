@@ -380,6 +380,9 @@ func (m machine) Flush() time.Time {
 	m.node.tellCalls(m.Node)
 	m.node.tellTable(m.Node)
 	m.node.tellOrders(m.Node)
+	if m.TakeKeepersChanged() {
+		m.node.names.KeepersChanged()
+	}
 	return due
 }
 
@@ -408,7 +411,6 @@ func (n *Node) Run(ctx context.Context) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
 		n.AboutToStop()
-		n.table.Leave() // It needs the links, and so the loop.
 		stop()
 	})()
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {

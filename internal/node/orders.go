@@ -69,15 +69,6 @@ func (n ordersHost) Repositories(ctx context.Context, org source.Organisation, t
 	return n.origin.Hub.Repositories(ctx, org.Kind, org.Owner, cmp.Or(token, origin.Token()))
 }
 
-// Roster implements orders.Host.
-func (n ordersHost) Roster(ctx context.Context) ([]wire.Addr, []wire.Addr, error) {
-	var members, present []wire.Addr
-	if err := n.loop.CallWithin(ctx, func() { members, present = n.roster.listed, n.core.Present() }); err != nil {
-		return nil, nil, err
-	}
-	return members, present, nil
-}
-
 // Get implements orders.Host.
 func (n ordersHost) Get(ctx context.Context, task orders.Task, waiting func(reason string), secure orders.Secure) error {
 	order, resolve := task.Order(task.Filter.Include, task.Filter.Exclude), jobs.Resolver(n.Resolve)

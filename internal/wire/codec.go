@@ -31,7 +31,7 @@ const (
 // ErrGarbled marks input that no correct peer sends.
 var ErrGarbled = errors.New("garbled message")
 
-// frames gives each message its frame type. Numbers are never reused.
+// frames gives each message its frame type. Numbers are not reused within a version of the protocol.
 var frames = [...]Message{
 	1: Hello{},
 
@@ -51,7 +51,7 @@ var frames = [...]Message{
 
 	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Uplink{}, 56: Bringing{}, 57: Exported{},
 
-	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
+	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: JobReport{}, 74: Survey{}, 75: Summary{},
 
 	82: InventoryRequest{},
 
@@ -65,7 +65,7 @@ var frames = [...]Message{
 
 	128: MachineQuery{}, 129: MachineList{}, 130: Command{}, 131: CommandResult{}, 132: Holdups{},
 
-	140: TablePing{}, 141: TableRaft{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
+	140: TableCall{}, 142: TableFollow{}, 143: TableRows{}, 144: TableRequest{}, 145: TableAnswer{},
 
 	146: Call{}, 147: Reply{},
 }

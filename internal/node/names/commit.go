@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,7 +24,7 @@ func (s *Service) propose(ctx context.Context, waiting func(reason string), chan
 		answer, err = s.replica.Propose(ctx, change.Subject(), change.Encode())
 	})
 	for pause(ctx, siteTimeout, nil) && s.replica.Status().Leader.IsValid() {
-		waiting("most voters of site " + s.cfg.Site + " have yet to save the change; their disks may be slow or full")
+		waiting("the voters of site " + s.cfg.Site + " have yet to save the change; " + cmp.Or(s.trouble(), "their disks may be slow or full"))
 	}
 	end()
 	if asking.Wait(); err != nil {
@@ -32,7 +33,7 @@ func (s *Service) propose(ctx context.Context, waiting func(reason string), chan
 	return registry.ReadVerdict(answer)
 }
 
-// commit returns once most of the site's voters have some changes on their disks. The changes must need no decision.
+// commit returns once a quorum of the site's voters have some changes on their disks. The changes must need no decision.
 func (s *Service) commit(ctx context.Context, waiting func(reason string), changes ...registry.Change) error {
 	for _, change := range changes {
 		if err := retry(ctx, waiting, func() error {
@@ -66,21 +67,21 @@ func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason stri
 	return d, err
 }
 
-// serveChange answers a [wire.NameChange].
-func (s *Service) serveChange(ctx context.Context, _ wire.Link, request *wire.NameChange) (reply wire.ChangeReply, _ error) {
-	change, err := registry.ReadChange(request.Command)
-	switch _, own, _ := s.findCoordinator(); {
-	case err != nil:
-	case !request.Relay && change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
-		err = s.errFull()
-	case !request.Relay:
-		err = s.commit(ctx, func(string) {}, change)
-	case own == nil:
-		err = call.ErrNoCoordinator
-	default:
-		reply.Unanswered = own.relay(ctx, *request)
-	}
-	return reply, err
+// serveChange answers a [wire.NameChange]. A member passes it on, since only the coordinator knows whether the voters have room.
+func (s *Service) serveChange(ctx context.Context, _ wire.Link, request *wire.NameChange) (wire.ChangeReply, error) {
+	return viaCoordinator(ctx, s, func(c *coordinator) (reply wire.ChangeReply, _ error) {
+		change, err := registry.ReadChange(request.Command)
+		switch {
+		case err != nil:
+		case request.Relay:
+			reply.Unanswered = c.relay(ctx, *request)
+		case change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
+			err = s.errFull()
+		default:
+			err = s.commit(ctx, func(string) {}, change)
+		}
+		return reply, err
+	}, passOn(s, request))
 }
 
 // relay has the other sites commit a change, and returns those that have not.

@@ -8,7 +8,7 @@
 //	sync.go         making two nodes' tables equal
 //	calls.go        the handlers of calls
 //	member.go       namespaces, and what a member tells its coordinator
-//	coordinator.go  the keepers' reports, and placing a copy
+//	coordinator.go  the site's keepers, and placing a copy
 //	notice.go       what a coordinator tells its members
 //	sites.go        keeping in touch with other sites
 //	repair.go       replacing lost copies, and trimming spare ones
@@ -96,6 +96,10 @@ type Host interface {
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
 	// Present returns all the members that are. Only a coordinator knows them.
 	Present(ctx context.Context) ([]wire.Addr, error)
+	// Keepers returns the present members that have copies, by their statuses. Only a coordinator knows them.
+	Keepers(ctx context.Context) ([]wire.Keeper, error)
+	// SetCopies replaces that part of this node's status. It does not block.
+	SetCopies(wire.CopyStatus)
 	// FetchCopy is a [keep.Fetch] of a published release's files from other machines.
 	FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error
 	// Has reports whether the store has all of some files.
@@ -129,8 +133,8 @@ type Service struct {
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// wake has the service see whether it has anything new to report.
-	wake chan struct{}
+	// wake has the service see whether its copies have changed, and regreet whether to greet its coordinator.
+	wake, regreet chan struct{}
 	// greeted is closed once the fleet has told this node its namespaces.
 	greeted  chan struct{}
 	greet    func() // closes it, once
@@ -155,8 +159,6 @@ type Service struct {
 	notice  wire.NameNotice
 	// noticedIn is the term in which that was last confirmed.
 	noticedIn context.Context
-	// recalled has the latest position of each other site.
-	recalled map[string]wire.Position
 	// short and lost count the releases with too few keepers, and with none. Only a coordinator knows them.
 	short, lost int
 	// troubled is when lookups began to lack the voters or the coordinator, and lastTroubled when one last did.
@@ -167,8 +169,8 @@ type Service struct {
 func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replica) (*Service, error) {
 	s := &Service{
 		cfg: cfg, host: host, calls: calls, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
-		table: table, replica: replica, recalled: map[string]wire.Position{}, listed: map[string]time.Time{},
-		finds: finds{wake: make(chan struct{}, 1)},
+		table: table, replica: replica, listed: map[string]time.Time{},
+		finds: finds{wake: make(chan struct{}, 1)}, regreet: make(chan struct{}, 1),
 	}
 	drained, err := s.folder.Drained()
 	if err != nil {
@@ -197,6 +199,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
+		s.spawn(s.stateCopies)
 		s.spawn(s.copies.maintain)
 		s.spawn(s.copies.watchProposals)
 		s.spawn(func() { s.copies.kept.Run(s.ctx) })
@@ -229,7 +232,7 @@ func (s *Service) Observe(site Site) {
 	if was.Coordinator == site.Coordinator {
 		return
 	}
-	defer signal(s.wake)
+	defer signal(s.regreet)
 	if s.own == nil && (!site.Coordinator.IsValid() || site.Coordinator == s.termOf) {
 		return
 	}

@@ -385,10 +385,9 @@ func TestALostCopyIsReplacedWithoutTheVoters(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 9)
 		f.boot(site...)
-		status, _ := site[0].Status()
-		rest := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(status.Voters, m.config.Self) })
+		rest := site[5:]
 		f.publishTo(rest[0], rest[1], "v1")
-		f.kill(slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return slices.Contains(rest[1:], m) })...)
+		f.kill(site[:6]...)
 		f.agree(site, rest[1:]...)
 		time.Sleep(time.Minute)
 		if f.wantLatest(rest[1], ""); len(keepersOf(site)) != 2 {
@@ -417,7 +416,7 @@ func TestEveryMemberWarnsOfALostKeeperUntilItIsReplaced(t *testing.T) {
 	onSite(t, 7, func(f *fleet, site []*machine) {
 		time.Sleep(time.Minute)
 		f.move(1, keepersOf(site)[1])
-		for i, wait := range []time.Duration{reportLife + beatPause + time.Second, time.Minute} {
+		for i, wait := range []time.Duration{beatPause + time.Second, time.Minute} {
 			time.Sleep(wait)
 			for _, m := range site {
 				if m.zone == 0 && (len(m.warnings()) > 0) != (i == 0) {
