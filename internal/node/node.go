@@ -217,7 +217,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err := convert.Run(convert.Folder{Data: cfg.Data, FS: disk, Store: files, Log: cfg.Log}); err != nil {
 		return nil, err
 	}
-	remembered, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
+	remembered, err := catalog.Open(disk, filepath.Join(cfg.Data, "catalog"))
 	if err != nil {
 		return nil, err
 	}
@@ -394,7 +394,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.table.Run(n.loop.Context()) })
 	n.loop.Work(func() { n.courier.Run(n.transport) })
 	n.loop.Work(func() { n.tunnels.Run(n.loop.Context()) })
-	n.loop.Work(n.calls.Run)
 	n.loop.Work(n.ranges.Run)
 	n.core.SetKeeps(n.keptDigest())
 	n.core.SetDrained(n.names.Drained())
@@ -423,6 +422,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loop.Stop()
 	n.transport.Close()
+	n.calls.Wait()
 	n.loop.Wait()
 	n.origin.Close()
 	return n.store.Close()

@@ -10,7 +10,7 @@ import (
 // vote. It stays in the roster and in the directory, and the site denies no identifier while it is absent.
 //
 // Retired machines without a vote are no part of a group that may go on (minority.go), and only a majority accepts the undo of a
-// drain (directory.go). So they cannot become lasting again behind a cut, where the rest of the site would not know.
+// drain (registrar.go). So they cannot become lasting again behind a cut, where the rest of the site would not know.
 
 // SetRetired says whether this machine is retired. Without a vote, it then coordinates only if no voter does.
 func (e *Election) SetRetired(retired bool) { e.retired = retired }
@@ -53,17 +53,4 @@ func (r *Roster) relieveRetired(now time.Time) {
 	for _, m := range relieved {
 		r.takeVote(now, m, wire.Addr{})
 	}
-}
-
-// Retired returns the members, present or not, that have told this coordinator that they are retired. Any other node gets none.
-func (e *Election) Retired() (addrs []wire.Addr) {
-	if e.roster == nil {
-		return nil
-	}
-	for m := range e.roster.all {
-		if m.stated.Retired() {
-			addrs = append(addrs, m.Addr)
-		}
-	}
-	return addrs
 }

@@ -56,15 +56,12 @@ type Config struct {
 	Data, Site, Rack string
 	// Self is unset for a node without peers.
 	Self wire.Addr
-	// Seeds returns this site's seeds, and Remotes those of the other sites. Both may change.
-	Seeds   func() []wire.Addr
+	// Remotes returns the seeds of the other sites, which may change.
 	Remotes func() map[string][]wire.Addr
 	// Spot is set on a machine that is marked with --spot.
 	Spot bool
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
-	// BootstrapExpect is the fewest nodes with which the site may start.
-	BootstrapExpect int
 	// Grace is how long a release may lack a keeper before another is found.
 	Grace time.Duration
 	// DeadAfter is how long a majority lets a member be silent.
@@ -133,8 +130,8 @@ type Service struct {
 	ctx     context.Context // It is the service's lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// wake has the service see whether its copies have changed, and regreet whether to greet its coordinator.
-	wake, regreet chan struct{}
+	// wake has the service see whether its copies have changed, and whether to greet its coordinator.
+	wake chan struct{}
 	// greeted is closed once the fleet has told this node its namespaces.
 	greeted  chan struct{}
 	greet    func() // closes it, once
@@ -170,7 +167,7 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 	s := &Service{
 		cfg: cfg, host: host, calls: calls, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
 		table: table, replica: replica, listed: map[string]time.Time{},
-		finds: finds{wake: make(chan struct{}, 1)}, regreet: make(chan struct{}, 1),
+		finds: finds{wake: make(chan struct{}, 1)},
 	}
 	drained, err := s.folder.Drained()
 	if err != nil {
@@ -199,7 +196,6 @@ func (s *Service) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.cfg.Self.IsValid() {
 		s.spawn(s.follow)
-		s.spawn(s.stateCopies)
 		s.spawn(s.copies.maintain)
 		s.spawn(s.copies.watchProposals)
 		s.spawn(func() { s.copies.kept.Run(s.ctx) })
@@ -232,7 +228,7 @@ func (s *Service) Observe(site Site) {
 	if was.Coordinator == site.Coordinator {
 		return
 	}
-	defer signal(s.regreet)
+	defer signal(s.wake)
 	if s.own == nil && (!site.Coordinator.IsValid() || site.Coordinator == s.termOf) {
 		return
 	}

@@ -62,6 +62,8 @@ type Recipient struct {
 	Addr wire.Addr
 	// Link is nil while the member is silent.
 	Link wire.Link
+	// Retired is set on a silent member that the directory lists as drained, with nothing kept.
+	Retired bool
 }
 
 // Config connects a board to its coordinator. Name is the site's name, and Others are those of the other sites.
@@ -254,8 +256,9 @@ func (b *Board) poll(recipients []Recipient) {
 			continue
 		}
 		poll := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(node, asked)}
+		info := b.info(m.Addr)
 		for _, o := range b.orders {
-			if o.covers(b.cfg.Name) && o.Selects(b.info(m.Addr)) {
+			if o.covers(b.cfg.Name) && o.Selects(info) {
 				own := o.Order
 				own.Hosts = nil // The list may be as long as the site, and the member has no use for it.
 				poll.Orders = append(poll.Orders, own)
