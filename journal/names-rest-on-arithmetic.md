@@ -44,7 +44,7 @@ States that differ only in the numbers of machines count once. No history loses 
 |---|---|---|---|
 | Three voters | 2 | 1,042,772 | 6,997,092 |
 | Four | 1 | 289,125 | 6,673,509 |
-| Five | 1 | 975,927 | not run |
+| Five | 1 | 975,927 | 34,467,953 |
 | Three that become two | 1 | 501,477 | 8,130,889 |
 | One that becomes three | 1 | 2,589,585 | not run |
 | Three, of which one is replaced | 0 | 1,017,592 | 51,638,511 |
@@ -65,6 +65,7 @@ My first model kept everything that a leader had heard, and had not ended after 
 
 The seeded simulation runs the real replica and table on 2 to 12 machines. It has crashes, power cuts, splits, firewalls, pauses, rival coordinators, slow and failing disks, drains, `give-up`, moves, wipes, lost tables, rollbacks and live clones.
 Porcupine checks every history. A round must heal with no operator unless a disk was lost or cloned, and then `recover` must end the wait.
+The last search ran 1,500 seeds without a failure: `go test ./internal/core/names -run Histories -seeds 1500`.
 
 It passed at its first run, which proved little, so I broke the code on purpose:
 
@@ -98,6 +99,9 @@ Simulated, with up to 2 ms for a message and up to 5 ms for a write, and one wri
 
 The wait hardly grows, since it is for the fastest two thirds. The simulation does not charge the coordinator for its processor. A voter writes twice, once when the change is pending and once when it is confirmed, and the next change can queue behind the second write.
 A read costs one round of 2N messages, which all reads at that time share.
+
+Real daemons on one busy machine, with disks in memory, took a median of 0.03 s for a whole `kettle publish` of 1 kB in a site of 3 (at worst 0.04 s of 11), and 0.09 s in a site of 180 (0.11 s). That site had three racks.
+It published with no operator after one rack was killed, and after a power cut that left 10 of its 63 voters off. Real disks and a real site of 1,000 have not been tried.
 
 ## When an absent voter leaves
 
