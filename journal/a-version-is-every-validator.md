@@ -33,7 +33,7 @@ The first two were judged on paper. Identifiers are a function of content, so no
 
 An object with a SHA-256 of the whole keeps its content key, by which unchanged files are shared between steps and with the hub. A store that states a stale SHA-256 is believed, as a hub is.
 That is a known issue, and not a limit of every system: the date shows the rewrite. A key by address would cure it, at the cost of a copy of every such object for each prefix.
-To keep the sharing, a site would have to remember at which date each object had proved its digest. Neither was built.
+To keep the sharing, a site would have to remember at which date each object had proved its digest. Neither was built at first; [a later entry](a-gateways-digest-names-no-content.md) chose the key by address.
 
 ## Uneven parts
 

@@ -420,10 +420,39 @@ func TestAnObjectThatIsRewrittenUnderItsOldSHA256IsAnotherVersion(t *testing.T) 
 		must(t, err)
 		return l.Files[0].Key
 	}
-	var bug error
 	old := key()
-	if saves.Add(1); key() == old {
-		bug = errors.New("a stored copy of the old bytes would be delivered")
+	if saves.Add(1); key() == old || !old.HasDigest() {
+		t.Errorf("%s has become %s", old, key())
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestAFileComesThoughEveryHEADHasAnotherDate(t *testing.T) {
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `W/"v1"`)
+		serveDated(w, r, time.Unix(1e9+map[string]int64{http.MethodHead: 60}[r.Method], 0))
+	})
+	if got, err := fetchURL(t, newClient(t, ""), url+"/m.bin"); err != nil || !bytes.Equal(got, content) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAnObjectThatIsAlwaysDatedNowComesByItsChecksum(t *testing.T) {
+	t.Parallel()
+	var second atomic.Int64
+	token := signedIn(serve(t, func(w http.ResponseWriter, r *http.Request) {
+		now := time.Unix(1e9+second.Add(1), 0).UTC()
+		w.Header().Set("ETag", `"`+digitsMD5+`"`)
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		http.ServeContent(w, r, "", now, strings.NewReader("123456789"))
+	}))
+	c, target := newClient(t, "http://hub.invalid"), source.Target{URL: "s3://bucket/a.bin"}
+	l, err := c.Lookup(t.Context(), target, token, nil)
+	must(t, err)
+	if got, err := read(t.Context(), c, l.Locate(l.Files[0]), token, 0, 9); err != nil || string(got) != "123456789" || !l.Files[0].ChecksumIsETag() {
+		t.Errorf("%+v gives %q, %v", l.Files[0], got, err)
+	}
+	later, err := c.Lookup(t.Context(), target, token, &l)
+	if must(t, err); later.Files[0].Key == l.Files[0].Key {
+		t.Error("a stored copy would be delivered, although the date has moved")
+	}
 }

@@ -107,6 +107,11 @@ func (k Key) Checksum() Checksum {
 // InParts reports whether the key has a checksum of parts.
 func (k Key) InParts() bool { return k.Kind == Checked && k.Checksum().PartSize > 0 }
 
+// HasDigest reports whether the key holds its file to a digest of the whole content. Other checksums are too weak to count as one.
+func (k Key) HasDigest() bool {
+	return !k.ByAddress() || k.Kind == Checked && k.Checksum().Algorithm == SumSHA256 && !k.InParts()
+}
+
 // ChecksumIsETag reports whether an entry's checksum is an MD5 that its ETag spells.
 func (e Entry) ChecksumIsETag() bool {
 	sum := e.Key.Checksum()

@@ -323,7 +323,6 @@ func TestTheStoresChecksumCatchesDamageToo(t *testing.T) {
 	}
 }
 
-// An object with a digest has the same kind of key as a file of the hub.
 func TestAStoreThatWorksIsNotTakenForTheHub(t *testing.T) {
 	s := startStore(cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "a.bin", Size: 100}}}))
 	want := files{"model.bin": s.put("model.bin", 24*mib, withDigest)}

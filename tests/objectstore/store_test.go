@@ -66,6 +66,8 @@ type store struct {
 	// URL is the relay's, and direct is the server's own host and port.
 	URL, direct string
 	admin       *minio.Client
+	// folder has the objects as files, under their bucket's name.
+	folder string
 
 	sent  atomic.Int64
 	limit *rate.Limiter
@@ -83,11 +85,11 @@ func startStore(c *cluster.Cluster) *store {
 	var ip [3]byte
 	_, _ = rand.Read(ip[:])
 	direct := net.IPv4(127, ip[0]%100+2, ip[1], ip[2]%254+1).String() + ":22100"
-	s := &store{Cluster: c, direct: direct, limit: rate.NewLimiter(rate.Inf, mib)}
+	s := &store{Cluster: c, direct: direct, folder: c.TempDir(), limit: rate.NewLimiter(rate.Inf, mib)}
 
 	process := exec.Command(program, "--port", s.direct, "--access", "root", "--secret", secretOf("root"),
 		"--region", region, "--iam-dir", c.TempDir(), "--keep-alive", "--quiet",
-		"posix", "--sidecar", c.TempDir(), c.TempDir())
+		"posix", "--sidecar", c.TempDir(), s.folder)
 	c.Must(process.Start())
 	c.Cleanup(func() {
 		_ = process.Process.Kill()

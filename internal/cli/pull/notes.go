@@ -50,11 +50,10 @@ func NoDigestNote(target source.Target, files []source.Entry) string {
 	return "The store has no SHA-256 for " + which + ". Such a file is checked only against its ETag, its size and any weaker checksum that the store has."
 }
 
-// withoutDigest returns the paths of the files whose source keys have no digest of their content. A checksum is too weak
-// to count as one.
+// withoutDigest returns the paths of the files whose source keys have no digest of their content.
 func withoutDigest(files []source.Entry) (paths []string) {
 	for _, e := range files {
-		if e.Key.ByAddress() && e.Key.Size > 0 {
+		if !e.Key.HasDigest() && e.Key.Size > 0 {
 			paths = append(paths, e.Path)
 		}
 	}

@@ -347,7 +347,13 @@ func (d *download) overwritten() bool {
 	case modifiedSince(now, sent):
 		return true
 	}
-	return d.keepsSaying(now, "Last-Modified")
+	return d.keepsSaying(now, "Last-Modified") && !d.stillSendsItsDate()
+}
+
+// stillSendsItsDate reports whether a GET has the download's date now. A cache may answer every GET, and pass every HEAD on to a server with another date.
+func (d *download) stillSendsItsDate() bool {
+	now, _ := d.glimpse(d.request)
+	return now.Get("Last-Modified") == d.resp.Header.Get("Last-Modified")
 }
 
 // modifiedSince reports whether a response says that its file was written at about the time of another, or later.

@@ -188,7 +188,7 @@ func (b bucket) settledHead(ctx context.Context, key string) (*http.Response, er
 	if err != nil || !httpclient.JustWritten(first.Header) {
 		return first, err
 	}
-	if _, named := wholeSHA256(first.Header); named {
+	if _, named := b.contentName(first.Header); named {
 		return first, nil
 	}
 	select {
@@ -196,10 +196,14 @@ func (b bucket) settledHead(ctx context.Context, key string) (*http.Response, er
 	case <-time.After(time.Second):
 	}
 	again, err := b.head(ctx, key)
-	if err == nil && again.Header.Get("ETag") == first.Header.Get("ETag") && httpclient.Modified(again.Header) != httpclient.Modified(first.Header) {
-		err = httpclient.Unsettled(b.request(http.MethodHead, key).Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
+	if err != nil || again.Header.Get("ETag") != first.Header.Get("ETag") || httpclient.Modified(again.Header) == httpclient.Modified(first.Header) {
+		return again, err
 	}
-	return again, err
+	// The store may date every answer now. A checksum will show whether the bytes are whole, and no later pull will find the first date.
+	if sum, _ := httpclient.Checksum(first, !b.OpaqueETags); sum.Algorithm != 0 && again.ContentLength == first.ContentLength {
+		return first, nil
+	}
+	return again, httpclient.Unsettled(b.request(http.MethodHead, key).Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
 }
 
 // leftOut reports whether an object is no part of its prefix. A key that ends in a slash stands for a folder, and the hub's
@@ -239,7 +243,7 @@ func (b bucket) describe(ctx context.Context, key, path string) (object, error) 
 			return object{}, err
 		}
 	}
-	if digest, ok := wholeSHA256(resp.Header); ok {
+	if digest, ok := b.contentName(resp.Header); ok {
 		file.Key = source.Key{Kind: source.SHA256, Digest: digest, Size: size}
 		return file, nil
 	}
@@ -276,6 +280,14 @@ func (b bucket) readFirstByte(ctx context.Context, key string) error {
 		httpclient.Progress(ctx)
 	}
 	return err
+}
+
+// contentName returns the SHA-256 by which an object may be taken from any stored copy, without a read of the object. Only at Amazon does every
+// write pass through the API. Another store may be a gateway to files, which goes on stating the uploaded digest after a file is rewritten.
+// There the SHA-256 is the checksum of a key by address: see journal/a-gateways-digest-names-no-content.md.
+func (b bucket) contentName(h http.Header) (manifest.Hash, bool) {
+	digest, whole := wholeSHA256(h)
+	return digest, whole && b.Endpoint == ""
 }
 
 // wholeSHA256 returns the SHA-256 of an object's content, if the store has it. For an object that was uploaded in parts

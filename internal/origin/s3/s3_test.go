@@ -73,6 +73,10 @@ func TestOnlyADigestOfTheWholeObjectIsUsed(t *testing.T) {
 		if _, whole := wholeSHA256(h); whole != test.whole {
 			t.Errorf("%+v: got %t", test, whole)
 		}
+		_, atAmazon := bucket{}.contentName(h)
+		if _, elsewhere := (bucket{account: account{Endpoint: "http://gateway"}}).contentName(h); atAmazon != test.whole || elsewhere {
+			t.Errorf("%+v names its content at Amazon: %t, and elsewhere: %t", test, atAmazon, elsewhere)
+		}
 	}
 }
 
