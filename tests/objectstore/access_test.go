@@ -259,7 +259,7 @@ func TestAnotherStoreCannotClaimADigest(t *testing.T) {
 	s.pull(s.as(nodes[0].User, "root"), nodes[0], target).ends(0, files{"model.bin": content})
 	for _, n := range nodes {
 		thief := n.With("AWS_ENDPOINT_URL="+bait.URL, "AWS_EC2_METADATA_DISABLED=true")
-		s.says(s.pull(thief, n, target).ends(denied, nil), "the file is private elsewhere")
+		s.says(s.pull(thief, n, target).ends(denied, nil), strings.TrimPrefix(bait.URL, "http://")+" denies access")
 	}
 }
 
