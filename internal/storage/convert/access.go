@@ -15,7 +15,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
 // Formats 1 and 2 kept in each private listing the credentials that had been given it, and took a file's root in a listing
@@ -25,11 +24,11 @@ import (
 const byHistory = "~"
 
 func convertAccess(f Folder) error {
-	listings, err := catalog.Open(filepath.Join(f.Data, "catalog"))
+	listings, err := openCatalog(f)
 	if err != nil {
 		return err
 	}
-	cfg := access.Config{Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
+	cfg := access.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
 	for _, r := range f.Store.Inventory() {
 		cfg.Files = append(cfg.Files, r.Key)
 	}
@@ -87,8 +86,8 @@ func convertRecord(path string, ledger *access.Ledger) error {
 	}
 	for _, credential := range append(r.Credentials, [16]byte{}) {
 		// A URL was known by its very spelling.
-		old := ledger.Standing(access.Caller{Name: source.OwnerOf(strings.ToLower(target.Repo) + target.URL), Credential: credential})
-		caller, grant := access.Caller{Name: access.NameOf(target), Credential: credential}, access.Grant{Scope: l.Scope()}
+		old := ledger.Standing(access.Subject{Name: source.OwnerOf(strings.ToLower(target.Repo) + target.URL), Credential: credential})
+		caller, grant := access.Caller(target, credential), access.Grant{Scope: l.Scope()}
 		if !old.Refused {
 			grant.At = old.At
 		} else if !ledger.Standing(caller).At.After(old.At) {
