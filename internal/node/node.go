@@ -277,7 +277,7 @@ func (n *Node) openListings(files *storage.Store) (err error) {
 	n.listings, err = listings.Open(listings.Config{
 		Data: cfg.Data, Hub: n.Hub(), HubName: n.hubName(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
 		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
-		Origin:      n.origin, Store: files, Catalog: n.catalog, Calls: n.calls, Loop: n.loop, Log: cfg.Log,
+		Origin:      n.origin, Store: files, Catalog: n.catalog, Calls: n.calls, Loop: n.loop, Log: cfg.Log, FS: cfg.disk(),
 	}, listingsHost{n})
 	n.resolver = n.listings
 	return err
@@ -319,7 +319,7 @@ func (n *Node) startCore(roster membership.Record) {
 func (n *Node) openCollector(files *storage.Store) {
 	cfg := n.cfg
 	n.collector = gc.New(gc.Config{
-		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log,
+		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log, FS: cfg.disk(),
 		Published: keptForFleet{n.keeper, n.names}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
 	}, collectorHost{n.transfer.ForCollector(), n.listings, n.calls})
 }

@@ -46,7 +46,7 @@ type gate struct {
 }
 
 func openGate(cfg Config) (*gate, error) {
-	stored := ledger.Config{Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.Has, Remembers: cfg.Catalog.Any}
+	stored := ledger.Config{FS: cfg.FS, Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.Has, Remembers: cfg.Catalog.Any}
 	for _, r := range cfg.Store.Inventory() {
 		stored.Files = append(stored.Files, r.Key)
 	}

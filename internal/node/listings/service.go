@@ -27,6 +27,7 @@ import (
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	Calls   *call.Calls
 	Loop    *loop.Loop
 	Log     *slog.Logger
+	// FS is the filesystem of Data. Nil means the machine's own.
+	FS vfs.FS
 }
 
 // Core is the part of core.Node that lookups use. Its methods are called on the loop.

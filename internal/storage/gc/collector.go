@@ -4,6 +4,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -45,6 +46,8 @@ type Config struct {
 	// Drained, if set, reports whether the machine is being retired.
 	Drained func() bool
 	Log     *slog.Logger
+	// FS is the filesystem of Data. Nil means the machine's own.
+	FS vfs.FS
 }
 
 // Collector takes files off the disk. It is safe for concurrent use.
@@ -85,7 +88,7 @@ func New(cfg Config, host Host) *Collector {
 		duty:       make(chan struct{}, 1), nudge: make(chan struct{}, 1),
 		keptChanged: make(chan struct{}, 1), evictedSome: make(chan struct{}, 1),
 	}
-	g.kept = kept.Open(kept.Config{FS: vfs.OS{}, Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
+	g.kept = kept.Open(kept.Config{FS: cmp.Or[vfs.FS](cfg.FS, vfs.OS{}), Data: cfg.Data, Stored: cfg.Store.Keys, Changed: cfg.Catalog.Keep})
 	cfg.Store.Protection = g.protection
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
