@@ -89,3 +89,14 @@ func TestAnIsolatedPythonLeavesNoOldCommitAsMain(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+// A module that the hook imported would take the place of the job's own module of that name, such as an operator.py.
+func TestTheHookImportsNothingIntoAJob(t *testing.T) {
+	s := newSite(t, 2)
+	me := s.on(0)
+	const script = `import sys; print(sorted(set(sys.modules) - {"sitecustomize"}))`
+	plain := me.Run(0, s.python, "-c", script).Stdout
+	if job := me.Run(0, "kettle", "run", "org/model", "--", s.python, "-c", script).Stdout; job != plain {
+		t.Errorf("a job starts with %s, and not with %s", job, plain)
+	}
+}

@@ -4,11 +4,11 @@ The hub's client saves what `main` meant in whichever cache it is given. In a jo
 is the held commit, which other programs must not take for the hub's. A request by
 commit reads and writes no ref, so the client's public functions are given the commit.
 
-Python runs this file at its start. It must load in any Python 3.
+Python runs this file at its start. It must load in any Python 3. Until the client is
+used, it imports only what Python has loaded already. Any other module would take the
+place of a job's own module of that name.
 """
 
-import functools
-import json
 import os
 import sys
 
@@ -28,6 +28,8 @@ USERS_OF_REFS = (
 
 def commit_for(call: "Mapping[str, Any]") -> "str | None":
     """Return the commit to ask for in place of a call's revision, if there is one."""
+    import json
+
     from huggingface_hub import constants
 
     revision = call.get("revision") or "main"
@@ -60,6 +62,7 @@ def commit_for(call: "Mapping[str, Any]") -> "str | None":
 
 
 def by_commit(function: "Callable[..., Any]") -> "Callable[..., Any]":
+    import functools
     import inspect
 
     signature = inspect.signature(function)
