@@ -16,6 +16,17 @@ A trainer published while its save was still under way, with `--keep 1`. The com
 
 The command checks before it stores anything, so a mistake costs no hashing. A file that was preallocated and not yet filled cannot be told from a finished one.
 
+## What a real library does
+
+The first rule was tried only on made-up folders. With transformers 5.17 and safetensors 0.8 it was wrong both ways.
+
+- **It passed an interrupted `save_pretrained`.** The index is written last, and each shard is preallocated under a temporary name and then renamed. So no file is ever short, and no index ever lacks a shard.
+  The signs are the temporary name, and a gap in a series such as `model-00001-of-00004`. An index outranks the numbers, since some released models are numbered wrongly.
+- **It refused two folders that transformers loads.** A save in one file leaves the index of an earlier sharded save, and a download of `*.json` and `*.safetensors` brings `pytorch_model.bin.index.json`.
+  Excusing every index that has none of its shards would pass a trainer that writes its index first. So the same model must also be there in another form.
+
+A folder that has only its `config.json` so far still passes, as does a save that is halfway through replacing an earlier one in place.
+
 ## Parts
 
 An index in part 1 names shards of other parts, so only the coordinator can check those, once all parts have met. The first rule excused a shard that the index's own part had excluded.

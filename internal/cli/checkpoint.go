@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -18,13 +19,17 @@ import (
 var errEmptyWeights = errors.New("the file is empty")
 
 // checkCheckpoint fails if a safetensors file or an index is cut short. It returns the shards that the indexes name and the entries lack.
-// An index that is published as a lone file needs no shards.
-func checkCheckpoint(entries []scan.Entry, folder bool) (absent []string, _ error) {
-	seen := map[string]bool{}
-	for _, e := range entries {
-		seen[e.Path] = true
+// Paths are those of the entries, sorted, or nil for a lone file. An index that is published as a lone file needs no shards.
+func checkCheckpoint(entries []scan.Entry, paths []string) (absent []string, _ error) {
+	isPresent := func(path string) bool {
+		_, found := slices.BinarySearch(paths, path)
+		return found
 	}
 	for _, e := range entries {
+		if paths != nil && safetensors.IsTemporary(e.Path) {
+			return nil, errcode.New(errcode.Invalid, "%q is the temporary file of an unfinished save, so nothing was published; "+
+				"publish again once the save has finished, or leave the file out with --exclude", e.Path)
+		}
 		shards, err := inspectCheckpointFile(e)
 		cutShort := errors.As(err, new(safetensors.ShortError)) || errors.Is(err, safetensors.ErrShortIndex) || errors.Is(err, errEmptyWeights)
 		if cutShort {
@@ -33,14 +38,19 @@ func checkCheckpoint(entries []scan.Entry, folder bool) (absent []string, _ erro
 		} else if err != nil && !errors.Is(err, safetensors.ErrFormat) {
 			return nil, vfs.Problem(err)
 		}
-		for _, shard := range shards {
-			shard = path.Join(path.Dir(e.Path), shard)
-			if folder && !seen[shard] && manifest.CheckPath(shard) == nil {
-				absent, seen[shard] = append(absent, shard), true
-			}
+		if len(shards) == 0 || paths == nil {
+			continue
+		}
+		for i, shard := range shards {
+			shards[i] = path.Join(path.Dir(e.Path), shard)
+		}
+		isLeftover := !slices.ContainsFunc(shards, isPresent) && safetensors.HasOtherForm(e.Path, paths)
+		if !isLeftover {
+			absent = append(absent, slices.DeleteFunc(shards, func(shard string) bool { return isPresent(shard) || manifest.CheckPath(shard) != nil })...)
 		}
 	}
-	return absent, nil
+	slices.Sort(absent)
+	return slices.Compact(absent), nil
 }
 
 // inspectCheckpointFile reads the header of a safetensors file, or the shards of an index. It does not open other files.
@@ -69,12 +79,19 @@ func inspectCheckpointFile(e scan.Entry) (shards []string, _ error) {
 
 // shardsToPublish checks a checkpoint, and returns what the other parts must supply. A whole release has no other parts.
 func shardsToPublish(entries []scan.Entry, folder bool, filter source.Filter, part source.Part) (source.Shards, error) {
-	absent, err := checkCheckpoint(entries, folder)
+	var paths []string
+	if folder {
+		for _, e := range entries {
+			paths = append(paths, e.Path)
+		}
+		slices.Sort(paths)
+	}
+	absent, err := checkCheckpoint(entries, paths)
 	shards := source.Shards{Named: absent, Filter: filter}
 	if err != nil || part.Count > 0 {
 		return shards, err
 	}
-	if problem := source.CheckShards([]source.Shards{shards}, func(string) bool { return false }); problem != nil {
+	if problem := source.CheckShards([]source.Shards{shards}, paths); problem != nil {
 		return shards, problem
 	}
 	return source.Shards{}, nil

@@ -84,7 +84,8 @@ No release can have a file or folder called .git or .cache, or an empty folder.
 Those are left out, and the command names each one.
 
 An unfinished checkpoint is refused: a .safetensors file that is shorter than its
-header says, or an index that names a shard which is missing and not excluded.
+header says or still has its temporary name, or a shard that is missing and not
+excluded, though an index names it or the numbers of other shards imply it.
 
 A tag names the same content for good. A name without a tag means the tag that
 was published last.

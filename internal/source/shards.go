@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/safetensors"
 )
 
 // Shards is what one `kettle publish` command knows about the shards that its release must have.
@@ -14,18 +15,28 @@ type Shards struct {
 	Filter Filter `json:"filter,omitzero" cbor:"2,keyasint,omitzero"`
 }
 
-// CheckShards returns an error if a release lacks a shard that an index names, unless every part's filter leaves that shard out.
-// A release that is published whole is one part.
-func CheckShards(parts []Shards, inRelease func(path string) bool) *errcode.Error {
-	var absent []string
-	for _, part := range parts {
-		absent = append(absent, slices.DeleteFunc(slices.Clone(part.Named), inRelease)...)
+// CheckShards returns an error if a release lacks a shard that an index names, or that the numbers of other shards imply, unless every
+// part's filter leaves that shard out. Paths are the release's files, sorted. A release that is published whole is one part.
+func CheckShards(parts []Shards, paths []string) *errcode.Error {
+	isWanted := func(shard string) bool {
+		_, present := slices.BinarySearch(paths, shard)
+		return !present && slices.ContainsFunc(parts, func(part Shards) bool { return part.Filter.Match(shard) })
 	}
-	slices.Sort(absent)
-	for _, shard := range slices.Compact(absent) {
-		if slices.ContainsFunc(parts, func(part Shards) bool { return part.Filter.Match(shard) }) {
+	var named []string
+	for _, part := range parts {
+		named = append(named, part.Named...)
+	}
+	slices.Sort(named)
+	for _, shard := range slices.Compact(named) {
+		if isWanted(shard) {
 			return errcode.New(errcode.Invalid, "an index names the shard %q, which is missing, so nothing was published; "+
 				"publish again once the save has finished, or leave out the index or that shard with --exclude (in every part, if there are parts)", shard)
+		}
+	}
+	for shard := range safetensors.ImpliedShards(paths) {
+		if isWanted(shard) {
+			return errcode.New(errcode.Invalid, "the shard %q is missing from its numbered series, so nothing was published; "+
+				"publish again once the save has finished, or leave out that shard with --exclude (in every part, if there are parts)", shard)
 		}
 	}
 	return nil

@@ -62,3 +62,39 @@ func TestPartsAreNotPublishedIfNoneHasAShardThatAnIndexNames(t *testing.T) {
 	f.refused(notFound, f.here[0], "tags team/policy")
 	publish(0, sharded(shardIndex, firstShard, secondShard))
 }
+
+// The folders in the next tests are as transformers leaves them.
+
+func TestASaveThatHasNotYetWrittenItsIndexIsNotPublished(t *testing.T) {
+	const first, second = "unet/model-00001-of-00002.safetensors", "unet/model-00002-of-00002.safetensors"
+	f := start(t, 2, 0)
+	n := f.here[0]
+	f.kettle(0, n, "publish", f.write(sharded(first, second)), "team/policy@v1")
+	halfway := f.write(sharded(first))
+	f.refused(invalid, n, "publish "+halfway+" team/policy@v2 --keep 1", second, "missing")
+	f.refused(invalid, n, "publish "+f.write(sharded("config.json", ".tmpUa3jok"))+" team/policy@v2 --keep 1", ".tmpUa3jok", "unfinished")
+	for _, wait := range []func() cluster.Result{startPart(n, halfway, "1/2"), startPart(f.here[1], f.write(sharded("config.json")), "2/2")} {
+		if r := wait(); r.Code != invalid || !strings.Contains(r.Stderr, second) {
+			t.Fatalf("a part ends with %+v", r)
+		}
+	}
+	f.wantTags(n, "v1")
+	f.kettle(0, n, "publish", halfway, "team/policy@excluded", "--exclude", second)
+	f.kettle(0, n, "publish", f.write(sharded("m-00000-of-00002.safetensors", "m-00001-of-00002.safetensors")), "team/policy@from-zero")
+	f.kettle(0, n, "publish", f.write(sharded(shardIndex, firstShard, secondShard, first)), "team/policy@indexed")
+}
+
+func TestALeftoverIndexIsPublishedOnlyBesideTheSameModelInAnotherForm(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	f.kettle(0, n, "publish", f.write(sharded(shardIndex, "unet/model.safetensors")), "team/policy@resaved")
+	f.kettle(0, n, "publish", f.write(sharded(shardIndex, "unet/model.fp16.safetensors")), "team/policy@variant")
+	converted := sharded(shardIndex, firstShard, secondShard)
+	converted["unet/pytorch_model.bin.index.json"] = []byte(`{"weight_map":{"a":"pytorch_model-1.bin"}}`)
+	f.kettle(0, n, "publish", f.write(converted), "team/policy@converted")
+	for _, others := range [][]string{
+		nil, {"model.safetensors"}, {"unet/optimizer.safetensors"}, {"unet/model-3.safetensors"}, {"unet/model.safetensors", firstShard},
+	} {
+		f.refused(invalid, n, "publish "+f.write(sharded(append(others, shardIndex)...))+" team/policy@v2", "an index names", "missing")
+	}
+}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -245,5 +246,5 @@ func (m *meeting) checkShards() *errcode.Error {
 	for _, p := range m.parts {
 		parts = append(parts, p.shards)
 	}
-	return source.CheckShards(parts, func(path string) bool { return m.files[path] != nil })
+	return source.CheckShards(parts, slices.Sorted(maps.Keys(m.files)))
 }

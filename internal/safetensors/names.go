@@ -1,0 +1,85 @@
+package safetensors
+
+import (
+	"fmt"
+	"iter"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// This file reads what the names in a checkpoint's folder say about its save.
+
+var (
+	temporaryName = regexp.MustCompile(`^\.tmp[0-9A-Za-z]{6}$`)
+	// shardPath has the stem, the shard's number, the number of shards and the extension.
+	shardPath = regexp.MustCompile(`^(.*)-([0-9]{5})-of-([0-9]{5})(\.safetensors|\.gguf)$`)
+	// indexName has the model's name without that of its framework, and the extension of the shards.
+	indexName = regexp.MustCompile(`^(?:pytorch_|tf_|flax_)?(.+)(\.[^.]+)\.index\.`)
+)
+
+// IsTemporary reports whether a path is named as the file that the reference writer preallocates, fills and then renames.
+func IsTemporary(file string) bool { return temporaryName.MatchString(path.Base(file)) }
+
+// HasOtherForm reports whether the model of an index is among some sorted paths in a form that needs no such index: as one safetensors
+// file, as a variant such as fp16, or as safetensors shards where the index is for another format.
+func HasOtherForm(index string, paths []string) bool {
+	name := indexName.FindStringSubmatch(path.Base(index))
+	if name == nil {
+		return false
+	}
+	stem, isOtherFormat := path.Join(path.Dir(index), name[1]), name[2] != ".safetensors"
+	first, _ := slices.BinarySearch(paths, stem)
+	for _, file := range paths[first:] {
+		rest, related := strings.CutPrefix(file, stem)
+		if !related {
+			break
+		}
+		isWeights := path.Ext(rest) == ".safetensors" && !strings.Contains(rest, "/")
+		if isWeights && (rest[0] == '.' || rest[0] == '-' && isOtherFormat) {
+			return true
+		}
+	}
+	return false
+}
+
+// series is the shards whose paths differ only in their own number.
+type series struct {
+	stem, extension string
+	length          int
+}
+
+// ImpliedShards yields all paths of each numbered series that has fewer shards than its names say. Writers save the index last, so
+// only the numbers show such a save to be unfinished. A folder with an index of safetensors shards yields none, since its index decides.
+func ImpliedShards(paths []string) iter.Seq[string] {
+	var all []series
+	numbers, indexed := map[series][]int{}, map[string]bool{}
+	for _, file := range paths {
+		if IsIndex(file) && strings.Contains(path.Base(file), ".safetensors.") {
+			indexed[path.Dir(file)] = true
+		} else if match := shardPath.FindStringSubmatch(file); match != nil {
+			number, _ := strconv.Atoi(match[2])
+			length, _ := strconv.Atoi(match[3])
+			s := series{match[1], match[4], length}
+			if numbers[s] == nil {
+				all = append(all, s)
+			}
+			numbers[s] = append(numbers[s], number)
+		}
+	}
+	return func(yield func(string) bool) {
+		for _, s := range all {
+			if indexed[path.Dir(s.stem)] || len(numbers[s]) >= s.length {
+				continue
+			}
+			first := min(slices.Min(numbers[s]), 1) // Some writers count from 0.
+			for number := first; number < first+s.length; number++ {
+				if !yield(fmt.Sprintf("%s-%05d-of-%05d%s", s.stem, number, s.length, s.extension)) {
+					return
+				}
+			}
+		}
+	}
+}
