@@ -26,7 +26,7 @@ type Listing struct {
 	Unsure bool `cbor:"unsure,omitempty" json:"-"`
 	// Guarded is set on a [Listing.Showcase] if the hub has just shown in another way that it lets the caller into the repository.
 	Guarded bool `json:"guarded,omitempty"`
-	// OpenQuery is set if the URL has a query that was found to be no secret. Version 0.2.0 called every such file public.
+	// OpenQuery is set if the URL has a query that was found to be no secret. Only the conversion of a data folder reads it.
 	OpenQuery bool `json:"open_query,omitempty"`
 	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,
 	// and for private files that were added by hand.
