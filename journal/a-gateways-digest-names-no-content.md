@@ -31,12 +31,16 @@ Old and new builds were run against the same servers, with three machines and a 
 
 | The server, with one steady ETag | Before the date counted | With the date | Now |
 |---|---|---|---|
-| Every `HEAD` has another date than a `GET` | 1.0 copies | No end; 14 copies in 25 s | 1.03 copies |
+| Every `HEAD` has another date than a `GET` | 1.0 copies | No end; 14 copies in 25 s | Exit 2, after one download |
 | An S3 store dates every answer now | 1.0 copies | No end | Delivered if it has a checksum |
+| Two servers with a date each, and every read meets the one that the lookup did not | Dates were ignored | Exit 8, in 9 pulls of 9 | Delivered at the third try |
 | Two servers in turn, with a date each | 1.0 copies | 1.43 copies, and more for each later pull | The same |
 | A URL is dated now | 1.0 copies, 3.5 s | 2.0 copies for each pull, 7.5 s | The same |
 
-The first compared a download's date with a `HEAD`'s, and took the difference for a rewrite. A `GET` must now agree that the date has moved.
+The first compared a download's date with a `HEAD`'s, took the difference for a rewrite, and tried again without end. The first cure delivered the file if a second `GET` still had the download's date.
+That was wrong: a cache that keeps an old version of a gateway's file gives the very same answers. The second `GET` now only decides between another try and a refusal.
+The third remembered only the last date that a read had contradicted, and now gives up on ranges after a second one. That memory is each machine's own, so
+pulls on several machines at once can still run out of tries.
 
 For the second, leaving the date out of the key would have kept one copy. But a file that is rewritten every second under a stale checksum looks the same, and would come back old. So the object takes
 the date of the first answer, which no later pull will meet. The last two rows are the price of the rule, and a stated digest avoids it.

@@ -426,14 +426,13 @@ func TestAnObjectThatIsRewrittenUnderItsOldSHA256IsAnotherVersion(t *testing.T) 
 	}
 }
 
-func TestAFileComesThoughEveryHEADHasAnotherDate(t *testing.T) {
+func TestAFileWhoseHEADAlwaysHasAnotherDateIsRefusedForGood(t *testing.T) {
 	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `W/"v1"`)
-		serveDated(w, r, time.Unix(1e9+map[string]int64{http.MethodHead: 60}[r.Method], 0))
+		serveDated(w, r, time.Unix(1e9+map[bool]int64{true: 60}[r.Method == http.MethodHead || r.Header.Get("Range") != ""], 0))
 	})
-	if got, err := fetchURL(t, newClient(t, ""), url+"/m.bin"); err != nil || !bytes.Equal(got, content) {
-		t.Errorf("got %q, %v", got, err)
-	}
+	_, err := fetchURL(t, newClient(t, ""), url+"/m.bin")
+	wantKind(t, err, errcode.Invalid)
 }
 
 func TestAnObjectThatIsAlwaysDatedNowComesByItsChecksum(t *testing.T) {
@@ -454,5 +453,26 @@ func TestAnObjectThatIsAlwaysDatedNowComesByItsChecksum(t *testing.T) {
 	later, err := c.Lookup(t.Context(), target, token, &l)
 	if must(t, err); later.Files[0].Key == l.Files[0].Key {
 		t.Error("a stored copy would be delivered, although the date has moved")
+	}
+}
+
+func TestServersThatTakeTurnsWithTheirDatesGiveTheirFileAtTheThirdTry(t *testing.T) {
+	var listed, read atomic.Int64
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v1"`)
+		date := map[bool]*atomic.Int64{false: &listed, true: &read}[isDownload(r) && r.Header.Get("Range") != ""]
+		serveDated(w, r, time.Unix(1e9+60*date.Load(), 0))
+	}) + "/m.bin"
+	c := newClient(t, "")
+	for try := range int64(2) { // Each lookup meets the server that the last read met, and each read meets the other.
+		listed.Store(try)
+		read.Store(1 - try)
+		_, err := fetchURL(t, c, url)
+		wantKind(t, err, errcode.Changed)
+	}
+	listed.Store(0)
+	read.Store(1)
+	if got, err := fetchURL(t, c, url); err != nil || !bytes.Equal(got, content) {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

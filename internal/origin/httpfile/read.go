@@ -228,6 +228,7 @@ type download struct {
 	stated, got int64
 	putOff      bool // the server was too busy to say whether the file had changed
 	restless    bool // its date keeps moving
+	redated     bool // a HEAD has given its ETag with another date
 	end         error
 }
 
@@ -257,6 +258,10 @@ func (d *download) judge() error {
 		return d.request.Fail(errcode.Corrupt, "the bytes do not match the checksum that came with them; try again, and if "+
 			"this lasts, check the origin and any proxy before it")
 	case d.checker == nil && d.overwritten():
+		if d.redated && d.alwaysContradicted() { // Every further download would end the same way.
+			return d.request.Misconfigured("the server gives one date for a HEAD and another with the file, so a cache may be sending " +
+				"an old version; purge that cache, or add #sha256=DIGEST to the URL")
+		}
 		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
 	case d.putOff:
 		return d.request.Garbled("a file, and was then too busy to say whether it changed on its way")
@@ -347,13 +352,26 @@ func (d *download) overwritten() bool {
 	case modifiedSince(now, sent):
 		return true
 	}
-	return d.keepsSaying(now, "Last-Modified") && !d.stillSendsItsDate()
+	d.redated = sent.Get("ETag") != "" && sent.Get("ETag") == now.Get("ETag")
+	return d.keepsSaying(now, "Last-Modified")
 }
 
-// stillSendsItsDate reports whether a GET has the download's date now. A cache may answer every GET, and pass every HEAD on to a server with another date.
-func (d *download) stillSendsItsDate() bool {
-	now, _ := d.glimpse(d.request)
-	return now.Get("Last-Modified") == d.resp.Header.Get("Last-Modified")
+// alwaysContradicted reports whether no HEAD has the download's date, although its own request still gets that date. So it is with
+// a cache that passes every HEAD on. Servers that answer in turn soon give a HEAD the download's date.
+func (d *download) alwaysContradicted() bool {
+	const heads = 20
+	sent := httpclient.Modified(d.resp.Header)
+	for range heads {
+		if now, _ := d.describe(); now == nil || httpclient.Modified(now) == sent {
+			return false
+		}
+	}
+	resp, err := d.client.http.Send(d.ctx, d.request)
+	if err != nil {
+		return false
+	}
+	httpclient.Discard(resp)
+	return resp.StatusCode == http.StatusOK && httpclient.Modified(resp.Header) == sent
 }
 
 // modifiedSince reports whether a response says that its file was written at about the time of another, or later.

@@ -65,7 +65,7 @@ type wanderers struct {
 	left *ttlcache.Cache[string, string] // by URL: the Via that it last moved away from, or keepsMoving
 	// changed has, by URL, the ETag that a read has lately found to be out of date.
 	changed *ttlcache.Cache[string, string]
-	// redated has, by URL, the listed date that a read has lately contradicted under the listed ETag.
+	// redated has, by URL, the listed date that a read has lately contradicted under the listed ETag, or keepsMoving.
 	redated *ttlcache.Cache[string, string]
 }
 
@@ -81,9 +81,12 @@ func newWanderers() wanderers {
 }
 
 // moved notes that a file's URL no longer leads where it did when it was listed.
-func (w wanderers) moved(loc source.Location) {
-	if last, known := w.left.GetOrSet(loc.URL, loc.Via); known && last.Value() != loc.Via {
-		w.left.Set(loc.URL, keepsMoving, ttlcache.DefaultTTL)
+func (w wanderers) moved(loc source.Location) { noteLeft(w.left, loc.URL, loc.Via) }
+
+// noteLeft records the place or date that a URL has left. After a second one, the record is keepsMoving.
+func noteLeft(records *ttlcache.Cache[string, string], address, left string) {
+	if last, known := records.GetOrSet(address, left); known && last.Value() != left {
+		records.Set(address, keepsMoving, ttlcache.DefaultTTL)
 	}
 }
 
@@ -98,7 +101,7 @@ func (w wanderers) noteChange(loc source.Location, err error) error {
 // noteDate takes the headers of a read that has found another version.
 func (w wanderers) noteDate(loc source.Location, h http.Header) {
 	if httpclient.StrongETag(h) == loc.ETag && !httpclient.IsVersion(h, loc.Entry) {
-		w.redated.Set(loc.URL, loc.Modified, ttlcache.DefaultTTL)
+		noteLeft(w.redated, loc.URL, loc.Modified)
 	}
 }
 
@@ -106,7 +109,7 @@ func (w wanderers) noteDate(loc source.Location, h http.Header) {
 // an ETag or a date each. Such a file is downloaded whole too.
 func (c *Client) wavers(ctx context.Context, r httpclient.Request, address string, file source.Entry) bool {
 	const probes = 8
-	if left := c.wanderers.redated.Get(address); left != nil && left.Value() == file.Modified {
+	if left := c.wanderers.redated.Get(address); left != nil && (left.Value() == file.Modified || left.Value() == keepsMoving) {
 		return true
 	}
 	if !c.wanderers.changed.Has(address) || !file.Key.ByAddress() {
