@@ -139,6 +139,7 @@ type TableRows struct {
 	Proposal *Proposal `cbor:"4,keyasint,omitempty"`
 	Ballot   *Ballot   `cbor:"5,keyasint,omitempty"`
 	// Leads is set if the sender can answer reads. Trouble tells the operator why it cannot do that, or cannot confirm a change.
+	// It may list every voter of two registers.
 	Leads   bool   `cbor:"6,keyasint,omitzero"`
 	Trouble string `cbor:"7,keyasint,omitzero"`
 }
@@ -191,7 +192,7 @@ func (f *TableFollow) valid() bool {
 }
 
 func (r *TableRows) valid() bool {
-	return short(r.Trouble) && validRecords(r.Records) &&
+	return len(r.Trouble) <= maxString && validRecords(r.Records) &&
 		(r.Proposal == nil || r.Proposal.valid()) && (r.Ballot == nil || r.Ballot.Term.Number < maxTableCount)
 }
 

@@ -77,7 +77,7 @@ func (r *Replica) checkLost(lost, missing []wire.Addr) (refusal string) {
 	}
 	if unnamed := slices.DeleteFunc(slices.Clone(missing), isNamed); len(unnamed) > 0 {
 		return "nothing was recovered, since more disks are missing; bring them back, or if they are lost for good, add them to --lost: " +
-			join(unnamed[:min(len(unnamed), 2*wire.MaxVoters)], " ")
+			join(unnamed[:min(len(unnamed), maxLost)], " ")
 	}
 	missing = slices.Concat(missing, r.coordinator.failing)
 	for _, v := range r.latest.Register.Voters {

@@ -1,7 +1,9 @@
 package names_test
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -149,4 +151,31 @@ func TestAConvertedSiteMayRecoverWithoutADisk(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	s.mustResolve(s.machines[0], "v1")
+}
+
+// The warning travels to every follower, and one that refused it would count as missing too.
+func TestTheAdviceToRecoverNamesExactlyTheMissingVotersHoweverMany(t *testing.T) {
+	for _, lost := range []int{8, 9, 40} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1, lost+lost/2)
+			for i, m := range s.machines {
+				m.cfg.Self.Addr = netip.MustParseAddrPort(fmt.Sprintf("[2001:db8:1111:2222:3333:4444:5555:%x]:7400", 0x1000+i))
+			}
+			s.found().mustPublish(s.machines[0], "v1")
+			s.settle(s.machines...)
+			rest, off := s.machines[:lost/2], s.machines[lost/2:]
+			each(off, cutPower)
+			s.mustWait(rest[1], "kettle recover")
+			for _, m := range rest {
+				if !slices.Equal(m.missing(), addrs(off)) {
+					t.Fatalf("%v says %q", m.addr(), m.Status().Trouble)
+				}
+			}
+			if refusal := rest[1].recover(rest[1].missing()...); refusal != "" {
+				t.Fatal(refusal)
+			}
+			s.mustResolve(rest[1], "v1")
+		})
+	}
 }

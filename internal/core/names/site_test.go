@@ -161,7 +161,7 @@ func (s *site) run(d time.Duration) {
 }
 
 func (s *site) at(addr wire.Addr) *machine {
-	if i := int(addr.Addr().As4()[2])<<8 | int(addr.Addr().As4()[3]); i < len(s.machines) && s.machines[i].addr() == addr {
+	if i := int(addr.Addr().As16()[14])<<8 | int(addr.Addr().As16()[15]); i < len(s.machines) && s.machines[i].addr() == addr {
 		return s.machines[i]
 	}
 	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.addr() == addr }); i >= 0 {

@@ -154,7 +154,7 @@ func (r *Replica) explain() string {
 // recovery advises the command that goes on without some disks.
 func recovery(missing []wire.Addr) string {
 	hosts := "HOST..."
-	if len(missing) <= maxNamed {
+	if len(missing) <= maxLost {
 		hosts = join(missing, " ")
 	}
 	return "if they are lost for good, run `kettle recover --lost " + hosts + "`"

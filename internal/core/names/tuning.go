@@ -1,6 +1,10 @@
 package names
 
-import "time"
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
 
 // TickTime is how often [Replica.Tick] is called.
 const TickTime = 100 * time.Millisecond
@@ -52,4 +56,6 @@ const (
 	spareLines = 1024
 	// maxNamed is how many machines a warning names.
 	maxNamed = 8
+	// maxLost is how many machines are listed for `kettle recover`: those of two registers. Only a converted roster can have more.
+	maxLost = 2 * wire.MaxVoters
 )
