@@ -351,6 +351,9 @@ func TestVotersThatCannotSaveAreNamedAndCanBeRecoveredFrom(t *testing.T) {
 		return strings.Contains(m.Status().Trouble, "cannot be saved on 10.0.0.3:7400, 10.0.0.4:7400")
 	})
 	s.mustResolve(m, "v1")
+	if refusal := m.recover(address(99)); !strings.HasSuffix(refusal, "--lost: 10.0.0.3:7400 10.0.0.4:7400") {
+		t.Fatalf("with a machine that is no voter, recover says %q", refusal)
+	}
 	if refusal := m.recover(m.missing()...); refusal != "" {
 		t.Fatal(refusal)
 	}

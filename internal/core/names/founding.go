@@ -63,23 +63,23 @@ func (r *Replica) considerFounding(m *wire.TableRequest) (refusal string) {
 	case !founded:
 		return "nothing was recovered, since " + Unfounded
 	default:
-		if refusal = r.checkLost(m.Lost, append(awaited, r.missingVoters(anyone)...)); refusal == "" {
+		if refusal = r.checkLost(m.Lost, append(awaited, r.missingVoters(canSave)...)); refusal == "" {
 			r.found(m.Founding)
 		}
 	}
 	return refusal
 }
 
-// checkLost says why the operator's list of lost disks will not do. It must have every missing disk, and no sound one that answers.
+// checkLost says why the operator's list of lost disks will not do. It must have every disk that is missing or cannot save, and no sound one.
 func (r *Replica) checkLost(lost, missing []wire.Addr) (refusal string) {
 	isNamed := func(addr wire.Addr) bool {
 		return slices.ContainsFunc(lost, func(host wire.Addr) bool { return host == addr || host.Port() == 0 && host.Addr() == addr.Addr() })
 	}
 	if unnamed := slices.DeleteFunc(slices.Clone(missing), isNamed); len(unnamed) > 0 {
-		return "nothing was recovered, since more disks are missing; bring them back, or if they are lost for good, add them to --lost: " +
+		return "nothing was recovered, since more disks are missing or cannot save; bring them back, " +
+			"or if they are lost for good, add them to --lost: " +
 			join(unnamed[:min(len(unnamed), maxLost)], " ")
 	}
-	missing = slices.Concat(missing, r.coordinator.failing)
 	for _, v := range r.latest.Register.Voters {
 		sharesHost := func(addr wire.Addr) bool {
 			return addr == v.Addr || addr.Addr() == v.Addr.Addr() && !slices.Contains(lost, v.Addr)
