@@ -6,16 +6,18 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Programs take an empty file such as _SUCCESS to mean that its folder is whole. So empty files are placed after all others, and
-// the markers of an earlier revision are removed before the first file changes.
+// the markers of an earlier revision are removed before the first file under their directory changes.
 
 // emptyFiles are those that the node has sent, and that wait for the others. It is safe for concurrent use.
 type emptyFiles struct {
@@ -41,6 +43,12 @@ func (e *emptyFiles) close() { _ = e.content.Close() } // It may be nil.
 
 // placeEmpty places the empty files. All others must be in place.
 func (p *Pull) placeEmpty(ctx context.Context, empty *emptyFiles, private bool) error {
+	hasMarker := slices.ContainsFunc(empty.sealed, func(s local.Sealed) bool { return s.Entry.IsMarker() })
+	if f, ok := p.destination.(*folder); ok && hasMarker {
+		if err := f.pruneBeforeMarkers(ctx); err != nil {
+			return err
+		}
+	}
 	for _, round := range source.InRounds(empty.sealed, func(s local.Sealed) source.Entry { return s.Entry }) {
 		placing, ctx := errgroup.WithContext(ctx)
 		placing.SetLimit(placingLimit())
@@ -54,30 +62,69 @@ func (p *Pull) placeEmpty(ctx context.Context, empty *emptyFiles, private bool) 
 	return nil
 }
 
-// markerRemover returns a function that durably removes, once, those of a pull's markers that the folder has now. It returns nil
-// if there are none. A marker that another pull places later is left alone.
-func (f *folder) markerRemover(files []source.Entry) func() error {
-	old := map[string]fs.FileInfo{}
+// oldMarkers has, for each directory that had some of a pull's markers at its start, a function that durably removes those, once.
+// A marker that another pull places later is left alone.
+type oldMarkers map[string]func() error
+
+func (f *folder) findMarkers(files []source.Entry) oldMarkers {
+	found := map[string]map[string]fs.FileInfo{} // by directory and name
 	for _, e := range files {
-		if e.IsMarker() {
-			if info := f.lstat(e.Path); info != nil && info.Mode().IsRegular() {
-				old[e.Path] = info
+		if !e.IsMarker() {
+			continue
+		}
+		if dir, info := path.Dir(e.Path), f.lstat(e.Path); info != nil && info.Mode().IsRegular() {
+			if found[dir] == nil {
+				found[dir] = map[string]fs.FileInfo{}
+			}
+			found[dir][path.Base(e.Path)] = info
+		}
+	}
+	old := oldMarkers{}
+	for rel, markers := range found {
+		old[rel] = sync.OnceValue(func() error {
+			for name, was := range markers {
+				if err := ignoreAbsent(f.found.use(f.path, rel, func(dir parent) error { return dir.removeVersion(name, was) })); err != nil {
+					return fmt.Errorf("removing %q until the folder is whole again: %w", path.Join(rel, name), err)
+				}
+			}
+			return nil
+		})
+	}
+	return old
+}
+
+// removeAbove removes the markers of the directories that contain a file. Other directories stay whole when that file changes.
+func (old oldMarkers) removeAbove(file string) error {
+	for dir := file; dir != "."; {
+		dir = path.Dir(dir)
+		if remove := old[dir]; remove != nil {
+			if err := remove(); err != nil {
+				return err
 			}
 		}
 	}
-	if len(old) == 0 {
+	return nil
+}
+
+// pruneBeforeMarkers does the work of --prune early, since a reader that sees a marker takes every file beside it.
+func (f *folder) pruneBeforeMarkers(ctx context.Context) error {
+	if !f.prune || f.single {
 		return nil
 	}
-	return sync.OnceValue(func() error {
-		for rel, was := range old {
-			if err := ignoreAbsent(f.found.use(f.path, path.Dir(rel), func(dir parent) error {
-				return dir.removeVersion(path.Base(rel), was)
-			})); err != nil {
-				return fmt.Errorf("removing %q until the folder is whole again: %w", rel, err)
-			}
-		}
+	records := slices.DeleteFunc(f.records(), func(r record) bool { return r.name == f.own.name })
+	earlier, _ := f.leftovers(records)
+	earlier = slices.DeleteFunc(earlier, func(l leftover) bool { return !l.isKnown() || f.isAsListed(ctx, l) })
+	if f.mayBeLater(earlier, records) {
 		return nil
-	})
+	}
+	for _, l := range earlier {
+		if err := f.markers.removeAbove(l.path); err != nil {
+			return vfs.Problem(err)
+		}
+	}
+	removed, _, err := prune(ctx, f.path, earlier)
+	noteAbout(f.observer, removed, "Removed files left by an earlier revision")
+	return err
 }
 
 // removeVersion durably removes a file, unless another has taken its name.

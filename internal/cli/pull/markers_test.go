@@ -79,3 +79,41 @@ func TestAnEarlierRevisionsMarkerGoesWhileTheFolderChanges(t *testing.T) {
 		t.Errorf("the marker is there during a first pull, a change and a repeat: %v", marked)
 	}
 }
+
+func TestASubfolderThatDoesNotChangeKeepsItsMarker(t *testing.T) {
+	to := t.TempDir()
+	files := map[string]string{"_SUCCESS": "", "step-1/_SUCCESS": "", "step-1/weights": "one"}
+	if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, new(notes)), &localtest.Node{Commit: commit, Files: files}); err != nil {
+		t.Fatal(err)
+	}
+	files["step-2/_SUCCESS"], files["step-2/weights"] = "", "two"
+	o := &order{placed: func(path string) {
+		_, inner := os.Lstat(filepath.Join(to, "step-1", "_SUCCESS"))
+		if _, outer := os.Lstat(filepath.Join(to, "_SUCCESS")); inner != nil || path == "step-2/weights" && outer == nil {
+			t.Errorf("after %s, the first step's marker gives %v, and the whole folder's %v", path, inner, outer)
+		}
+	}}
+	if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, o), &localtest.Node{Commit: strings.Repeat("2", 40), Files: files}); err != nil {
+		t.Fatal(err)
+	}
+	wantFiles(t, to, files)
+}
+
+func TestAMarkerIsPlacedOnlyAfterThePruning(t *testing.T) {
+	to := t.TempDir()
+	first := checkpoint("one")
+	first["part-1"] = "rows that the next revision drops"
+	if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, new(notes)), &localtest.Node{Commit: commit, Files: first}); err != nil {
+		t.Fatal(err)
+	}
+	o := &order{placed: func(path string) {
+		if _, err := os.Lstat(filepath.Join(to, "part-1")); path == "_SUCCESS" && err == nil {
+			t.Error("the marker is placed beside a part of the earlier revision")
+		}
+	}}
+	node := &localtest.Node{Commit: strings.Repeat("2", 40), Files: checkpoint("two")}
+	if _, err := run(t, pull.New(pull.Request{Target: repo, To: to, Prune: true}, o), node); err != nil {
+		t.Fatal(err)
+	}
+	wantFiles(t, to, checkpoint("two"))
+}

@@ -55,8 +55,8 @@ type folder struct {
 	doubtful bool
 	// before has the names of the folder's records from before the lookup.
 	before []string
-	// removeMarkers is nil if the folder had none of the pull's markers.
-	removeMarkers func() error
+	// markers is empty if the folder had none of the pull's markers.
+	markers oldMarkers
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
@@ -112,7 +112,7 @@ func (f *folder) open(ctx context.Context, _ source.Listing, files []source.Entr
 	if f.single {
 		return nil
 	}
-	f.removeMarkers = f.markerRemover(files)
+	f.markers = f.findMarkers(files)
 	if err := f.clearWay(ctx); err != nil {
 		return err
 	}
