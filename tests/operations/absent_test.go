@@ -88,6 +88,7 @@ func TestAMachineWithTheWrongKeyCannotGiveUpItsSite(t *testing.T) {
 	stranger.setKeys(auth.NewKey())
 	stranger.start()
 	s.contains(stranger.run(2, "give-up", "--timeout", "1m"), "another fleet key")
+	s.contains(stranger.run(2, "recover", "--lost", s.nodes[0].listen, s.nodes[1].listen), "another fleet key")
 	s.nodes[1].stop()
 	s.nodes[0].stop()
 	stranger.run(0, "give-up", "--timeout", "1m")

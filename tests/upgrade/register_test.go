@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"net/netip"
+	"os"
 	"strings"
 	"testing"
 
@@ -75,6 +76,37 @@ func TestAnUpgradedSiteCountsAsFoundedOnlyIfItHadOrders(t *testing.T) {
 				r := c.Nodes[1].Start("kettle", "keep", "--data", c.Nodes[1].Data)()
 				return r.Code == 0 && strings.Contains(r.Stdout, "org/a") == ordered
 			})
+		})
+	}
+}
+
+// Two machines are upgraded, with their disks or with new ones, while the other three go on as the site.
+func TestTheFirstUpgradedMachinesFoundNoSecondSite(t *testing.T) {
+	const waited = 5
+	for command, newDisks := range map[string]bool{"init": true, "recover": false} {
+		t.Run(command, func(t *testing.T) {
+			c := cluster.New(t, 0)
+			for range 5 {
+				c.Me().Running(cluster.Format4).Serve("--namespace", "team")
+			}
+			c.Settle()
+			first, rest := c.Nodes[:2], c.Nodes[2:]
+			mustPublish(c, first[0], "old")
+			args := []string{command, "--timeout", "6s"}
+			for _, n := range first {
+				if n.Stop(); newDisks {
+					c.Must(os.RemoveAll(n.Data))
+				}
+				n.Upgrade()
+			}
+			if !newDisks {
+				args = append(args, "--lost", rest[0].Listen, rest[1].Listen, rest[2].Listen)
+			}
+			c.Await("status names the earlier release", func() bool { return strings.Contains(first[0].Status(), "an earlier release") })
+			if said := kettle(first[0], waited, args[0], args[1:]...).Stderr; !strings.Contains(said, "runs an earlier release") {
+				t.Errorf("%s says: %s", command, said)
+			}
+			kettle(first[0], waited, "pull", "team/policy@other", "--timeout", "8s")
 		})
 	}
 }

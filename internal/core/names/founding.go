@@ -44,9 +44,7 @@ func (r *Replica) proposeFounding() {
 // considerFounding takes the operator's `kettle init` or `kettle recover`, which is repeated until it is answered.
 func (r *Replica) considerFounding(m *wire.TableRequest) (refusal string) {
 	c, recovering := r.coordinator, len(m.Lost) > 0
-	if !recovering {
-		c.initAt = r.now
-	}
+	c.askedAt = r.now
 	r.voteForSelf()
 	r.review()
 	awaited, inherited := r.awaitedHeirs()
@@ -54,7 +52,7 @@ func (r *Replica) considerFounding(m *wire.TableRequest) (refusal string) {
 	settled := r.now-c.began > troubleTime // Until then a machine that runs may not have found this coordinator.
 	fetching := slices.ContainsFunc(r.followers, func(p *peer) bool { return r.present(p) && !r.hasAllOf(p) })
 	switch {
-	case r.leader.founding != 0, fetching:
+	case r.leader.founding != 0, fetching, r.mayRunOnEarlierRelease():
 	case !recovering:
 		if !founded && r.site.Majority && len(c.unheard) == 0 {
 			r.found(m.Founding)
@@ -68,6 +66,12 @@ func (r *Replica) considerFounding(m *wire.TableRequest) (refusal string) {
 		}
 	}
 	return refusal
+}
+
+// mayRunOnEarlierRelease reports whether machines that have yet to be upgraded may still be keeping the site's names. Their tables
+// cannot be fetched, and a founding beside them would make a second site.
+func (r *Replica) mayRunOnEarlierRelease() bool {
+	return r.latest.Position.Founding == 0 && len(r.site.Outdated) > 0
 }
 
 // checkLost says why the operator's list of lost disks will not do. It must have every disk that is missing or cannot save, and no sound one.
@@ -133,14 +137,17 @@ func (r *Replica) explainUnfounded() string {
 	c := r.coordinator
 	awaited, _ := r.awaitedHeirs()
 	outdated := slices.DeleteFunc(slices.Clone(awaited), func(addr wire.Addr) bool { return !slices.Contains(r.site.Outdated, addr) })
-	switch initWaits := r.now-c.initAt < requestLife; {
+	switch operatorWaits := r.now-c.askedAt < requestLife; {
+	case r.mayRunOnEarlierRelease() && (operatorWaits || len(awaited) == 0):
+		return "this site cannot be founded while " + list(r.site.Outdated) + " runs an earlier release, which may have names and orders; " +
+			"upgrade it, or stop its daemon and wait a minute"
 	case len(outdated) > 0:
 		return converted + list(outdated) + " still runs that; upgrade it"
 	case len(awaited) > 0:
 		return converted + "wait for all its voters; bring back the disks of " + list(awaited) + ", or " + recovery(awaited)
-	case initWaits && !r.site.Majority:
+	case operatorWaits && !r.site.Majority:
 		return larger + "start most of its machines, or run `kettle give-up` if they are lost for good"
-	case initWaits && len(c.unheard) > 0:
+	case operatorWaits && len(c.unheard) > 0:
 		return larger + "mend the link from " + list(c.unheard) + ", or stop that machine"
 	}
 	return Unfounded

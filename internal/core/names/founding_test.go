@@ -179,3 +179,29 @@ func TestTheAdviceToRecoverNamesExactlyTheMissingVotersHoweverMany(t *testing.T)
 		})
 	}
 }
+
+// The machine that has yet to be upgraded may be confirming changes with others like it.
+func TestNoCommandFoundsASiteBesideAnEarlierRelease(t *testing.T) {
+	for name, converted := range map[string]bool{"init": false, "recover": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1, 2)
+			m, old := s.machines[1], wire.Voter{Machine: 1, Addr: address(9)}
+			s.outdated = []wire.Addr{old.Addr}
+			if converted {
+				m.disk.Note = names.Note{Inherited: true, Awaited: []wire.Voter{m.cfg.Self, old}}
+			}
+			each(s.machines, start)
+			m.do(func() {
+				if converted {
+					m.Recover(time.Time{}, []wire.Addr{old.Addr})
+				} else {
+					m.Init(time.Time{})
+				}
+			})
+			s.mustWait(m, old.Addr.String()+" runs an earlier release", "stop its daemon")
+			s.outdated = nil
+			s.mustPublish(m, "v1")
+		})
+	}
+}

@@ -26,8 +26,8 @@ type coordinator struct {
 	// absentSince has the voters that were absent or failing then. Those that have been so since givenUpAt leave the register.
 	absentSince map[wire.Voter]ticks
 	givenUpAt   ticks
-	// initAt is when the operator's `kettle init` was last repeated.
-	initAt ticks
+	// askedAt is when the operator's `kettle init` or `kettle recover` was last repeated.
+	askedAt ticks
 	// These are for [Status]. Nothing was wrong at healthyAt, and assessDue is set if they may be out of date.
 	assessDue   bool
 	leads, full bool
@@ -38,7 +38,7 @@ type coordinator struct {
 
 func newCoordinator(r *Replica) *coordinator {
 	self := &peer{addr: r.cfg.Self.Addr, follower: follower{queued: true}}
-	return &coordinator{began: r.now, healthyAt: r.now, self: self, givenUpAt: -1, initAt: -requestLife}
+	return &coordinator{began: r.now, healthyAt: r.now, self: self, givenUpAt: -1, askedAt: -requestLife}
 }
 
 func (r *Replica) tickCoordinator() {
