@@ -361,6 +361,17 @@ func TestVotersThatCannotSaveAreNamedAndCanBeRecoveredFrom(t *testing.T) {
 	s.wantVoters(m, s.machines[:3]...)
 }
 
+func TestAWarningNamesTheVoterThatIsOffBesideTheOneThatCannotSave(t *testing.T) {
+	s := running(t, 3, 1)
+	m := s.machines[0]
+	s.machines[1].full = true
+	s.mustPublish(m, "v2")
+	s.machines[2].kill()
+	s.await("it names both", func() bool {
+		return strings.Contains(m.Status().Trouble, "saved on 10.0.0.1:7400; mend those disks, bring back the disks of 10.0.0.2:7400")
+	})
+}
+
 func TestATableThatCouldNotBeSyncedAtTheStartIsWrittenAgain(t *testing.T) {
 	s := running(t, 3, 1)
 	m := s.machines[2]

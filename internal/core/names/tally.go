@@ -138,16 +138,20 @@ func (r *Replica) assessDisks() {
 
 // explain says why no change can be confirmed.
 func (r *Replica) explain() string {
+	missing := r.missingVoters(anyone)
 	switch {
 	case r.leader.founding == 0 && r.latest.Position.Founding == 0:
 		return r.explainUnfounded()
 	case r.enough(toWrite, canSave) || r.leader.founding != 0:
 		return NoLeader
 	case len(r.coordinator.failing) > 0:
-		return "published names and orders cannot be saved on " + list(r.coordinator.failing) + "; mend those disks, or " +
+		remedy := "mend those disks"
+		if len(missing) > 0 {
+			remedy += ", bring back the disks of " + list(missing)
+		}
+		return "published names and orders cannot be saved on " + list(r.coordinator.failing) + "; " + remedy + ", or " +
 			recovery(r.missingVoters(canSave))
 	}
-	missing := r.missingVoters(anyone)
 	return "published names and orders wait for their voters; bring back the disks of " + list(missing) + ", or " + recovery(missing)
 }
 
