@@ -29,6 +29,8 @@ type Response struct {
 	Offset int64  `json:"offset,omitempty"`
 	Length int64  `json:"length,omitempty"`
 	Sent   int64  `json:"sent,omitempty"`
+	// FirstByte is set if the request was for only the first byte of a longer file, whatever the hub then sent.
+	FirstByte bool `json:"first_byte,omitempty"`
 	// Spared is how many bytes of the file were sent besides those, and are left out of the site's budget.
 	Spared int64 `json:"spared,omitempty"`
 

@@ -47,7 +47,10 @@ func (x *exchange) serveContent(b *blob, ranged bool) {
 	x.set("Content-Length", strconv.FormatInt(to-from, 10))
 	x.status(status)
 	if get {
-		x.amend(func(r *history.Response) { r.File, r.Offset, r.Length = b.sha256, from, to-from })
+		firstByte := b.size > 1 && x.r.Header.Get("Range") == "bytes=0-0"
+		x.amend(func(r *history.Response) {
+			r.File, r.Offset, r.Length, r.FirstByte = b.sha256, from, to-from, firstByte
+		})
 		(&body{exchange: x, blob: b, from: from, at: from, to: to}).send()
 	}
 }

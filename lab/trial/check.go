@@ -45,6 +45,7 @@ func (r *record) waiveLostLoans(responses []history.Response) {
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
 	h.RestartGrace, h.SplitWait = restartGrace, r.trial.Silence
+	waive(h.Hub.Responses, r.isSample)
 	r.waiveOtherOwners(h.Hub.Responses)
 	r.waiveLostLoans(h.Hub.Responses)
 	// Those removals are not among the losses, and a site may still be lending to one that has only just finished.

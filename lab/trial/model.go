@@ -543,7 +543,7 @@ func (r *record) succeeds(c *call) bool {
 		return earlier.refused() && earlier.endpoint() && earlier.on == c.on && earlier.Token == c.Token &&
 			earlier.Target == c.Target && !r.owed(earlier, earlier.span)
 	}): // The endpoint reuses a right answer for a few seconds.
-	case r.overtaken(c):
+	case r.overtaken(c), r.cannotOrderCommits(c):
 	case c.code == changing && c.Target == bareURL && r.happened(anyMachine, span{0, c.to}, "hub-flip-bit"):
 		// Promise 2: with no digest to settle which of two copies is right, pulls fail.
 	case c.code == changing && c.Do == "ranges" && r.happened(c.on, span{0, c.to}, "damage-records"):
@@ -571,6 +571,19 @@ func (r *record) mayFail(c *call) bool {
 	}
 	return r.happened(c.on, during, append(damage, "fill-disk")...) ||
 		r.happened(anyMachine, during, "hub-remove-file", "hub-flip-bit")
+}
+
+// cannotOrderCommits reports whether a pull into the cache has failed, and said why, because the hub was away and the fleet could
+// not show the cache's commit to be the older one. Somebody must have asked for that commit by its hash, or a disk must have been lost.
+func (r *record) cannotOrderCommits(c *call) bool {
+	refused := c.Cache && c.code == timedOut && strings.Contains(c.said, "nothing shows which is the later")
+	before := span{0, c.to}
+	return refused && r.hubFailed(c.back(memoryLag)) && slices.ContainsFunc(r.versions(c.Target), func(cached history.Release) bool {
+		askedByHash := r.called(before, func(other *call) bool {
+			return other.Target == c.Target && other.By != "" && other.asked.Commit == cached.Commit
+		})
+		return strings.Contains(c.said, "still means "+cached.Commit) && (askedByHash || r.happened(anyMachine, before, mishaps...))
+	})
 }
 
 // overtaken reports whether the file behind a call's URL changed during the call.
@@ -630,7 +643,7 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 		}
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
-			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && !r.reopened(c, again) &&
+			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && !r.reopened(c, again) && !r.isSample(again) &&
 				again.Site == siteName(r.trial.Machines[c.on].Site) &&
 				r.keeps(c.on, history.Release{Files: []history.Entry{{SHA256: again.File}}}, since) &&
 				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
@@ -657,7 +670,7 @@ func (r *record) judgeDemand(hub history.HubLog) {
 	}
 	for _, response := range hub.Responses {
 		// A single byte is how a daemon learns whether the hub will serve a repository.
-		if response.Sent > 1 && !asked[response.File] {
+		if response.Sent > 1 && !asked[response.File] && !r.isSample(response) {
 			r.fail("files that nobody asked for are not fetched", "at %.2f s the hub sent %d bytes of %s to %s",
 				response.Start.Seconds(), response.Sent, response.Path, response.Client)
 			return

@@ -143,6 +143,24 @@ func (x *story) rememberedIntoCache(earlier func(*call)) {
 	x.fault("hub-outage", 90*s, 110*s)
 }
 
+// unorderedInCache has the last call fail in an outage, with the earlier commit in its cache, after a call that named a commit.
+func (x *story) unorderedInCache(named string) {
+	x.before(func(c *call) { c.Do, c.By, c.asked, c.got = "tree", "commit", release(named), nil })
+	x.fault("hub-outage", 90*s, 110*s)
+	x.fails(timedOut)
+	x.last.Cache, x.last.said = true, "it still means old there, and nothing shows which is the later"
+}
+
+// sampled has the hub send two bytes of a private file that no call wants, for a request of the first byte or of more.
+func (x *story) sampled(firstByte bool) {
+	files := &x.heads[repos[0]][1].Files
+	*files = append(*files, history.Entry{Path: "unwanted", Size: 2, SHA256: "other"})
+	for _, c := range append(x.calls, x.last) {
+		c.Only = shard
+	}
+	x.hub.Responses = []history.Response{{Site: "a", Start: 100 * s, File: "other", Sent: 2, FirstByte: firstByte}}
+}
+
 // before records an earlier call that is like the last.
 func (x *story) before(change func(*call)) {
 	earlier := *x.last
@@ -311,6 +329,11 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		{"a file that nobody wanted", "nobody asked", func(x *story) {
 			x.hub.Responses = []history.Response{{Site: "a", File: "other", Sent: 2}}
 		}},
+		{"a sample of a private file", "", func(x *story) { x.sampled(true) }},
+		{"a request for more of it", "nobody asked", func(x *story) { x.sampled(false) }},
+		{"a sample from a hub with identifiers", "nobody asked", func(x *story) { x.sampled(true); x.trial.Identifiers = true }},
+		{"two commits that the fleet cannot order", "", func(x *story) { x.unorderedInCache("old") }},
+		{"two that it can", "source succeeds", func(x *story) { x.unorderedInCache("new") }},
 		{"a second copy from the hub", "late joiner", func(x *story) {
 			x.heads[repos[0]][1].readers = tokens
 			x.hub.Responses = []history.Response{{Site: "a", Start: 120 * s, File: "new", Sent: 1}}

@@ -22,6 +22,17 @@ func (r *record) waiveOtherOwners(responses []history.Response) {
 	}
 }
 
+// isSample reports whether a response answers the request for one byte that a token's lookup of a closed repository makes for
+// each large file, on a hub without identifiers. A hub that ignores ranges answers that request with more.
+func (r *record) isSample(response history.Response) bool {
+	before := span{0, response.Start}
+	return response.FirstByte && !r.trial.Identifiers && r.called(before, func(c *call) bool {
+		return c.Token != "" && r.was(c.Target, before, func(h head) bool {
+			return !slices.Contains(h.readers, "") && lists(h.Release, response.File)
+		})
+	})
+}
+
 func (r *record) sizeOf(file string) int64 {
 	for _, heads := range r.heads {
 		for _, h := range heads {
