@@ -1,11 +1,9 @@
 package api
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"sync"
-	"time"
 )
 
 // How many seconds a connection gets for the headers of its first request, and of each later one.
@@ -14,7 +12,7 @@ const (
 	nextRequestTicks  = 120
 )
 
-// idleConns closes the connections that send no request. It counts the ticks of a ticker, of which a pause of any length
+// idleConns closes the connections that send no request. It counts ticks of a second, of which a pause of any length
 // is one. Deadlines would not do: once one has passed, Go fails the read even if a request came during the pause.
 type idleConns struct {
 	mu        sync.Mutex
@@ -37,16 +35,10 @@ func (c *idleConns) observe(conn net.Conn, state http.ConnState) {
 	}
 }
 
-func (c *idleConns) run(ctx context.Context) {
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		for _, conn := range c.tick() {
-			_ = conn.Close() // It has no response under way.
-		}
+// closeExpired is one tick.
+func (c *idleConns) closeExpired() {
+	for _, conn := range c.tick() {
+		_ = conn.Close() // It has no response under way.
 	}
 }
 

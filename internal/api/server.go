@@ -9,6 +9,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 )
 
 // Server serves the handlers that are mounted on it, to callers that pass its guard.
@@ -35,7 +38,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idle := newIdleConns()
-	connections.Go(func() { idle.run(ctx) })
+	loop.Every(ctx, time.Second, idle.closeExpired)
 	server := &http.Server{
 		Handler:        guard{next: s.mux, names: s.names},
 		MaxHeaderBytes: maxHeaderBytes,

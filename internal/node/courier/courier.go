@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func newLoad() *load {
 	return &load{grown: make(chan struct{}), done: make(chan struct{}), places: map[wire.Addr]int{}}
 }
 
-// New returns a courier that works until ctx ends. The caller must then call Run.
+// New returns a courier that works until ctx ends. The caller must then call Start.
 func New(ctx context.Context, cfg Config) *Courier {
 	return &Courier{
 		cfg: cfg, ctx: ctx, started: make(chan struct{}),
@@ -87,21 +88,24 @@ func New(ctx context.Context, cfg Config) *Courier {
 	}
 }
 
-// Run forgets the contents that are no longer used, until the courier's context ends. It then waits for the workers.
-func (c *Courier) Run(dialer wire.Dialer) {
+// Start gives the courier its dialer. From then on it forgets the contents that are no longer used. Wait must follow.
+func (c *Courier) Start(dialer wire.Dialer) {
 	c.dialer = dialer
 	close(c.started)
-	for running := true; running; {
-		select {
-		case <-c.ctx.Done():
-			running = false
-		case <-time.After(keepFor):
-		}
-		c.mu.Lock()
-		c.trim()
-		c.mu.Unlock()
-	}
+	loop.Every(c.ctx, keepFor, c.tidy)
+}
+
+// Wait returns once the courier's context has ended and the workers have returned.
+func (c *Courier) Wait() {
+	<-c.ctx.Done()
+	c.tidy() // It takes the lock, so no worker starts after it.
 	c.workers.Wait()
+}
+
+func (c *Courier) tidy() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trim()
 }
 
 // send sends a message from a worker.

@@ -111,7 +111,8 @@ func run(t *testing.T, size int, faults map[int]fault, act func(nodes []*node)) 
 		for i := range size {
 			n := &node{site: s, addr: wiretest.Addr(i), fault: faults[i]}
 			n.Courier = courier.New(ctx, courier.Config{Self: n.addr, Site: "a", Post: func(f func()) { f() }, Deliver: n.deliver})
-			running.Go(func() { n.Run(n) })
+			n.Start(n)
+			running.Go(n.Wait)
 			s.nodes = append(s.nodes, n)
 		}
 		act(s.nodes)

@@ -147,8 +147,8 @@ func (g *Group) Run(ctx context.Context) {
 	if g.policy.Isolated {
 		g.workers.Go(func() { g.repeat(ctx, ProbePause, g.probe) })
 	}
-	g.workers.Go(func() { g.repeat(ctx, lookPause, g.lookAtAll) })
-	<-ctx.Done()
+	defer context.AfterFunc(ctx, g.stop)() // A look may be waiting for the disk.
+	g.repeat(ctx, lookPause, g.lookAtAll)
 	g.mu.Lock() // No worker starts after this.
 	g.stop()
 	g.mu.Unlock()

@@ -14,3 +14,14 @@ func Sleep(ctx context.Context, d time.Duration) error {
 		return ctx.Err()
 	}
 }
+
+// Every calls chore after each pause, until ctx ends. Nobody waits for a chore, so it must be brief and do no harm after the end.
+// No goroutine runs in between, which counts where a machine runs a thousand daemons.
+func Every(ctx context.Context, pause time.Duration, chore func()) {
+	time.AfterFunc(pause, func() {
+		if ctx.Err() == nil {
+			chore()
+			Every(ctx, pause, chore)
+		}
+	})
+}

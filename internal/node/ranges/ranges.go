@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kettle-swarm/kettle/internal/node/call"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -63,25 +64,20 @@ type Service struct {
 	lastID uint32
 }
 
-// New returns a service that works until ctx ends. The caller must then call Run.
+// New returns a service that works until ctx ends. The caller must then call Wait.
 func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, demands: newDemands(),
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
+	loop.Every(ctx, idleLife, s.closeIdle)
 	return s
 }
 
-// Run closes the links that are no longer used, until the service's context ends. It then waits for the workers.
-func (s *Service) Run() {
-	for s.ctx.Err() == nil {
-		select {
-		case <-s.ctx.Done():
-		case <-time.After(idleLife):
-			s.closeIdle()
-		}
-	}
+// Wait returns once the service's context has ended and the workers have returned.
+func (s *Service) Wait() {
+	<-s.ctx.Done()
 	s.closeIdle() // It takes the lock, so no worker starts after it.
 	s.workers.Wait()
 }
