@@ -212,7 +212,7 @@ func TestAJobTakesNoNamespaceToItsUsersMirror(t *testing.T) {
 
 // The fleet fails any test in which the hub hears of the namespace.
 func TestNoWayInTakesANamespaceToTheHub(t *testing.T) {
-	f := start(t, 1, 0)
+	f := start(t, 1, 0, "--allow-writes-from", "127.0.0.0/8")
 	n := f.here[0]
 	const says = "fleet's own namespaces"
 	endpoint := job{fleet: f, endpoint: n.URL}
