@@ -51,22 +51,10 @@ var replacements = []step{
 	{"its records of access", 3, convertAccess},
 
 	// From here on the folder is at least as format 4 left it.
-
-	// The store:
 	{"its receipts", 5, reframeReceipts},
 	{"its URLs with a query", 5, closeSecretQueries},
-
-	// Access and listings:
 	{"its grants", 5, endUncheckedGrants},
-
-	// The site's members:
 	{"its directory of machines", 5, convertMachines},
-
-	// Kept copies and orders:
-
-	// Holds:
-
-	// Origins and the endpoint:
 }
 
 // Run converts the folder, if it needs that. After an error the node must not start: it would take the records that are not
