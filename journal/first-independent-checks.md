@@ -73,7 +73,7 @@ This check and its earlier rounds found these, which are all fixed:
 | 1 | A partial file was edited and its modification time put back. It was delivered, with exit 0. | Watch the change time. |
 | 3 | In a simulated site of two, a node woke from a freeze after the other had fetched and gone down, and fetched the same: 1.50 and 1.74 times. | It [distrusts what it knew](a-majority-knows-the-term.md) before the freeze. |
 | Speed | A coordinator that went deaf for 0.7 s in every four paused its own download for longer and longer: up to 73 s for a pull of 55. | It [stops pausing](a-choked-coordinator.md#clearing-the-link) when that does not help. |
-| Restart | Damage turned the version in a `format` file from 1 to 9, and the daemon refused to start. | The file [gives its version three times](../docs/reference/storage.md#format-version-4). |
+| Restart | Damage turned the version in a `format` file from 1 to 9, and the daemon refused to start. | The file [gives its version three times](../docs/reference/storage.md#format-version-5). |
 | 3 | With the only holder paused, each restart of the others fetched 4% more: 1.37 times after four. | Coordinators that know no accounts all use the same 4%. |
 | 3 | A fetcher woke from a pause and hung up on bytes that were in its socket: 2.55 times a small file. | The watchdog expires in two steps. |
 | 3 | A fetcher that was cut off for 3 s did the same: 1.92 times. | It keeps a small file's response while its peers are silent too. |
