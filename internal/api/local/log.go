@@ -82,7 +82,7 @@ func (e *event) setTarget(command string, target source.Target) {
 func describeChange(r request) (command, release string) {
 	switch {
 	case r.Publish != nil:
-		return "publish", r.Publish.Name
+		return "publish", r.Publish.Name + r.Publish.PartOf
 	case r.Unpublish != "":
 		return "unpublish", r.Unpublish
 	case r.Retire != nil:

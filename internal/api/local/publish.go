@@ -37,7 +37,10 @@ type Publication = names.Outcome
 
 type publishRequest struct {
 	addRequest
-	Name string `json:"name"`
+	// A part has PartOf in place of Name, so that no daemon can take a part for the whole. A job's command may be of
+	// another release than the daemon, and may outlast an upgrade.
+	Name   string `json:"name"`
+	PartOf string `json:"part_of,omitempty"`
 	// Part and Shards are set for a release in parts.
 	Part   source.Part   `json:"part,omitzero"`
 	Shards source.Shards `json:"shards,omitzero"`
@@ -62,6 +65,9 @@ func (c Client) Publish(ctx context.Context, target source.Target, part source.P
 	waiting func(reason string), confirm func() error,
 ) (Publication, error) {
 	r := publishRequest{addRequest: addRequest{len(files), folder}, Name: target.String(), Part: part, Shards: shards}
+	if part != (source.Part{}) {
+		r.Name, r.PartOf = "", r.Name
+	}
 	return publication(c.await(ctx, request{Publish: &r}, files, waiting, confirm))
 }
 
@@ -177,7 +183,7 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 	case r.Tags != "":
 		return node.Tags(ctx, r.Tags, waiting)
 	case r.Publish != nil && r.Publish.Part != (source.Part{}):
-		if name, err = r.Publish.Name, r.Publish.Part.Check(); err != nil {
+		if name, err = r.Publish.PartOf, r.Publish.Part.Check(); err != nil {
 			return outcome, err
 		}
 	case r.Publish != nil:
