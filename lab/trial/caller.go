@@ -406,8 +406,9 @@ func (c *caller) pin() {
 	if !c.ok() && !strings.Contains(c.said, "has pinned only") {
 		covered = slices.DeleteFunc(slices.Clone(before.Releases), func(r listed) bool { return r.Pinned || c.refused() })
 	}
+	name, tag, tagged := strings.Cut(c.Target, "@")
 	for _, r := range covered {
-		if r.Name == c.Target {
+		if r.Name == name && (!tagged || slices.Contains(r.Revisions, tag)) {
 			c.pinnedFiles[r.Name+r.Version] = min(before.sealed(r), after.sealed(r))
 		}
 	}
