@@ -68,7 +68,7 @@ and the daemon's own user end everyone's holds, and other users their own.`+name
 Exit 8 if any had. A pull with --force-download fetches just those pieces.`+nameHelp+operatorHelp)
 	gc, gcOpts := newManageCommand(inventory.Collect, "", "Remove abandoned downloads, unpublished releases, and whatever is over the limits", `.
 
-Files that are pinned, added, published, held or in use stay.`+operatorHelp)
+Files that are pinned, added, published, ordered, held or in use stay.`+operatorHelp)
 
 	gc.Flags().Var((*config.Age)(&gcOpts.request.UnusedFor), "unused-for", "also remove files not pulled for this long, such as 36h or 30d, last copies included")
 	// Both are for looking before you remove; off because they free nothing. Nothing was measured, and they have no journal entry.

@@ -42,8 +42,8 @@ func newNodesCommand() *cobra.Command {
 		Use:   "nodes",
 		Short: "List the machines of the fleet",
 		Long: `List the machines of every site, with their labels, build, free disk and health.
-A machine that does not answer is "silent", and "gone" for a day once its site
-has given it up.
+A machine that does not answer is "silent", and "gone" once it has left or counts
+as dead. "kettle give-up" takes such machines off the list.
 
 Exit 0 if every site has listed its machines, whatever their health, and else 5.`,
 		Example: `  kettle nodes
