@@ -57,6 +57,10 @@ type MachineInfo struct {
 	Lasting bool `cbor:"7,keyasint,omitzero"`
 	// Labelled is set if its labels are known.
 	Labelled bool `cbor:"8,keyasint,omitzero"`
+	// Displaced is set on a machine that has gone, if another machine has had its address since.
+	Displaced bool `cbor:"9,keyasint,omitzero"`
+	// MayBeWiped is set on a displaced machine that may have been reinstalled. It is listed only because it had files of its own.
+	MayBeWiped bool `cbor:"10,keyasint,omitzero"`
 }
 
 // Command goes from a member, through the coordinators, to some machines of one site. Coordinators do not read its

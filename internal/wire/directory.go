@@ -69,6 +69,9 @@ type MachineRecord struct {
 	Sole bool `cbor:"9,keyasint,omitzero" json:"sole,omitzero"`
 	// LeftAt is when it left, in Unix seconds by its coordinator's clock. It decides only what operators are shown.
 	LeftAt int64 `cbor:"10,keyasint,omitzero" json:"left_at,omitzero"`
+	// Supplanted is set on a displaced, lasting machine whose address went to another machine's data folder, and not to an empty one.
+	// Such a machine has not been reinstalled, so the site misses it like one that is away.
+	Supplanted bool `cbor:"11,keyasint,omitzero" json:"supplanted,omitzero"`
 }
 
 // HasLeft reports whether the machine is away or displaced.

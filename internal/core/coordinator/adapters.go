@@ -127,7 +127,7 @@ func (c jobsSite) Members() (members []jobs.Recipient) {
 
 func (c jobsSite) Describe(addr wire.Addr) wire.Description { return c.roster.Describe(addr) }
 
-func (c jobsSite) Left() []wire.MachineRecord { return c.roster.Machines().Left() }
+func (c jobsSite) Left() []wire.MachineRecord { return c.roster.Departed() }
 
 func (c jobsSite) Holdups() []wire.Holdup { return c.table.Holdups(c.now) }
 

@@ -165,7 +165,7 @@ func isVital(m wire.MachineRecord) bool {
 
 // isMissed reports whether a machine has left, and the site needs to name it: it has files of its own, or `pin --all` must fail without it.
 func isMissed(m wire.MachineRecord) bool {
-	return m.HasLeft() && m.Sole || m.Absence == wire.Away && m.Lasting()
+	return m.HasLeft() && m.Sole || m.Supplanted || m.Absence == wire.Away && m.Lasting()
 }
 
 func textSize(m wire.MachineRecord) int {
@@ -182,7 +182,7 @@ func mark(m wire.MachineRecord) uint64 {
 	for _, text := range [...]string{m.Name, m.Build, string(m.Labels), m.Rack} {
 		b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
 	}
-	for _, flag := range [...]bool{m.Spot, m.Drained, m.Sole} {
+	for _, flag := range [...]bool{m.Spot, m.Drained, m.Sole, m.Supplanted} {
 		if b = append(b, 0); flag {
 			b[len(b)-1] = 1
 		}

@@ -187,3 +187,40 @@ func BenchmarkADepartureAndAReturn(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyAnotherMachinesFolderSupplantsALastingMachine(t *testing.T) {
+	from := func(at int) machines.Origin { return machines.Origin{MovedFrom: addr(at), NewHere: true} }
+	for name, c := range map[string]struct {
+		then func(*machines.Directory)
+		want []wire.MachineID
+	}{
+		"it stays off":          {func(*machines.Directory) {}, []wire.MachineID{1}},
+		"it starts elsewhere":   {func(d *machines.Directory) { d.Arrive(machine(1, 3, 0), from(1)) }, nil},
+		"the two swap":          {func(d *machines.Directory) { d.Arrive(machine(1, 2, 0), from(1)) }, nil},
+		"it takes it back":      {func(d *machines.Directory) { d.Arrive(machine(1, 1, 0), machines.Origin{}) }, []wire.MachineID{2}},
+		"the mover is wiped":    {func(d *machines.Directory) { d.Arrive(machine(3, 1, 0), machines.Origin{NewHere: true}) }, []wire.MachineID{1}},
+		"the operator gives up": {(*machines.Directory).GiveUp, nil},
+		"both go back": {func(d *machines.Directory) {
+			d.Arrive(machine(2, 2, 0), from(1))
+			d.Arrive(machine(1, 1, 0), machines.Origin{})
+		}, nil},
+	} {
+		for _, early := range []bool{false, true} { // It may still be in the roster.
+			d := machines.New([]wire.MachineRecord{machine(1, 1, 0), machine(2, 2, 0)})
+			if !early {
+				depart(&d, 1)
+			}
+			d.Arrive(machine(2, 1, 0), from(2))
+			c.then(&d)
+			var supplanted []wire.MachineID
+			for _, m := range d.Left() {
+				if m.Supplanted {
+					supplanted = append(supplanted, m.ID)
+				}
+			}
+			if !slices.Equal(supplanted, c.want) {
+				t.Errorf("when a machine has lost its address and %s (early: %t), those that have left are %+v", name, early, d.Left())
+			}
+		}
+	}
+}

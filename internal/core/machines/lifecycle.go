@@ -31,7 +31,11 @@ func (d *Directory) Arrive(m wire.MachineRecord, from Origin) (listed bool) {
 	otherID := old.ID != 0 && old.ID != m.ID
 	mayBeOtherCopy := from.NewHere && (from.MovedFrom.IsValid() || old.ID == 0)
 	replaces := found && (otherID || mayBeOtherCopy)
-	listed = !replaces || d.displace(old, m.Keeps)
+	usedFolder := from.MovedFrom.IsValid()
+	if !usedFolder && (!found || otherID) {
+		usedFolder = d.strikeDisplaced(m)
+	}
+	listed = !replaces || d.displace(old, m.Keeps, otherID && usedFolder)
 	if from.MovedFrom.IsValid() {
 		d.strikeOldAddress(m, from.MovedFrom, !found || replaces || old.Absence == wire.Moved)
 	}
@@ -39,17 +43,35 @@ func (d *Directory) Arrive(m wire.MachineRecord, from Origin) (listed bool) {
 	return listed
 }
 
-// displace remembers a machine whose address another data folder has taken. It may have been wiped, and may be only switched off.
-func (d *Directory) displace(old wire.MachineRecord, newKeeps uint64) (listed bool) {
+// displace remembers a machine whose address another data folder has taken. The machine may be only switched off. It may also have
+// been wiped, unless the folder is known to be another machine's.
+func (d *Directory) displace(old wire.MachineRecord, newKeeps uint64, byOtherMachine bool) (listed bool) {
 	d.remove(old.Key())
 	sole := old.Sole || old.Absence == wire.NotAbsent && old.Keeps != 0 && old.Keeps != newKeeps
 	displaced := wire.MachineRecord{ID: old.ID, Addr: old.Addr, Absence: wire.Displaced}
+	displaced.Supplanted = byOtherMachine && old.Lasting() && old.Absence != wire.Moved
 	if sole {
 		displaced.Sole, displaced.Keeps = true, old.Keeps
+	}
+	if sole || displaced.Supplanted { // Operators' commands select it by these.
+		displaced.Description, displaced.Spot = old.Description, old.Spot
 	} else if old.Absence != wire.Away {
 		return true
 	}
 	return d.putLeft(displaced)
+}
+
+// strikeDisplaced forgets that a machine was displaced from the address to which it has returned. An older backup does not stand in for
+// a machine with files of its own. It reports whether the machine had been supplanted.
+func (d *Directory) strikeDisplaced(m wire.MachineRecord) (supplanted bool) {
+	for _, keeps := range [...]uint64{m.Keeps, 0} {
+		key := wire.MachineKey{ID: m.ID, Addr: m.Addr, Displaced: true, Keeps: keeps}
+		if old, _ := d.get(key); isMissed(old) {
+			supplanted = supplanted || old.Supplanted
+			d.remove(key)
+		}
+	}
+	return supplanted
 }
 
 // strikeOldAddress forgets that a machine is missing at the address from which it has moved. The folder at the new address may

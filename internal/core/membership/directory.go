@@ -12,6 +12,17 @@ import (
 // Machines returns the site's directory. The caller must not change it.
 func (r *Roster) Machines() *machines.Directory { return &r.registrar.Directory }
 
+// Departed returns the machines that have left. A displaced one does not count as a sole keeper while a present member keeps the same.
+func (r *Roster) Departed() []wire.MachineRecord {
+	left := r.registrar.Left()
+	for i, m := range left {
+		if m.Absence == wire.Displaced && m.Sole && r.isKeptByPresent(m.Keeps) {
+			left[i].Sole = false
+		}
+	}
+	return left
+}
+
 // Describe returns what is known of the machine at an address.
 func (r *Roster) Describe(addr wire.Addr) wire.Description {
 	if m := r.members[addr]; m != nil && m.stated.Labels != "" { // The directory may have had no room for it.

@@ -40,6 +40,9 @@ func (s Selection) covers(site string) bool {
 
 // match reports whether a machine is chosen. Neither labels nor a pattern of names can rule out one that has not said what its own are.
 func (s Selection) match(m wire.MachineInfo) bool {
+	if m.Displaced { // Its address now means another machine.
+		m.Addr = wire.Addr{}
+	}
 	named := len(s.Hosts) == 0 || s.Hosts.Match(m.Addr, m.Name)
 	if undescribed(m) && !m.Labelled {
 		return named || !m.Gone && slices.ContainsFunc(s.Hosts, isPatternOfNames)

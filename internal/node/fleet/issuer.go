@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -134,7 +135,7 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 		if list := lists[site]; list != nil && x.Selection.covers(site) {
 			for _, m := range list.Machines {
 				switch {
-				case !x.Selection.match(m):
+				case !x.Selection.match(m), m.MayBeWiped && !x.endsIdentifier():
 				case m.Gone && x.Manage != nil && !x.isOnlyNamesake(lists, m) && !x.misses(lists, m): // It is no longer part of its site.
 					report.Gone = append(report.Gone, describe(list, m))
 				default:
@@ -155,10 +156,16 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 	return report, nil
 }
 
+// endsIdentifier reports whether the request removes or unpins an identifier, which a single machine may be alone in knowing.
+func (x *exchange) endsIdentifier() bool {
+	m := x.Manage
+	return m != nil && m.MustLast() && m.Action != inventory.Pin && slices.ContainsFunc(m.Names, inventory.MayBeIdentifier)
+}
+
 // misses reports whether an action is incomplete without a machine that has gone. It is not if that has joined another site.
 func (x *exchange) misses(lists map[string]*wire.MachineList, m wire.MachineInfo) bool {
 	same := func(other wire.MachineInfo) bool {
-		return !other.Gone && other.Addr == m.Addr && (undescribed(m) || other.Name == m.Name)
+		return !other.Gone && !m.Displaced && other.Addr == m.Addr && (undescribed(m) || other.Name == m.Name)
 	}
 	for _, list := range lists {
 		if list != nil && slices.ContainsFunc(list.Machines, same) {
@@ -186,7 +193,7 @@ func (x *exchange) isOnlyNamesake(lists map[string]*wire.MachineList, m wire.Mac
 func describe(list *wire.MachineList, info wire.MachineInfo) Machine {
 	m := Machine{
 		Site: list.Site, Name: info.Name, Addr: info.Addr, Labels: append(wire.Labels{}, info.Labels...), Build: info.Build,
-		Coordinator: info.Addr == list.Coordinator, State: Up,
+		Coordinator: info.Addr == list.Coordinator && !info.Displaced, State: Up,
 	}
 	switch {
 	case info.Gone:
@@ -195,7 +202,7 @@ func describe(list *wire.MachineList, info wire.MachineInfo) Machine {
 		m.State = Silent
 	}
 	for _, h := range list.Holdups {
-		if h.Addr == m.Addr {
+		if h.Addr == m.Addr && !info.Displaced {
 			m.Holdup = h.Why
 		}
 	}

@@ -29,9 +29,11 @@ func (b *Board) list(now time.Time, id uint64) *wire.MachineList {
 	}
 	for _, m := range b.cfg.Site.Left() {
 		shown := m.Lasting() || m.Sole || now.Sub(time.Unix(m.LeftAt, 0)) < goneFor
-		if m.Absence == wire.Away && shown && !isMember[m.Addr] {
+		displaced := m.Absence == wire.Displaced
+		if displaced && (m.Supplanted || m.Sole) || !displaced && shown && !isMember[m.Addr] {
 			info := m.Info(m.Addr)
 			info.Silent, info.Gone, info.Lasting = true, true, m.Lasting()
+			info.Displaced, info.MayBeWiped = displaced, displaced && !m.Supplanted
 			list.Machines = append(list.Machines, info)
 		}
 	}
