@@ -56,6 +56,9 @@ func (n *Node) Present() []wire.Addr { return n.election.Present() }
 // Siteless is [membership.Election.Siteless].
 func (n *Node) Siteless() bool { return n.election.Siteless() }
 
+// NobodyToTell is [membership.Election.NobodyToTell].
+func (n *Node) NobodyToTell() bool { return n.election.NobodyToTell() }
+
 // Forgotten is [membership.Election.Forgotten].
 func (n *Node) Forgotten() bool { return n.election.Forgotten(n.now) }
 

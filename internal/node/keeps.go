@@ -54,8 +54,7 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		return outcome, err
 	}
 	if len(kept) == 0 {
-		n.announceDrain(ctx)
-		return outcome, nil
+		return outcome, n.announceDrain(ctx, waiting)
 	}
 	var left []string
 	for _, r := range new(inventory.Snapshot).Summarise(kept) {

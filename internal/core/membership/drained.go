@@ -15,6 +15,24 @@ import (
 // SetRetired says whether this machine is retired. Without a vote, it then coordinates only if no voter does.
 func (e *Election) SetRetired(retired bool) { e.retired = retired }
 
+// NobodyToTell reports whether no majority can save this machine's drain, and none needs to. That is so if the machine has never
+// had a site, or if every other member is retired, or is a spot machine without a vote.
+func (e *Election) NobodyToTell() bool {
+	if e.Majority() || e.Abridged() {
+		return false
+	}
+	if e.Siteless() {
+		return true
+	}
+	for _, member := range e.knownLine().order {
+		record, _ := e.knownMachines().At(member.addr)
+		if stays := !record.Retired() && (!record.Spot || !member.voteless); stays && member.addr != e.cfg.Self {
+			return false
+		}
+	}
+	return true
+}
+
 // retiredVotes returns how many retired machines should vote. All do if no other lasting machine stays. One does beside exactly two
 // others, so that the site outlives either of those.
 func (r *Roster) retiredVotes() int {

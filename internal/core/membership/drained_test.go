@@ -124,3 +124,20 @@ func TestAnUndoOutlastsItsCoordinatorAndAnOldDisk(t *testing.T) {
 		t.Errorf("those that have left are %+v", left)
 	}
 }
+
+func TestOnlyTheLastMachineHasNobodyToTellOfItsDrain(t *testing.T) {
+	t.Parallel()
+	for _, othersDrained := range []bool{false, true} {
+		net := fleet{size: 3, seeds: []int{0}}.settled()
+		for i := range 2 {
+			if othersDrained {
+				net.drain(i)
+			}
+			net.kill(i)
+			net.pass(settle / 2)
+		}
+		if last := net.nodes[2]; last.Majority() || last.NobodyToTell() != othersDrained {
+			t.Errorf("with the others drained: %t, it has a majority: %t, and nobody to tell: %t", othersDrained, last.Majority(), last.NobodyToTell())
+		}
+	}
+}
