@@ -87,6 +87,8 @@ type Entry struct {
 	// ignored is when the last probe began that its machine did not accept in time.
 	ignored  time.Time
 	refusals refusals
+	// otherProtocol is when its last probe was answered in another protocol, or zero if that probe ended otherwise.
+	otherProtocol time.Time
 	// goodbye is when it said goodbye, until that is answered. From then on left is set, until it joins again. Departing
 	// is set while it is expected to acknowledge the answer.
 	goodbye         time.Time

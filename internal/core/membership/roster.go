@@ -202,17 +202,9 @@ func (r *Roster) Blocked(now time.Time) string {
 }
 
 func (r *Roster) whyBlocked(now time.Time) string {
-	voters := r.tally.voters
-	if r.awaitsUnnamed() {
-		voters = max(voters, r.edition.Size.Voters)
-	}
 	switch {
-	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
-		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
-			r.tally.presentVoters, voters, r.rejection.by, r.rejection.cause, r.rejection.advice())
 	case !r.quorumPresent():
-		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; %s",
-			r.tally.presentVoters, voters, r.minorityAdvice(now))
+		return r.describeReach() + r.explainAbsence(now)
 	case r.tooSmall():
 		return fmt.Sprintf("this node knows of only %d of the %d nodes that --bootstrap-expect asks for, and the "+
 			"site may be running without it; start more nodes, check the network, or lower that setting",

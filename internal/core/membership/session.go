@@ -227,6 +227,11 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	} else if r.prober.finish(link) {
 		// A member of another protocol supplies nothing, just as if it had stopped. But a presumed seed may be running the site.
 		m := r.members[link.Peer()]
+		if m != nil {
+			if m.otherProtocol = (time.Time{}); cause == wire.OtherProtocol {
+				m.otherProtocol = now
+			}
+		}
 		if cause == wire.Refused || (cause == wire.OtherProtocol && m != nil && m.role != presumedVoter) {
 			r.refused(now, link.Peer())
 		}
