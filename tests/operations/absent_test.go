@@ -132,4 +132,5 @@ func TestMostOfASiteMayBeSwitchedOffAsSoonAsItIsDrained(t *testing.T) {
 	}
 	operator.pull("org/b")()
 	s.contains(operator.run(0, "pin", "org/a", "--all"), "on 2 machines")
+	operator.run(0, "prefetch", "org/b", "--all")
 }

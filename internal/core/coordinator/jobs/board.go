@@ -311,6 +311,7 @@ func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 		node, info := b.statuses[m.Addr], b.info(m.Addr)
 		delete(o.unknown, m.Addr)
 		switch {
+		case m.Retired: // It has probably been switched off, and no order waits for it to count as dead.
 		case node == nil && !info.Labelled:
 			o.unknown[m.Addr] = true
 		case !o.Selects(info):

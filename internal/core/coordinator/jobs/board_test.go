@@ -45,6 +45,7 @@ type member struct {
 	node      wire.JobReport
 	described wire.Description
 	silent    bool
+	retired   bool
 	orders    []wire.Order // of the last job poll
 }
 
@@ -75,7 +76,7 @@ func newSite(members int) *site {
 
 func (s *site) Members() (recipients []jobs.Recipient) {
 	for _, m := range s.members {
-		if recipients = append(recipients, jobs.Recipient{Addr: m.addr}); !m.silent {
+		if recipients = append(recipients, jobs.Recipient{Addr: m.addr, Retired: m.silent && m.retired}); !m.silent {
 			recipients[len(recipients)-1].Link = &m.link
 		}
 	}
@@ -159,6 +160,17 @@ func TestOrdersReachOnlyWhomTheySelect(t *testing.T) {
 	}
 	machines := issuer.sent[0].(*wire.JobStatus).Machines
 	if len(machines) != 2 || machines[0].Phase != wire.Working || machines[1].Phase != wire.Silent {
+		t.Errorf("the job status has %+v", machines)
+	}
+}
+
+func TestAnOrderDoesNotWaitForADrainedMachineThatIsSilent(t *testing.T) {
+	s, issuer := newSite(3), &link{purpose: wire.ForSite}
+	s.members[1].retired, s.members[2].retired, s.members[2].silent = true, true, true
+	s.Receive(s.now, issuer, &wire.Order{ID: 1})
+	s.run(time.Second)
+	machines := issuer.sent[0].(*wire.JobStatus).Machines
+	if len(machines) != 2 || machines[1].Addr != s.members[1].addr {
 		t.Errorf("the job status has %+v", machines)
 	}
 }
