@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestDescriptionsOutlastARestartOfTheWholeSite(t *testing.T) {
@@ -54,4 +55,31 @@ func TestNeitherOfTwoClonesHidesTheOther(t *testing.T) {
 		net.start(0)
 		net.wantDoubt(t, "under the next coordinator", true)
 	}
+}
+
+func TestARelabelOutlastsACoordinatorThatIsLostAtOnce(t *testing.T) {
+	t.Parallel()
+	net := fleet{size: 5, seeds: []int{0}}.settled()
+	n := net.nodes[4]
+	listed := func() wire.PackedLabels {
+		record, _ := net.leaders()[0].Machines().At(n.cfg.Self)
+		return record.Labels
+	}
+	for _, label := range []string{"pool=old", "pool=new"} {
+		net.pass(settle)
+		n.cfg.Description.Labels = wire.Labels{label}.Pack()
+		net.start(4)
+		for began := net.now; listed() != n.cfg.Description.Labels; net.pass(tick) {
+			if net.now.Sub(began) > settle {
+				t.Fatalf("the coordinator never lists %s", label)
+			}
+		}
+	}
+	net.vanish(0, 4)
+	net.pass(2 * settle)
+	var bug error
+	if got := listed(); got != n.cfg.Description.Labels {
+		bug = fmt.Errorf("the next coordinator lists the labels %q", got)
+	}
+	knownissue.Expect(t, bug)
 }
