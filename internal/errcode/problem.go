@@ -52,6 +52,8 @@ type Error struct {
 	Status int `cbor:"-" json:"-"`
 	// Dropped is set on a change if the origin no longer has the commit at all.
 	Dropped bool `json:"dropped,omitempty"`
+	// Redated is set on a change if only the file's date is not the listed one.
+	Redated bool `json:"redated,omitempty"`
 	// Uncheckable is set on corruption that rests only on an ETag which looks like an MD5. The store may have made that up, so the
 	// file may be sound.
 	Uncheckable bool `json:"uncheckable,omitempty"`

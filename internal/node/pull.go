@@ -95,6 +95,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	defer n.windows.leave(p)
 	n.transfer.ReviewBases()
 	err = p.run(allowed, entries)
+	n.origin.Files.NotePull(listing, err)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
 		err = context.Cause(allowed)
 	}

@@ -74,6 +74,8 @@ type Entry struct {
 	// Modified is the Last-Modified date that a key by address was made from, if the origin gave one. Some servers keep
 	// a file's ETag when the file is rewritten, so the date is part of the version. See [Key.At] too.
 	Modified string `json:"modified,omitempty"`
+	// Mirrored is set if some of the URL's servers give the ETag with an older date than Modified.
+	Mirrored bool `json:"mirrored,omitempty"`
 	// Parts has the sizes of the parts that the key's checksum covers, if the key says [ListedParts].
 	Parts Parts `json:"parts,omitempty"`
 	// OwnerOnly is set if the publisher gave the file a mode that closes it to other users. A pull then gives it to its caller alone.

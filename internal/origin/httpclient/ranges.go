@@ -121,7 +121,7 @@ func checkVersion(r Request, resp *http.Response, file source.Entry) error {
 	case IsVersion(resp.Header, file):
 		return nil
 	}
-	return r.Changed()
+	return r.ChangedTo(resp.Header, file)
 }
 
 // ErrorPage describes, for Garbled, a login form or a notice that came with status 200.

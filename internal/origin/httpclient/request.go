@@ -36,6 +36,8 @@ type Request struct {
 	IfNoneMatch string
 	// IfModifiedSince, if not zero, is a date for which the server need send no body.
 	IfModifiedSince time.Time
+	// Close ends the connection after the response, so that the next request may meet another server of the same name.
+	Close bool
 	// Header has further headers. They may be signed for this one URL, so a request that has any follows no redirect.
 	Header http.Header
 	// Secret is anything in Header that errors must not quote.
@@ -128,7 +130,7 @@ func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Reque
 	if !r.IfModifiedSince.IsZero() {
 		header.Set("If-Modified-Since", r.IfModifiedSince.UTC().Format(http.TimeFormat))
 	}
-	return (&http.Request{Method: r.Method, URL: to, Header: header}).WithContext(ctx)
+	return (&http.Request{Method: r.Method, URL: to, Header: header, Close: r.Close}).WithContext(ctx)
 }
 
 // IsRedirect reports whether a response sends the client elsewhere.

@@ -5,10 +5,11 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Modified returns source.Entry.Modified for a response.
+// Modified returns source.Entry.Modified for a response. Such dates sort as text.
 func Modified(h http.Header) string {
 	modified, err := http.ParseTime(h.Get("Last-Modified"))
 	if err != nil {
@@ -23,6 +24,18 @@ func IsVersion(h http.Header, file source.Entry) bool {
 	date := Modified(h)
 	dateCounts := file.Modified != "" && file.Key.Kind == source.URL && (date != "" || source.IsPlaceholder(file.ETag))
 	return StrongETag(h) == file.ETag && (!dateCounts || date == file.Modified)
+}
+
+// IsRedated reports whether a response has the listed ETag, and is of another version only by its date.
+func IsRedated(h http.Header, file source.Entry) bool {
+	return StrongETag(h) == file.ETag && !IsVersion(h, file)
+}
+
+// ChangedTo is [Request.Changed] for a response that describes another version than was listed.
+func (r Request) ChangedTo(h http.Header, file source.Entry) *errcode.Error {
+	why := r.Changed()
+	why.Redated = IsRedated(h, file)
+	return why
 }
 
 // Versioned returns an entry whose URL key is completed with the response's date and the origin's checksum, which may be zero.

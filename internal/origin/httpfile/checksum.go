@@ -9,7 +9,9 @@ import (
 )
 
 // checksum is [httpclient.Client.Complete] for a file that has answered a probe. Set heads if its server answers a HEAD.
+// It tells heard of any further answer about the whole file.
 func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.Response, file source.Entry, heads bool,
+	heard func(*http.Response),
 ) (source.Checksum, source.Parts, error) {
 	sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp))
 	if sum.Algorithm == 0 && heads && resp.StatusCode == http.StatusPartialContent { // Some come only with the whole file.
@@ -19,6 +21,7 @@ func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.
 			return sum, "", err
 		}
 		if whole.StatusCode == http.StatusOK && httpclient.IsVersion(whole.Header, file) && via(r, whole) == file.Via {
+			heard(whole)
 			sum, parts = httpclient.Checksum(whole, httpclient.FromS3(whole))
 		}
 	}

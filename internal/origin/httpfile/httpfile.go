@@ -94,6 +94,12 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 			file.Key = source.Key{Size: again.Key.Size}
 		}
 	}
+	if file.Key.Valid() && file.Modified != "" && (file.disputed || c.wanderers.contradictedDate(address, file.ETag) != "") {
+		if file.Entry, err = c.atNewestDate(ctx, r, address, file.Entry); err != nil {
+			return source.Listing{}, err
+		}
+		listing.Files[0] = file.Entry
+	}
 	if file.Key.Valid() && c.wavers(ctx, r, address, file.Entry) {
 		file.Key = source.Key{Size: file.Key.Size}
 	}
@@ -108,6 +114,8 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 type probed struct {
 	source.Entry
 	likeness likeness
+	// disputed is set if another answer of the probe had the same ETag and another date.
+	disputed bool
 }
 
 // probe asks for a file's first byte, which unlike HEAD shows whether ranges work and is allowed by links signed for GET.
@@ -158,11 +166,14 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 	}
 
 	entry, err := describeProbed(r, resp, address, stated)
-	file := probed{entry, likenessOf(r, resp)}
+	file := probed{Entry: entry, likeness: likenessOf(r, resp)}
 	if err != nil || file.Key.Kind != source.URL {
 		return file, false, err
 	}
-	sum, parts, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead)
+	sum, parts, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead, func(other *http.Response) {
+		date := httpclient.Modified(other.Header)
+		file.disputed = date != "" && date != httpclient.Modified(resp.Header)
+	})
 	entry.Parts = parts
 	var versioned bool
 	if file.Entry, versioned = httpclient.Versioned(entry, resp.Header, sum); !versioned {

@@ -50,7 +50,6 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		c.wanderers.moved(loc)
 		return nil, r.Changed()
 	}
-	c.wanderers.noteDate(loc, resp.Header)
 	checked := loc.Key.Kind == source.Checked
 	if err == nil && offset == 0 {
 		body, err = sniff(r, resp, body, checked)
@@ -73,7 +72,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 func (c *Client) sendIfUnchanged(ctx context.Context, r httpclient.Request, loc source.Location) (*http.Response, error) {
 	conditional := r
 	conditional.IfMatch = loc.ETag
-	resp, err := c.http.Send(ctx, conditional)
+	resp, err := c.sendToListed(ctx, conditional, loc.Entry)
 	if err != nil || resp.StatusCode != http.StatusPreconditionFailed || loc.ETag == "" {
 		return resp, err
 	}
@@ -86,7 +85,7 @@ func (c *Client) sendIfUnchanged(ctx context.Context, r httpclient.Request, loc 
 		return nil, err
 	}
 	httpclient.Progress(ctx)
-	return c.http.Send(ctx, r)
+	return c.sendToListed(ctx, r, loc.Entry)
 }
 
 // confirmVersion fails unless a file still has the listed version. Failing throws bytes away, so it waits for a server that is busy.
@@ -147,7 +146,7 @@ func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method st
 	} else if method == http.MethodGet && file.Unranged {
 		r.IfModifiedSince, _ = time.Parse(time.RFC3339, file.Modified)
 	}
-	resp, err := c.http.Send(ctx, r)
+	resp, err := c.sendToListed(ctx, r, file)
 	if err != nil {
 		return false, err
 	}
@@ -158,7 +157,7 @@ func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method st
 	case unmodified && (now == "" || now == file.ETag), found && httpclient.IsVersion(resp.Header, file):
 		return false, nil
 	case unmodified, found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		return false, r.Changed()
+		return false, r.ChangedTo(resp.Header, file)
 	}
 	return isBusy(resp), r.Refused(resp)
 }
@@ -228,7 +227,6 @@ type download struct {
 	stated, got int64
 	putOff      bool // the server was too busy to say whether the file had changed
 	restless    bool // its date keeps moving
-	redated     bool // a HEAD has given its ETag with another date
 	end         error
 }
 
@@ -257,12 +255,12 @@ func (d *download) judge() error {
 	case d.checker != nil && !d.checker.Matches():
 		return d.request.Fail(errcode.Corrupt, "the bytes do not match the checksum that came with them; try again, and if "+
 			"this lasts, check the origin and any proxy before it")
-	case d.checker == nil && d.overwritten():
-		if d.redated && d.alwaysContradicted() { // Every further download would end the same way.
-			return d.request.Misconfigured("the server gives one date for a HEAD and another with the file, so a cache may be sending " +
-				"an old version; purge that cache, or add #sha256=DIGEST to the URL")
+	case d.checker == nil:
+		if err := d.checkUnchanged(); err != nil {
+			return err
 		}
-		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
+	}
+	switch {
 	case d.putOff:
 		return d.request.Garbled("a file, and was then too busy to say whether it changed on its way")
 	case d.restless && d.digest != nil:
@@ -299,7 +297,7 @@ func (d *download) readAgain() error {
 		return err
 	}
 	if !bytes.Equal(again.Sum(nil), d.digest.Sum(nil)) {
-		return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
+		return d.changedOnItsWay()
 	}
 	return io.EOF
 }
@@ -327,11 +325,11 @@ func (d *download) Current() bool {
 	return false
 }
 
-// overwritten reports whether the server now describes another file than it sent: a longer one, or one of another time or
+// checkUnchanged fails if the server now describes another file than it sent: a longer one, or one of another time or
 // ETag. Those two say nothing if the server makes them up for each response, or is several machines that disagree.
-func (d *download) overwritten() bool {
+func (d *download) checkUnchanged() error {
 	if d.request.Presigned {
-		return false
+		return nil
 	}
 	sent := d.resp.Header
 	fresh := modifiedSince(sent, sent)
@@ -341,37 +339,61 @@ func (d *download) overwritten() bool {
 	now, size := d.describe()
 	switch {
 	case size > d.got, differs(sent, now, "ETag") && d.keepsSaying(now, "ETag"):
-		return true
+		return d.changedOnItsWay()
 	case !differs(sent, now, "Last-Modified"):
-		return false
+		return nil
 	case source.IsPlaceholder(sent.Get("ETag")): // The time is its version.
-		return true
+		return d.changedOnItsWay()
 	case fresh: // A time that is made up will have moved on by then. So will that of a file that is still being written.
 		pause(d.ctx, time.Second)
 		d.restless = true
-	case modifiedSince(now, sent):
-		return true
 	}
-	d.redated = sent.Get("ETag") != "" && sent.Get("ETag") == now.Get("ETag")
-	return d.keepsSaying(now, "Last-Modified")
+	writtenSince := !fresh && modifiedSince(now, sent)
+	switch {
+	case !writtenSince && !d.keepsSaying(now, "Last-Modified"):
+		return nil
+	case sent.Get("ETag") == "" || sent.Get("ETag") != now.Get("ETag"):
+		return d.changedOnItsWay()
+	}
+	return d.settleDates(httpclient.Modified(now), fresh || writtenSince)
 }
 
-// alwaysContradicted reports whether no HEAD has the download's date, although its own request still gets that date. So it is with
-// a cache that passes every HEAD on. Servers that answer in turn soon give a HEAD the download's date.
-func (d *download) alwaysContradicted() bool {
+func (d *download) changedOnItsWay() error {
+	return httpclient.Unsettled(d.request.Garbled("a file that changed on its way"))
+}
+
+// settleDates judges a download whose ETag a HEAD has given with another date. Servers that answer in turn soon give a HEAD the
+// download's date. If none does, and a GET keeps its own date, the two methods have different sources, and only the newer one can be current.
+// Set recent if either date is about the present: one of several servers may then have written the file on its way.
+func (d *download) settleDates(headDate string, recent bool) error {
 	const heads = 20
 	sent := httpclient.Modified(d.resp.Header)
 	for range heads {
-		if now, _ := d.describe(); now == nil || httpclient.Modified(now) == sent {
-			return false
+		now, _ := d.describe()
+		switch inTurn := httpclient.Modified(now) == sent; {
+		case now == nil, inTurn && recent:
+			return d.changedOnItsWay()
+		case inTurn:
+			return nil
 		}
+		headDate = max(headDate, httpclient.Modified(now))
 	}
 	resp, err := d.client.http.Send(d.ctx, d.request)
 	if err != nil {
-		return false
+		return d.changedOnItsWay()
 	}
 	httpclient.Discard(resp)
-	return resp.StatusCode == http.StatusOK && httpclient.Modified(resp.Header) == sent
+	getDate := httpclient.Modified(resp.Header)
+	willBeReadAgain := d.restless && d.digest != nil
+	switch {
+	case resp.StatusCode != http.StatusOK || resp.Header.Get("ETag") != d.resp.Header.Get("ETag"):
+	case getDate > headDate && (getDate == sent || willBeReadAgain):
+		return nil
+	case getDate == sent: // Every further download would end the same way.
+		return d.request.Misconfigured("the server gives a newer date for a HEAD than with the file, so a cache may be sending " +
+			"an old version; purge that cache, or add #sha256=DIGEST to the URL")
+	}
+	return d.changedOnItsWay()
 }
 
 // modifiedSince reports whether a response says that its file was written at about the time of another, or later.

@@ -65,7 +65,7 @@ type wanderers struct {
 	left *ttlcache.Cache[string, string] // by URL: the Via that it last moved away from, or keepsMoving
 	// changed has, by URL, the ETag that a read has lately found to be out of date.
 	changed *ttlcache.Cache[string, string]
-	// redated has, by URL, the listed date that a read has lately contradicted under the listed ETag, or keepsMoving.
+	// redated has, by URL and ETag, the listed date that a read on any machine has lately contradicted, or keepsMoving.
 	redated *ttlcache.Cache[string, string]
 }
 
@@ -95,21 +95,45 @@ func (w wanderers) noteChange(loc source.Location, err error) error {
 	if errcode.Is(err, errcode.Changed) && loc.ETag != "" {
 		w.changed.Set(loc.URL, loc.ETag, ttlcache.DefaultTTL)
 	}
+	w.noteDate(loc, err)
 	return err
 }
 
-// noteDate takes the headers of a read that has found another version.
-func (w wanderers) noteDate(loc source.Location, h http.Header) {
-	if httpclient.StrongETag(h) == loc.ETag && !httpclient.IsVersion(h, loc.Entry) {
-		noteLeft(w.redated, loc.URL, loc.Modified)
+func (w wanderers) noteDate(loc source.Location, err error) {
+	switch why := errcode.From(err); {
+	case why == nil || !why.Redated:
+	case loc.Mirrored: // Some machine cannot reach the date that the lookup chose.
+		w.redated.Set(loc.URL+" "+loc.ETag, keepsMoving, ttlcache.DefaultTTL)
+	default:
+		noteLeft(w.redated, loc.URL+" "+loc.ETag, loc.Modified)
+	}
+}
+
+// contradictedDate returns what redated has, if anything.
+func (w wanderers) contradictedDate(address, etag string) string {
+	if left := w.redated.Get(address + " " + etag); left != nil {
+		return left.Value()
+	}
+	return ""
+}
+
+// NotePull takes the result of a pull. One machine may have met another date, and any other machine that pulls may make the next lookup.
+func (c *Client) NotePull(listing source.Listing, err error) {
+	if listing.Origin() == source.HTTPOrigin && len(listing.Files) == 1 {
+		c.wanderers.noteDate(listing.Locate(listing.Files[0]), err)
 	}
 }
 
 // wavers reports whether a URL goes back to a version that it had left, as it does if several servers answer for it that have
-// an ETag or a date each. Such a file is downloaded whole too.
+// an ETag each, or a date each that some machines cannot reach. Such a file is downloaded whole too.
 func (c *Client) wavers(ctx context.Context, r httpclient.Request, address string, file source.Entry) bool {
 	const probes = 8
-	if left := c.wanderers.redated.Get(address); left != nil && (left.Value() == file.Modified || left.Value() == keepsMoving) {
+	switch left := c.wanderers.contradictedDate(address, file.ETag); {
+	case left == keepsMoving:
+		return true
+	case file.Mirrored:
+		return false
+	case left != "" && left == file.Modified:
 		return true
 	}
 	if !c.wanderers.changed.Has(address) || !file.Key.ByAddress() {

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -140,7 +137,7 @@ func (b bucket) objectsUnder(ctx context.Context, prefix string) (map[string]obj
 		}
 		if lists == maxLists {
 			for _, p := range changed {
-				objects[p] = object{unfit: true}
+				objects[p] = object{unfit: true, broken: objects[p].broken}
 			}
 			return objects, nil
 		}
@@ -165,21 +162,15 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 	}
 	slices.Sort(paths)
 	described := make([]object, len(paths))
-	heads, ctx := errgroup.WithContext(ctx)
-	heads.SetLimit(parallelHeads)
-	for i := 0; i < len(paths) && ctx.Err() == nil; i++ {
-		heads.Go(func() (err error) {
-			described[i], err = b.describe(ctx, prefix+paths[i], paths[i])
-			if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
-				described[i], err = object{unfit: true}, nil
-			} else if rule, unfit := errors.AsType[unfitError](err); unfit {
-				described[i], err = object{unfit: true, broken: string(rule)}, nil
-			}
-			return err
-		})
-	}
-	cancelled := ctx.Err() // Wait ends the context in any case.
-	err := cmp.Or(heads.Wait(), cancelled)
+	err := b.describeAll(ctx, prefix, paths, func(i int, o object, err error) error {
+		if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
+			o, err = object{unfit: true}, nil
+		} else if rule, unfit := errors.AsType[unfitError](err); unfit {
+			o, err = object{unfit: true, broken: string(rule)}, nil
+		}
+		described[i] = o
+		return err
+	})
 	for i, p := range paths {
 		objects[p] = described[i]
 	}

@@ -59,7 +59,11 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	var named object
 	var refusal error
 	if key != prefix {
-		named, err = b.describe(ctx, key, key[strings.LastIndexByte(key, '/')+1:])
+		name := strings.LastIndexByte(key, '/') + 1
+		err = b.describeAll(ctx, key[:name], []string{key[name:]}, func(_ int, o object, err error) error {
+			named = o
+			return err
+		})
 		switch {
 		case err == nil && named.Key.Size > 0 && !named.marker:
 			listing.Files = []source.Entry{named.Entry}
@@ -181,43 +185,14 @@ func (b bucket) head(ctx context.Context, key string) (*http.Response, error) {
 	return resp, err
 }
 
-// settledHead is head, except that a date is taken only once its second is over: another write in that second could keep both the date
-// and the ETag. A store that has given the object a new ETag meanwhile has shown that its ETags follow the content.
-func (b bucket) settledHead(ctx context.Context, key string) (*http.Response, error) {
-	first, err := b.head(ctx, key)
-	if err != nil || !httpclient.JustWritten(first.Header) {
-		return first, err
-	}
-	if _, named := b.contentName(first.Header); named {
-		return first, nil
-	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Second):
-	}
-	again, err := b.head(ctx, key)
-	if err != nil || again.Header.Get("ETag") != first.Header.Get("ETag") || httpclient.Modified(again.Header) == httpclient.Modified(first.Header) {
-		return again, err
-	}
-	// The store may date every answer now. A checksum will show whether the bytes are whole, and no later pull will find the first date.
-	if sum, _ := httpclient.Checksum(first, !b.OpaqueETags); sum.Algorithm != 0 && again.ContentLength == first.ContentLength {
-		return first, nil
-	}
-	return again, httpclient.Unsettled(b.request(http.MethodHead, key).Fail(errcode.Unavailable, "%w; waiting for that to end", source.ErrUnsettled))
-}
-
 // leftOut reports whether an object is no part of its prefix. A key that ends in a slash stands for a folder, and the hub's
 // client leaves its notes in what it downloads.
 func leftOut(key, path string) bool {
 	return strings.HasSuffix(key, "/") || strings.Contains("/"+path, "/.cache/huggingface/")
 }
 
-// describe asks about one object, which proves that the caller may read it.
-func (b bucket) describe(ctx context.Context, key, path string) (object, error) {
-	resp, err := b.settledHead(ctx, key)
-	if err != nil {
-		return object{}, err
-	}
+// describe reads the answer to an object's HEAD, which proves that the caller may read the object.
+func (b bucket) describe(ctx context.Context, key, path string, resp *http.Response) (_ object, err error) {
 	r := b.request(http.MethodHead, key)
 	unfit := func(rule string) error { return r.Fail(errcode.Invalid, "%w", unfitError(rule)) }
 	size := resp.ContentLength
