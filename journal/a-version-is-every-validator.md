@@ -80,7 +80,7 @@ and the refusal stays. A `HEAD` that is always dated now gets the same refusal; 
 
 ## Objects that were just written
 
-Each `HEAD` waited out its own second, and held one of 32 places meanwhile. Objects are now asked about in rounds, with one pause between two. A lookup of 300 objects that all look just written took BASE s, and takes 1.2 s.
+Each `HEAD` waited out its own second, and held one of 32 places meanwhile. Objects are now asked about in rounds, with one pause between two. A lookup of 300 objects that all look just written took 10.2 s, and takes 1.2 s.
 
 An object with no checksum whose date moves for three rounds, under one ETag and size, is now refused with that reason. It used to be waited for without end. The price is that a slow writer behind a constant ETag, at a fixed size, gets the refusal too.
 To deliver the object, two whole reads would have to agree, as for a URL. That was not built: a lookup can download only one file, and a prefix has many.
