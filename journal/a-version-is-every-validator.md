@@ -61,17 +61,18 @@ The hope was to let the date name the stored copy, and stop comparing it on rang
 The first four were judged on paper. A lookup samples only if two of its own answers disagree, or a pull has just met another date. That news now travels in the error, so every machine that pulls has it.
 `If-Modified-Since` makes an older server answer without a body, and the connection is closed so that a balancer picks again.
 
-Copies of 48 MiB that two servers sent, for three pulls at once, and then with a fourth pull. Three runs before and six after, on a loaded machine:
+Copies of 48 MiB that two servers sent, for three pulls at once, and then with a fourth pull. Three runs before and 25 after, on a loaded machine:
 
 | The server is picked | Before | After |
 |---|---|---|
 | In turn | 1.38 to 2.18, then 2.38 to 3.18 | 1.00, then 1.00 |
-| At random | 1.24 to 1.40, then 2.28 to 2.43 | 1.00 to 1.47, then 1.05 to 1.47 |
-| For each connection | 1.38 to 1.88, then 2.38 to 2.88 | 1.02 to 1.32, then the same |
-| For each machine | 5 of 12 pulls exited 8 | None failed; 1.04 to 1.67, then one more |
-| So that lookups never meet the date of reads | Every pull exited 2 | None failed; 1.04 to 1.13, then one more |
+| At random | 1.24 to 1.40, then 2.28 to 2.43 | 1.00 to 1.49, mean 1.12; then at most 1.49 |
+| For each connection | 1.38 to 1.88, then 2.38 to 2.88 | 1.01 to 1.40, mean 1.18; then at most 1.40 |
+| For each machine | 5 of 12 pulls exited 8 | None failed; 1.03 to 1.89, mean 1.17; then one more |
+| So that lookups never meet the date of reads | Every pull exited 2 | None failed; 1.03 to 1.13, then one more |
 
-What is over 1.00 arrived before a read met the second date. A whole download takes whichever server answers, as any client does, so it can still bring the file of a mirror that lags.
+What is over 1.00 arrived before a read met the second date, so it matters less for a larger file: at 480 MiB, twelve runs of the middle three rows took 1.00 to 1.12 for three pulls.
+A whole download takes whichever server answers, as any client does, so it can still bring the file of a mirror that lags.
 
 ## A HEAD with another date
 
