@@ -22,7 +22,7 @@ Each rule only ranked a doubtful listing last. It was still delivered when there
 |---|---|
 | Share only between equal URLs | Safe. But sites with their own mirror address could never stand in for each other, and had no way to say that they may. |
 | Have a second member repeat each lookup before its result may be remembered for others | One more request for each commit, and a release that one machine had pulled would be lost to the rest in an outage. Two members behind one wrong route still pass. |
-| **The operator names the hub** | Chosen. The default, the host and port, is right for most fleets. |
+| **The operator names the hub** | Chosen. The default, the host, port and path, is right for most fleets. |
 
 **Where the name is checked.** My first plan was to filter replies at the coordinator, by the name that each member's session had stated. That leaves a member whose report has yet to
 arrive, and needs a second path for other sites and a third for refusals. The name is now part of the question, as an object store's realm already was. Equal questions share
@@ -30,5 +30,5 @@ an answer, and a node that is asked about another hub replies that it knows noth
 
 Live lookups are still shared only between members with the same URL and proxy. A proxy's 429 or 503 should not be taken for the hub's by a member that goes another way.
 
-**What it costs.** Sites that reach one hub by different URLs must set `--hub-name`, or they wait out an outage; `status` and `doctor` say so beforehand. Two hubs under different
-paths of one host and port get the same default name, and must be given names. An address that leads to two servers with no certificate cannot be observed, and is in the fault model.
+**What it costs.** Sites that reach one hub by different URLs must set `--hub-name`, or they wait out an outage; `status` and `doctor` say so beforehand.
+The first default left out the path. But Artifactory serves several hubs under one host and port, and those would have shared listings until somebody named them. An address that leads to two servers with no certificate cannot be observed, and is in the fault model.

@@ -74,7 +74,7 @@ type Config struct {
 	Key            auth.Key
 	OldKeys        []auth.Key
 	Hub            string
-	// HubName is the name under which the node shares the hub's listings. Empty means the host and port of Hub.
+	// HubName is the name under which the node shares the hub's listings. Empty means the host, port and path of Hub.
 	HubName string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins

@@ -6,12 +6,14 @@ import (
 )
 
 // HubName returns the name under which machines share a hub's listings: the name that the operator has given, or else
-// the host and port of the hub's URL. Case does not count, and port 443 is left out.
+// the host, port and path of the hub's URL. Case counts only in the path. Port 443 and a final slash are left out.
 func HubName(given, hubURL string) string {
 	if u, err := url.Parse(hubURL); given == "" && err == nil {
 		if given = u.Host; u.Scheme == "http" && u.Port() == "" {
 			given += ":80"
 		}
+		given += u.EscapedPath()
 	}
-	return strings.TrimSuffix(strings.ToLower(given), ":443")
+	host, path, _ := strings.Cut(given, "/")
+	return strings.TrimRight(strings.TrimSuffix(strings.ToLower(host), ":443")+"/"+path, "/")
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -258,6 +260,28 @@ func TestAnotherSitesMemoryIsUsedOnlyUnderOneHubName(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTwoHubsBehindOneHostAndPortShareNoListings(t *testing.T) {
+	s := newSite(t)
+	commit, _ := s.head()
+	hubs := http.NewServeMux()
+	for path, address := range map[string]string{"/ours": s.front.URL, "/theirs": s.otherHub(commit)} {
+		target, err := url.Parse(address)
+		s.Must(err)
+		hubs.Handle(path+"/", http.StripPrefix(path, httputil.NewSingleHostReverseProxy(target)))
+	}
+	server := httptest.NewServer(hubs)
+	t.Cleanup(server.Close)
+	serve := func(path string) *cluster.Node { return s.Me().With("KETTLE_HUB_NAME=").Serve("--hub", server.URL+path) }
+	ours, _, theirs := serve("/ours"), serve("/ours/"), serve("/theirs")
+	s.Settle()
+	s.pull(theirs, repo)
+	s.fail()
+	if r := ours.Start("kettle", "pull", "--data", ours.Data, "--to", "to", "--timeout", "15s", repo)(); r.Code == 0 {
+		t.Errorf("the other hub's listing was used:\n%s", r.Stderr)
+	}
+	s.Await("status names the other hub", func() bool { return strings.Contains(ours.Status(), "/theirs") })
 }
 
 func TestAFalseListOnDiskIsForgottenOnceTheHubIsAsked(t *testing.T) {

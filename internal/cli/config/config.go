@@ -113,7 +113,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
 	// Lets machines that reach one hub by different URLs use each other's listings in an outage; there is no gain to measure. Off
 	// because only the operator knows that two URLs are one hub. Set it if they are. See journal/one-name-for-a-hub.md.
-	f.StringVar(&s.HubName, "hub-name", "", "machines share the hub's listings only if they give it the same `NAME` (default the host and port of --hub)")
+	f.StringVar(&s.HubName, "hub-name", "", "machines share the hub's listings only if they give it the same `NAME` (default the host, port and path of --hub)")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+")")
 	// Lets clients call the endpoint by a host name; there is no gain to measure. Off because a web page can reach the endpoint
 	// under any name that it accepts. Set it for a Service or a scraper that uses a name. See
