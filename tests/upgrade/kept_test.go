@@ -176,7 +176,7 @@ func TestASecondUpgradeKeepsWhatWasPinnedInBetween(t *testing.T) {
 }
 
 func TestAConversionThatFindsNoRoomLeavesTheFolderToItsRelease(t *testing.T) {
-	eachFormat(t, func(t *testing.T, commit string) {
+	everyFormat(t, func(t *testing.T, commit string) {
 		c := cluster.New(t, 0)
 		c.User(60002) // skips the test without root
 		disk, me := c.Me().Running(commit), c.Me()

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -39,6 +40,7 @@ var preparations = []step{
 	{"its pins and additions", 5, keepPinsAndAdditions},
 	{"its marks of public files", 2, markPublicFiles},
 	{"its holds", 3, convertHolds},
+	{"the check of its free space", storage.Format, checkRoom},
 	{"its format", storage.Format, func(f Folder) error { return f.Store.RaiseFormat() }},
 }
 
@@ -73,8 +75,12 @@ func Run(f Folder) error {
 			continue
 		}
 		if err := runWithRoom(f, s); err != nil {
-			return fmt.Errorf("cannot convert %s from format %d, at %s; nothing is lost, so mend the cause and start again: %w",
+			err = fmt.Errorf("cannot convert %s from format %d, at %s; nothing is lost, so mend the cause and start again: %w",
 				f.Data, from, s.what, vfs.Problem(err))
+			if errcode.Is(err, errcode.NoSpace) && !f.Store.Raised() {
+				err = fmt.Errorf("%w\nThe earlier release can still use the folder, and its `kettle rm` frees space", err)
+			}
+			return err
 		}
 	}
 	f.Log.Info("converted the data folder", "from", from, "to", storage.Format)

@@ -2,14 +2,18 @@ package convert
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -29,6 +33,37 @@ func runWithRoom(f Folder, s step) error {
 	}
 }
 
+// spareInodes is how many files the replacements may have to create.
+const spareInodes = 16
+
+// checkRoom fails unless the disk has room for the replacements. Once the format is raised, no release could open the folder
+// to remove a kept file. It writes a trial file, since a disk's count of free space knows nothing of quotas and of root's reserve.
+func checkRoom(f Folder) error {
+	const linesPerFile = 512 // bytes that the log of access may gain
+	need := tablelog.RoomFor(names.Write{}) + linesPerFile*int64(len(f.Store.Keys()))
+	for name, copies := range map[string]int64{"access": 2, "receipts": 2, "roster": 8} { // The roster grows, and has a spare.
+		if info, err := f.FS.Stat(filepath.Join(f.Data, name)); err == nil {
+			need += copies * info.Size
+		}
+	}
+	if inodes, err := f.FS.FreeInodes(f.Data); err == nil && inodes < spareInodes {
+		return fmt.Errorf("it needs room for %d more files: %w", spareInodes, syscall.ENOSPC)
+	}
+	path := filepath.Join(f.Data, "room.trial")
+	trial, err := f.FS.Open(path, vfs.Update)
+	if err != nil {
+		return err
+	}
+	defer trial.Close()
+	if err := f.FS.Remove(path); err != nil { // So a crash leaves the room free.
+		return err
+	}
+	if _, err := trial.WriteAt(make([]byte, need), 0); err != nil {
+		return fmt.Errorf("it needs %d KiB: %w", need>>10+1, err)
+	}
+	return nil
+}
+
 // evictSome removes a few of the least recently used files that an origin has listed, and that nothing keeps.
 func evictSome(f Folder) (evicted bool, _ error) {
 	cache, err := surelyCache(f)
@@ -42,7 +77,7 @@ func evictSome(f Folder) (evicted bool, _ error) {
 	}
 	need := evict.Room{Disk: 1 << 20}
 	if inodes, err := f.FS.FreeInodes(f.Data); err == nil {
-		need.Inodes = 16 - inodes
+		need.Inodes = spareInodes - inodes
 	}
 	chosen, _ := evict.Choose(files, need)
 	for _, file := range chosen {
