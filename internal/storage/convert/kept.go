@@ -158,18 +158,22 @@ func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
 // addition, it would have an entry already.
 //
 // The format file was written at the last conversion, or when the folder was made. A copy without times only makes that seem
-// later, and leaves the date inside a listing alone. A listing's date moves if the same files are added again, so the date of
-// the largest file must agree.
+// later, and leaves the date inside a listing alone. A listing's date moves if the same files are added again, so the dates of
+// the largest file and of its mark must agree. A pull may move the file's date, and never moves the mark's.
 func addedLate(f Folder) func(catalog.Item, []source.Key) bool {
-	mark, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
+	raised, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
 	return func(item catalog.Item, stored []source.Key) bool {
-		if f.Store.ConvertFrom() < 3 || err != nil || !item.Taken.After(mark.Modified) {
+		if f.Store.ConvertFrom() < 3 || err != nil || !item.Taken.After(raised.Modified) {
 			return false
 		}
 		largest := slices.MaxFunc(stored, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })
+		mark, err := f.FS.Stat(filepath.Join(f.Data, "marks", largest.String()+".public"))
+		if err == nil && mark.Modified.Before(raised.Modified) {
+			return false
+		}
 		file, err := f.FS.Stat(f.Store.Path(largest))
 		unfinished := errors.Is(err, fs.ErrNotExist)
-		return unfinished || file.Modified.Add(vfs.Backdate).After(mark.Modified)
+		return unfinished || file.Modified.Add(vfs.Backdate).After(raised.Modified)
 	}
 }
 
